@@ -11,5 +11,7 @@ and reports of lower ones are left out. So the two jobs share no name, however l
 failed, which keeps its key taken and frees its data.
 
 **Tests.** `test_a_new_job_under_a_forgotten_key_gets_nothing_of_the_forgotten_job` and `test_a_forgotten_job_that_a_node_reports_is_failed_and_freed`.
+The case that first showed the bug waits for the forgotten job's product to land. That job is now ended as soon as its satellite reports, so the
+first of these tests holds the reports back until the key has been taken.
 
 **Cost.** After an accepted loss, revisions and attempts are large numbers, and take up to 8 bytes more each on the radio.

@@ -11,12 +11,12 @@ and the job answered 404. Past the limits the contract wants 503 until an operat
   are stations too, so one that is running while its member lags is a witness as well. A copy of the records lists where each earlier generation
   ended, so a mark can be judged exactly, even after later writes and recoveries. If the newest log lacks one, the records are lost. If the mark
   is heard only later, all members stand down. No mark is replaced before it has been judged.
-- *Satellites.* Each telecommand carries the leader's mark, and each telemetry brings back the satellite's. That mark may be from just before the job
-  that is ordered, so two nodes that report work on a job which the records lack stop the sites too.
+- *Satellites.* Each telecommand carries the mark of the leader's latest commit, and each telemetry brings back the satellite's. A first version
+  also stopped the sites when two nodes reported a job that the records lacked. One dishonest node could have planted pieces of such a job on two others.
 - *Bundles* tell that a cluster has run: see [empty folders](bug-empty-folders-were-a-new-fleet.md).
 
 A mark names only committed writes, which survive within the limits, so it cannot raise a false alarm. It is sealed with a key that only
-the sites have, so a damaged or dishonest node cannot either. A report of work has no such proof, which is why it takes two.
+the sites have, so a damaged or dishonest node cannot either.
 
 **What nothing can tell.** Take two histories. In one, the sites stop at time T and start again. In the other they go on after T, acknowledge a
 job, and start again on their disks from T. If no node that can be heard has changed in a way that depends on the job, then every byte that
@@ -25,11 +25,12 @@ the sites can read is the same in both. They must serve in the first, as it is w
 - *Every witness was rolled back or erased too,* as when the whole folder of `overfly up` is put back from a copy, or is gone for good.
 - *A witness has not been heard yet,* like a station that is down or a satellite with nothing to report. The sites answer until it is heard, and stop then. To wait for it would let any one station or satellite keep
   ground control down, against promise 1. A site that has just started does wait 3 s for the plain stations.
-- *No witness had been told yet.* That is the last quarter of a second before the sites failed. To acknowledge only once a station had the mark
+- *No witness had been told yet.* That is the last quarter of a second before the sites failed, unless a command had left. To acknowledge only once a station had the mark
   would make that station a sixth voter: it moves the limit by one disk, and ground control would need more than most of its sites.
 
 **Tests.** `test_a_station_shows_that_all_sites_are_on_old_disks`, `test_a_station_that_is_heard_only_after_the_recovery_stops_the_sites`,
-`test_satellites_that_work_on_a_job_which_the_records_lack_raise_the_alarm`, and `tests/runtime/etcd/test_witnesses.py`.
+`test_a_satellite_shows_that_the_whole_ground_is_on_old_disks`, and `tests/runtime/etcd/test_witnesses.py`.
+Four minutes of erased, old and damaged disks within the limits, on real processes, made 11 recoveries and raised no alarm.
 
 **Cost.** One more connection from each site to each station, with four to eight small messages a second. A small file at each node, which is
 not synced. 34 bytes more in a telecommand, and up to 66 in telemetry. A start of all sites takes up to 3 s longer if a plain station is down. Checkpoints and the sites' statuses have a new field, and

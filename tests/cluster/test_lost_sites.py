@@ -159,7 +159,7 @@ def roll_back_past_a_job(file: Path, data: Path, old: Path) -> None:
 
 
 def remembered(nodes: Path) -> bytes:
-    return Witness(nodes / "singapore", SITES).sealed
+    return Witness(nodes / "singapore", SITES).held
 
 
 def test_a_station_shows_that_all_sites_are_on_old_disks(tmp_path: Path) -> None:
@@ -190,3 +190,19 @@ def test_a_station_that_is_heard_only_after_the_recovery_stops_the_sites(tmp_pat
         eventually(lambda: all("accept-loss" in str(readiness(fleet, url)) for url in fleet.urls))
         accept_loss(fleet, data, "late")
         assert deliver(fleet, "new")
+
+
+def test_a_satellite_shows_that_the_whole_ground_is_on_old_disks(tmp_path: Path) -> None:
+    file, data = three_site_fleet(tmp_path), tmp_path / "data"
+    nodes, old = data / "disks/nodes", tmp_path / "old"
+    with running(file, data):
+        pass
+    shutil.copytree(nodes, old)
+    with running(file, data) as fleet:
+        assert fleet.ask("POST", "", JOB | {"key": "late", "deadline_s": 30_000}).is_success
+        eventually(lambda: events(data, "ordered"))
+    for station in load_fleet(file).stations:
+        shutil.rmtree(nodes / station.name)
+        shutil.copytree(old / station.name, nodes / station.name)
+    with running(file, data) as fleet:
+        eventually(lambda: all("accept-loss" in str(readiness(fleet, url)) for url in fleet.urls))

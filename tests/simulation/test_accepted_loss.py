@@ -7,7 +7,7 @@ import pytest
 
 from overfly.ground.records.archive import Summary
 from overfly.ground.records.loss import Remains, records_after_loss, remains_in
-from overfly.ground.records.schema import HEAD, JOB, LEADER, MISSING, Era, Head, encode, head_of
+from overfly.ground.records.schema import HEAD, JOB, LEADER, Era, Head, encode, head_of
 from overfly.model.listing import Query
 from overfly.model.ports import Entry
 from overfly.model.principal import FIRST_OPERATOR
@@ -17,14 +17,14 @@ from tests.simulation.stage import STEP_S, Stage, chain
 from tests.simulation.test_archive import at_desk, until_archived
 
 
-def lose_the_records(stage: Stage, *, is_accepted: bool, disks: dict[str, MemoryDisk] | None = None) -> None:
-    """Restart every site with no job records, on `disks` or on the disks that they have."""
+def lose_the_records(stage: Stage, disks: dict[str, MemoryDisk] | None = None) -> None:
+    """Restart every site as after an accepted loss of all the job records, on `disks` or on their own."""
     world = stage.world
     disks = disks or {site: world.machines[site].disk.after_crash() for site in world.fleet.sites}
     for site in disks:
         world.machines[site].kill()
     remains = [remains_in(disk.labels) for disk in disks.values()]
-    records = records_after_loss({}, remains, world.fleet, stage.now_s) if is_accepted else {}
+    records = records_after_loss({}, remains, world.fleet, stage.now_s)
     gone = [entry.key for entry in world.cluster.changed("", 0) if entry.key not in records]
     type(world.cluster).commit(world.cluster, {}, records, gone)  # Past the watch on the invariants.
     for site, disk in disks.items():
@@ -42,7 +42,7 @@ def until_admitted(stage: Stage, key: str, **more: object) -> None:
 def test_a_new_job_under_a_forgotten_key_gets_nothing_of_the_forgotten_job(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain())
     stage.until("captured")
-    lose_the_records(stage, is_accepted=True)
+    lose_the_records(stage)
     with pytest.MonkeyPatch.context() as patch:  # The key is taken before any stray's report gets through.
         patch.setattr("overfly.ground.records.strays.Strays.reported", ignore)
         stage.run(3 * 3600)
@@ -61,19 +61,10 @@ async def ignore(*_: object) -> None:
 def test_a_forgotten_job_that_a_node_reports_is_failed_and_freed(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain())
     stage.until("captured")
-    lose_the_records(stage, is_accepted=True)
+    lose_the_records(stage)
     stage.run(4 * 3600)
     assert stage.ask(stage.leader(), "status", "a").record.status == "failed"
     assert not any(machine.core.store.jobs for machine in stage.world.machines.values())
-    assert stage.world.cluster.get(MISSING) is None
-
-
-def test_satellites_that_work_on_a_job_which_the_records_lack_raise_the_alarm(tmp_path: Path) -> None:
-    stage = Stage(tmp_path, chain())
-    stage.until("captured")
-    lose_the_records(stage, is_accepted=False)
-    stage.run(2 * 3600)
-    assert stage.world.cluster.get(MISSING) is not None
 
 
 def test_an_archive_from_before_an_accepted_loss_hides_no_later_job(tmp_path: Path) -> None:
@@ -83,7 +74,7 @@ def test_an_archive_from_before_an_accepted_loss_hides_no_later_job(tmp_path: Pa
     until_archived(stage)
     site = world.machines[sites[0]].core.membership.product_sites("a")[0]
     old, product = world.machines[site].disk.after_crash(), stage.ask(site, "product", "a").body
-    lose_the_records(stage, is_accepted=True, disks=empty)
+    lose_the_records(stage, disks=empty)
     until_admitted(stage, "b")
     until_archived(stage, 2)
     world.machines[site].kill()

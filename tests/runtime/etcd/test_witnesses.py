@@ -66,7 +66,7 @@ async def leave(mark: Mark, witness: Witness) -> set[Mark]:
 
 def test_a_station_cannot_show_a_mark_that_it_was_not_given(tmp_path: Path) -> None:
     asyncio.run(leave(Mark(7, 60), Witness(tmp_path, ["site"])))
-    sealed = Witness(tmp_path, ["site"]).sealed
+    sealed = Witness(tmp_path, ["site"]).held
 
     def shown(held: bytes, key: bytes = b"key") -> Mark | None:
         return Witnesses(key, [], [], asyncio.open_connection).hear(held)
@@ -85,6 +85,7 @@ def test_a_satellite_answers_sites_on_old_disks_with_what_they_told_it_before(tm
     for mark in (Mark(7, 60), Mark(8, 50)):
         station = Witness(tmp_path / "erased", ["site"])
         asyncio.run(leave(mark, station))
+        station.note_commit(station.held)
         restarted = signer(SatelliteWitness(tmp_path))
         assert restarted.open_telecommand(signer(station).sign("a-001", Telecommand()))
     assert signer(station).open_telemetry(restarted.sign("a-001", Telemetry("a-001", 0, 0, (), ())))

@@ -310,11 +310,11 @@ class Leader:
             self._uplinks.send(telemetry.node, Telecommand(ended=tuple(ended)))
         for report in telemetry.reports:
             if report.job in records and records[report.job] is None:
-                await self._strays.reported(telemetry.node, report)
+                await self._strays.reported(report)
 
     async def _tell_station_if_ended(self, station: str, report: Report | msg.StationReport) -> None:
         if (record := await self._registry.record(report.job)) is None:
-            await self._strays.reported(station, report)
+            await self._strays.reported(report)
         elif record.ended:
             self._tell(station, msg.Ended(report.job, record.delivery))
 

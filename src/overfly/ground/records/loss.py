@@ -22,7 +22,6 @@ from overfly.ground.records.schema import (
     JOB,
     LEADER,
     LIVE,
-    MISSING,
     SEGMENT,
     UNLOGGED,
     Era,
@@ -61,7 +60,7 @@ def records_after_loss(
 ) -> dict[str, bytes]:
     """Return the records with which to go on, from the newest that are left and the remains at every site."""
     # Without its `LEADER` entry, a leader that was paused through all this can write nothing.
-    records = {key: value for key, value in old.items() if key not in (LEADER, MISSING)}
+    records = {key: value for key, value in old.items() if key != LEADER}
     before = msgpack.decode(old[HEAD], type=Head) if HEAD in old else Head()
     segments = [pair for site in remains for pair in site.segments.items()]
     if (latest := old.get(SEGMENT + str(before.count))) is not None:

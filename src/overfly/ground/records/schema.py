@@ -9,7 +9,6 @@
     learned      how steps, links and deliveries have been seen to perform: see `leader/learning.py`.
     job.archive  the archive's head: how many segments there are.
     segment/N    the latest segment, until enough sites have it on their disks.
-    missing      the nodes that have shown the records to lack a job, until that loss is accepted: see `strays.py`.
     pause        why admission is paused, while it is.
     backed-up    the mission time that the latest backup shows.
     trail/...    the audit trail: see `model/trail.py`.
@@ -41,7 +40,6 @@ VACATING = "vacating/"
 LEARNED = "learned"
 CANCELLED = "cancelled-links"
 PAUSE = "pause"
-MISSING = "missing"
 BACKED_UP = "backed-up"
 HEAD = "job.archive"
 SEGMENT = "segment/"

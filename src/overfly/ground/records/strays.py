@@ -4,14 +4,14 @@ Nothing of a job leaves ground control before the job is in the records, so a st
 
 - If it is from before an accepted loss, that is no news. Its job gets a record again, which keeps the key taken: as
   `delivered` if the stray is its product, and otherwise as `failed`, so that the nodes are told to free the rest.
-- Any other stray shows a loss that nobody has accepted. Once two nodes have shown it, so that no single one can stop
-  the fleet, `MISSING` is written, and the sites stop answering: see rule 10 in `runtime/etcd/rules.py`.
+- Any other stray is left alone, since one dishonest node could have made it up. If the loss is real, the mark that came
+  with the job's commands proves it: see `runtime/etcd/witnesses.py`.
 - A new job may take a forgotten key before any stray is reported. Its revisions, and so its attempts, begin above the
   forgotten job's (`Head.first_revision`), and whatever is reported of lower ones is left out.
 """
 
 from collections.abc import Callable, Iterable, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from itertools import islice
 from typing import Protocol, TypeVar
 
@@ -21,7 +21,7 @@ from msgspec.structs import replace
 from overfly.ground.network.messages import StationReport
 from overfly.ground.records.archive import Archive
 from overfly.ground.records.loss import found_again
-from overfly.ground.records.schema import HEAD, HISTORY, JOB, MISSING, encode, head_of, pack
+from overfly.ground.records.schema import HEAD, HISTORY, JOB, encode, head_of, pack
 from overfly.model.errors import Unavailable
 from overfly.model.job import Delivery
 from overfly.model.messages import Report
@@ -29,8 +29,6 @@ from overfly.model.plan import Output, Plan
 from overfly.model.ports import PRODUCTS, SiteHost
 
 PRODUCTS_PER_READ = 100
-MAX_SUSPECTED = 1000
-"""The most jobs that are remembered as reported by a single node."""
 _TAKEN_IN = "products taken in"
 
 
@@ -49,17 +47,12 @@ class Strays:
     _host: SiteHost
     _archive: Archive
     _is_being_submitted: Callable[[str], bool]
-    _first_witness: dict[str, str] = field(default_factory=dict)
 
-    async def reported(self, node: str, report: Report | StationReport) -> None:
-        key, revision, head = report.job, _revision_in(report), self._archive.head
-        if revision < head.first_revision:
-            if head.lost_s is not None and not self._is_being_submitted(key):
-                await _write_again(self._host, self._archive, {key: None})
-        elif (other := self._first_witness.setdefault(key, node)) != node:
-            await self._host.records.commit({MISSING: 0, JOB + key: 0}, {MISSING: encode((other, node))})
-        elif len(self._first_witness) > MAX_SUSPECTED:
-            del self._first_witness[next(iter(self._first_witness))]
+    async def reported(self, report: Report | StationReport) -> None:
+        head = self._archive.head
+        is_from_before = head.lost_s is not None and _revision_in(report) < head.first_revision
+        if is_from_before and not self._is_being_submitted(report.job):
+            await _write_again(self._host, self._archive, {report.job: None})
 
 
 async def take_in_products(host: SiteHost, archive: Archive) -> None:

@@ -74,8 +74,6 @@ class AfterLoss(NamedTuple):
     """Return what this site knows about jobs apart from the records. It may raise `Unavailable`."""
     mend: Callable[[Mapping[str, bytes], Sequence[bytes]], Mended] = lambda records, _: Mended(records)
     """Return the records with which to go on, from the newest that are left and the remains at every site."""
-    alarm_key: str = ""
-    """A key that ground control writes once it has proof that the records lack a job. `mend` removes it."""
 
 
 _AS_THEY_ARE = AfterLoss()
@@ -181,8 +179,6 @@ class Member:
         if replica := self._incarnation and self._incarnation.replica:
             progress = replica.state.progress
             end = Mark(progress.generation, sys.maxsize)  # The rest of its own generation is on its way.
-            if replica.state.get(self._after_loss.alarm_key):
-                heard.add(Mark(progress.generation, sys.maxsize + 1))  # No records reach this.
         elif self._on_disk is not None:
             progress, end = self._on_disk, self._on_disk.mark
         else:
@@ -194,6 +190,11 @@ class Member:
         self._status = replace(self._status, lacks=lacks)
         if lacks:
             self.replica = None
+
+    def sealed_mark(self) -> bytes:
+        """Return how far the records have got, for a witness to keep, or no bytes if this site does not serve."""
+        replica, witnesses = self.replica, self._witnesses
+        return witnesses.seal(replica.state.progress.mark) if replica and witnesses else b""
 
     def _reached(self) -> Mark | None:
         self._weigh_marks()

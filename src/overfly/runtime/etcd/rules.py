@@ -42,7 +42,7 @@ never forgets, so:
    of a site that lagged, so rule 9 cannot count it. But sites that serve keep telling other nodes how far the records
    have got (`witnesses.py`). They tell only of committed writes, which rule 4 keeps, so a newest log that lacks one
    proves that the limit was passed, and the records count as lost. If that proof comes after the recovery, every member
-   stands down. So it does if two nodes report work on a job that the records lack (`ground/records/strays.py`).
+   stands down.
 
 Rule 2 has one gap: etcd cannot make a removal conditional. Only the leader's site removes members, right after a
 linearizable read of the membership. If it were frozen between the read and the removal, and woke during another site's

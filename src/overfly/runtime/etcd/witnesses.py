@@ -3,8 +3,8 @@
 A site that serves leaves the records' latest `Mark` with each station, several times a second. It reads the station's
 mark first, and never replaces one that its own records lack. See rule 10 in `rules.py`.
 
-Each telecommand takes a mark to its satellite, and each telemetry brings back what the satellite has. The leader's
-station passes that on to the next site that asks.
+Each telecommand takes the mark of the leader's latest commit to its satellite, and each telemetry brings back what the
+satellite has. The leader's station passes that on to the next site that asks.
 
 The sites seal each mark with a key that only they have. So a node that is damaged, old or dishonest can prove
 less than it was told, but never more, and its file needs no sync.
@@ -86,8 +86,13 @@ class Witness:
 
     def __init__(self, folder: Path, sites: Collection[str]) -> None:
         self._path, self._sites = folder / _FILE, sites
-        self.sealed = _read(self._path, 1)
+        self.held = _read(self._path, 1)
+        self.sealed = b""
+        """At a control site, the mark that came with its latest commit."""
         self._relayed: dict[str, bytes] = {}
+
+    def note_commit(self, sealed: bytes) -> None:
+        self.sealed = sealed
 
     def hear(self, satellite: str, sealed: bytes) -> None:
         self._relayed[satellite] = sealed[: 2 * _SEALED_BYTES]
@@ -96,11 +101,11 @@ class Witness:
         channel = Channel[_Swap](streams, _Swap, _LIMIT_BYTES)
         with suppress(msgspec.DecodeError):
             while caller in self._sites and (swap := await channel.receive()) and not is_cut():
-                if len(swap.new) == _SEALED_BYTES and swap.old == self.sealed:
-                    self.sealed = swap.new
+                if len(swap.new) == _SEALED_BYTES and swap.old == self.held:
+                    self.held = swap.new
                     _write(self._path, swap.new)
                 relayed, self._relayed = tuple(self._relayed.values()), {}
-                await channel.send_and_drain(_Held(self.sealed, relayed))
+                await channel.send_and_drain(_Held(self.held, relayed))
 
 
 class Witnesses:
@@ -127,7 +132,7 @@ class Witnesses:
         """Take in a sealed mark, and return it if it is genuine."""
         numbers = sealed[:_NUMBER_BYTES], sealed[_NUMBER_BYTES : 2 * _NUMBER_BYTES]
         mark = Mark(*map(int.from_bytes, numbers))
-        if not hmac.compare_digest(sealed, self._seal(mark)):
+        if not hmac.compare_digest(sealed, self.seal(mark)):
             return None
         self.marks[mark.generation] = max(mark, self.marks.get(mark.generation, mark))
         return mark
@@ -149,7 +154,7 @@ class Witnesses:
                         held = self.hear(sealed := await self._ask(channel, _Swap()))
                         self._unheard.discard(station)
                         if (mark := reached()) and (held is None or held < mark):
-                            await self._ask(channel, _Swap(sealed, self._seal(mark)))
+                            await self._ask(channel, _Swap(sealed, self.seal(mark)))
                         await asyncio.sleep(ASK_EVERY_S)
             await asyncio.sleep(ASK_EVERY_S)
 
@@ -163,6 +168,6 @@ class Witnesses:
             self.hear(sealed[_SEALED_BYTES:])
         return held.sealed
 
-    def _seal(self, mark: Mark) -> bytes:
+    def seal(self, mark: Mark) -> bytes:
         numbers = b"".join(number.to_bytes(_NUMBER_BYTES) for number in mark)
         return numbers + hmac.digest(self._key, numbers, "sha256")[:_TAG_BYTES]

@@ -23,7 +23,7 @@ from overfly.api import make_front, relay_to, serve
 from overfly.api.loss import explaining_loss, with_acceptance
 from overfly.ground.records.archive import record_in
 from overfly.ground.records.loss import Remains, records_after_loss, remains_in
-from overfly.ground.records.schema import HEAD, MISSING, Head, head_of
+from overfly.ground.records.schema import HEAD, Head, head_of
 from overfly.model.job import JobRecord
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.etcd.copies import RECORDS_FOLDER
@@ -85,7 +85,7 @@ async def run_api_process(
         explaining_loss(front, member.is_lost), listener, _crash, identity if deployment.tls else None
     )
     try:
-        await asyncio.gather(member.run(), site.run(records), api)
+        await asyncio.gather(member.run(), site.run(records, member.sealed_mark), api)
     except Exception as error:
         _crash(error)
 
@@ -98,7 +98,7 @@ def _witnesses(
     call = Terrestrial(name, stations, cut, identity).call_witness
     # When the whole fleet starts, a control site answers other stations only once the records serve.
     witnesses = Witnesses(key, stations, stations.keys() - sites, call)
-    witnesses.hear(Witness(deployment.folders.node(name), sites).sealed)
+    witnesses.hear(Witness(deployment.folders.node(name), sites).held)
     return witnesses
 
 
@@ -110,7 +110,7 @@ def _after_loss(deployment: Deployment, folder: Path) -> AfterLoss:
         records.pop(TOKENS, None)  # Any of them may have been revoked since.
         return Mended(records, msgpack.decode(records[HEAD], type=Head).cursor_base)
 
-    return AfterLoss(lambda: msgpack.encode(remains_in(partial(read_labels, folder))), mend, MISSING)
+    return AfterLoss(lambda: msgpack.encode(remains_in(partial(read_labels, folder))), mend)
 
 
 def _crash(error: BaseException) -> NoReturn:

@@ -129,6 +129,8 @@ class SatelliteProcessHost(ProcessHost):
 
 
 class StationProcessHost(ProcessHost):
+    witness: Witness
+
     def __init__(self, deployment: Deployment, name: str, contacts: ContactPlan, steps: PlugIns) -> None:
         super().__init__(deployment, name, contacts)
         self.plug_ins = steps

@@ -115,7 +115,9 @@ class NodeProcess:
         deployment, name = self._deployment, self._name
         steps = await StepProcesses.open(self._step_connections)
         host = SiteProcessHost(deployment, name, self._contacts, steps)
-        host.records = proxy = RecordsProxy(await asyncio.open_unix_connection(sock=api_process))
+        host.records = proxy = RecordsProxy(
+            await asyncio.open_unix_connection(sock=api_process), host.witness.note_commit
+        )
         host.listeners.append(self._note_loss)
         host.planners = pool = PlannerPool(fork_server, host.log, partial(self._count, Stat.WORKER_CRASHES))
         is_cut_from = partial(host.link_faults.cut, name)

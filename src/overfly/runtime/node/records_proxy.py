@@ -45,6 +45,8 @@ class _Reply(Message, frozen=True):
     id: int
     result: Raw
     error: str | None = None
+    mark: bytes = b""
+    """After a commit, the sealed mark of records that have it: see `etcd/witnesses.py`."""
 
 
 class _Event(Message, frozen=True):
@@ -55,7 +57,8 @@ class _Event(Message, frozen=True):
 class RecordsProxy:
     """Implements the `Records` port in a site's main process, by forwarding each call to the site's API process."""
 
-    def __init__(self, streams: Streams) -> None:
+    def __init__(self, streams: Streams, on_mark: Callable[[bytes], None] = lambda _: None) -> None:
+        self._on_mark = on_mark
         self._channel = Channel[_Reply | _Event](streams, _Reply | _Event)
         self._ids = itertools.count()
         self._pending: dict[int, tuple[str, Future[Any], asyncio.TimerHandle]] = {}
@@ -96,6 +99,8 @@ class RecordsProxy:
         return outcome
 
     def _settle(self, reply: _Reply) -> None:
+        if reply.mark:
+            self._on_mark(reply.mark)
         if reply.id in self._pending:
             method, outcome, timer = self._pending.pop(reply.id)
             timer.cancel()
@@ -111,21 +116,23 @@ class RecordsServer:
     def __init__(self, streams: Streams) -> None:
         self._channel = Channel[_Call](streams, _Call)
 
-    async def run(self, records: Records) -> None:
+    async def run(self, records: Records, mark: Callable[[], bytes] = bytes) -> None:
         """Run each forwarded call on `records`, and send back its result. Raises EOFError when the connection ends."""
         while call := await self._channel.receive():
             arguments = decoder(_SIGNATURES[call.method][0]).decode(call.arguments)
             outcome = getattr(records, call.method)(*arguments)
-            outcome.when_done(partial(self._reply, call.id, outcome))
+            outcome.when_done(
+                partial(self._reply, call.id, outcome, mark if call.method == "commit" else bytes)
+            )
         raise EOFError("the API process has lost its site")
 
     def log(self, event: str, **fields: object) -> None:
         """Have the site log an event, since an event file may have only one writer."""
         self._channel.send(_Event(event, fields))
 
-    def _reply(self, call_id: int, outcome: Future[Any]) -> None:
+    def _reply(self, call_id: int, outcome: Future[Any], mark: Callable[[], bytes]) -> None:
         try:
             result, error = outcome.result(), None
         except Unavailable as failure:
             result, error = None, str(failure)
-        self._channel.send(_Reply(call_id, Raw(encode(result)), error))
+        self._channel.send(_Reply(call_id, Raw(encode(result)), error, mark()))

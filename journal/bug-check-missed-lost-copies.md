@@ -16,7 +16,8 @@ as long as no site led, though it must then act unasked.
 `test_a_contact_with_a_lost_peer_is_no_chance` had leant on it too, and now shows both sides of its rule.
 
 **What it then found.** The old system failed the new rules in 5 of 243 seeds, and in the first three hours of the reference day with churn,
-each time by a false `saved`. The mended system passed that day. The new rule for `saved` at first flagged a node that freed an output at the
+each time by a false `saved`. The mended system passed that day, and 958 runs of seeds, which included those five.
+The new rule for `saved` at first flagged a node that freed an output at the
 very time at which it called it saved, which is sound.
 
 **The cost.** A holder that cannot know of a loss is now at fault if it had three chances and is still alone after three hours.

@@ -10,4 +10,6 @@ Ground control knew only the latest plan, so four times it chose that origin to 
 **The tests** are `test_the_third_keeper_is_a_holder_that_must_keep_the_piece_anyway` and
 `test_an_origin_reports_the_pieces_that_it_must_keep_for_a_transfer_that_a_repair_has_left_out`.
 
+The seed now passes, though seeds drift, so these tests are the evidence.
+
 **The cost** is one more field in a report. If two origins of one piece are in that state at once, both keep it, since safety comes first.

@@ -11,7 +11,7 @@ rate or a NaN stopped admission for good. Any satellite could fail another's ste
 - `ground/jobs/credence.py` believes a node only about its own steps, and about pieces only of the job's steps.
 - A measurement can be absurd and still in range. It keeps every job out, so nothing corrects it. Estimates that are off by more than a factor
   of two are now forgotten after six hours without a measurement, and a new leader drops any that are no numbers.
-- A control bundle that nested lists without end raised `RecursionError` before its signature was checked. It is now rejected.
+- A control bundle that nested lists without end raised `RecursionError` before its signature was checked. It is now rejected, and so is such an answer from a witness.
 - An input that a built-in operation cannot read fails its job. A product that is no image gets 409 for its quick look and its STAC item.
 
 **Tests.** `tests/simulation/test_lies.py`, with the fuzzer `tests/swarm/liar.py`. Without the checks on messages and reports, 84 of its

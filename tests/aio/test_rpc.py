@@ -62,3 +62,19 @@ def test_a_message_of_another_type_is_refused_and_one_over_the_limit_ends_the_ch
             parent.close()
 
     uvloop.run(scenario())
+
+
+class _Note(Message, frozen=True):
+    pass
+
+
+def test_a_message_that_nests_without_end_is_only_a_wrong_message() -> None:
+    async def scenario() -> None:
+        one, other = [await Channel.open(end, _Note) for end in socket.socketpair()]
+        one.send_encoded(b"\x92\xa5_Note" + b"\x91" * 100_000 + b"\0")
+        with pytest.raises(msgspec.DecodeError):
+            await other.receive()
+        one.close()
+        other.close()
+
+    asyncio.run(scenario())

@@ -12,7 +12,7 @@ from functools import cache
 from pathlib import Path
 from typing import Any, Generic, Self, TypeVar
 
-from msgspec import Struct, msgpack
+from msgspec import DecodeError, Struct, msgpack
 
 from overfly.aio.frames import LENGTH_BYTES, frame, read_frame
 
@@ -72,7 +72,10 @@ class Channel(Generic[T]):
         over the limit, may leave half a frame unread, so the caller must then close the channel.
         """
         data = await read_frame(self._reader, self._limit_bytes)
-        return None if data is None else self._decode(data)
+        try:
+            return None if data is None else self._decode(data)
+        except (RecursionError, UnicodeError) as error:
+            raise DecodeError(str(error)) from None
 
     def close(self) -> None:
         """End the connection at once, and drop what has not been sent."""

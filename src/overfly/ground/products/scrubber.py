@@ -25,7 +25,7 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from msgspec import Struct
+from msgspec import Struct, msgpack
 
 from overfly.ground.network.membership import SILENT_WALL_S, Membership, product_sites_in_order
 from overfly.ground.network.messages import Alarm
@@ -42,8 +42,8 @@ from overfly.model.ports import SiteHost, next_turn, sleep
 
 ROUND_S = 2 * 3600
 MIN_GAP_WALL_S = 10
-MENDERS = 16
-"""How many products are being mended at once."""
+MENDERS, MENDERS_ON_A_LINE = 16, 2
+"""How many products are being mended at once. A limited line takes one at a time, so more would only wait."""
 RETRY_WALL_S = 1.0
 YIELD_WALL_S = 0.005
 """The pause between two segments, which lets ground control use the event loop."""
@@ -96,8 +96,8 @@ class Scrubber:
     _segments: int = 0
     """How many segments the archive had in the latest round."""
     _fetched: int = 0
-    _lacking: dict[str, Delivery] = field(default_factory=dict)
-    """The products that are being mended, or are waiting in `_to_mend`."""
+    _lacking: dict[str, bytes] = field(default_factory=dict)
+    """The products that are being mended, or are waiting in `_to_mend`. They are encoded, as they may be all."""
     _to_mend: deque[str] = field(default_factory=deque)
     _menders: int = 0
     _given_up: dict[str, Delivery] = field(default_factory=dict)
@@ -217,16 +217,16 @@ class Scrubber:
 
     def _mend_soon(self, key: str, delivery: Delivery) -> None:
         if key not in self._lacking:
-            self._lacking[key] = delivery
+            self._lacking[key] = msgpack.encode(delivery)
             self._to_mend.append(key)
-            if self._menders < MENDERS:
+            if self._menders < (MENDERS_ON_A_LINE if self._fleet.ground else MENDERS):
                 self._menders += 1
                 spawn(self._keep_mending())
 
     async def _keep_mending(self) -> None:
         while self._to_mend:
             key = self._to_mend.popleft()
-            if await self._mend(key, self._lacking[key]):
+            if await self._mend(key, msgpack.decode(self._lacking[key], type=Delivery)):
                 del self._lacking[key]
                 await next_turn(self._host)
             else:

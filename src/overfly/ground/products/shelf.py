@@ -52,6 +52,7 @@ class Shelf:
     _store: Store
     _on_doubt: Callable[[str], None]
     """Called with the reason whenever a part is newly found to be corrupt or unreadable."""
+    _doubted: set[str] = field(default_factory=set)
     _corrupt: set[tuple[str, int]] = field(default_factory=set)
     """The parts that have been logged as released, by key and index. Their bytes are still there."""
     _unreadable: set[tuple[str, int]] = field(default_factory=set)
@@ -59,15 +60,18 @@ class Shelf:
     def load(self) -> None:
         """Log what is on the disk as `kept`, and doubt each product whose parts did not all survive a salvage."""
         disk = self._host.disk
-        products = {key: _decode(label) for key, label in disk.labels(PRODUCTS)}
+        self._doubted = {key for key, _ in disk.labels(_DOUBTED)}
+        products = dict(disk.labels(PRODUCTS))
         for name, label in disk.labels(PARTS):
             if (key := name.partition("/")[2]) not in products and label[_CRC_BYTES:]:
-                products[key] = _decode(label[_CRC_BYTES:])
-        for key, delivery in products.items():
-            if len(parts := self.parts_here(key, delivery)) == len(parts_of(delivery)):
+                products[key] = label[_CRC_BYTES:]
+        for key, label in products.items():
+            delivery = _decode(label)
+            parts = self.parts_here(key, delivery) if delivery.parts else [0]
+            if len(parts) == len(parts_of(delivery)):
                 self._log("kept", key, delivery, parts)
             else:
-                disk.put(_DOUBTED, key, b"", b"")
+                self._mark(key)
                 for index in parts:
                     self._log("kept", key, delivery, [index])
         for key in list(self._store.jobs):
@@ -81,7 +85,7 @@ class Shelf:
     def has(self, key: str, delivery: Delivery | None = None) -> bool:
         """Return whether a product is here under `key` and is not doubted. With `delivery`, it must be that one."""
         entry = self.entry(key)
-        return entry is not None and _is_same(entry, delivery or entry) and not self._is_doubted(key)
+        return entry is not None and _is_same(entry, delivery or entry) and key not in self._doubted
 
     def has_another(self, key: str, delivery: Delivery) -> bool:
         return not _is_same(self.entry(key) or delivery, delivery)
@@ -134,9 +138,8 @@ class Shelf:
         if delivery.parts is None:
             if (data := self._store.read_whole(output)) is not None and matches(data, delivery):
                 self.keep(key, delivery, data)
-        elif not self._is_doubted(
-            key
-        ):  # The pieces are not read, so they must not replace parts that may be good.
+        elif key not in self._doubted:
+            # The pieces are not read, so they must not replace parts that may be good.
             for held in list(self._store.pieces(output).values()):
                 self._move_in(held, delivery)
             self.keep(key, delivery)
@@ -158,7 +161,9 @@ class Shelf:
 
     def trust(self, key: str, delivery: Delivery) -> None:
         """Stop doubting a product that has been found whole."""
-        self._host.disk.delete(_DOUBTED, key)
+        if key in self._doubted:
+            self._doubted.remove(key)
+            self._host.disk.delete(_DOUBTED, key)
         for faults in (self._corrupt, self._unreadable):
             faults.difference_update((key, index) for index in parts_of(delivery))
         self.release_pieces(key)
@@ -166,15 +171,17 @@ class Shelf:
 
     def release_pieces(self, key: str) -> None:
         """Delete this station's loose pieces of job `key`'s product, if a good copy of it is already stored here."""
-        if (entry := self.entry(key)) is not None and not self._is_doubted(key):
+        if (entry := self.entry(key)) is not None and key not in self._doubted:
             self._store.remove(list(self._store.pieces(output_of(key, entry)).values()))
 
     def _move_in(self, held: Held, delivery: Delivery) -> None:
         label = held.piece.crc32c.to_bytes(_CRC_BYTES) + msgpack.encode(delivery)
         self._store.move_out(held, PARTS, f"{held.piece.index}/{held.job}", label)
 
-    def _is_doubted(self, key: str) -> bool:
-        return self._host.disk.label(_DOUBTED, key) is not None
+    def _mark(self, key: str) -> None:
+        self._doubted.add(key)
+        self._host.disk.put(_DOUBTED, key, b"", b"")
+        self._host.disk.sync()
 
     def _label(self, key: str, delivery: Delivery, index: int) -> bytes | None:
         """Return the label of a part, unless it is missing or belongs to another product."""
@@ -188,7 +195,7 @@ class Shelf:
     def _doubt(self, faults: set[tuple[str, int]], key: str, index: int, reason: str) -> None:
         if (key, index) not in faults:
             faults.add((key, index))
-            self._host.disk.put(_DOUBTED, key, b"", b"")
+            self._mark(key)
             self._host.log("failure", kind="corrupt", about=[self._host.name], jobs=[key])
             self._on_doubt(f"{reason} It is kept until a good copy has come from another site.")
 

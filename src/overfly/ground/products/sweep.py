@@ -18,6 +18,8 @@ SWEEP_S = 2 * 3600
 PAUSE_WALL_S = 0.005
 """The pause after each megabyte, batch of products or segment."""
 _BATCH = 16
+_PAUSES_AFTER_A_BAD_READ = 50
+"""Without them, a device that fails every read for a minute would raise an alarm for every product."""
 _PLACE = "place of the sweep"
 
 
@@ -40,8 +42,9 @@ async def _read_products(host: Host, products: ProductStore) -> None:
         for key in keys:
             if (delivery := products.shelf.entry(key)) is not None:
                 for index in parts_of(delivery):
-                    size_mb = len(products.shelf.read(key, delivery, index) or b"") / 1e6
-                    await sleep(host, pause_s * max(size_mb, 1 / _BATCH))
+                    data = products.shelf.read(key, delivery, index)
+                    pauses = _PAUSES_AFTER_A_BAD_READ if data is None else max(len(data) / 1e6, 1 / _BATCH)
+                    await sleep(host, pauses * pause_s)
         after = keys[-1]
         if len(keys) == _BATCH:
             disk.put(_PLACE, _PLACE, after.encode(), b"")

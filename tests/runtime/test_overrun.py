@@ -118,3 +118,22 @@ def test_a_station_reports_a_short_stall_but_only_a_long_one_weighs_on_the_clock
 
     assert uvloop.run(scenario(command_guard_s=3600)) == (True, False)
     assert uvloop.run(scenario(command_guard_s=4)) == (True, True)
+
+
+def test_a_few_lags_that_lose_a_station_its_slots_slow_the_clock() -> None:
+    """However long a leader's lag may be in a fleet that processes only in orbit."""
+
+    async def stall(lags: list[float]) -> None:
+        clock, settings = MissionClock(100), Settings(command_guard_s=3600)
+        OverrunWatch(clock, settings, list, lambda *_: None, lags.append, on_ground=True, has_slots=True)
+        clock.run()
+        woken = sleep(clock, 1)
+        time.sleep(0.16)
+        await awaited(woken)
+
+    governor, lags = Governor(100, 100), [0.0]
+    for number in range(1, 10):
+        if number % 3 == 0:
+            uvloop.run(stall(lags))
+        governor.round([sum(lags)] + [0] * 99)
+    assert governor.speed < 100

@@ -7,7 +7,9 @@
 - Slowing takes seconds, which are hours at a speed far beyond the host. So the clock starts no faster than
   `GUARDED_SPEED`, and rises above that only in small steps.
 - A leader's work comes in bursts, and it has no access window to miss. So a station's overrun is reported like any
-  other, but slows the clock only if it is longer than `ground_tolerance_s`.
+  other, but slows the clock only if it is longer than `leader_tolerance_s`.
+- That does not hold where steps run on the ground. A station then has slots on its line and its processors, which a lag
+  loses, and each repair makes the leader lag more. So there a short lag counts, and one that loses slots counts more.
 - A queue makes no timer late, so a site also lags while a job has waited for a planner, or a report to be read, for
   longer than the policy's `slow_clock_backlog_s`.
 """
@@ -19,6 +21,7 @@ from collections.abc import Callable, Iterable, Sequence
 from msgspec.structs import replace
 
 from overfly.model.fleet import Fleet, Settings
+from overfly.model.messages import ON_TIME_S
 from overfly.runtime.clock import MissionClock
 
 GUARDED_SPEED = 120
@@ -35,6 +38,8 @@ ONE_ROUNDS = 7
 
 It also slows if at least `MANY_SHARE` of all nodes have lagged in `MANY_ROUNDS` of those rounds.
 """
+LOST_SLOT_ROUNDS = 3
+"""A station's lag that is long enough to lose its slots counts for at least this many rounds."""
 SLOWER, FASTER, FASTEST = 0.8, 1.1, 2.0
 SLOWEST_SHARE = 0.01
 
@@ -48,7 +53,15 @@ def tolerance_s(settings: Settings) -> float:
 
 
 def ground_tolerance_s(settings: Settings) -> float:
-    """Return how late a station's timer may fire before the lag counts toward slowing the clock.
+    """Return how late a station's timer may fire where steps run on the ground.
+
+    A slot is lost after `ON_TIME_S`, to which the stations at both ends of a line may each add their lag.
+    """
+    return min(tolerance_s(settings), ON_TIME_S / 2)
+
+
+def leader_tolerance_s(settings: Settings) -> float:
+    """Return how late a station's timer may fire in any other fleet, before the lag counts toward slowing the clock.
 
     This can exceed the command guard time, because a leader that runs late plans further ahead.
     """
@@ -84,17 +97,19 @@ class OverrunWatch:
         count: Callable[[float], None],
         *,
         on_ground: bool = False,
+        has_slots: bool = False,
     ) -> None:
         """Start watching `clock` for late timers.
 
         `count` is called with the length, in the governor's rounds, of each lag that counts toward slowing the clock.
         `report` is called with the lag and the jobs that it may have delayed, but names each job at most
-        once in `REPEAT_S`.
+        once in `REPEAT_S`. A station `has_slots` in a fleet that may process on the ground.
         """
         self._count = count
-        self._uncounted_s = ground_tolerance_s(settings) if on_ground else 0.0
+        self._has_slots = has_slots
+        self._uncounted_s = leader_tolerance_s(settings) if on_ground and not has_slots else 0.0
         self._clock = clock
-        self._tolerance_s = tolerance_s(settings)
+        self._tolerance_s = ground_tolerance_s(settings) if has_slots else tolerance_s(settings)
         self._jobs = jobs
         self._report = report
         self._checked_s = self._reported_s = -math.inf
@@ -107,7 +122,9 @@ class OverrunWatch:
             return
         self._checked_s = now_s
         if now_s - due_s > self._uncounted_s:
-            self._count((now_s - due_s) / self._clock.speed / ROUND_WALL_S)
+            rounds = (now_s - due_s) / self._clock.speed / ROUND_WALL_S
+            has_lost_slots = self._has_slots and now_s - due_s > ON_TIME_S
+            self._count(max(rounds, LOST_SLOT_ROUNDS) if has_lost_slots else rounds)
         jobs = set(self._jobs())
         if now_s - self._reported_s > REPEAT_S:
             self._reported_s, self._named = now_s, set()

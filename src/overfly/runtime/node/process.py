@@ -178,7 +178,8 @@ class NodeProcess:
 
         host.clock.notice_freezes(BEAT_WALL_S)
         count, on_ground = partial(self._count, Stat.LAGS), self._fleet.is_station(name)
-        OverrunWatch(host.clock, self._fleet.settings, core.jobs, report, count, on_ground=on_ground)
+        settings, has_slots = self._fleet.settings, on_ground and self._fleet.ground is not None
+        OverrunWatch(host.clock, settings, core.jobs, report, count, on_ground=on_ground, has_slots=has_slots)
         if isinstance(host, StationProcessHost) and isinstance(core, StationCore):
             self._inbox = Inbox(core.read, core.handle, host.now)
             host.network.start(self._inbox.hear)

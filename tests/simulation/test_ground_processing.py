@@ -163,3 +163,16 @@ def test_a_new_leader_leaves_a_plan_alone_whose_product_lands_at_one_of_its_two_
     stage.strike("reboot", stage.leader(), for_s=5)
     stage.run(1200)
     assert stage.all("failure", kind="plan_broken") == []
+
+
+@pytest.mark.xfail(
+    reason="a line's slots are lost after a lag of 10 s, and only a repair gets new ones", strict=True
+)
+def test_sites_that_lag_again_and_again_cause_no_repair(tmp_path: Path) -> None:
+    """A cluster cannot slow its clock, and `run` slows it only once such lags have gone on for a while."""
+    stage = Stage(tmp_path, *(two_tiles(f"j{number}") for number in range(6)), shape="ground", gap_s=30)
+    stage.until("booked", job="j5")
+    for _ in range(120):
+        stage.strike("pause", *stage.world.fleet.sites, for_s=25)
+        stage.run(30)
+    assert not stage.all("replanned", cause="plan_broken")

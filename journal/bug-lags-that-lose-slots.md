@@ -1,0 +1,18 @@
+# Lags of the sites lost slots without slowing the clock
+
+**How it showed (C21).** With processors on the ground, [a real day](finishing-on-the-ground.md) went from 100 repairs an hour to 800 once the
+sites began to overrun.
+
+**Cause.** One is known. A station's lag slowed the clock only past 30 s, a rule made for a leader that has no slot to miss. With
+`[ground]` a station has slots on its line and its processors, which it loses after 10 s.
+
+**Fix.** In such a fleet a station's lag counts from 5 s, and one of over 10 s counts for three of the governor's rounds.
+
+**Test.** `test_a_few_lags_that_lose_a_station_its_slots_slow_the_clock`, in `tests/runtime/test_overrun.py`.
+
+**Cost.** Such a fleet's clock is slowed sooner, so a busy host reaches a lower speed.
+
+**Still open.** No whole real day has been played since. A fleet of 54 nodes at speed 100, on four cores that it shared with a test
+suite, still had 296 repairs for 180 jobs. The clock is slowed only after lags have done harm, a cluster's not at all, and a station that
+is silent for a second of wall time loses its steps at any speed. `test_sites_that_lag_again_and_again_cause_no_repair`, in
+`tests/simulation/test_ground_processing.py`, is expected to fail.

@@ -14,3 +14,4 @@ If the fork server is frozen too, so that no worker starts, one is borrowed from
 `test_frozen_workers_are_replaced_and_their_requests_answered` in `tests/runtime/node/test_planners.py`.
 
 **Cost.** Four reads of `/proc` a second for each worker. A debugger can no longer hold a worker.
+On real processes, ground control kept serving through four pauses of a site's workers and two of its fork server.

@@ -16,3 +16,4 @@ second. The swarm and the planner's bench compare two ledgers in the same window
 **Cost.** Moving the window enters every reservation again. With 650 jobs on Kestrel, growing it to 30 days took 0.07 s and no
 more resident memory. It moves about once a mission day. While a job is weeks ahead, a check of storage for a deadline of weeks
 reads up to 32 times as many bins. No format has changed.
+The tasks and transfers of those 650 plans are the same as before, and each took 44 ms against 46.

@@ -111,7 +111,7 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [small store reason](bug-small-store-reason.md) | crosslinks were blamed for room that is kept |
 | [outage refusal](bug-outage-refusal.md) | planned outages were not named |
 | [horizon blamed](bug-horizon-blamed.md) | a fraction of a second counted as 30 hours |
-| [a revocation whose answer was lost was reported as failed](bug-lost-answer-to-a-revocation.md) | the client looks before it deletes |
+| [a revocation whose answer was lost was reported as failed](bug-lost-answer-to-a-revocation.md) | the client looks in the audit trail |
 | [a misspelt field was ignored](bug-unknown-fields-ignored.md) | in a token, a STAPI body, and the query that withdraws an outage |
 | [a waking site carried out tries that had been given up](bug-given-up-tries-carried-out.md) | a change is made only if its client was still waiting, and nothing has been decided since |
 | [false reasons for failing](bug-false-reasons-for-failing.md) | cloud was blamed on crosslinks, and a large output on healthy nodes |

@@ -4,8 +4,8 @@
 
 **Cause.** The client repeats a try that has no answer, and the repeat finds nothing to delete.
 
-**Fix.** The client first looks whether the thing is there. If it was, a 404 means that it has gone. A misspelt name still raises `NotFound`.
+**Fix.** After a try that had no answer, a 404 counts as success if the audit trail has that deletion. A misspelt name still raises `NotFound`.
 
 **Test.** `test_a_revocation_whose_answer_was_lost_has_worked`.
 
-**Cost.** One more read for each of the two calls.
+**Cost.** One read of the trail, and only in that case.

@@ -42,7 +42,7 @@ from overfly.model.own_files import PRODUCT_SIGNS, is_foreign
 from overfly.model.pause import AdmissionStatus
 from overfly.model.performance import Comparison
 from overfly.model.principal import Principal, QuotaChange
-from overfly.model.trail import MAX_PER_PAGE, TrailEntry, TrailPage, TrailQuery
+from overfly.model.trail import MAX_PER_PAGE, Action, TrailEntry, TrailPage, TrailQuery
 from overfly.orders.recipes import DEFAULT_TERMS, TILE_MB, Terms, write_job
 
 T = TypeVar("T")
@@ -124,6 +124,7 @@ class Client:
             raise InputError("the token is missing or garbled; copy it from endpoints.json")
         self._urls = [url.rstrip("/") for url in urls]
         self._retry_for_s = retry_for_s
+        self._moves = 0
         try:
             trust = ssl.create_default_context(cafile=ca) if ca else True
         except (OSError, ValueError) as error:
@@ -293,8 +294,7 @@ class Client:
 
     def revoke_token(self, name: str) -> None:
         """Revoke a token. Raises `NotFound` if nobody of that name had one."""
-        had_one = any(holder.name == name for holder in self.token_holders())
-        self._delete(f"/v1/tokens/{_segment(name)}", was_there=had_one)
+        self._delete(f"/v1/tokens/{_segment(name)}", "token_revoked", name)
 
     def trail(self, query: TrailQuery = _WHOLE_TRAIL) -> Iterator[TrailEntry]:
         """Yield the matching entries of the audit trail, newest first, through all pages. This is for operators."""
@@ -322,8 +322,8 @@ class Client:
 
     def remove_outage(self, node: str, from_s: float | None = None) -> None:
         """Call off the node's outage that starts at `from_s`, or all its outages."""
-        had_one = any(o.node == node and from_s in (None, o.from_s) for o in self.outages().outages)
-        self._delete(f"/v1/outages?{_query_string(node=node, from_s=from_s)}", was_there=had_one)
+        span = "" if from_s is None else f"from {from_s:.15g} s "
+        self._delete(f"/v1/outages?{_query_string(node=node, from_s=from_s)}", "outage_withdrawn", node, span)
 
     def admission(self) -> AdmissionStatus:
         """Return whether admission is paused, and by whom and why. An analyst learns that from a refusal."""
@@ -402,15 +402,18 @@ class Client:
                 return False
         return True
 
-    def _delete(self, path: str, *, was_there: bool) -> None:
-        """Delete something. If it `was_there`, a 404 means that it has gone, as by a try whose answer was lost."""
+    def _delete(self, path: str, action: Action, subject: str, detail: str = "") -> None:
+        """Delete something. After a try without an answer, a 404 is a success if the trail has that deletion."""
+        moves = self._moves
         try:
             self._call("DELETE", path)
         except NotFound:
-            if not was_there:
+            entries = self.trail(TrailQuery((action,), subject=subject)) if self._moves > moves else ()
+            if not any(entry.detail.startswith(detail) for entry in entries):
                 raise
 
     def _move_on(self) -> None:
+        self._moves += 1
         self._urls.append(self._urls.pop(0))
 
     def _ask(self, kind: type[T], method: str, path: str, body: bytes | None = None) -> T:

@@ -245,6 +245,9 @@ def test_a_revocation_whose_answer_was_lost_has_worked(monkeypatch: pytest.Monke
     send, lost = httpx.Client.send, []
 
     def lose_one_answer(self: httpx.Client, request: httpx.Request, **more: object) -> httpx.Response:
+        if request.url.path == "/v1/trail":  # This site has no operator service.
+            entry = {"at_s": 0, "by": "bo", "action": "token_revoked", "subject": "ada"}
+            return httpx.Response(200, json={"entries": [entry], "next": None}, request=request)
         answer = send(self, request, **more)
         if request.method == "DELETE" and not lost:
             lost.append(answer.status_code)

@@ -105,6 +105,45 @@ def test_a_relay_leaves_a_spare_of_what_may_be_alone_for_long(
     assert len(stage.holders("a", "cap")) == (2 if is_in_doubt else 1)
 
 
+@pytest.mark.parametrize("is_relay", [True, False])
+@pytest.mark.parametrize(("lost_s", "holders"), [(95, 2), (85, 1)])
+def test_a_piece_that_overtakes_word_of_the_loss_of_its_origin_gets_one_spare(
+    tmp_path: Path, lost_s: float, holders: int, is_relay: bool
+) -> None:
+    """The piece left its origin at 90 s, and comes by way of a relay after that origin was lost."""
+    stage = Stage(tmp_path, chain(not_before_s=20_000), shape="tight")
+    stage.until("booked")
+    stage.run(300)
+    holder, output = stage.world.machines["s-000"].core, stage.plan("a").tasks[0].output
+    ((piece, data),) = cut(output, b"1", 1, 100, {"cap": 1}, 9e4)
+    route = (Hop("s-000", 0, 90, 100), Hop("s-007", 9000, 9000, 9010))[: 1 + is_relay]
+    source_route = SourceRoute(FAR_ORIGIN, route[-1].to, route, 9010, 90)
+    holder.custody.receive(next(iter(holder.links.up)), DataBundle(piece, source_route, data, 0))
+    holder.read_control_bundle(encode(Telecommand(lost={FAR_ORIGIN: lost_s})))
+    stage.run(600)
+    assert len(stage.holders("a", "cap")) == holders
+
+
+@pytest.mark.parametrize("is_told_first", [True, False])
+def test_a_station_sends_a_spare_of_a_relayed_piece_whose_origin_is_lost(
+    tmp_path: Path, is_told_first: bool
+) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=20_000), shape="ground-slow-lines")
+    stage.until("booked")
+    stage.run(300)
+    name, output = stage.world.fleet.sites[1], stage.plan("a").tasks[0].output
+    station, word = stage.world.machines[name].core, Telecommand(lost={"s-001": 95})
+    ((piece, data),) = cut(output, b"1", 1, 10, {"cap": 1}, 9e4)
+    source_route = SourceRoute("s-001", name, (Hop(name, 0, 90, 100),), 9010, 90)
+    if is_told_first:
+        station.obey(word)
+    stage.world.machines[name].transmit = lambda *_: None  # No pass is up for the custody signal.
+    station.custody.receive("s-002", DataBundle(piece, source_route, data, 0))
+    station.obey(word)
+    stage.run(600)
+    assert len(stage.holders("a", "cap")) == 2
+
+
 def test_an_output_is_not_called_saved_for_a_copy_on_a_holder_that_has_failed(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain(size_mb=1500), shape="tight")
     maker = stage.until("computed", step="ortho")["node"]

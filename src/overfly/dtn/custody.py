@@ -192,6 +192,8 @@ class Custody:
 
     def has_word_of_loss(self, held: Held) -> bool:
         """Return whether this node has been told of the loss of a node on which it counts for a copy of `held`."""
+        if held.relayed_from:
+            return self._is_blamed(*held.relayed_from)
         copy = self._copied.get(held.piece.output, {}).get(held.piece.index)
         if copy is None or copy.at_s < held.other_holder_s:
             copy = _Copy((held.other_holder,), held.other_holder_s)
@@ -292,6 +294,8 @@ class Custody:
             held.seen_alone()
         else:
             held.seen(origin, self._host.now())
+        if origin != peer:
+            held.relayed_from = origin, issued_s
 
     def _reserved_route(self, piece: Piece, detour: SourceRoute) -> SourceRoute | None:
         """Return the route that a repair has since reserved for `piece` from here to the same destination, if any.

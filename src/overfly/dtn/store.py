@@ -36,11 +36,16 @@ class Held(Struct, array_like=True, eq=False):
     other_holder: str = ""
     other_holder_s: float = 0.0
     """When `other_holder` was last known to have the piece too. Until there is one, this is when the piece was made."""
+    relayed_from: tuple[str, float] | None = None
+    """The origin and when its transfer was planned, while the latest word of another copy is that a relay brought this.
+
+    That shows only that the origin had the piece then. It may have been lost while the piece was on its way.
+    """
 
     def seen(self, holder: str, at_s: float) -> None:
         """Note that another node had the piece at `at_s`."""
         if at_s >= self.other_holder_s:
-            self.other_holder, self.other_holder_s = holder, at_s
+            self.other_holder, self.other_holder_s, self.relayed_from = holder, at_s, None
 
     def seen_alone(self) -> None:
         """Note that no other node is known to have the piece."""

@@ -26,3 +26,9 @@ On the first three hours of the reference day with churn (728 jobs), with this f
 | data moved | 7.58 TB | 7.73 TB |
 | wait, p95 | 3,148 s | 3,159 s |
 | CPU time of the simulation, one run each on a busy machine | 336 s | 390 s |
+
+**Found later.** A node took a relayed piece's arrival for proof that its origin still had it. So word of a loss that had been noticed before
+that arrival caused no spare, and the piece was alone for 75 minutes after all. At a station it was so even if the word came first. A piece now
+remembers when the transfer that brought it was planned, and any loss of its origin since then counts. The label of a stored piece has a new
+last field for that, `relayed_from`, and older labels are read as before. The tests are
+`test_a_piece_that_overtakes_word_of_the_loss_of_its_origin_gets_one_spare` and `test_a_station_sends_a_spare_of_a_relayed_piece_whose_origin_is_lost`.

@@ -48,3 +48,27 @@ def test_a_leader_that_wakes_deposed_sends_no_order_that_was_due(
         old.jobs.handle(old.jobs.controllers["a"], NodeChanged(maker))
     stage.run(1800)
     assert not stage.all("released", node=maker, step="cap")
+
+
+@pytest.mark.parametrize("has_third_leader", [False, True])
+def test_a_saved_attempt_does_not_give_way_to_one_that_an_earlier_leader_has_superseded(
+    tmp_path: Path, has_third_leader: bool
+) -> None:
+    """That leader's order to delete may still be on its way, and then neither attempt would be left."""
+    stage = Stage(tmp_path, early_and_late_capture("01:30"), shape="dense")
+    stage.until("saved", step="cap")
+    stage.run(2400)
+    first, wakes_s = stage.plan("a").tasks[0].output, stage.now_s + 2 * HOUR_S
+    stage.strike("pause", *sorted(stage.holders("a", "cap")), for_s=2 * HOUR_S)
+    stage.until("superseded", step="cap", attempt=first.attempt)
+    second = stage.plan("a").tasks[0].output
+    stage.run(wakes_s - 900 - stage.now_s)
+    stage.strike("reboot", stage.leader(), for_s=20)
+    stage.strike("pause", *sorted(stage.holders_by_piece(second, 1)[0]), for_s=HOUR_S)
+    stage.run(1800)
+    assert stage.plan("a").tasks[0].output == first
+    if has_third_leader:
+        stage.strike("reboot", stage.leader(), for_s=20)
+    stage.run(2 * HOUR_S)
+    assert not stage.all("superseded", step="cap", attempt=second.attempt)
+    stage.keeps_every_promise()

@@ -27,6 +27,7 @@ class Attempts:
         replaced = [task for task in old.tasks if task.output not in chosen]
         self.replaced = self.replaced.union(task.output for task in replaced) - chosen
         self.revival.given_up(replaced)
+        self.revival.chosen(chosen)
         return any(map(self._may_have_run, replaced))
 
     def supersede(self, plan: Plan, is_safe: Callable[[Output], bool]) -> list[Log]:
@@ -39,7 +40,8 @@ class Attempts:
         if not self.replaced:
             return []
         chosen = {task.output for task in plan.tasks}
-        saved = {o.step: o for o in chosen if o in self._telemetry.saved and o not in self._telemetry.cloudy}
+        sound = (o for o in chosen if o not in self._telemetry.cloudy and not self.revival.is_rescued(o))
+        saved = {output.step: output for output in sound if output in self._telemetry.saved}
         outputs = sorted(
             o
             for o in self.replaced - chosen - self._telemetry.cloudy.keys()

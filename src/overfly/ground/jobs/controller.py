@@ -116,7 +116,7 @@ class JobController:
         self._collection = Collection(live.job, fleet_state, self.telemetry, self._actions)
         self._setbacks = Setbacks(fleet_state, self.telemetry, record, self._actions)
         self._attempts = Attempts(fleet_state, self.telemetry)
-        self._attempts.revival.inherit(live.revivable)
+        self._attempts.revival.inherit(live.revivable, live.rescued)
         self._copies = Copies(fleet_state, live.job, self.telemetry, self._attempts)
         self._losses = Losses(fleet_state, self.telemetry)
         self._replanner = Replanner(
@@ -404,6 +404,7 @@ class JobController:
             reruns=live.reruns + (is_rerun and cause != "cloudy"),
             looks=self._replanner.retakes.to_save(),
             revivable=self._attempts.revival.to_save(plan),
+            rescued=self._attempts.revival.rescued,
             settled=live.settled | self._replanner.retakes.settled_by(plan, settle, self.record),
             revisions=live.revised(revision),
             replaced=live.replaced_by(plan, self.telemetry.runs(), self._fleet_state.fleet),

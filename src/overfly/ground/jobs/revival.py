@@ -7,7 +7,8 @@ again, so that a product never mixes two attempts of one step.
 
 That is tried to win time, and also when no repair can be found otherwise, since a capture's window may have closed. So
 the replaced attempts are saved with each plan. A new leader uses those only in place of outputs that are missing, for
-its predecessor may have superseded them since.
+its predecessor may have superseded them since. Its order to delete may even be on its way still, so no other attempt is
+ever superseded in favour of one that was *rescued* in this way.
 """
 
 from collections.abc import Collection, Iterable, Mapping
@@ -32,10 +33,19 @@ class Revival:
         self._given_up_s: dict[Output, float] = {}
         self._found: set[Output] = set()
         self._inherited: dict[Output, Task] = {}
+        self.rescued: dict[str, int] = {}
+        """As in `LiveJob.rescued`."""
 
-    def inherit(self, tasks: Iterable[Task]) -> None:
-        """Note that earlier leaders have replaced these tasks."""
-        self._inherited = {task.output: task for task in tasks}
+    def inherit(self, tasks: Iterable[Task], rescued: dict[str, int]) -> None:
+        """Note that earlier leaders have replaced these tasks, and have `rescued` those attempts."""
+        self._inherited, self.rescued = {task.output: task for task in tasks}, rescued
+
+    def chosen(self, outputs: Iterable[Output]) -> None:
+        """Note that a new plan has these attempts."""
+        self.rescued = self.rescued | {o.step: o.attempt for o in sorted(self._inherited.keys() & outputs)}
+
+    def is_rescued(self, output: Output) -> bool:
+        return self.rescued.get(output.step) == output.attempt
 
     def task(self, output: Output) -> Task | None:
         return self._tasks.get(output) or self._inherited.get(output)

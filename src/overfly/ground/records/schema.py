@@ -109,6 +109,8 @@ class LiveJob(Struct, frozen=True):
     """The attempts that repairs have replaced and that may yet be revived, without their outlines."""
     replaced: tuple[PlacedStep, ...] = ()
     """The latest attempts that repairs have replaced, oldest first. Their product may yet arrive and be accepted."""
+    rescued: dict[str, int] = {}
+    """The attempt of each step that was last taken up again although an earlier leader may have superseded it."""
 
     def revised(self, revision: Revision) -> tuple[Revision, ...]:
         """Return `revisions` with a new one, and without the oldest repairs if they are too many."""

@@ -62,16 +62,18 @@ class LargeProductTransfer:
         pieces = self._offered[station]
         while pieces:
             output, index = next(iter(pieces))
-            if index not in self._store.pieces(output) and not self._is_stored(output.job):
-                answer = await self._calls.ask_for_data(
-                    station, PIECE_WALL_S, math.inf, FetchPiece, output, index
-                )
-                if answer.code == 503:
-                    break
-                if answer.body is not None:
-                    self._take(station, answer.body)
+            is_wanted = index not in self._store.pieces(output) and not self._is_stored(output.job)
+            if is_wanted and not await self._fetch(station, output, index):
+                break
             del pieces[output, index]
         del self._offered[station]
+
+    async def _fetch(self, station: str, output: Output, index: int) -> bool:
+        """Fetch one piece, and return whether `station` has answered."""
+        answer = await self._calls.ask_for_data(station, PIECE_WALL_S, math.inf, FetchPiece, output, index)
+        if answer.body is not None:
+            self._take(station, answer.body)
+        return answer.code != 503
 
     async def _sum(self, output: Output, on_summed: Callable[[], None]) -> None:
         label, digest, size_bytes = self._store.label(output), hashlib.sha256(), 0

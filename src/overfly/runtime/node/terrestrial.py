@@ -46,6 +46,20 @@ class _Peer:
         self.task: asyncio.Task[None] | None = None
 
 
+def _write(writer: asyncio.StreamWriter, message: bytes) -> None:
+    if len(message) <= LONG_BYTES:
+        return writer.write(frame(message))
+    writer.write(len(message).to_bytes(LENGTH_BYTES))
+    _write_in_slices(writer, message)
+
+
+def _write_in_slices(writer: asyncio.StreamWriter, data: bytes | bytearray) -> None:
+    """Write a little at a time, since TLS copies each write and keeps buffers as large as the largest."""
+    for start in range(0, len(data), LONG_BYTES):
+        if not writer.is_closing():
+            writer.write(bytes(data[start : start + LONG_BYTES]))
+
+
 class Terrestrial:
     def __init__(
         self,
@@ -84,7 +98,7 @@ class Terrestrial:
                     peer.writer.transport.abort()
         elif peer.writer is not None and not peer.writer.is_closing():
             if peer.writer.transport.get_write_buffer_size() <= BACKLOG_BYTES:
-                peer.writer.write(frame(message))
+                _write(peer.writer, message)
         elif len(peer.waiting) <= BACKLOG_BYTES:
             peer.waiting += frame(message)
             if peer.task is None:
@@ -118,7 +132,7 @@ class Terrestrial:
             if not peer.writer.is_closing():
                 connection = peer.writer.get_extra_info("socket")
                 connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _USER_TIMEOUT_WALL_MS)
-                peer.writer.write(bytes(peer.waiting))
+                _write_in_slices(peer.writer, peer.waiting)
             peer.waiting.clear()
             await read_frame(reader, 0)  # The peer never sends, so this waits for the connection to end.
             peer.writer.transport.abort()
@@ -160,3 +174,4 @@ class Terrestrial:
                 return
             # Deliver in a loop callback, so that an exception in the core crashes the node and not just this task.
             asyncio.get_running_loop().call_soon(self._hear, sender, message)
+            del message  # A long one would otherwise stay in memory until the next has come.

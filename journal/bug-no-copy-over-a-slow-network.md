@@ -12,3 +12,5 @@ bytes of long messages as they come (`Calls.ask_for_data`). A fetched piece is n
 order between long and short messages, which no core relies on. It now asks for order within each kind, and that a short one does not wait.
 
 **Cost.** Up to twice the connections between stations, and another form of the reply to `FetchPiece`.
+The first form of the fix raised a station's peak in `tests/cluster/test_full_size.py` from 239 MB to 272, over that test's limit. Long messages
+are now written in slices and let go of at once, and a station gives large blocks back to the system. Two runs then peaked at 225 and 230 MB.

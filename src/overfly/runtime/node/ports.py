@@ -1,6 +1,7 @@
 """The ports of `model/ports.py`, implemented on a real clock, disk, radio and network."""
 
 import asyncio
+import ctypes
 import os
 import sys
 import traceback
@@ -128,11 +129,22 @@ class SatelliteProcessHost(ProcessHost):
         self.computer = OnBoardComputer(self, deployment.fleet, deployment.variation)
 
 
+def _give_back_large_blocks() -> None:
+    """Have the C library return each block of a megabyte or more to the system when it is freed.
+
+    It would otherwise keep the room of the pieces that have passed through, which small objects then split up.
+    """
+    mmap_threshold = -3  # The number of this setting, in glibc's malloc.h.
+    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
+        mallopt(mmap_threshold, 1 << 20)
+
+
 class StationProcessHost(ProcessHost):
     witness: Witness
 
     def __init__(self, deployment: Deployment, name: str, contacts: ContactPlan, steps: PlugIns) -> None:
         super().__init__(deployment, name, contacts)
+        _give_back_large_blocks()
         self.plug_ins = steps
         self.computer = OnBoardComputer(self, deployment.fleet, deployment.variation, apart=True)
         self.network = Terrestrial(

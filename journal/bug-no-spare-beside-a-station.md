@@ -11,3 +11,7 @@ the 75 minutes too.
 **The test** is `test_while_no_site_leads_though_one_of_the_holders_is_a_station`.
 
 **The cost** is idle time on links and lines during a long outage of ground control, and after a site's restart.
+
+**Found later.** A station sent spares only to control sites that it heard. While a fleet of three sites has no majority, it usually hears none,
+so the piece stayed alone. It now offers the spare to the other stations, one more every 15 minutes until one has taken it. The test is
+`test_by_a_station_that_hears_no_other_control_site`.

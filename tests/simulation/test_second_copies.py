@@ -222,6 +222,26 @@ def test_while_no_site_leads_though_one_of_the_holders_is_a_station(
     assert len(stage.holders("a", "cap")) >= 2
 
 
+@pytest.mark.parametrize("plain_down", [0, 1])
+def test_by_a_station_that_hears_no_other_control_site(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, plain_down: int
+) -> None:
+    shape = ALL_SHAPES["ground-slow-lines"]._replace(sites=3, stations=6)
+    monkeypatch.setitem(ALL_SHAPES, "three-sites-slow-lines", shape)
+    stage = Stage(tmp_path, early_and_late_capture("01:30"), shape="three-sites-slow-lines")
+    stage.run(HOUR_S)
+    fleet = stage.world.fleet
+    station = min(filter(fleet.is_station, stage.holders("a", "cap")))
+    others = [other.name for other in fleet.stations if other.name != station]
+    plain = [other for other in others if other not in fleet.sites]
+    stage.strike("reboot", *(other for other in others if other not in plain[plain_down:]), for_s=4 * HOUR_S)
+    stage.run(60)
+    stage.strike("dropout", *sorted(stage.holders("a", "cap") - {station}), for_s=300)
+    stage.run(2 * HOUR_S)
+    assert len(stage.holders("a", "cap")) in (2, 3)
+    stage.keeps_every_promise()
+
+
 def keepers(stage: Stage) -> set[str]:
     machines = stage.world.machines
     satellites = (node for node in stage.holders("a", "cap") if not stage.world.fleet.is_station(node))

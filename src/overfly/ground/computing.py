@@ -29,6 +29,8 @@ from overfly.satellite.worker import Worker
 
 LEADERLESS_S = 600
 """A station that has heard no leader for this long no longer counts on being told of a lost copy."""
+OFFER_S = 900
+"""How long a spare is offered to a station that may be down, before it is offered to the next one too."""
 
 
 class ComputingStation(StationCore, Worker):
@@ -170,7 +172,18 @@ class ComputingStation(StationCore, Worker):
                 site for site in self.membership.product_sites(holding.output.job) if site != self.host.name
             ]
             pieces = self.store.pieces(holding.output).items()
-            self._spread((held for index, held in pieces if index in holding.pieces), sites[:1])
+            for held in [held for index, held in pieces if index in holding.pieces]:
+                self._spread([held], sites[:1] or self._untried_stations(held)[:1])
+
+    def _untried_stations(self, held: Held) -> list[str]:
+        """Return where a spare may go while no control site is heard, leaving out those that have long been offered it.
+
+        Plain stations come first. They send heartbeats only to a leader, so their silence says nothing.
+        """
+        since_s = self.host.now() - OFFER_S
+        tried = {route.destination for route in held.source_routes if route.issued_s < since_s}
+        stations = sorted(self.fleet.stations, key=lambda station: station.control)
+        return [station.name for station in stations if station.name not in (self.host.name, *tried)]
 
     def send_spares_unasked(self) -> None:
         """Send a spare of each piece whose other holder may be lost.

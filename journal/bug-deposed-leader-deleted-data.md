@@ -17,7 +17,7 @@ the leader's plan counted as an old one.
 The other orders need no fence. Word of a job's end follows a write or a read of that end. Cancelled crosslinks are written first, and a
 schedule of passes carries its term. A probe, a sighting, and a request for a spare or a confirmation delete nothing.
 
-**The tests** are `tests/simulation/test_deposed_orders.py` and
+**The tests** are `tests/simulation/test_deposed_orders.py`, `test_an_attempt_of_a_later_revision_is_not_taken_for_one_that_was_replaced` and
 `test_an_attempt_is_not_superseded_by_one_that_was_saved_and_has_lost_a_holder_since`.
 
 **The cost** is one read of the records for each batch of such orders, which leave that much later.

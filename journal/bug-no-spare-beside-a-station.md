@@ -15,3 +15,7 @@ the 75 minutes too.
 **Found later.** A station sent spares only to control sites that it heard. While a fleet of three sites has no majority, it usually hears none,
 so the piece stayed alone. It now offers the spare to the other stations, one more every 15 minutes until one has taken it. The test is
 `test_by_a_station_that_hears_no_other_control_site`.
+
+**Still open.** Without a leader, spares are made and none is deleted. In a busy fleet with stores of 4 GB they filled every satellite's spare
+storage, many with three to seven holders, and a piece that was truly alone waited 8,778 s. A satellite cannot tell which spares are surplus, and the
+rest of its store may be booked for other jobs. `test_a_lone_piece_gets_a_spare_though_surplus_spares_have_come_first` is expected to fail.

@@ -351,6 +351,13 @@ def test_a_relay_needs_no_command_and_releases_a_piece_once_the_next_holder_has_
     assert b.is_confirmed_by(C) == ["released ortho"]
 
 
+@pytest.mark.parametrize("detours", [0, 1])
+def test_a_relay_reports_a_job_only_if_a_detour_of_it_waits_there(detours: int) -> None:
+    b, bundle = Bench(), relayed()
+    b.receives(A, DataBundle(bundle.piece, replace(bundle.source_route, detours=detours), bundle.data, 1))
+    assert sum(line.startswith("reported other") for line in b.until(SWEEP_S + 10)) == detours
+
+
 def test_an_input_is_released_only_once_its_reader_is_saved_and_the_origin_keeps_its_copy() -> None:
     b = after_the_usual_job()
     assert b.until(500) == []

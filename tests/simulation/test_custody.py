@@ -195,3 +195,19 @@ def test_a_piece_that_is_deleted_while_it_waits_for_the_radio_is_not_sent(tmp_pa
     store.release(store.of_job("a"))
     stage.run(300)
     assert len(stage.all("stored", attempt=1, **{"from": maker})) == 1
+
+
+@pytest.mark.xfail(
+    reason="Surplus spares fill the neighbours' spare storage while no site leads.", strict=True
+)
+def test_a_lone_piece_gets_a_spare_though_surplus_spares_have_come_first(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=20_000), shape="tight")
+    stage.until("booked")
+    fleet, machines, output = stage.world.fleet, stage.world.machines, stage.plan("a").tasks[0].output
+    stage.strike("reboot", *(station.name for station in fleet.stations), for_s=4 * 3600)
+    for core in (machines[satellite.name].core for satellite in fleet.satellites):
+        for piece, data in cut(Output("x", "cap", 1), bytes(4), 4, 400, {"cap": 1}, 9e4):
+            core.custody.spare_storage.add(core.store.take(piece, data, FAR_ORIGIN))
+    machines["s-000"].core.store.take(*cut(output, b"1", 1, 100, {"cap": 1}, 9e4)[0], FAR_ORIGIN)
+    stage.run(3 * 3600)
+    assert len(stage.holders("a", "cap")) >= 2

@@ -110,3 +110,13 @@ def test_an_input_stays_while_the_saved_output_of_its_reader_has_lost_a_holder()
     ground.hears(MERGER, saved=(PRODUCT,))
     ground.goes_down(MERGER)
     assert not ground.frees()
+
+
+def test_an_attempt_of_a_later_revision_is_not_taken_for_one_that_was_replaced() -> None:
+    ground, later = Owner(), recapture(2, 600).tasks[0].output
+    attempts = Attempts(ground.state, ground.telemetry)
+    _, report = ground.report(OTHER, holds=(Holding(later, (0, 1)),))
+    attempts.reported(report, PLAN)
+    assert not attempts.replaced
+    attempts.reported(report, recapture(3, 900))
+    assert attempts.replaced == {later}

@@ -65,11 +65,13 @@ def spawn(coroutine: Coroutine[Any, Any, T]) -> Future[T]:
     return outcome
 
 
-def _advance(coroutine: Coroutine[Any, Any, T], outcome: Future[T]) -> None:
+def _advance(coroutine: Coroutine[Any, Any, T], outcome: Future[T], _awaited: object = None) -> None:
     # This is not a closure: one that referred to itself would keep the result alive until the next garbage collection.
     try:
         awaited = coroutine.send(None)
     except StopIteration as stop:
         outcome.resolve(stop.value)
     else:
-        awaited.when_done(partial(_advance, coroutine, outcome))
+        # The future holds itself until it is settled. If it never is, the garbage collector may close the innermost
+        # coroutine first. That must not free the future, and with it the outer one, while the inner is still closing.
+        awaited.when_done(partial(_advance, coroutine, outcome, awaited))

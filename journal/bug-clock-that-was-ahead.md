@@ -11,5 +11,9 @@ heartbeat shows that it no longer is. The site with the wrong clock is then in t
 
 **Test.** `test_a_site_that_started_with_its_clock_ahead_leaves_no_harm_once_it_is_put_right`, in `tests/simulation/test_partial_cuts.py`.
 
+**A bug in the fix.** A plain station sends its heartbeats only to the leader. A site that had shut one out, and then lost the lead, never
+saw it put right, and dropped the pieces that it forwarded until its own restart. A site now forgets what it knew of plain stations'
+clocks when another leads: `test_a_site_that_no_longer_leads_hears_a_plain_station_whose_clock_was_put_right`.
+
 **Cost.** A new field in the heartbeat. A station whose clock is out by more than 10 mission seconds, and more than a second of wall time,
 counts as down.

@@ -7,6 +7,8 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from overfly.ground.network.messages import Offer, encode
+from overfly.model.plan import Output
 from tests.simulation.stage import Stage, chain
 
 HOUR_S = 3600
@@ -93,3 +95,20 @@ def test_a_site_that_started_with_its_clock_ahead_leaves_no_harm_once_it_is_put_
     stage.run(4 * HOUR_S)
     assert [record.status for record in stage.records()] == ["delivered"] * 5
     assert [event["caller"] for event in stage.all("rejected")] == [site]
+
+
+def test_a_site_that_no_longer_leads_hears_a_plain_station_whose_clock_was_put_right(tmp_path: Path) -> None:
+    """That station's heartbeats go only to the leader, so no other site would ever learn of the cure."""
+    stage, (first, *_) = led(tmp_path)
+    fleet, machines = stage.world.fleet, stage.world.machines
+    plain = next(station.name for station in fleet.stations if not station.control)
+    core, heartbeat = machines[plain].core, machines[plain].core.heartbeat
+    core.heartbeat = lambda: replace(heartbeat(), sent_s=stage.now_s + HOUR_S)
+    stage.until("rejected", caller=plain)
+    stage.isolate(first, for_s=1500)
+    stage.run(2000)
+    stage.strike("reboot", plain, for_s=300)
+    stage.run(HOUR_S)
+    assert stage.leader() != first
+    for site in fleet.sites:
+        assert machines[site].core.read(plain, encode(Offer(plain, Output("a", "cap", 1), (0,)))), site

@@ -149,6 +149,9 @@ class StationCore(Agent):
 
     def leader_changed(self) -> None:
         """Send a new leader the messages queued while there was none, and a report on each job with pieces here."""
+        if self.membership.leader != self.host.name:
+            # A plain station's heartbeats go only to the leader, so none would show that its clock was put right.
+            self._ahead &= set(self.fleet.sites)
         self.send_heartbeat()
         for _ in range(len(self._unsent)):
             self._tell_leader(self._unsent.popleft())

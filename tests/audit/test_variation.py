@@ -140,3 +140,30 @@ def test_a_slow_step_is_in_the_way_until_the_steps_that_it_pushed_back_have_run(
         draft.passes()
     else:
         draft.breaks(Rule.LATE, "was not logged while what it names was in the way")
+
+
+@pytest.mark.parametrize(
+    ("at_s", "node", "dropped", "is_excuse"),
+    [
+        (209, WORKER, {"kind": "store_full", "step": "mask"}, True),
+        (209, WORKER, {"kind": "step_dropped", "step": "mask"}, False),
+        (209, WORKER, {"kind": "store_full", "step": "cap"}, False),
+        (209, SPARE, {"kind": "store_full", "step": "mask"}, False),
+        (190, WORKER, {"kind": "store_full", "step": "mask"}, False),
+    ],
+    ids=["for room", "for another reason", "another step", "elsewhere", "earlier"],
+)
+def test_a_large_output_that_was_never_stored_excuses_a_job_only_if_it_found_no_room_there_and_then(
+    draft: Draft, at_s: float, node: str, dropped: dict[str, object], is_excuse: bool
+) -> None:
+    vary(draft, output_size=1.2)
+    for line in draft.events:
+        if line.get("step") == "mask" and "size_mb" in line:
+            line["size_mb"] = 720
+    make_late(draft)
+    held_up(draft, 209, LARGE_OUTPUT)
+    held_up(draft, at_s, {"job": "j", "attempt": 1, **dropped}, node)
+    if is_excuse:
+        assert draft.passes().figures["late"] == 1
+    else:
+        draft.breaks(Rule.LATE, "was not logged while what it names was in the way")

@@ -13,7 +13,15 @@ hour if a station is silent. Meanwhile the leader reviews the plan, and logs wha
 
 **Tests.** `tests/simulation/test_long_outages.py` and `tests/ground/jobs/test_giving_up.py`.
 
-**Cost.** A hopeless job may fail up to an hour later than it did, if the leader has just changed and a station is down. A product that
-is only on stations which stay silent for longer than that is still lost with its job.
+**Cost.** A hopeless job may fail up to an hour later than it did, if the leader has just changed and a station is down.
+
+**An hour was not enough.** The product landed while no site led, and what was in orbit expired. When a leader was back, the three stations that had the
+product were down for three hours, and the job failed after one. `ground/jobs/landings.py` now knows where a product may have landed. While two
+stations that may have it are silent, its job is kept for up to a week after its deadline (`absent_holders_s`), and with one for its full four hours.
+A station that returns has time to report. The test is `test_a_product_outlasts_the_silence_of_all_the_stations_that_have_it`. The cost is that a hopeless
+job stays under way for that week if it loses two such stations for good, unless it is cancelled.
+
+**What is left.** No wait can both end and outlast every silence. A job must end when a station is lost for good, and until the station is back the leader
+sees just the same as if it were. So a product whose last holder is silent for longer than these bounds is lost with its job.
 
 The story of the planted bug "write without the fence" needed a woken leader that gives its job up at once. It now turns the wait off, so that the fence alone is tested.

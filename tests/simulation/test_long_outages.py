@@ -29,3 +29,27 @@ def test_a_job_that_the_outage_has_ruined_is_named_by_a_failure_before_it_fails(
     stage.keeps_every_promise()
     assert [record.status for record in stage.records()] == ["failed", "failed"]
     assert not any("unknown" in record.reason for record in stage.records())
+
+
+def cut_off(stage: Stage, kind: Kind, stations: list[str], for_s: float) -> None:
+    if kind == "isolate":
+        stage.isolate(*stations, for_s=for_s)
+    else:
+        stage.strike(kind, *stations, for_s=for_s)
+
+
+@pytest.mark.parametrize("kind", ["reboot", "pause", "isolate"])
+def test_a_product_outlasts_the_silence_of_all_the_stations_that_have_it(tmp_path: Path, kind: Kind) -> None:
+    """It lands while no site leads, and all that was in orbit has expired by the time that one does."""
+    stage = Stage(tmp_path, chain(deadline_s=HOUR_S))
+    stage.until("computed")
+    sites, machines = stage.world.fleet.sites, stage.world.machines
+    keepers = machines[sites[0]].core.membership.product_sites("a")[:2]
+    stage.strike("pause", *(site for site in sites if site not in keepers), for_s=8 * HOUR_S)
+    stage.run(8 * HOUR_S - 60)
+    stations = (station.name for station in stage.world.fleet.stations)
+    cut_off(stage, kind, [name for name in stations if machines[name].core.store.of_job("a")], 3 * HOUR_S)
+    stage.run(2 * HOUR_S)
+    assert stage.ground_control.state.is_in_touch and not stage.record("a").ended
+    stage.keeps_every_promise()
+    assert stage.record("a").status == "delivered"

@@ -1,14 +1,19 @@
 """No job is given up while its product may be on the ground. `one_job.py` has the plan."""
 
+import math
+from collections.abc import Collection
+
+import pytest
 from msgspec.structs import replace
 
-from overfly.ground.jobs.events import Started, TimerFired
+from overfly.ground.jobs.controller import State
+from overfly.ground.jobs.events import Planned, Started, TimerFired
 from overfly.ground.network.messages import Heartbeat
 from overfly.model.plan import Refusal
 from overfly.model.policy import RepairPolicy
 from overfly.planning.refusals import OVERCOMMITTED
 from tests.ground.jobs.transcript import LIVE, RECORD, Transcript
-from tests.ground.one_job import DELIVERY, FLEET, RELAY, SITE, STATION
+from tests.ground.one_job import DELIVERY, FLEET, MERGER, RELAY, SITE, STATION
 
 POLICY = RepairPolicy()
 TOO_LATE_S = RECORD.due_s + POLICY.grace_s + 600
@@ -63,3 +68,62 @@ def test_a_product_that_was_on_the_ground_is_waited_for_while_its_station_restar
             job.saved()
     job.on(job.received(STATION, DELIVERY))
     assert job.on(job.received(SITE, DELIVERY)) == ["save delivered"]
+
+
+def while_silent(job: Transcript, silent: Collection[str], until_s: float = math.inf) -> float | None:
+    """Let the job's timers fire, and refuse its repairs. Return when it fails, or None if it lasts until `until_s`."""
+    while job.timer.at_s < until_s:
+        job.state.term.confirmed_s = job.clock.now_s = job.timer.at_s
+        for station in {station.name for station in FLEET.stations}.difference(silent):
+            job.state.membership.hear(Heartbeat(station, 0, job.clock.now_s))
+        said = job.on(TimerFired(job.timer.serial))
+        while job.controller.state is State.PLANNING:
+            said = job.on(Planned(Refusal("no route")))
+        if "save failed" in said:
+            return job.clock.now_s
+    return None
+
+
+def made_and_then_lost_from_orbit() -> Transcript:
+    job = Transcript(record=replace(RECORD, status="downlinking")).start()
+    job.at(1100)
+    job.loses(MERGER)
+    while job.controller.state is State.PLANNING:
+        job.planned(Refusal("no route"))
+    return job
+
+
+@pytest.mark.parametrize(
+    ("silent", "wait_s"),
+    [
+        ((), POLICY.keep_trying_s),
+        ((SITE,), POLICY.keep_trying_s),
+        ((STATION,), POLICY.grace_s),
+        ((STATION, SITE), POLICY.absent_holders_s),
+    ],
+)
+def test_only_a_product_that_two_silent_stations_may_have_keeps_its_job_beyond_the_grace(
+    silent: tuple[str, ...], wait_s: float
+) -> None:
+    failed_s = while_silent(made_and_then_lost_from_orbit(), silent)
+    assert 0 <= failed_s - RECORD.due_s - wait_s <= POLICY.retry_s
+
+
+def test_a_job_whose_product_was_never_made_waits_for_no_station() -> None:
+    job = Transcript().start()
+    assert while_silent(job, (STATION, SITE)) <= RECORD.due_s + POLICY.grace_s
+
+
+def test_a_station_that_is_back_has_time_to_report_the_product() -> None:
+    job = made_and_then_lost_from_orbit()
+    assert while_silent(job, (STATION, SITE), until_s=TOO_LATE_S) is None
+    assert "save failed" not in job.timer_fires()
+    job.on(job.received(STATION, DELIVERY))
+    assert job.on(job.received(SITE, DELIVERY)) == ["save delivered"]
+
+
+@pytest.mark.xfail(
+    reason="a silent station cannot be told from a lost one, and every job must end", strict=True
+)
+def test_a_product_is_not_given_up_while_its_last_holder_is_only_silent() -> None:
+    assert while_silent(made_and_then_lost_from_orbit(), (STATION,), until_s=TOO_LATE_S) is None

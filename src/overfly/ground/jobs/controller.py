@@ -25,6 +25,7 @@ from overfly.ground.jobs.attempts import Attempts
 from overfly.ground.jobs.collection import Collection
 from overfly.ground.jobs.commands import Commands
 from overfly.ground.jobs.copies import Copies
+from overfly.ground.jobs.landings import Landings
 from overfly.ground.jobs.losses import Losses
 from overfly.ground.jobs.replanning import Decision, GiveUp, Replanner
 from overfly.ground.jobs.setbacks import Setbacks
@@ -119,6 +120,8 @@ class JobController:
         self._attempts.revival.inherit(live.revivable, live.rescued)
         self._copies = Copies(fleet_state, live.job, self.telemetry, self._attempts)
         self._losses = Losses(fleet_state, self.telemetry)
+        self._landings = Landings(fleet_state, self.telemetry)
+        self._landings.follow(live.plan)
         self._replanner = Replanner(
             fleet_state,
             self.telemetry,
@@ -138,8 +141,6 @@ class JobController:
         """Whether the event that the controller was waiting for has come, and it has not yet chosen what to do next."""
         self._errors = 0
         """How many exceptions have cut that short since the job was last planned."""
-        self._on_ground_s = -math.inf
-        """When the whole product was last known to be on the ground."""
 
     @property
     def is_set_back(self) -> bool:
@@ -302,8 +303,8 @@ class JobController:
         self._has_unreviewed_change, self._timer = False, self._timer + 1
         if not state.term.is_open:
             return self._enter(State.RESIGNED)
-        is_on_ground = self.telemetry.is_product_on_ground(state)
-        self._on_ground_s = state.now_s if is_on_ground else self._on_ground_s
+        if is_on_ground := self.telemetry.is_product_on_ground(state):
+            self._landings.note_on_ground()
         if self._setbacks.notice_wait_on_ground(self.live, is_on_ground=is_on_ground):
             self._collection.confirm_again()  # The sites just blamed for the delay may have lost the product.
         if delivery := self._collection.delivery():
@@ -357,9 +358,7 @@ class JobController:
         self._end(replace(self.record, status="failed", reason=reason))
 
     def _sure_s(self) -> float:
-        """Return from when a product that no station reports is taken not to be on the ground."""
-        state = self._fleet_state
-        return max(state.informed_s, self._on_ground_s + state.fleet.policy.repair.absent_station_s)
+        return self._landings.sure_s(self.record, self.live)
 
     def _planned(self, event: events.Planned) -> None:
         asked, plan, live = self._asked, event.outcome, self.live
@@ -388,6 +387,7 @@ class JobController:
         live, chosen = self.live, {task.output for task in plan.tasks}
         self._copies.replan(live.plan, plan)
         self._losses.replan(live.plan, plan)
+        self._landings.follow(plan)
         runs = {run.output: run for run in live.runs + self.telemetry.runs() if run.output in chosen}
         before = set(live.plan.tasks)
         rebooked = [task.output for task in plan.tasks if task not in before]

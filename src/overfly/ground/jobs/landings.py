@@ -1,0 +1,79 @@
+"""Tells until when a job's product may be on the ground unheard of. The stations would delete it if the job failed.
+
+A station that is silent cannot be told from one that is gone for good, and every job must end. So each wait has a
+bound, which is longer the more there is to lose:
+
+| what is known | the job is not given up until |
+|---|---|
+| the leader is new, or has been out of touch | it has listened to the stations: see `FleetState.informed_s` |
+| the product was whole on the ground | `absent_station_s` after that |
+| a station at which it may have landed is silent | `grace_s` after the deadline, as for any job |
+| so is a second one, or a control site: the two may have its only copies | `absent_holders_s` after the deadline |
+"""
+
+import math
+
+from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.estimation.telemetry import JobTelemetry
+from overfly.ground.records.schema import LiveJob
+from overfly.model.job import JobRecord
+from overfly.model.plan import Plan
+
+
+class Landings:
+    """Where one job's product may have landed."""
+
+    def __init__(self, state: FleetState, telemetry: JobTelemetry) -> None:
+        self._state, self._telemetry, self._policy = state, telemetry, state.fleet.policy.repair
+        self._planned: set[str] = set()
+        """The nodes that any plan known to this leader has had make, pass on or keep the product."""
+        self._awaited: set[str] = set()
+        """The silent stations that may have had the product when that was last asked."""
+        self._on_ground_s = self._returned_s = -math.inf
+
+    def follow(self, plan: Plan) -> None:
+        product = plan.tasks[-1]
+        routes = (transfer.route for transfer in plan.transfers if transfer.output == product.output)
+        self._planned.update((product.node, *plan.sites), (hop.to for route in routes for hop in route))
+
+    def note_on_ground(self) -> None:
+        """Note that the stations have the whole product just now."""
+        self._on_ground_s = self._state.now_s
+
+    def sure_s(self, record: JobRecord, live: LiveJob) -> float:
+        """Return from when a product that no station reports is taken not to be on the ground."""
+        state, policy = self._state, self._policy
+        before, self._awaited = self._awaited, self._silent_holders(record, live)
+        if before - self._awaited:  # A station's heartbeat comes before its report.
+            self._returned_s = state.now_s
+        wait_s = policy.absent_holders_s if len(self._awaited) >= 2 else policy.grace_s
+        return max(
+            state.informed_s,
+            self._on_ground_s + policy.absent_station_s,
+            self._returned_s + state.wall(policy.listen_wall_s),
+            record.due_s + wait_s if self._awaited else -math.inf,
+        )
+
+    def _silent_holders(self, record: JobRecord, live: LiveJob) -> set[str]:
+        """Return the silent stations that may have the product.
+
+        A station keeps what it has passed on to the sites. So they count only beside one that may have had it first.
+        """
+        silent = self._state.unreachable_stations()
+        holders = {station for station in silent if self._has_reported(station)}
+        if not silent.isdisjoint(self._planned) and self._may_be_made(record, live, silent):
+            holders |= silent & self._planned
+        return holders | silent.intersection(self._state.fleet.sites) if holders else holders
+
+    def _has_reported(self, station: str) -> bool:
+        report = self._telemetry.stations.get(station)
+        return report is not None and bool(report.arrivals)
+
+    def _may_be_made(self, record: JobRecord, live: LiveJob, silent: set[str]) -> bool:
+        """Return whether the product has been made, or may have been without this leader's hearing of it."""
+        if record.status == "downlinking":
+            return True
+        tasks, cloudy = live.plan.tasks, self._telemetry.cloudy
+        if any(task.output in cloudy and task.output.step not in live.settled for task in tasks):
+            return False
+        return self._state.term.listening_s > record.submitted_s or tasks[-1].node in silent

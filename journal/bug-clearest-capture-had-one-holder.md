@@ -15,4 +15,10 @@ for a clearer look whose holders have just gone down, or have not yet reported t
 `test_a_new_leader_waits_for_word_of_the_clearest_capture_before_it_settles`. The test of the next best now erases both holders, as one is no longer enough.
 
 **Cost.** Such a capture's room is reserved until its job ends, so a tight fleet admits fewer of these jobs. Link time for each look that is kept, and room for two looks of a tile on two satellites each. The wait can make a job late after a fault.
-A look in the records has a new field, `holders`. A spare that reaches only a station is safe, but cannot be masked there.
+A look in the records has a new field, `holders`.
+
+**A spare at a station was of no use.** A pass is quicker than a crosslink, so some pieces of a look that was taken near a station had their only spare there, in
+seven of eleven trials. Nothing is sent up from a station. The look counted as saved, its satellite was lost 20 minutes later, and the job settled for a
+cloudier one. Now its satellite goes on offering a spare on crosslinks until another satellite has it, and ground control does not count a station among a
+look's holders. That costs link time for one more copy. The tests are `test_a_look_whose_spare_has_reached_only_a_station_still_outlasts_its_satellite` and
+`test_a_look_whose_only_other_copy_is_at_a_station_gets_a_spare_in_orbit`. A fleet without crosslinks has no second place in orbit for a look.

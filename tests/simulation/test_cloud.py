@@ -253,3 +253,15 @@ def test_a_cloudy_tile_that_a_restart_brings_back_is_not_used(tmp_path: Path) ->
     stage.keeps_every_promise()
     assert stage.all("kept", step="cap", attempt=1) and 1 in looks(stage)
     assert stage.all("delivered")[0]["attempts"]["cap"] not in looks(stage)
+
+
+def test_a_look_whose_spare_has_reached_only_a_station_still_outlasts_its_satellite(tmp_path: Path) -> None:
+    """It is taken during a pass. Nothing is sent up from a station, so the job could not settle for that copy."""
+    asked = asking(order(if_cloudy="deliver_best", lon=115), lat=-29, window=window(0, 5))
+    stage = under(tmp_path, {0: 50, 1: 60, 2: 100, 12: 100}, asked)
+    camera = stage.until("saved", step="cap", attempt=1)["node"]
+    assert any(stage.world.fleet.is_station(event["node"]) for event in stage.all("stored", step="cap"))
+    stage.run(1200)
+    stage.strike("dropout", camera, for_s=600)
+    stage.keeps_every_promise()
+    assert stage.all("delivered")[0]["attempts"]["cap"] == 1 == min(looks(stage), key=looks(stage).get)

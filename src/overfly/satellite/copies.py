@@ -10,7 +10,9 @@ piece's arrival, a custody signal, or a *sighting* that ground control passes on
 - the other holder has missed a contact with this satellite, and the ground is too far away to deal with that, or does
   not know of the piece since it is only being relayed;
 - it is on a detour, which ground control cannot follow, and must wait here for long;
-- this satellite has lost touch with its neighbours, so that a pass may be its last contact for hours; or
+- this satellite has lost touch with its neighbours, so that a pass may be its last contact for hours;
+- it is of a cloudy look that was taken here, and its other holder is a station, from which it cannot be sent up to be
+  masked; or
 - ground control says that it knows of no other holder.
 
 A failed contact casts no doubt on a piece that has reached a station, since ground control is in touch with those.
@@ -50,8 +52,13 @@ class CopyKeeper:
         store: Store,
         custody: Custody,
         has_never_left: Callable[[Output], bool],
+        is_look: Callable[[Output], bool],
     ) -> None:
-        """`has_never_left` tells whether an output was made here and never sent, and so has no second copy to lose."""
+        """`has_never_left` tells whether an output was made here and never sent, and so has no second copy to lose.
+
+        `is_look` tells whether it is a capture that was found too cloudy here, and that its job may settle for.
+        """
+        self._is_look = is_look
         self._host, self._fleet, self._has_never_left = host, fleet, has_never_left
         self._links, self._store, self._custody = links, store, custody
         self._stations = {GROUND, *(station.name for station in fleet.stations)}
@@ -112,7 +119,7 @@ class CopyKeeper:
             if held.other_holder_s < now_s - BELIEVE_S or self._custody.has_word_of_loss(held):
                 wanting.append(held)
             elif held.other_holder in self._stations:
-                continue
+                wanting += [held] if self._lacks_copy_in_orbit(held) else []
             elif (has_lost_touch and held.other_holder_s < now_s) or self._is_stranded(held):
                 wanting.append(held)
             elif self._links.is_still_unreachable(held.other_holder, held.other_holder_s):
@@ -121,6 +128,12 @@ class CopyKeeper:
             down = self._links.find(GROUND, now_s, 0.0, ())
             wanting += in_doubt if down is None or down[-1].end_s > now_s + NEAR_GROUND_S else ()
         return [h for h in wanting if not h.is_in_trail and not self._has_never_left(h.piece.output)]
+
+    def _lacks_copy_in_orbit(self, held: Held) -> bool:
+        """Return whether this is a piece of a look whose only other holder is a station that is still believed in."""
+        is_believed = held.other_holder_s >= self._host.now() - BELIEVE_S
+        is_at_station = held.other_holder in self._stations and not self._custody.has_word_of_loss(held)
+        return is_at_station and is_believed and self._is_look(held.piece.output)
 
     def _is_stranded(self, held: Held) -> bool:
         """Return whether a relayed piece must wait here for long on a detour, and no spare of it has been left yet."""
@@ -150,7 +163,9 @@ class CopyKeeper:
             waits_for = [other.route[0].to for other in held.source_routes if other.spare]
             if peer in waits_for:
                 room_mb -= held.piece.size_mb
-            elif held in offered or (waits_for and peer not in self._stations):
+            elif held in offered or (
+                self._lacks_copy_in_orbit(held) if peer in self._stations else waits_for
+            ):
                 continue
             elif held.piece.size_mb <= room_mb and self._store.holds(held):
                 room_mb -= held.piece.size_mb

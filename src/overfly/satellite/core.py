@@ -37,7 +37,9 @@ class SatelliteCore(Worker):
     def __init__(self, host: SatelliteHost, fleet: Fleet, contacts: ContactPlan) -> None:
         battery = Battery(host, fleet, contacts) if fleet.capabilities[host.name].power else None
         super().__init__(host, fleet, contacts, battery)
-        self._copies = CopyKeeper(host, fleet, self.links, self.store, self.custody, self._has_never_left)
+        self._copies = CopyKeeper(
+            host, fleet, self.links, self.store, self.custody, self._has_never_left, self._is_look
+        )
         self._signer = Signer(host, on_ground=False)
         self._camera = Unit(host, Camera(host, fleet, Imager(fleet), self._supply, self))
         self._damaged_s = float(host.disk.label(_ALARMS, "damaged") or "-inf")
@@ -100,6 +102,10 @@ class SatelliteCore(Worker):
         return (
             assignment is not None and assignment.has_never_left(output) and output not in assignment.cloudy
         )
+
+    def _is_look(self, output: Output) -> bool:
+        assignment = self._assignments.get(output.job)
+        return assignment is not None and output in assignment.cloudy
 
     def surplus(self, release: Release, assignment: Assignment) -> list[Held]:
         return self._copies.surplus(release, assignment)

@@ -3,10 +3,11 @@
 from msgspec.structs import replace
 
 from overfly.ground.jobs.events import Reported
+from overfly.ground.network.messages import StationReport
 from overfly.model.messages import Holding, Run
 from overfly.model.plan import Refusal
 from tests.ground.jobs.transcript import LIVE, Transcript, recapture
-from tests.ground.one_job import CAMERA, CAPTURE, FLEET, JOB, PLAN, PRODUCT
+from tests.ground.one_job import CAMERA, CAPTURE, FLEET, JOB, PLAN, PRODUCT, STATION
 
 LIMITED = replace(
     JOB, steps=(replace(JOB.steps[0], max_cloud_percent=20), *JOB.steps[1:]), if_cloudy="deliver_best"
@@ -37,3 +38,13 @@ def test_a_new_capture_in_place_of_the_clearest_look_keeps_its_limit() -> None:
     job.planned(recapture(2, delay_s=1800))
     job.saved()
     assert job.controller.live.cloud_limit("cap").most_percent == 20
+
+
+def test_a_look_whose_only_other_copy_is_at_a_station_gets_a_spare_in_orbit() -> None:
+    """Nothing is sent up from a station, so the job could not settle for that copy."""
+    job, whole = out_of_looks(), (Holding(CAPTURE, (0, 1)),)
+    job.planned(recapture(2, delay_s=9000))
+    job.saved()
+    job.at(2400)
+    job.on(StationReport(STATION, "a", 2400, (), spares=whole))
+    assert "spare to camera" in job.hears(CAMERA, revision=2, holds=whole)

@@ -110,13 +110,16 @@ class Copies:
     def _seen(self, output: Output) -> dict[int, dict[str, float]]:
         """Return the holders of each piece of `output`, each with the time of its report.
 
-        Where lines are not limited, stations count as one.
+        Where lines are not limited, stations count as one. They do not count for a cloudy look that could have a spare
+        in orbit, since only a satellite can mask it if the job settles for it.
         """
         seen: dict[int, dict[str, float]] = {}
         for node, report in self._reports():
             for piece in report.held.get(output, ()):
                 seen.setdefault(piece, {})[node] = report.at_s
-        on_ground = {} if self._state.fleet.ground else self._telemetry.on_ground(self._state)
+        fleet = self._state.fleet
+        is_for_orbit = output in self._telemetry.cloudy and fleet.most_terminals > 0
+        on_ground = {} if fleet.ground or is_for_orbit else self._telemetry.on_ground(self._state)
         for piece in on_ground.get(output, ()):
             seen.setdefault(piece, {})[GROUND] = self._state.now_s
         return seen

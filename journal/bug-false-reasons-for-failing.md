@@ -9,7 +9,7 @@ unknown". One whose output was too large for any store named six healthy nodes.
 beside it only if one of them has had trouble.
 
 The new test also showed a mistake in `overfly check`. It took a `large_output` for no excuse if the output had found no room at all, and so was
-never stored. Such an event now counts if that step was dropped as `store_full` on that node at that moment.
+never stored. Such an event now counts if that step was dropped as `store_full` on that node at that moment. `tests/audit/test_variation.py` shows that nothing less counts.
 
 **Tests.** `test_a_job_whose_clearest_capture_cannot_come_down_fails_for_cloud` and `test_a_job_that_fails_for_an_oversize_output_says_so_and_names_no_node`.
 

@@ -11,5 +11,8 @@ is not on the ground. Such an event stops any test or swarm seed at once, and `o
 
 **Tests.** `test_the_longest_chain_costs_a_repair_and_not_the_leader_when_its_satellite_is_lost`, and `tests/simulation/test_internal_errors.py`.
 
-**Cost.** A new kind of `failure`. The history of a job that has had three errors lists no steps. An exception in admission, or in a new leader's reading of the records,
-still ends the leader.
+**Cost.** A new kind of `failure`. The history of a job that has had three errors lists no steps. An exception in a new leader's reading of the records still ends it,
+since it could not tell what the job has reserved.
+
+**Admission.** An exception there refuses that job, with a reason, and is logged in the same way: `test_a_job_whose_admission_raises_is_refused`. Once the job's plan
+is committed, it still ends the leader, as only the records can tell whether the job was saved. No input is known that raises in either place.

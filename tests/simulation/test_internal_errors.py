@@ -5,8 +5,10 @@ from pathlib import Path
 
 import pytest
 
+from overfly.ground.admission import admissions
 from overfly.ground.jobs.controller import JobController
 from overfly.ground.jobs.vacating import Vacating
+from overfly.model.job import Job
 from tests.simulation.stage import Stage, chain
 from tests.swarm.trial import raise_internal_error
 
@@ -66,6 +68,16 @@ def test_a_job_that_cannot_be_closed_harms_no_other(tmp_path: Path, monkeypatch:
     stage.listeners.remove(raise_internal_error)
     stage.run(3 * 3600)
     assert len(stage.all("failure", kind="internal_error")) == len(stage.all("delivered")) == 2
+
+
+def test_a_job_whose_admission_raises_is_refused(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    def faulty(job: Job, *_: object) -> None:
+        if job.key == "a":
+            raise RecursionError("planted")
+
+    monkeypatch.setattr(admissions, "refusal_unplanned", faulty)
+    stage = judged(Stage(tmp_path, chain("a"), chain("b", lon=20)))
+    assert "an error in Overfly itself (RecursionError)" in stage.all("refused", job="a")[0]["reason"]
 
 
 def test_any_other_test_stops_at_such_an_error(tmp_path: Path, plant: Plant) -> None:

@@ -7,6 +7,7 @@ While admission is paused, every new job is refused. Sending an admitted job aga
 """
 
 import math
+import traceback
 from collections.abc import Iterator
 from functools import partial
 from statistics import median_high
@@ -19,11 +20,11 @@ from overfly.ground.admission.limits import AdmittedJob, AnalystLimits, OverLimi
 from overfly.ground.admission.submissions import Submissions
 from overfly.ground.admission.unservable import refusal_unplanned
 from overfly.ground.estimation.fleet_state import FleetState
-from overfly.ground.jobs.runner import JobRunner
+from overfly.ground.jobs.runner import FRAMES_LOGGED, JobRunner
 from overfly.ground.planner_queue import PlannerQueue, Priority
 from overfly.ground.records.registry import Registry
 from overfly.ground.records.schema import LiveJob
-from overfly.ground.records.writer import FencedWriter
+from overfly.ground.records.writer import Deposed, FencedWriter
 from overfly.ground.repeats import answer_repeat
 from overfly.model.errors import Unavailable
 from overfly.model.history import Revision
@@ -69,6 +70,10 @@ class Admissions:
             return await self._limits.dry_run(who, job, received_s, partial(self._quote, job))
         except OverLimit as over:
             return self._refusal(over)
+        except (Deposed, Unavailable):
+            raise
+        except Exception as error:
+            return self._refusal(self._refusal_for(error, job))
 
     async def _decide(self, job: Job, first_s: float, received_s: float, who: Principal) -> Answer:
         if record := await self._registry.shown(job.key):
@@ -80,6 +85,22 @@ class Admissions:
             return await self._limits.submission(who, job, received_s, admit)
         except OverLimit as over:
             return await self._refuse(job, over)
+        except (Deposed, Unavailable):
+            raise
+        except Exception as error:
+            if job.key in self._ledger.held:
+                raise  # The job may be in the records. Only a new leader can tell, by reading them.
+            return await self._refuse(job, self._refusal_for(error, job))
+
+    def _refusal_for(self, error: Exception, job: Job) -> Refusal:
+        """Log a bug that one job has met, and refuse that job. Its client's next try would end the next leader too."""
+        detail = "".join(traceback.format_exception(error, limit=-FRAMES_LOGGED))
+        self._host.log(
+            "failure", kind="internal_error", about=[self._host.name], jobs=[job.key], detail=detail
+        )
+        return Refusal(
+            f"an error in Overfly itself ({type(error).__name__}); the control site's log says more"
+        )
 
     async def _admit(
         self, job: Job, first_s: float, received_s: float, who: Principal, start_s: float

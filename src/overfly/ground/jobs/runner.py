@@ -37,7 +37,7 @@ from overfly.model.ports import SiteHost
 from overfly.model.trail import Act
 from overfly.planning.problem.storage import HeldStorage
 
-_FRAMES = 8
+FRAMES_LOGGED = 8
 """How many of an exception's innermost frames are logged."""
 
 
@@ -142,7 +142,7 @@ class JobRunner:
         key, site = controller.record.key, self._host.name
         self._errors[key] += 1
         if self._errors[key] <= self._state.fleet.policy.repair.max_errors:
-            detail = "".join(traceback.format_exception(error, limit=-_FRAMES))
+            detail = "".join(traceback.format_exception(error, limit=-FRAMES_LOGGED))
             self._host.log("failure", kind="internal_error", about=[site], jobs=[key], detail=detail)
             self._incidents.alarm("internal_error", [site], [key], site, self._host.now())
 

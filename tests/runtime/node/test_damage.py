@@ -1,5 +1,6 @@
 """Whatever happens to a disk's files, it gives back what was written or nothing, and says when it has lost some."""
 
+import errno
 import os
 import random
 import shutil
@@ -8,11 +9,14 @@ import time
 from collections.abc import Callable
 from contextlib import closing, suppress
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
 from overfly.model.inventory import Damaged
 from overfly.model.ports import DAMAGE
+from overfly.runtime.node import salvage
+from overfly.runtime.node.database import DAMAGE_FOUND, SET_ASIDE, open_from_outside
 from overfly.runtime.node.disk import LARGE_BYTES, DiskReader, SqliteDisk
 
 Written = dict[tuple[str, str], bytes]
@@ -98,6 +102,41 @@ def test_damage_to_a_stopped_disk_loses_nothing_unsaid(killed: tuple[Path, Writt
             alarms += disk.label(DAMAGE, DAMAGE) is not None
         shutil.rmtree(folder)
     assert alarms > 20
+
+
+@pytest.mark.parametrize("bad_reads", [1, 5, 20])
+def test_read_errors_during_a_salvage_lose_no_row(
+    killed: tuple[Path, Written], tmp_path: Path, monkeypatch: pytest.MonkeyPatch, bad_reads: int
+) -> None:
+    """SQLite reports a device's read error as a malformed database. These begin once the files have been copied."""
+    folder, pread = shutil.copytree(killed[0], tmp_path / "node"), os.pread
+    (folder / DAMAGE_FOUND).write_text("it gave a read error")
+    fails = iter([True] * bad_reads)
+
+    def open_on_a_bad_device(path: Path) -> sqlite3.Connection:
+        assert path.name == SET_ASIDE
+        db = open_from_outside(path)
+
+        def execute(query: str, values: tuple) -> sqlite3.Cursor:
+            if next(fails, False):
+                raise sqlite3.DatabaseError("database disk image is malformed")
+            return db.execute(query, values)
+
+        return SimpleNamespace(execute=execute, close=db.close)
+
+    def read_on_a_bad_device(*place: int) -> bytes:
+        if next(fails, False):
+            raise OSError(errno.EIO, "Input/output error")
+        return pread(*place)
+
+    monkeypatch.setattr(salvage, "open_from_outside", open_on_a_bad_device)
+    monkeypatch.setattr(os, "pread", read_on_a_bad_device)
+    disk = None
+    while disk is None:
+        with suppress(OSError):
+            disk = SqliteDisk(folder)
+    with closing(disk):
+        assert labels_of(disk) == killed[1]
 
 
 def test_damage_to_a_running_disk_changes_no_answer(tmp_path: Path) -> None:

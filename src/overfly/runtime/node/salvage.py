@@ -2,8 +2,12 @@
 
 The old database is set aside, with any blob files that no row refers to any more. They replace whatever an earlier
 salvage set aside. Nothing is removed until the new database is durable, so an interrupted salvage is simply done again.
+
+SQLite reports a device's read error as it does damage, but such an error may pass. So the rows are gathered again until
+no more turn up, and the salvage is interrupted if the files then cannot be read.
 """
 
+import os
 import shutil
 import sqlite3
 from collections.abc import Iterable, Iterator
@@ -37,6 +41,7 @@ _PAGE_COUNT = slice(28, 32)
 If the count is 0, SQLite uses the size of the file instead.
 """
 _FILES = (DATABASE, WAL, WAL_INDEX)
+_READ_BYTES = 1 << 20
 
 
 def salvage(folder: Path, finding: str) -> None:
@@ -53,9 +58,13 @@ def salvage(folder: Path, finding: str) -> None:
     files = {path.name for path in (folder / BLOBS).iterdir()}
     with _replacement(folder) as new:
         _mend_first_page(aside / DATABASE)
-        with closing(open_from_outside(aside)) as old:
-            _fill(new, (b for b in _intact_blobs(old, aside) if b[0].file is None or b[0].file in files))
-        (kept,) = new.execute("SELECT count(*) FROM blobs WHERE bucket != ?", (DAMAGE,)).fetchone()
+        kept, kept_before = -1, -2
+        while kept > kept_before:
+            with closing(open_from_outside(aside)) as old:
+                _fill(new, (b for b in _intact_blobs(old, aside) if b[0].file is None or b[0].file in files))
+            _read_through(aside)
+            kept_before = kept
+            (kept,) = new.execute("SELECT count(*) FROM blobs WHERE bucket != ?", (DAMAGE,)).fetchone()
         _fill(new, [(damage_row(finding, kept), b"")])
         unnamed = files - {file for (file,) in new.execute("SELECT file FROM blobs")}
     for name in unnamed:
@@ -85,6 +94,14 @@ def _replacement(folder: Path) -> Iterator[sqlite3.Connection]:
 def _fill(db: sqlite3.Connection, blobs: Iterable[tuple[Row, bytes | None]]) -> None:
     rows = ((*row, data) for row, data in blobs)
     db.executemany("INSERT OR REPLACE INTO blobs VALUES (?, ?, ?, ?, ?, ?)", rows)
+
+
+def _read_through(folder: Path) -> None:
+    """Read all of the database in `folder`, and so raise `OSError` if the device gives errors."""
+    for path in (folder / name for name in (DATABASE, WAL) if (folder / name).exists()):
+        with path.open("rb") as file:
+            for offset in range(0, path.stat().st_size, _READ_BYTES):
+                os.pread(file.fileno(), _READ_BYTES, offset)
 
 
 def _mend_first_page(path: Path) -> None:

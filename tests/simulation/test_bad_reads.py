@@ -13,7 +13,7 @@ from overfly.model import fleet
 from overfly.model.errors import Unreadable
 from overfly.model.ports import PARTS, PIECES, PRODUCTS
 from overfly.simulation.disk import MemoryDisk
-from tests.simulation.stage import Stage, chain, job
+from tests.simulation.stage import Stage, chain, early_and_late_capture, job
 from tests.simulation.test_readiness import until_ready
 
 HOUR_S = 3600
@@ -157,3 +157,18 @@ def test_a_piece_that_stays_unreadable_is_given_up_in_the_end(tmp_path: Path, fa
     stage.run(UNREADABLE_WALL_S * camera.speed + 600)
     assert all(e["t"] > first_s + HOUR_S for e in stage.all("released", why="corrupt"))
     assert stage.all("delivered") or stage.until("delivered")
+
+
+def test_a_capture_that_cannot_be_taken_again_outlasts_hours_of_read_errors_at_every_holder(
+    tmp_path: Path, failing: list
+) -> None:
+    stage = Stage(tmp_path, early_and_late_capture("02:00"))
+    attempt = stage.until("saved", step="cap")["attempt"]
+    stage.run(600)
+    failing.append(lambda _, bucket, key: bucket == PIECES)
+    stage.until("released", step="cap", why="corrupt")
+    stage.run(HOUR_S)
+    assert not stage.holders("a", "cap")
+    failing.clear()
+    stage.run(6 * HOUR_S)
+    assert [event["attempts"]["cap"] for event in stage.all("delivered")] == [attempt]

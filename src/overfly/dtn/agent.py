@@ -30,7 +30,7 @@ class Agent(CustodyOwner):
         self.router = Router(fleet, contacts)
         self.bookings = Bookings(host, fleet, contacts.bookable_antennas.get(host.name, 1))
         self.links = Links(host, self.router, self.bookings)
-        self.store = Store(host, self._report_corrupt_piece, self.readable_again)
+        self.store = Store(host, self._report_corrupt_piece, self.readable_again, self._piece_is_back)
         self.custody = Custody(host, fleet, self.links, self.store, self)
         address = GROUND if fleet.is_station(host.name) else host.name
         self.forwarder = Forwarder(host, self.links, address, self.read_control_bundle)
@@ -49,8 +49,12 @@ class Agent(CustodyOwner):
         self.host.log("failure", kind="damaged", about=[self.host.name], jobs=[], reason=reason)
 
     def _report_corrupt_piece(self, held: Held) -> None:
-        self.report_damage("A piece did not match its checksum, and was deleted.")
+        self.report_damage("A piece did not match its checksum or stayed unreadable, and was given up.")
         self.corrupted(held)
+
+    def _piece_is_back(self, held: Held) -> None:
+        self.arrived(held)
+        self.kept(held)
 
     def readable_again(self) -> None:
         """Go on with what was waiting for a piece that could not be read."""
@@ -114,4 +118,4 @@ class Agent(CustodyOwner):
 
     @abstractmethod
     def corrupted(self, held: Held) -> None:
-        """Handle the loss of a piece that failed its checksum. It has already been deleted."""
+        """Handle the loss of a piece that failed its checksum or stayed unreadable. It has left the store."""

@@ -4,7 +4,8 @@ The event log must never claim more than is true, so `stored` is logged after th
 delete. Deletes are not synced, because a piece that comes back after a crash is simply freed again.
 
 A piece is deleted if its bytes are wrong, but not for an error in reading them, which may pass. It is then read again
-and again, and counts as corrupt only once the errors have gone on for a long time.
+and again. Once the errors have gone on for a long time it is *set aside*: it counts as lost, so that its job goes on
+without it, but its bytes stay until the job ends or another copy comes. If they can be read after all, it is back.
 
 A piece must be transferred within one contact. If a slow host finishes writing a received piece only after the
 driver's deadline, the store discards the piece as if it had never arrived. One reading of the clock serves both for
@@ -65,8 +66,8 @@ _decode = msgpack.Decoder(Held).decode
 _SCRUB_BYTES = 8_000_000
 """How many bytes a scrub reads before it lets the node's other work run."""
 UNREADABLE_S, UNREADABLE_WALL_S = 1800, 120
-"""How long a piece must have been unreadable to be given up. The longer of the two times applies."""
-_READ_AGAIN_WALL_S = 0.25
+"""How long a piece must have been unreadable to be set aside. The longer of the two times applies."""
+_READ_AGAIN_WALL_S, _READ_ASIDE_WALL_S = 0.25, 2.0
 _NO_PIECES: dict[int, Held] = {}
 
 
@@ -111,13 +112,18 @@ def log_span(
 
 class Store:
     def __init__(
-        self, host: Host, on_corrupt: Callable[[Held], None], on_readable: Callable[[], None] = lambda: None
+        self,
+        host: Host,
+        on_corrupt: Callable[[Held], None],
+        on_readable: Callable[[], None] = lambda: None,
+        on_back: Callable[[Held], None] = lambda _: None,
     ) -> None:
-        """`on_readable` is called when a piece that could not be read can be again."""
+        """`on_readable` is called when a piece that could not be read can be again, `on_back` if it was set aside."""
         self._host = host
         self._disk = host.disk
-        self._on_corrupt, self._on_readable = on_corrupt, on_readable
+        self._on_corrupt, self._on_readable, self._on_back = on_corrupt, on_readable, on_back
         self._unreadable: set[Held] = set()
+        self._aside: dict[tuple[Output, int], Held] = {}
         self._serial = 0
         self.jobs: dict[str, dict[Output, dict[int, Held]]] = {}
         self.used_mb = 0.0
@@ -249,7 +255,7 @@ class Store:
         """Return the piece's bytes, or None if they cannot be read. If they fail their checksum, release it too."""
         if (data := self.read_unchecked(held)) is None or is_intact(held.piece, data):
             return data
-        self._give_up(held)
+        self._give_up(held, self._delete)
         return None
 
     def read_unchecked(self, held: Held) -> bytes | None:
@@ -277,13 +283,40 @@ class Store:
         else:
             self._unreadable.remove(held)
             if self.holds(held):
-                self._give_up(held)
+                self._give_up(held, self._set_aside)
 
-    def _give_up(self, held: Held) -> None:
+    def _give_up(self, held: Held, dispose: Callable[[Held], None]) -> None:
         self._log_runs("released", [held], why="corrupt")
-        self.remove([held])
+        self._unindex(held)
+        dispose(held)
         self._host.log("failure", kind="corrupt", about=[self._host.name], jobs=[held.job])
         self._on_corrupt(held)
+
+    def _set_aside(self, held: Held) -> None:
+        self._aside[held.piece.output, held.piece.index] = held
+        host = self._host
+        host.at(host.now() + _READ_ASIDE_WALL_S * host.speed, lambda: self._read_aside(held))
+
+    def _read_aside(self, held: Held) -> None:
+        piece = held.piece
+        if self._aside.get((piece.output, piece.index)) is not held:
+            return
+        del self._aside[piece.output, piece.index]
+        if self._host.now() > piece.expires_s:
+            return self._delete(held)
+        try:
+            data = self._disk.get(PIECES, held.key) or b""
+        except Unreadable:
+            return self._set_aside(held)
+        if not is_intact(piece, data):
+            return self._delete(held)
+        self.used_mb -= piece.size_mb
+        self._index(back := Held(held.key, piece, True, []))
+        back.seen_alone()
+        self.relabel(back)
+        self._disk.sync()
+        self._log_runs("stored", [back], **{"from": None})
+        self._on_back(back)
 
     def read_whole(self, output: Output) -> bytes | None:
         """Return the output's bytes, or None if a piece is missing or corrupt."""
@@ -311,16 +344,27 @@ class Store:
     def remove(self, pieces: Iterable[Held]) -> None:
         """Delete pieces without logging it, because they were logged as released or have moved to another bucket."""
         for held in pieces:
-            piece = held.piece
-            outputs = self.jobs[piece.output.job]
-            siblings = outputs[piece.output]
-            del siblings[piece.index]
-            if not siblings:
-                del outputs[piece.output]
-                if not outputs:
-                    del self.jobs[piece.output.job]
-            self.used_mb -= piece.size_mb
-            self._disk.delete(PIECES, held.key)
+            self._unindex(held)
+            self._delete(held)
+
+    def release_job(self, job: str) -> None:
+        """Release all the pieces of a job that has ended, and delete those that were set aside."""
+        self.release(self.of_job(job))
+        for place in [place for place, held in self._aside.items() if held.job == job]:
+            self._delete(self._aside.pop(place))
+
+    def _unindex(self, held: Held) -> None:
+        output = held.piece.output
+        outputs = self.jobs[output.job]
+        del outputs[output][held.piece.index]
+        if not outputs[output]:
+            del outputs[output]
+            if not outputs:
+                del self.jobs[output.job]
+
+    def _delete(self, held: Held) -> None:
+        self.used_mb -= held.piece.size_mb
+        self._disk.delete(PIECES, held.key)
 
     def _put(self, piece: Piece, data: bytes, source_route: SourceRoute | None, source: str = "") -> Held:
         held = self.pieces(piece.output).get(piece.index)
@@ -340,6 +384,8 @@ class Store:
 
     def _index(self, held: Held) -> None:
         output = held.piece.output
+        if self._aside and (replaced := self._aside.pop((output, held.piece.index), None)):
+            self._delete(replaced)
         self.jobs.setdefault(output.job, {}).setdefault(output, {})[held.piece.index] = held
         self.used_mb += held.piece.size_mb
 

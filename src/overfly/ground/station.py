@@ -172,7 +172,7 @@ class StationCore(Agent):
                     return
                 self._accept_product(job, delivery)
         self._repeat_s.pop(job, None)
-        self.store.release(self.store.of_job(job))
+        self.store.release_job(job)
 
     def _accept_product(self, job: str, delivery: Delivery) -> None:
         if self.host.name in self.fleet.sites:

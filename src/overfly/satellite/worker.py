@@ -173,7 +173,7 @@ class Worker(Agent):
     def _end(self, job: str) -> None:
         """Stop the job's tasks, and release all its pieces."""
         self._stop(job)
-        self.store.release(self.store.of_job(job))
+        self.store.release_job(job)
 
     def _stop(self, job: str) -> None:
         self._ended_s[job] = self._last_ends_s[job] = self.host.now()

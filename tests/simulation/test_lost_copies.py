@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from overfly.ground.network import messages as msg
+from overfly.model import fleet
 from overfly.simulation.machine import Machine
 from overfly.simulation.terrestrial import Terrestrial
 from tests.simulation.stage import Stage, chain, job
@@ -78,6 +79,27 @@ def test_a_copy_is_waited_for_as_long_as_its_bytes_keep_coming(
     stage.strike("dropout", erased, for_s=1)
     stage.until("stored", node=erased)
     assert len(late) == 1
+
+
+def test_a_large_product_is_collected_from_a_plain_station_over_a_slow_network(
+    tmp_path: Path, lost: list[Loses], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Each piece takes a second of wall time to cross. Only the leader gets that station's heartbeats."""
+    monkeypatch.setattr(fleet, "LARGE_REAL_MB", 0)
+    stage, late = Stage(tmp_path, job("a", ("cap", "capture"), size_mb=500, lon=-80)), []
+
+    def is_slow(sender: str, station: str, message: msg.Message) -> bool:
+        if has_bytes(message) and sender not in stage.world.fleet.sites:
+            late.append(station)
+            machine = stage.world.machines[station]
+            machine.at(stage.now_s + machine.speed, lambda: machine.core.hear(sender, msg.encode(message)))
+            return True
+        return False
+
+    lost.append(is_slow)
+    stage.until("delivered")
+    assert set(late) - {stage.leader()}
+    stage.keeps_every_promise()
 
 
 def test_lost_messages_about_one_product_hold_up_no_other(tmp_path: Path, lost: list[Loses]) -> None:

@@ -224,14 +224,13 @@ class StationCore(Agent):
         ]
 
     def _serve_piece(self, request: msg.FetchPiece) -> None:
+        self._send_data(request, self._answer_for_piece(request))
+
+    def _answer_for_piece(self, request: msg.FetchPiece) -> Answer:
         held = self.store.pieces(request.output).get(request.index)
-        data = self.store.read(held) if held else None
-        if held is None or data is None:
-            return self.calls.reply(request, Answer(404))
-        self._send_data(
-            request,
-            Answer(200, body=msg.encode(msg.Forward(self.host.name, held.piece, data, self.host.now()))),
-        )
+        if held is None or (data := self.store.read(held)) is None:
+            return Answer(404)
+        return Answer(200, body=msg.encode(msg.Forward(self.host.name, held.piece, data, self.host.now())))
 
     def send_product(self, request: msg.Fetch) -> None:
         self._send_data(request, self.products.answer(request))

@@ -162,5 +162,5 @@ class Calls:
         return False
 
     def give_up_on_unreachable(self) -> None:
-        for call_id in [i for i, (site, _) in self.pending.items() if not self._membership.hears(site)]:
+        for call_id in [i for i, (site, _) in self.pending.items() if self._membership.misses(site)]:
             self.replied(Reply(call_id, UNSURE))

@@ -114,6 +114,10 @@ class Membership:
     def hears(self, station: str) -> bool:
         return self._is_recent(self._heard_s.get(station, -math.inf))
 
+    def misses(self, station: str) -> bool:
+        """Return whether heartbeats of `station` should come here and do not. A plain one's go only to the leader."""
+        return not self.hears(station) and (station in self._sites or self.leader == self._host.name)
+
     def silent_since_s(self) -> dict[str, float]:
         """Return the stations that were heard and have fallen silent, and when each was missed."""
         silent_s = SILENT_WALL_S * self._host.speed

@@ -11,6 +11,7 @@
 
 import asyncio
 import socket
+from collections import deque
 from collections.abc import Callable, Mapping
 from functools import partial
 
@@ -42,22 +43,20 @@ class _Peer:
 
     def __init__(self) -> None:
         self.writer: asyncio.StreamWriter | None = None
-        self.waiting = bytearray()
+        self.waiting: deque[bytes] = deque()
+        self.waiting_bytes = 0
         self.task: asyncio.Task[None] | None = None
+
+    def clear(self) -> None:
+        self.waiting, self.waiting_bytes = deque(), 0
 
 
 def _write(writer: asyncio.StreamWriter, message: bytes) -> None:
-    if len(message) <= LONG_BYTES:
-        return writer.write(frame(message))
-    writer.write(len(message).to_bytes(LENGTH_BYTES))
-    _write_in_slices(writer, message)
-
-
-def _write_in_slices(writer: asyncio.StreamWriter, data: bytes | bytearray) -> None:
-    """Write a little at a time, since TLS copies each write and keeps buffers as large as the largest."""
-    for start in range(0, len(data), LONG_BYTES):
+    """Write a message a little at a time, since TLS copies each write and keeps buffers as large as the largest."""
+    length = len(message).to_bytes(LENGTH_BYTES)
+    for start in range(0, max(len(message), 1), LONG_BYTES):
         if not writer.is_closing():
-            writer.write(bytes(data[start : start + LONG_BYTES]))
+            writer.write((b"" if start else length) + message[start : start + LONG_BYTES])
 
 
 class Terrestrial:
@@ -93,14 +92,15 @@ class Terrestrial:
             asyncio.get_running_loop().call_soon(self._hear, station, message)
         elif self._cut(self._name, station):
             for peer in self._peers[station]:
-                peer.waiting.clear()
+                peer.clear()
                 if peer.writer is not None:
                     peer.writer.transport.abort()
         elif peer.writer is not None and not peer.writer.is_closing():
             if peer.writer.transport.get_write_buffer_size() <= BACKLOG_BYTES:
                 _write(peer.writer, message)
-        elif len(peer.waiting) <= BACKLOG_BYTES:
-            peer.waiting += frame(message)
+        elif peer.waiting_bytes <= BACKLOG_BYTES:
+            peer.waiting.append(message)
+            peer.waiting_bytes += len(message)
             if peer.task is None:
                 peer.task = asyncio.create_task(self._keep(peer, station))
 
@@ -126,14 +126,15 @@ class Terrestrial:
             try:
                 reader, peer.writer = await self._call(station)
             except OSError:
-                peer.waiting.clear()
+                peer.clear()
                 await asyncio.sleep(_RETRY_WALL_S)
                 continue
             if not peer.writer.is_closing():
                 connection = peer.writer.get_extra_info("socket")
                 connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _USER_TIMEOUT_WALL_MS)
-                _write_in_slices(peer.writer, peer.waiting)
-            peer.waiting.clear()
+                while peer.waiting:
+                    _write(peer.writer, peer.waiting.popleft())
+            peer.clear()
             await read_frame(reader, 0)  # The peer never sends, so this waits for the connection to end.
             peer.writer.transport.abort()
             peer.writer = None

@@ -40,6 +40,15 @@ def test_trouble_before_admission_is_logged_at_admission_if_the_plan_does_not_ma
     assert entries == [("admission_held_up", booked["t"], True)] * is_at_risk
 
 
+def test_a_station_that_serves_no_clients_holds_up_no_admission(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(deadline_s=1500), shape="dense")
+    fleet = stage.world.fleet
+    stage.run(20)
+    stage.strike("reboot", next(s.name for s in fleet.stations if s.name not in fleet.sites), for_s=20)
+    stage.until("booked")
+    assert not stage.all("failure", kind="admission_held_up")
+
+
 def test_a_job_that_is_held_up_before_admission_and_again_by_all_sites_is_named_for_both(
     tmp_path: Path,
 ) -> None:

@@ -7,6 +7,7 @@ assumes the earliest time that is possible:
 - A client that gets no answer tries again, at a site that works, within `CLIENT_RETRY_WALL_S`.
 - No try can succeed while there is no leader. So a span that reaches into such a period extends to before it.
 - If no control site or product site had a fault in that span, no try was lost.
+- A fleet opens when it first has a leader. Its first start is no fault.
 
 The estimate changes no deadline. If the first plan's margin before the deadline does not cover the estimated time, the
 job is logged as held up at admission.
@@ -46,6 +47,10 @@ class FirstTries:
     def trouble(self, station: str, at_s: float | None = None) -> None:
         """Record that the station could not serve clients until now, or until `at_s`."""
         self._troubled_s[station] = self._host.now() if at_s is None else at_s
+
+    def opened(self) -> None:
+        """Record that a new fleet has its first leader. What came before was its first start, and no trouble."""
+        self._troubled_s.clear()
 
     def leaderless(self, since_s: float) -> None:
         """Record that no leader was heard from `since_s` until now."""

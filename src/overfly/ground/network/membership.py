@@ -43,6 +43,8 @@ class Membership:
         self.woke_s = -math.inf
         """When this station last woke from a pause."""
         self.first_tries = FirstTries(host, fleet, self.hears)
+        self.is_founding = False
+        """Whether this is the first start of a new fleet, which only the driver can know."""
 
     def hear(self, beat: Heartbeat) -> None:
         now_s = self._host.now()
@@ -51,13 +53,15 @@ class Membership:
         is_known_site = beat.station in self._boot_s and beat.station in self._sites
         if is_known_site and not self.hears(beat.station):
             self.missed(beat.station)
-        if beat.boot_s > self._boot_s.get(beat.station, 0):
+        if beat.boot_s > self._boot_s.get(beat.station, math.inf if self.is_founding else 0):
             self.first_tries.trouble(beat.station, now_s if beat.station in self._boot_s else beat.boot_s)
         self._heard_s.pop(beat.station, None)
         self._heard_s[beat.station], self._boot_s[beat.station] = now_s, beat.boot_s
         (self._behind.add if beat.is_repair_behind else self._behind.discard)(beat.station)
         if beat.term and (self.lead is None or beat.term >= self.lead.term or self.leader is None):
-            if self.leader is None:
+            if self.lead is None and self.is_founding:
+                self.first_tries.opened()
+            elif self.leader is None:
                 self.first_tries.leaderless(max(0.0, self._led_s))
             self.lead, self._led_s = beat, now_s
 

@@ -146,7 +146,7 @@ class Copies:
 
     @property
     def is_new(self) -> bool:
-        return (self._folder / _NEW).exists()
+        return is_marked_new(self._folder)
 
     def note_serving(self) -> None:
         """Note that this site has served, so that it never again takes the fleet for a new one."""
@@ -247,6 +247,11 @@ def mark_new(folder: Path) -> None:
     """Let the site whose copies go into `folder` start a new fleet with no records, if all other sites are new too."""
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
     write_durably(folder / _NEW, b"")
+
+
+def is_marked_new(folder: Path) -> bool:
+    """Return whether the site whose copies go into `folder` is of a new fleet, and has yet to serve."""
+    return (folder / _NEW).exists()
 
 
 def write_first_copy(folder: Path, records: Mapping[str, bytes]) -> None:

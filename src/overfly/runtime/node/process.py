@@ -26,6 +26,7 @@ from overfly.model.errors import Unavailable
 from overfly.planning.moves import Proposer
 from overfly.processes.forks import fork
 from overfly.runtime.clock import hold_sigcont
+from overfly.runtime.etcd.copies import RECORDS_FOLDER, is_marked_new
 from overfly.runtime.etcd.links import make_socket_folder
 from overfly.runtime.layout import Deployment
 from overfly.runtime.node.inbox import Inbox
@@ -75,7 +76,8 @@ class NodeProcess:
             # Every job depends on a control site, so give sites a higher CPU priority than satellites.
             raise_priority()
             fork_server = start_fork_server(planner)
-            uvloop.run(self._as_site(fork_server, *self._fork_api_process(founding)))
+            is_new = founding or is_marked_new(self._deployment.folders.node(self._name) / RECORDS_FOLDER)
+            uvloop.run(self._as_site(fork_server, *self._fork_api_process(founding), is_new=is_new))
         elif self._fleet.is_station(self._name):
             uvloop.run(self._as_station())
         else:
@@ -110,7 +112,7 @@ class NodeProcess:
         return ours, relay
 
     async def _as_site(
-        self, fork_server: socket.socket, api_process: socket.socket, relay: socket.socket
+        self, fork_server: socket.socket, api_process: socket.socket, relay: socket.socket, *, is_new: bool
     ) -> None:
         deployment, name = self._deployment, self._name
         steps = await StepProcesses.open(self._step_connections)
@@ -128,14 +130,16 @@ class NodeProcess:
             proxy.run(host.log),
             steps.collect(),
             pool.run(deployment.planner_workers),
-            self._control(host, pool, relay),
+            self._control(host, pool, relay, is_new=is_new),
         )
 
     def _note_loss(self, event: str, fields: Mapping[str, Any]) -> None:
         if event == "failure" and fields["kind"] == "records_lost":
             self._stats[self._name, Stat.RECORDS_LOST] = 1
 
-    async def _control(self, host: SiteProcessHost, pool: PlannerPool, relay: socket.socket) -> None:
+    async def _control(
+        self, host: SiteProcessHost, pool: PlannerPool, relay: socket.socket, *, is_new: bool
+    ) -> None:
         # When the whole fleet starts, the clock waits for etcd. A site that restarts serves as a station at once.
         while not (host.clock.running or self._stats[self._name, Stat.RECORDS_LOST]):
             try:
@@ -144,6 +148,7 @@ class NodeProcess:
             except Unavailable:
                 await asyncio.sleep(0.05)
         core = site_core(host, self._fleet, self._contacts)
+        core.membership.is_founding = is_new
         metrics = Metrics(core, self._deployment.folders.node(self._name))
         host.listeners.append(metrics.note)
         await self._start(host, core)

@@ -1,0 +1,15 @@
+# A cluster's first start was logged as holding up admissions
+
+**How it showed** (B6). `admission_held_up` named a plain station, which no client calls. It was also logged once in a cluster without faults.
+
+**Cause.** With one control site, plain stations counted as product sites, and so as sites that a client waits for. And a cluster's
+clock runs before its sites start, so each took its own start, and every other's, for a restart.
+
+**Fix.** Fleets with one control site are now refused, so only control sites can be named. The case that first showed this
+used such a fleet, and can no longer be set up. The driver tells a site when its fleet is new. That site forgets what came before
+the first leader, and does not take another's first heartbeat for a restart.
+
+**Tests.** `tests/ground/test_first_try.py`. `test_a_station_that_serves_no_clients_holds_up_no_admission` is the first case on a fleet
+with three sites, where it never failed.
+
+**Cost.** A client that calls a new fleet before it has had a leader waits for that with no event.

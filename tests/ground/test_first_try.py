@@ -1,0 +1,35 @@
+"""Which sites are named for holding up a submission."""
+
+import pytest
+
+from overfly.ground.network.membership import Membership
+from overfly.ground.network.messages import Heartbeat
+from tests.ground.one_job import FLEET, LEADER, SITE, HandClock
+
+
+def started_late(*, is_founding: bool) -> tuple[HandClock, Membership]:
+    """The mission clock of a cluster is running before its sites start. One is heard only after the election."""
+    clock = HandClock(now_s=500)
+    membership = Membership(clock, FLEET)
+    membership.is_founding = is_founding
+    membership.first_tries.trouble(LEADER)  # The records do not answer yet.
+    clock.now_s += 1
+    membership.hear(Heartbeat(LEADER, 500, 0, term=1))
+    for site in FLEET.sites[1:]:
+        membership.hear(Heartbeat(site, 500, 0))
+    return clock, membership
+
+
+@pytest.mark.parametrize(("is_founding", "named"), [(True, set()), (False, set(FLEET.sites))])
+def test_the_first_start_of_a_fleet_holds_nobody_up_and_a_restart_does(
+    is_founding: bool, named: set[str]
+) -> None:
+    _, membership = started_late(is_founding=is_founding)
+    assert set(membership.first_tries.unseen()[1]) == named
+
+
+def test_a_site_that_restarts_just_after_the_first_start_is_named() -> None:
+    clock, membership = started_late(is_founding=True)
+    clock.now_s += 1
+    membership.hear(Heartbeat(SITE, clock.now_s, 0))
+    assert membership.first_tries.unseen()[1] == (SITE,)

@@ -58,6 +58,20 @@ def test_an_outage_of_ground_control_is_not_passed_off_as_a_wait_for_daylight(tm
     assert stage.record("dusk").start_s > 12 * HOUR_S
 
 
+@pytest.mark.parametrize(("lon", "is_put_off"), [(-126, True), (NIGHT_LON, False)])
+def test_an_outage_is_logged_if_it_has_put_a_start_off_until_the_next_morning(
+    tmp_path: Path, lon: float, is_put_off: bool
+) -> None:
+    """At the first longitude, just over two hours of daylight are left at the client's first try."""
+    stage = Stage(tmp_path, asking(chain(lon=lon, start="when_possible"), min_sun_elevation_deg=10))
+    stage.run(SUBMITTED_S - 1)
+    stage.strike("reboot", *stage.world.fleet.sites, for_s=900)
+    stage.until("booked")
+    assert stage.record("a").start_s > 4 * HOUR_S
+    assert len(stage.all("failure", kind="admission_held_up", jobs=["a"])) == is_put_off
+    assert stage.keeps_every_promise().figures["delivered"] == 1
+
+
 def test_the_check_finds_a_start_that_was_put_off_for_no_reason(tmp_path: Path) -> None:
     job = chain(lon=NIGHT_LON, start="when_possible")
     stage = Stage(tmp_path, asking(job, min_sun_elevation_deg=10))

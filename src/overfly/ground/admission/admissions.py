@@ -34,6 +34,7 @@ from overfly.model.pause import Pause
 from overfly.model.plan import Plan, PlanChange, PlanRequest, Refusal
 from overfly.model.ports import Host
 from overfly.model.principal import Principal
+from overfly.orbits.light import start_in_turns
 from overfly.planning import refusals
 from overfly.planning.headroom import Admission
 from overfly.resources.ledger import Ledger
@@ -109,6 +110,7 @@ class Admissions:
         waits_for_captures = start_s > received_s + job.not_before_s
         due_s = (start_s if waits_for_captures else first_s + job.not_before_s) + job.deadline_s
         start_s = start_s if start_s > received_s else first_s
+        put_off_s = await self._put_off_s(job, first_s, start_s) if waits_for_captures else 0.0
         priority = Priority.URGENT if job.priority == "urgent" else Priority.ROUTINE
         change = await self._plan(priority, job, start_s, due_s)
         if isinstance(change, Refusal):
@@ -137,9 +139,18 @@ class Admissions:
             revisions=(revision,),
             planned_by=self._host.name,
             waits_for_captures=waits_for_captures,
+            put_off_s=put_off_s,
         )
         await self._jobs.admit(record, live, change.moved)
         return Answer(201, record)
+
+    async def _put_off_s(self, job: Job, first_s: float, start_s: float) -> float:
+        """Return how much sooner than `start_s` the job might have started, but for trouble among the sites."""
+        unseen_s, held_up_by = self._state.membership.first_tries.unseen()
+        if not held_up_by:
+            return 0.0
+        tried_s = max(0.0, min(first_s, self._host.now() - unseen_s))
+        return max(0.0, start_s - await start_in_turns(job, self._state.fleet.epoch, tried_s, self._host))
 
     def _check_open(self) -> None:
         if self.pause is not None:

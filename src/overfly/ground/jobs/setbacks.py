@@ -16,6 +16,7 @@ from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs.actions import Action, LogFailure
 from overfly.ground.records.schema import LiveJob
 from overfly.model.job import JobRecord
+from overfly.model.messages import SKEW_S
 
 SLIP_S = 40
 """A delay up to this long is not logged, since it fits in the margin that every first plan keeps before its deadline.
@@ -84,8 +85,13 @@ class Setbacks:
             self.log("plan_slipped", about, live)
 
     def notice_late_admission(self, record: JobRecord, live: LiveJob) -> None:
-        """Log a setback if faults at sites may have delayed the job's submission enough to put its deadline at risk."""
-        if live.held_up_by and live.plan.delivery_s + SAFE_MARGIN_S > record.due_s - live.unseen_s:
+        """Log a setback if faults at sites may have delayed the job's submission enough to put its deadline at risk.
+
+        A job that waits for its captures may have lost a whole night by a short delay, or nothing by a long one.
+        """
+        lost_s = live.put_off_s if live.waits_for_captures else live.unseen_s
+        is_at_risk = lost_s > SKEW_S and live.plan.delivery_s + SAFE_MARGIN_S > record.due_s - lost_s
+        if live.held_up_by and is_at_risk:
             self.log("admission_held_up", live.held_up_by, live)
 
     def notice_wait_on_ground(self, live: LiveJob, *, is_on_ground: bool) -> bool:

@@ -103,6 +103,8 @@ class LiveJob(Struct, frozen=True):
     """The captures whose limit on cloud has been lifted, so that the job delivers its best."""
     waits_for_captures: bool = False
     """Whether the job's start was put off until its captures would be possible."""
+    put_off_s: float = 0.0
+    """If so, how much sooner it might have started had its client's first try been seen."""
     unanswered: dict[str, frozenset[str]] = {}
     """For each node with a task that had not reported when this plan was made, the carriers of its earlier commands."""
     revivable: tuple[Task, ...] = ()

@@ -1,0 +1,14 @@
+# An outage put a job off until the next morning, and nothing was logged
+
+**How it showed** (B13). The sites were down for 15 minutes while a `when_possible` job had just over two hours of daylight left. It started the next
+morning, with no event. Seeds 60710325 and 63402347 ended with such a job still waiting.
+
+**Cause.** `admission_held_up` took the time lost to be the time for which the client may have waited.
+
+**Fix.** After trouble among the sites, admission also works out when the job would have started from the earliest possible first try.
+The difference is the time lost. It is none for a job that would have waited for the same morning anyway, which is no longer named.
+The swarm now plays on until the start of a job that has been named so. Both seeds pass at `3e71279` with these changes.
+
+**Test.** `test_an_outage_is_logged_if_it_has_put_a_start_off_until_the_next_morning`.
+
+**Cost.** A live job's record has one more field, with a default. Such a job's start is worked out twice.

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from overfly.model.messages import Detour, Holding, Run
 from overfly.model.performance import Factor, Performance
 from overfly.model.plan import Hop
-from tests.ground.jobs.transcript import LIVE, Transcript, recapture
+from tests.ground.jobs.transcript import LIVE, RECORD, Transcript, recapture
 from tests.ground.one_job import CAMERA, CAPTURE, MERGER, PRODUCT, RELAY
 
 HAS_INPUT = {"holds": (Holding(CAPTURE, (0, 1)),)}
@@ -71,6 +71,16 @@ def test_a_piece_that_has_not_come_is_lost_only_once_its_last_contact_has_closed
     job.state.contacts.closes_s = lambda _, hop: hop.opens_s + 200
     job.at(at_s)
     assert bool(plans(job.hears(MERGER, behind=(Run(PRODUCT, at_s + 50),)))) == is_lost
+
+
+@pytest.mark.parametrize("due_s", [1150, 1200, 1300, 1400])
+def test_a_product_that_does_not_come_in_a_long_pass_is_missed_by_the_deadline(due_s: float) -> None:
+    job = varied(Transcript(replace(RECORD, due_s=due_s)))
+    job.state.contacts.closes_s = lambda _, hop: hop.opens_s + 600
+    while not (said := plans(job.timer_fires())):
+        pass
+    assert said[0].startswith("failure plan_broken") and "merger" in said[0]
+    assert due_s - 60 < job.clock.now_s <= due_s
 
 
 @pytest.mark.parametrize("is_late", [True, False], ids=["it was late", "the contact failed"])

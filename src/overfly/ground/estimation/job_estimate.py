@@ -365,10 +365,7 @@ class JobEstimate:
         on_route = [i for i in transfer.pieces if (output, i, destination, transfer.issued_s) not in detours]
         due_s = max(arrival_s + ON_TIME_S, transfer.needed_s)
         if self._allowance_s and self._now_s > due_s and not self._has_arrived(transfer):
-            # Nobody reports a piece that is slow on its way, unless it misses a contact.
-            *_, (sender, last) = _hops(transfer)
-            latest_s = min(arrival_s + self._allowance_s, self._contacts.closes_s(sender, last))
-            due_s = max(due_s, latest_s + ON_TIME_S)
+            due_s = max(due_s, self._slowest_s(transfer, arrival_s))
         for address, kept_s in transfer.arrivals_s(self._fleet).items():
             if address != destination:  # A station keeps what it passes on.
                 self._expect(output, on_route, address, kept_s, due_s)
@@ -377,6 +374,18 @@ class JobEstimate:
             self._blame_unconfirmed(output)
         elif len(on_route) == len(transfer.pieces):
             self._transfers.append(transfer)
+
+    def _slowest_s(self, transfer: Transfer, arrival_s: float) -> float:
+        """Return until when pieces that were to come at `arrival_s` are taken to be slow, and not lost.
+
+        Nobody reports a piece that is slow on its way, unless it misses a contact. But a loss must be found before it
+        has made the job late, so the wait ends in time for one more review.
+        """
+        *_, (sender, last) = _hops(transfer)
+        slowest_s = min(arrival_s + self._allowance_s, self._contacts.closes_s(sender, last)) + ON_TIME_S
+        if self._plan.delivery_s > (due_s := self._telemetry.due_s):
+            return slowest_s
+        return min(slowest_s, due_s - self._fleet.policy.repair.min_gap_s)
 
     def _follow_late_detours(self, transfer: Transfer) -> None:
         """Expect the pieces that were too late for a contact of their route, if a detour brings them in time."""

@@ -3,6 +3,7 @@
 The reports are kept in memory only. A new leader sends every command again, and rebuilds them from the answers.
 """
 
+import math
 from collections import Counter
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
@@ -69,6 +70,8 @@ class JobTelemetry:
     """The nodes that carried the unanswered commands of the revisions before this leader's first, by satellite."""
     rebooked_in: dict[Output, int] = field(default_factory=dict)
     """The revision that gave each attempt its present slot, if that was not the first plan."""
+    due_s: float = math.inf
+    """The job's deadline. A piece that is overdue is not taken for slow beyond that."""
 
     def add(self, telemetry: Telemetry, report: Report) -> bool:
         """Take in a satellite's report. Return False, and ignore it, if a later one has overtaken it."""

@@ -110,7 +110,7 @@ class JobController:
         `is_logged` says that an earlier leader has already logged the job's end.
         """
         self.state, self.record, self.live = State.NEW, record, live
-        self.telemetry = JobTelemetry(inherited_paths=live.unanswered)
+        self.telemetry = JobTelemetry(inherited_paths=live.unanswered, due_s=record.due_s)
         self._fleet_state, self._is_logged = fleet_state, is_logged
         self._actions: list[act.Action] = []
         self._commands = Commands(fleet_state, router, self._actions)

@@ -134,6 +134,17 @@ def test_a_confirmation_does_not_count_if_its_site_has_since_been_blamed_for_ano
     assert job.on(job.received(STATION, DELIVERY)) == ["save delivered"]
 
 
+def test_a_site_whose_confirmation_is_in_doubt_is_asked_again_at_once_and_only_once() -> None:
+    job = Transcript().start()
+    job.at(1020)
+    job.on(job.received(STATION, DELIVERY))
+    job.at(1021)
+    job.state.blame([STATION])
+    assert "resend to station" in job.on(job.received(SITE, DELIVERY))
+    assert "resend to station" not in job.on(job.received(SITE, DELIVERY))
+    assert job.on(job.received(STATION, DELIVERY)) == ["save delivered"]
+
+
 def test_a_failed_plug_in_fails_the_job_without_any_repair() -> None:
     job = Transcript().start()
     job.at(450)

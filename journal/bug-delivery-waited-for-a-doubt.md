@@ -1,0 +1,12 @@
+# A delivery waited because its site was blamed for another job
+
+**How it showed** (B20). Seed 47400893 logged `delivery_held_up` though no fault had struck. The product had been at both sites for 51 s.
+
+**Cause.** One site had confirmed the product, and was then named in another job's `plan_broken`. Its word no longer counted, and it was asked again
+only after half a second of wall time.
+
+**Fix.** If only a doubt holds a delivery up, the stations are asked again at once, and once for each doubted report. The seed passes at `3e71279` with this change.
+
+**Test.** `test_a_site_whose_confirmation_is_in_doubt_is_asked_again_at_once_and_only_once`.
+
+**Cost.** One more message to each of the job's stations.

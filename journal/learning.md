@@ -30,7 +30,7 @@ with under eight borrows those of all ops. So a merge is planned for well before
 
 **Less than the declared time is booked only as far as nearly all steps need less.** If steps take 0.6 to 1 times their figure and are booked
 at 0.8, a job can be late although nothing was worse than its figure, and promise 5 allows no such excuse. So a fleet that is quicker than
-declared but varies gains less than it could.
+declared but varies gains less than it could. (Nearly all was [not enough](bug-slow-step-kept-to-its-figure.md). Now less is never booked.)
 
 **A task's size stays the declared one.** Every node works out the number of pieces from it, and a repair must cut an output as the first plan did.
 

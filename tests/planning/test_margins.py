@@ -49,19 +49,11 @@ def test_a_step_is_booked_for_its_mean_time_on_the_inputs_that_are_expected() ->
 
 
 @pytest.mark.parametrize(
-    ("time", "booked"),
-    [
-        (Factor(0.5, 0, 50), 0.5),
-        (Factor(0.5, 0.1, 50), 0.8),
-        (Factor(0.9, 0.1, 50), 1),
-        (Factor(0.5, 0, 5), 1),
-    ],
+    "time", [Factor(0.5, 0, 50), Factor(0.5, 0.1, 50), Factor(0.9, 0.1, 50), Factor(0.5, 0, 5)]
 )
-def test_less_than_the_declared_time_is_booked_only_as_far_as_nearly_every_step_needs_less(
-    time: Factor, booked: float
-) -> None:
+def test_less_than_the_declared_time_is_never_booked(time: Factor) -> None:
     declared_s = slot_s(planned(Performance()), "mask0")
-    assert slot_s(planned(seen(time)), "mask0") == pytest.approx(booked * declared_s)
+    assert slot_s(planned(seen(time)), "mask0") == pytest.approx(declared_s)
 
 
 def test_an_output_is_booked_to_leave_well_after_a_step_whose_time_varies() -> None:

@@ -53,11 +53,10 @@ class Factor(Struct, frozen=True):
     def booked(self) -> float:
         """The factor by which a plan books a step's time or size.
 
-        That is the mean, but under 1 only as far as nearly every step is. A step that keeps to its declared figure is
-        no fault, so it must not be what makes a job late.
+        That is the mean, but never under 1. A step that keeps to its declared figure is no fault, so it must not be
+        what makes a job late.
         """
-        highest = self.mean + _NEARLY_ALWAYS * self.deviation if self.samples >= SURE_SAMPLES else 1.0
-        return max(self.mean, min(highest, 1.0))
+        return max(self.mean, 1.0)
 
 
 AS_DECLARED = Factor()

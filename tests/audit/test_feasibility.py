@@ -226,6 +226,23 @@ def test_an_overrun_may_cost_nothing_else(draft: Draft) -> None:
     draft.breaks(Rule.FAILED, "overrun about e-001")
 
 
+@pytest.mark.parametrize("is_cloudy", [True, False])
+def test_a_job_that_cloud_has_made_late_may_be_broken_by_a_later_fault(draft: Draft, is_cloudy: bool) -> None:
+    """The job has settled for its cloudy look, so cloud alone does not excuse its failure."""
+    draft.job["deadline_s"] = 300
+    draft.job["steps"][0]["max_cloud_percent"] = 20
+    draft.drop("delivered")
+    draft.drop("released")
+    del draft.history[2:]
+    if is_cloudy:
+        found = {"step": "cap", "attempt": 1, "cloud_percent": 50}
+        draft.log(205, WORKER, "failure", kind="cloudy", about=[], jobs=["j"], **found)
+    draft.fault(2000, "reboot", "alpha", 20)
+    blame(draft, 2100, "alpha")
+    draft.log(4000, "alpha", "failed", job="j", reason="no new plan could be found")
+    assert check(draft.write()).counts[Rule.FAILED] == (not is_cloudy)
+
+
 @pytest.mark.parametrize(
     ("down", "is_excused"), [(["alpha"], True), (["gamma"], False), (["gamma", "beta"], True)]
 )

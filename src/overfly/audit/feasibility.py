@@ -162,8 +162,8 @@ def _objection(audit: Audit, log: JobLog, dependencies: Dependencies, failure: F
     nodes = relied_on(log) | set(audit.fleet.sites)
     if not (faults := [(node, outage) for node, outage in faults if node in nodes]):
         return "names no faulty node that the job relied on"
-    # A job that a slow host has made late may still be broken by a fault afterwards.
-    is_held_up = log.ending == "failed" and overran(audit, log)
+    # A job that a slow host or cloud has made late may still be broken by a fault afterwards.
+    is_held_up = log.ending == "failed" and (overran(audit, log) or _was_held_up_by_cloud(audit, log))
     due_s = max(log.due_s, log.ended_s - 2 * audit.tolerance.act_s) if is_held_up else log.due_s
     by_s = min(failure.t, due_s)
     if not (outages := [outage for node, outage in faults if dependencies.hit(node, outage, by_s)]):
@@ -176,6 +176,10 @@ def _objection(audit: Audit, log: JobLog, dependencies: Dependencies, failure: F
     if failure.t > in_time_s and not (may_hold_up and _ground_was_recovering(audit, failure.t, outages)):
         return _TOO_LATE
     return None
+
+
+def _was_held_up_by_cloud(audit: Audit, log: JobLog) -> bool:
+    return any(failure.t <= log.due_s for failure, _ in cloudy_looks(audit, log))
 
 
 def _faults(audit: Audit, failure: Failure) -> Iterator[tuple[str, Outage]]:

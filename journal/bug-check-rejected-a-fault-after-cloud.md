@@ -1,0 +1,13 @@
+# The check rejected a real fault of a job that cloud had made late
+
+**How it showed.** Once, the check rejected the failure of a job after a real station reboot, when cloud had already made the job late.
+That record was not kept, so this was traced by reading, and staged.
+
+**Cause.** A fault counts only if it struck before the deadline. The check made one exception, for a job that an overrun had held up. Cloud excuses
+lateness too, but not the failure of a job that has since passed its mask. So a job that was late for cloud, and then failed for a fault, had no excuse, though the contract gives it both.
+
+**Fix.** The exception also holds after a cloudy look that came before the deadline. The fault must still be real, named, and overlap something that the job had.
+
+**Test.** `test_a_job_that_cloud_has_made_late_may_be_broken_by_a_later_fault`.
+
+**Cost.** None to a fleet.

@@ -11,6 +11,9 @@ from pathlib import Path
 from typing import Any
 
 from overfly.audit.check import check
+from overfly.audit.job_log import gather_job_logs
+from overfly.audit.record import read_record
+from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Rule
 from overfly.ground.records.schema import LEADER, LIVE, decode_live
 from overfly.model.job import JobRecord
@@ -53,6 +56,15 @@ def without_cloud(events: Iterable[Event]) -> Iterator[Event]:
         clouded.update(event["jobs"] if is_cloudy(event) else ())
         if not ((jobs := event.get("jobs", [event.get("job")])) and clouded.issuperset(jobs)):
             yield event
+
+
+def unnamed(folder: Path) -> Iterator[str]:
+    """Describe each job in the record that was late or failed, and that no `failure` had named by its end."""
+    record = read_record(folder)
+    for log in gather_job_logs(record):
+        is_named = any(log.key in f.jobs and f.t <= log.ended_s + SKEW_S for f in record.failures)
+        if not is_named and (log.ending == "failed" or log.late(by_s=SKEW_S)):
+            yield f"job {log.key} was due at {log.due_s:.1f} s, and {log.ending} at {log.ended_s:.1f} s"
 
 
 @dataclass
@@ -132,9 +144,11 @@ class Trial:
         folder = self._simulation.record.folder
         write_faults(folder / FAULTS, sorted(self.faults, key=lambda fault: fault.at), self.world.variation)
         verdict = check(folder)
-        # Noise is no fault of the contract's, so nothing that it delays can name a faulty node.
+        # Noise is no fault of the contract's, so nothing that it delays can name a faulty node. It is still named.
         excused = (Rule.LATE, Rule.FAILED, Rule.SET_BACK) if self._noise else ()
         problems += [str(violation) for violation in verdict.violations if violation.rule not in excused]
+        if self._noise and (verdict.counts[Rule.LATE] or verdict.counts[Rule.FAILED]):
+            problems += [f"unnamed: {problem}" for problem in unnamed(folder)]
         alarms = (e for e in self.events if e.get("kind") in ("product_lost", "archive_lost"))
         problems += [f"alarm: within the promises, {event}" for event in alarms]
         # Variation counts as one fault, which holds from the start.
@@ -186,5 +200,9 @@ class Trial:
     def _on_event(self, t: float, node: str, event: str, fields: Mapping[str, object]) -> None:
         self._write(t, node, event, fields)
         self.events.append({"t": t, "node": node, "event": event, **fields})
+        if fields.get("kind") == "admission_held_up" and event == "failure":
+            # The outage may have put the job's start off until the next morning.
+            starts_s = (self.record(key).start_s for key in self.events[-1]["jobs"])
+            self.busy_until_s = max(self.busy_until_s, *starts_s)
         for listener in self.listeners:
             listener(self.events[-1])

@@ -1,0 +1,25 @@
+"""Noise excuses a late job from naming a faulty node, but not from being named."""
+
+from pathlib import Path
+
+import pytest
+
+from overfly.ground.estimation.incidents import IncidentLog
+from overfly.simulation.noise import Noise
+from overfly.workloads.faults import Fault
+from overfly.workloads.workload import Submission
+from tests.simulation.stage import SUBMITTED_S, chain
+from tests.swarm.trial import Trial
+
+
+@pytest.mark.parametrize("is_logged", [True, False])
+def test_a_late_job_must_be_named_in_spite_of_noise(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_logged: bool
+) -> None:
+    if not is_logged:
+        monkeypatch.setattr(IncidentLog, "setback", lambda *_: None)
+    workload = [Submission(SUBMITTED_S, chain(deadline_s=3000))]
+    trial = Trial(tmp_path, "five-sites", workload, noise=Noise(0, 0, 0, 0, until_s=0))
+    for site in trial.world.fleet.sites:
+        trial.inject(Fault(SUBMITTED_S - 1, "reboot", site, for_s=4000))
+    assert [problem.split(":")[0] for problem in trial.judge().problems] == ["unnamed"] * (not is_logged)

@@ -186,6 +186,14 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [a second copy with no second station](bug-second-copy-without-a-second-station.md) | the check asked for one |
 | [a download ignored the line](bug-download-ignored-the-line.md) | what one site fetched for a client crossed at no rate |
 | [slow turner dropped a capture](bug-slow-turner-dropped-a-capture.md) | only the latest start was tried |
+| [first start blamed](bug-first-start-blamed.md) | a first start is no fault |
+| [late piece pushed another out](bug-late-piece-pushed-another-out.md) | partly fixed: it gives way, and a delayed command is logged |
+| [start put off unlogged](bug-start-put-off-unlogged.md) | a short delay can cost a night |
+| [lost product taken for slow](bug-lost-product-taken-for-slow.md) | the wait for slow pieces ends before the deadline |
+| [noise waived promise 5](bug-noise-waived-promise-5.md) | a late or failed job must still be named |
+| [delivery waited for a doubt](bug-delivery-waited-for-a-doubt.md) | a doubted site is asked again at once |
+| [slow step kept to its figure](bug-slow-step-kept-to-its-figure.md) | no step is booked for less than its figure |
+| [check rejected a fault after cloud](bug-check-rejected-a-fault-after-cloud.md) | it allowed that only after an overrun |
 | [slow uplink](bug-slow-uplink.md) | commands were taken to need no time |
 | [pass withdrawn from its station](bug-pass-withdrawn-from-its-station.md) | its satellite could not be told |
 | [contact opened in an outage](bug-contact-opened-in-an-outage.md) | held-back commands used it |

@@ -101,6 +101,20 @@ def test_variation_excuses_a_job_that_it_was_in_the_way_of(
         assert draft.passes().figures["late"] == 1
 
 
+@pytest.mark.parametrize(("commanded", "ordered_s"), [(CAMERA, None), (CAMERA, 20), (SPARE, None)])
+def test_a_slow_contact_excuses_a_job_only_for_a_command_that_it_was_waiting_for(
+    draft: Draft, commanded: str, ordered_s: float | None
+) -> None:
+    slow_down(draft)
+    make_late(draft)
+    a, b, start_s, *_ = draft.contacts[0]
+    if ordered_s:
+        draft.event("ordered", node=CAMERA)["t"] = ordered_s
+    named = {"kind": "slow_contact", "peer": a, "start": start_s, "commanded": commanded}
+    held_up(draft, 60, named, b)
+    assert draft.verdict().counts[Rule.LATE] == ((commanded, ordered_s) != (CAMERA, None))
+
+
 @pytest.mark.parametrize(
     ("named", "untruth"),
     [

@@ -170,6 +170,52 @@ def test_of_two_data_bundles_in_one_slot_the_one_booked_later_has_it(
     assert command(link) == [(111 + frozen_s, 2), (121 + frozen_s, 3), (131 + frozen_s, 1)]
 
 
+def of_another_job(bundle: DataBundle, job: str = "other") -> DataBundle:
+    return replace(bundle, piece=replace(bundle.piece, output=replace(bundle.piece.output, job=job)))
+
+
+@pytest.mark.parametrize("is_first", [True, False], ids=["it is on the air", "it waits"])
+@pytest.mark.parametrize(("end_s", "first"), [(124, 2), (1000, 1)])
+def test_a_data_bundle_that_is_a_little_late_does_not_push_another_job_out_of_the_contact(
+    end_s: float, first: int, is_first: bool
+) -> None:
+    link = pacer(end_s)
+    link.offer_data_bundle(data_bundle(0, 98 * (0.1 if is_first else 0.8), slot=(90, 100)), 100)
+    drain(link, 107)
+    link.offer_data_bundle(data_bundle(1, slot=(100, 110)), 107)
+    link.offer_data_bundle(of_another_job(data_bundle(2, slot=(110, 120))), 107.5)
+    assert next(sequence for _, sequence in command(link) if sequence) == first
+
+
+@pytest.mark.parametrize(("closes_s", "order"), [(1219, [2, 1]), (1300, [1, 2])])
+def test_a_data_bundle_that_is_a_little_late_does_not_make_another_job_miss_its_next_contact(
+    closes_s: float, order: list[int]
+) -> None:
+    link = Pacer(FLEET, A, Contact(B, 0, 2000, 80), closes_s=lambda *_: closes_s)
+    link.offer_data_bundle(data_bundle(1, slot=(1189, 1199)), 1198)
+    link.offer_data_bundle(of_another_job(data_bundle(2, slot=(1199, 1209))), 1199)
+    assert [sequence for _, sequence in command(link)] == order
+
+
+@pytest.mark.xfail(
+    reason="a piece that was pushed back gives way in its turn, and nothing names it", strict=True
+)
+def test_a_data_bundle_that_is_a_little_late_costs_no_contact_to_jobs_whose_pieces_come_one_by_one() -> None:
+    link = pacer(end_s=134)
+    link.offer_data_bundle(data_bundle(1, slot=(100, 110)), 107)
+    link.offer_data_bundle(of_another_job(data_bundle(2, slot=(110, 120))), 108)
+    drain(link, 119)
+    link.offer_data_bundle(of_another_job(data_bundle(3, slot=(120, 130)), "third"), 119)
+    drain(link)
+    assert {bundle.sequence for bundle in link.unsent()} <= {1}
+
+
+def test_a_slow_contact_reads_nothing_into_a_control_bundle_that_is_no_command() -> None:
+    link, logged = slow_pacer()
+    link.offer_control(control_bundle(), 10 * CONTROL_BYTES_PER_S, 0)
+    assert logged == []
+
+
 def slow_pacer() -> tuple[Pacer, list[dict[str, object]]]:
     """Return a link at half its rate, on which a piece takes 20 s, and the failures that it logs."""
     logged: list[dict[str, object]] = []

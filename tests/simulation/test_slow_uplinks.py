@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 
+from overfly.model.variation import Variation
 from tests.simulation.stage import Stage, chain, job
 from tests.swarm.fleets import ALL_SHAPES, SHAPES, Shape
 
@@ -29,3 +30,11 @@ def test_no_job_is_set_back_by_the_time_that_commands_take(tmp_path: Path) -> No
     stage = Stage(tmp_path, *jobs, shape="slow-uplink", gap_s=365)
     assert stage.keeps_every_promise().figures["delivered"] == len(jobs)
     assert stage.all("failure") == []
+
+
+def test_a_slow_contact_names_the_job_whose_command_it_has_delayed(tmp_path: Path) -> None:
+    asked = job("a", ("cap", "capture"), size_mb=0.5, lon=-120, deadline_s=600)
+    stage = Stage(tmp_path, asked, shape="slow-uplink", variation=Variation(1, link_rate=(0.01, 0.01)))
+    assert stage.keeps_every_promise().figures["late"] == 1
+    first = stage.all("failure", jobs=["a"])[0]
+    assert (first["kind"], first["revision"]) == ("slow_contact", 1)

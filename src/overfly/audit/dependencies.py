@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from overfly.audit.context import Audit
-from overfly.audit.events import Booked, Kept, Released, Replanned, Stored
+from overfly.audit.events import Booked, Kept, Ordered, Released, Replanned, Stored
 from overfly.audit.job_log import ANSWERED, JobLog
 from overfly.audit.outages import KILLS, ONE_SHOT, STOPS, Outage
 from overfly.audit.tolerance import SIZE_MB, SKEW_S
@@ -73,6 +73,13 @@ class Dependencies:
     def held(self, node: str, at_s: float) -> bool:
         """Return whether the node held some of the job's data at this time."""
         return self._overlap(self._held[node], at_s, at_s)
+
+    def awaited(self, node: str | None, revision: int | None, at_s: float) -> bool:
+        """Return whether that revision had booked the node by this time, and its command had yet to come."""
+        plans = (plan for plan in self._log.all(Booked) if plan.t <= at_s + SKEW_S)
+        orders = (order for order in self._log.all(Ordered) if order.node == node and order.t < at_s - SKEW_S)
+        is_booked = any(plan.revision == revision and node in plan.nodes for plan in plans)
+        return is_booked and all(order.revision != revision for order in orders)
 
     def _back_s(self, outage: Outage) -> float:
         """Return the time by which the station that `outage` struck can be expected to serve again.

@@ -2,8 +2,8 @@
 
 Such an event names one step, output or contact. It is false unless that really was worse than its figure. Even if it
 is true, it excuses a job only if the job had something at that node while the step, output or contact was in the way:
-data for a contact, and work or data for the others. A step is in the way until the steps that it has pushed back have
-run, as the record shows by their following each other without a break.
+data or a command for a contact, and work or data for the others. A step is in the way until the steps that it
+has pushed back have run, as the record shows by their following each other without a break.
 """
 
 import math
@@ -34,7 +34,10 @@ def variation_objection(audit: Audit, dependencies: Dependencies, failure: Failu
     since_s = min(from_s, at_s) if failure.kind == "slow_step" else at_s
     if not dependencies.touched(node, since_s - act_s, at_s):
         return "names a node at which the job had no work or data just then"
-    if failure.peer is not None and not dependencies.held(node, at_s):
+    has_something = dependencies.held(node, at_s) or dependencies.awaited(
+        failure.commanded, failure.revision, at_s
+    )
+    if failure.peer is not None and not has_something:
         return "names a contact over which the job had nothing to send just then"
     until_s += audit.outages.seconds(node, from_s, at_s, ("pause",))
     if not from_s - SKEW_S <= at_s <= until_s + act_s:

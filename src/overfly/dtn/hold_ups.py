@@ -4,18 +4,22 @@
 |---|---|---|
 | `slow_step` | an output, and its step's `start` | the step has had its booked time, or runs into a later slot |
 | `large_output` | an output | it leaves a job without room in a store, or without its slot in a contact |
-| `slow_contact` | the contact's `peer` and `start` | a piece misses its slot in a contact that is below its rate |
+| `slow_contact` | the contact's `peer` and `start` | a piece or a command misses its slot in a contact below its rate |
 
 Each is `about` only the node that logs it. Naming a peer would say that it has reason to doubt that peer's copies.
 """
 
 from collections.abc import Callable, Iterable
 
-from overfly.model.bundles import DataBundle
+from overfly.dtn.signatures import command_in
+from overfly.model.bundles import ControlBundle, DataBundle
 from overfly.model.contact import Contact
 from overfly.model.plan import Output
 
 Log = Callable[..., None]
+
+COMMAND_SLIP_S = 1.0
+"""A command that a slow contact delays by no more than this is not logged, since its guard time allows for that."""
 
 
 def log_hold_up(
@@ -51,6 +55,16 @@ class ContactWatch:
         slot = bundle.source_route.route[0]
         if ends_s > max(slot.end_s, offered_s + slot.end_s - slot.start_s):
             self._missed_slot(bundle)
+
+    def control_ends(self, bundle: ControlBundle, ends_s: float, lost_s: float) -> None:
+        """Note that `bundle` cannot be across before `ends_s`, which is `lost_s` later than at the contact's rate."""
+        is_late = lost_s > COMMAND_SLIP_S and bundle.route and ends_s > bundle.route[0].end_s
+        if is_late and (command := command_in(bundle.body)):
+            named = {"peer": self._contact.peer, "start": self._contact.start_s}
+            order = {"revision": command.revision, "commanded": bundle.destination}
+            self._log(
+                "failure", kind="slow_contact", about=[self._node], jobs=[command.job], **named, **order
+            )
 
     def _missed_slot(self, bundle: DataBundle) -> None:
         piece, contact = bundle.piece, self._contact

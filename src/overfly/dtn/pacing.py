@@ -7,6 +7,7 @@ has had its airtime.
 - Data bundles go in the order of their reserved slots, and go early if the link is idle.
 - A data bundle that has no slot, or has missed it, gets only idle time. If it would delay one that has a slot, it is
   preempted and starts again later.
+- One that is only a little late keeps its slot, unless it would make another job's piece miss a contact of its route.
 - But if the contact is below its rate, or a piece is oversize, slots are too short. Bundles then keep the booked order
   however late they are, and one that is nearly across is not preempted.
 - Of two data bundles in one slot, the one that was booked later has it. Ground control never books a slot twice, so it
@@ -18,11 +19,14 @@ has had its airtime.
 import heapq
 import math
 from collections import deque
+from collections.abc import Callable
+from itertools import pairwise
 
 from overfly.dtn.hold_ups import ContactWatch, Log
 from overfly.model.bundles import Bundle, ControlBundle, CustodySignal, DataBundle
 from overfly.model.contact import Contact
 from overfly.model.fleet import Fleet
+from overfly.model.plan import Hop
 
 SLOT_GRACE_S = 20
 """How far past its slot's end a data bundle may finish and still keep the slot's priority. This absorbs jitter."""
@@ -39,21 +43,27 @@ class Pacer:
         contact: Contact,
         rate_factor: float = 1.0,
         log: Log = lambda *_, **__: None,
+        closes_s: Callable[[str, Hop], float] = lambda *_: math.inf,
     ) -> None:
-        """Pace at `rate_factor` times the contact's rate, and `log` the jobs that variation holds up."""
+        """Pace at `rate_factor` times the contact's rate, and `log` the jobs that variation holds up.
+
+        `closes_s` tells when the contact closes over which a node makes a later hop.
+        """
+        self._hop_closes_s, self._hop_guard_s = closes_s, fleet.settings.hop_guard_s
         self._watch = ContactWatch(log, node, contact, is_slow=rate_factor < 1)
         mbps = contact.out_mbps * rate_factor
         share = 1.0 if fleet.is_station(node) else fleet.settings.control_share
         self._control_bytes_per_s = mbps * 1e6 / 8
         self._data_mb_per_s = mbps * (1 - share) / 8
         self._closes_s = contact.end_s
+        self._rate_factor = rate_factor
         self._untimed: float | None = rate_factor
         self._control: deque[tuple[float, ControlBundle | CustodySignal]] = deque()
         self._control_free_s = -math.inf
         self._waiting: list[_Queued] = []
         self._too_long: list[DataBundle] = []
         self._withdrawn: set[int] = set()
-        """The sequence numbers of the data bundles whose slots have gone to later bookings."""
+        """The sequence numbers of the data bundles whose slots have gone to later bookings, or that have given way."""
         self._on_air: _Queued | None = None
         self._ends_s = math.inf
 
@@ -62,6 +72,9 @@ class Pacer:
         self._control_free_s = max(now_s, self._control_free_s) + airtime_s
         fits = self._control_free_s <= self._closes_s
         self._control.append((self._control_free_s if fits else math.inf, bundle))
+        if self._rate_factor < 1 and isinstance(bundle, ControlBundle):
+            lost_s = (self._control_free_s - now_s) * (1 - self._rate_factor)
+            self._watch.control_ends(bundle, self._control_free_s, lost_s)
         if self._on_air is not None:
             self._ends_s += airtime_s
             if self._ends_s > self._closes_s:
@@ -82,6 +95,8 @@ class Pacer:
         if self._on_air is None:
             self._start_next(now_s)
         else:
+            if (ranked := self._giving_way(self._on_air, self._ends_s)) is not self._on_air:
+                self._on_air, slot_s = ranked, self._waiting[0][0]
             self._preempt(slot_s, now_s)
 
     def delay(self, frozen_s: float, now_s: float) -> None:
@@ -183,10 +198,44 @@ class Pacer:
             if data_bundle.is_deleted:
                 continue
             ends_s = max(start_s, offered_s) + self._airtime_s(data_bundle)
-            if ends_s <= self._closes_s:
+            if ends_s > self._closes_s:
+                self._give_up(data_bundle, offered_s, ends_s)
+            elif (ranked := self._giving_way(queued, ends_s)) is not queued:
+                heapq.heappush(self._waiting, ranked)
+            else:
                 self._on_air, self._ends_s = queued, ends_s
                 return
-            self._give_up(data_bundle, offered_s, ends_s)
+
+    def _giving_way(self, queued: _Queued, ends_s: float) -> _Queued:
+        """Return `queued`, or the same without its slot if ending so late would cost another job's piece a contact.
+
+        Nothing would name that job, unless this contact is itself to blame.
+        """
+        slot_s, sequence, _, late = queued
+        if slot_s == math.inf or ends_s <= late.source_route.route[0].end_s or self._watch.is_behind:
+            return queued
+        for start_s, *_, other in sorted(entry for entry in self._waiting if slot_s <= entry[0] < math.inf):
+            if ends_s <= start_s:
+                break
+            ends_s += self._airtime_s(other)
+            is_pushed_out = self._misses_a_contact(other, ends_s) and not self._misses_a_contact(
+                other, ends_s - self._airtime_s(late)
+            )
+            if is_pushed_out and other.piece.output.job != late.piece.output.job:
+                self._withdrawn.add(sequence)
+                return math.inf, *queued[1:]
+        return queued
+
+    def _misses_a_contact(self, data_bundle: DataBundle, ends_s: float) -> bool:
+        """Return whether a piece that is across at `ends_s` is too late for this contact, or for a later one."""
+        if ends_s > self._closes_s:
+            return True
+        for before, hop in pairwise(data_bundle.source_route.route):
+            if (start_s := ends_s + self._hop_guard_s) <= hop.start_s:
+                break
+            if (ends_s := start_s + hop.end_s - hop.start_s) > self._hop_closes_s(before.to, hop):
+                return True
+        return False
 
     def _give_up(self, data_bundle: DataBundle, offered_s: float, ends_s: float) -> None:
         """Set aside a data bundle that would be across only at `ends_s`, after the contact has closed."""

@@ -14,14 +14,24 @@ A simulation has no keys, and its bodies travel unsigned.
 import heapq
 import hmac
 import math
+import zlib
 from collections.abc import Callable
+from contextlib import suppress
 from itertools import count
 from typing import TypeVar
 
 from msgspec import Struct, msgpack
 
 from overfly.model.decoding import UNDECODABLE
-from overfly.model.messages import Telecommand, Telemetry, decode_telecommand, decode_telemetry, encode
+from overfly.model.messages import (
+    Command,
+    Telecommand,
+    Telemetry,
+    decode_telecommand,
+    decode_telemetry,
+    encode,
+    glimpse_command,
+)
 from overfly.model.ports import Host
 
 LIFETIME_S = 6 * 3600
@@ -50,6 +60,15 @@ class Signed(Struct, frozen=True, array_like=True):
 
 
 _decode = msgpack.Decoder(Signed).decode
+
+
+def command_in(data: bytes) -> Command | None:
+    """Return the command that a control bundle's body claims to hold, signed or not. It is fit only for the log."""
+    with suppress(*UNDECODABLE, zlib.error):
+        return glimpse_command(_decode(data[_TAG_BYTES:]).body)
+    with suppress(*UNDECODABLE, zlib.error):
+        return glimpse_command(data)
+    return None
 
 
 class _Rejected(Exception):

@@ -77,7 +77,7 @@ class DataBundle(Struct, frozen=True):
 
 
 class ControlBundle(Struct, frozen=True, array_like=True):
-    """A message between a satellite and ground control. Relays hold it in memory only, and never open it."""
+    """A message between a satellite and ground control. Relays hold it in memory only, and never act on it."""
 
     source: str
     destination: str

@@ -227,6 +227,7 @@ COMPRESS_FROM_BYTES = 8000
 while a plan reserves room on the uplink by the number of tasks and hops.
 """
 
+_MOST_GLIMPSED_BYTES = 4_000_000
 _decode_telecommand = msgpack.Decoder(Telecommand | bytes).decode
 decode_telemetry = msgpack.Decoder(Telemetry).decode
 
@@ -236,6 +237,14 @@ def encode(message: Telecommand | Telemetry) -> bytes:
     plain = msgpack.encode(structs.astuple(message)[:-2] if is_short else message)
     is_large = isinstance(message, Telecommand) and len(plain) >= COMPRESS_FROM_BYTES
     return msgpack.encode(zlib.compress(plain, 1)) if is_large else plain
+
+
+def glimpse_command(body: bytes) -> Command | None:
+    """Return the command in a telecommand that nobody has verified, if there is one. It may not unpack without end."""
+    message: Telecommand | bytes = _decode_telecommand(body)
+    if isinstance(message, bytes):
+        message = _decode_telecommand(zlib.decompressobj().decompress(message, _MOST_GLIMPSED_BYTES))
+    return None if isinstance(message, bytes) else message.command
 
 
 def decode_telecommand(body: bytes) -> Telecommand:

@@ -19,7 +19,7 @@ _PLANNING_S = 60
 """A new plan that comes this soon after a failure is described in one sentence with it."""
 _FAILURES = {
     "slow_step": "a step on {node} took longer than was booked",
-    "slow_contact": "a piece missed its slot in a contact that was below its rate ({about})",
+    "slow_contact": "a piece or a command missed its slot in a contact that was below its rate ({about})",
     "large_output": "an output that was larger than booked was in the way on {node}",
     "missed_contact": "{node} found that a contact carried nothing ({about})",
     "overrun": "{node} fell behind the clock, because its host was too slow",

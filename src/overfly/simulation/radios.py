@@ -126,7 +126,9 @@ class Radios:
         end, now_s = self._ends[sender][peer], self._timeline.now_s
         if end.pacer is None:
             rate_factor = self._variation.rate_factor(*end.key)
-            end.pacer = Pacer(self._fleet, sender, end.contact, rate_factor, end.machine.log)
+            end.pacer = Pacer(
+                self._fleet, sender, end.contact, rate_factor, end.machine.log, self._contacts.closes_s
+            )
         size_bytes = overhead_bytes(bundle) + TRANSFER_BYTES
         self.control_bytes[end.key] += size_bytes
         if isinstance(bundle, DataBundle):

@@ -3,6 +3,7 @@
 import asyncio
 import heapq
 import itertools
+import math
 import socket
 from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
@@ -50,6 +51,9 @@ class Windows:
     def of(self, node: str, start_s: float, end_s: float) -> list[Contact]:
         peer = B if node == A else A
         return [Contact(peer, *span, 80) for span in self._spans if span[1] >= start_s and span[0] <= end_s]
+
+    def closes_s(self, sender: str, hop: object) -> float:
+        return math.inf
 
 
 class Listener:

@@ -8,6 +8,7 @@ from typing import ParamSpec
 from overfly.dtn.wire.bundles import Codec
 from overfly.dtn.wire.errors import Untrusted, WireError
 from overfly.model.fleet import Fleet
+from overfly.model.plan import Hop
 from overfly.model.ports import Clock, Node, NodeClock
 from overfly.model.variation import Variation
 from overfly.runtime.clock import TICK_WALL_S
@@ -79,6 +80,8 @@ class RadioContext:
     proofs: Proofs | None
     """What makes and checks the HMACs that authenticate contacts on loopback, or None if contacts use TLS."""
     variation: Variation
+    closes_s: Callable[[str, Hop], float]
+    """Tells when the contact closes over which a node makes a hop."""
 
     def connection(self, owner: Owner, *, to: str | None) -> Connection:
         """Return a new TCPCL connection to the node `to`, or for an incoming connection if `to` is None."""

@@ -24,6 +24,7 @@ from overfly.model.contact import Contact
 from overfly.model.errors import OverflyError
 from overfly.model.fleet import Fleet
 from overfly.model.messages import SKEW_S
+from overfly.model.plan import Hop
 from overfly.model.ports import Node, NodeClock
 from overfly.model.variation import EXACT, Variation
 from overfly.runtime.radio.connection import Connection
@@ -41,6 +42,8 @@ _READ_AHEAD_S = 300
 
 class Contacts(Protocol):
     def of(self, node: str, start_s: float, end_s: float) -> list[Contact]: ...
+
+    def closes_s(self, sender: str, hop: Hop) -> float: ...
 
 
 class Radio:
@@ -99,6 +102,7 @@ class Radio:
             self._identity,
             proofs,
             self._variation,
+            self._contacts.closes_s,
         )
         self._read_to_s = clock.now()
         self._server = await asyncio.get_running_loop().create_server(self._accept, sock=listener)

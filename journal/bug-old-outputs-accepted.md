@@ -11,5 +11,9 @@ taken over.
 
 **Test.** `test_a_folder_with_outputs_of_an_earlier_form_is_refused_untouched`, in `tests/runtime/test_data_format.py`.
 
+**On real folders.** Folders that 8c9164f and 3e71279 had written, with a job that had yet to capture, were taken over, and that job was
+delivered. The fix first marked a folder as taken over before its fleet was compared, so one that was then refused could no longer be
+started by the version that wrote it: `test_a_folder_in_format_1_that_is_refused_for_another_reason_is_not_taken_over`.
+
 **Cost.** A new format number. Jobs with data in orbit must end before an upgrade, also in a folder whose outputs already had the new
 form, since format 1 does not say which they have. An earlier version refuses a folder that has been taken over.

@@ -11,7 +11,7 @@ from overfly.dtn.store import Held, cut
 from overfly.model.errors import InputError
 from overfly.model.plan import Output
 from overfly.model.ports import PIECES
-from overfly.runtime.data_format import FORMAT, check_format
+from overfly.runtime.data_format import FORMAT, check_format, take_over
 from overfly.runtime.durable import write_with_spare
 from overfly.runtime.launch.up import up
 from overfly.runtime.layout import Folders
@@ -70,4 +70,14 @@ def test_a_folder_with_outputs_of_an_earlier_form_is_refused_untouched(tmp_path:
 
 def test_a_folder_in_format_1_with_only_products_is_taken_over(tmp_path: Path) -> None:
     check_format(tmp_path, in_format_1(tmp_path, is_product=True))
+    take_over(tmp_path)
     assert (tmp_path / "format").read_bytes() == FORMAT
+
+
+def test_a_folder_in_format_1_that_is_refused_for_another_reason_is_not_taken_over(tmp_path: Path) -> None:
+    """The version that wrote it would refuse it too, otherwise."""
+    in_format_1(tmp_path, is_product=True)
+    write_with_spare(tmp_path / "state.json", b"{}")
+    with pytest.raises(InputError, match="is damaged"):
+        up(SMALL, tmp_path, 60, print)
+    assert (tmp_path / "format").read_bytes() == b"1\n"

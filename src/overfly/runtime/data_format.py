@@ -34,7 +34,10 @@ when a node moves.
 
 
 def check_format(data: Path, folders: Folders) -> None:
-    """Raise `InputError` if the folder `data` is in a format that cannot be read. Otherwise mark it as current."""
+    """Raise `InputError` if the folder `data` is in a format that cannot be read. Write its format file, if missing.
+
+    The caller must then `take_over` the folder, once it has no other reason to refuse it.
+    """
     path = data / FORMAT_FILE
     mend_from_spare(path)
     if (found := read_if_there(path)) == FORMAT:
@@ -48,13 +51,19 @@ def check_format(data: Path, folders: Folders) -> None:
                 "that wrote it, and let its jobs end and its stores empty; this version then takes it over, with its "
                 "job records and products"
             )
-        return mark_format(data)
+        return None
     theirs = found.decode(errors="replace").strip()[:20] if found else "0"
     raise InputError(
         f"{data}: is in format {theirs}, but this version of Overfly reads only format {FORMAT.decode().strip()}. "
         "Its data has not been touched. Start it with the version that wrote it, let its jobs end and fetch their "
         "products; then give this version a new folder as --data"
     )
+
+
+def take_over(data: Path) -> None:
+    """Mark a folder that `check_format` has accepted as current. Earlier versions refuse it from then on."""
+    if read_if_there(data / FORMAT_FILE) != FORMAT:
+        mark_format(data)
 
 
 def mark_format(data: Path) -> None:

@@ -28,7 +28,7 @@ from overfly.runs.events import EventLog
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.cluster.credentials import HostBundle
 from overfly.runtime.cluster.file import Cluster
-from overfly.runtime.data_format import check_format, mark_format
+from overfly.runtime.data_format import check_format, mark_format, take_over
 from overfly.runtime.durable import mend_from_spare, write_with_spare
 from overfly.runtime.etcd.copies import RECORDS_FOLDER, mark_new
 from overfly.runtime.host.injector import Injector
@@ -94,6 +94,7 @@ def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callab
             if bundle.note_start(site) and not (data / STATUS).exists() and not folders.node(site).exists():
                 mark_new(folders.node(site) / RECORDS_FOLDER)
         deployment = replace(_deploy(bundle, folders, names), variation=read_variation(options.faults_path))
+        take_over(data)
         supervisor = Supervisor(deployment, names, bundle.cluster.speed, start_s)
         for site in set(left.busy if left else ()) & set(bundle.fleet.sites):
             supervisor.stats[site, Stat.JOBS] = 1

@@ -26,7 +26,7 @@ from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import copy_fleet, load_fleet, plan_copy
 from overfly.model.own_files import refuse_taken
-from overfly.runtime.data_format import check_format, mark_format
+from overfly.runtime.data_format import check_format, mark_format, take_over
 from overfly.runtime.durable import mend_from_spare, read_if_there, write_durably, write_with_spare
 from overfly.runtime.host.rotation import rotate_for_ever
 from overfly.runtime.host.supervisor import Supervisor
@@ -95,6 +95,7 @@ def up(
             deployment = deploy_locally(fleet, folders, held, state.layout, state.token, tls=tls)
             start_s = _resume_s(data, folders, fleet)
             _save_state(data, deployment, world)
+        take_over(data)
         if not (data / _USERS_FLEET).exists():
             copy_fleet(fleet_path, data)
         renew_credentials(deployment)

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from overfly.ground.network.messages import Offer, encode
 from overfly.model.plan import Output
+from overfly.simulation.machine import Machine
 from tests.simulation.stage import Stage, chain
 
 HOUR_S = 3600
@@ -112,3 +113,28 @@ def test_a_site_that_no_longer_leads_hears_a_plain_station_whose_clock_was_put_r
     assert stage.leader() != first
     for site in fleet.sites:
         assert machines[site].core.read(plain, encode(Offer(plain, Output("a", "cap", 1), (0,)))), site
+
+
+@pytest.mark.parametrize("head_start_s", [0, 300])
+def test_the_last_leader_is_not_elected_if_all_restart_and_its_clock_is_ahead(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, head_start_s: float
+) -> None:
+    """It would take every job for long overdue, before the others' silence had told it that it is shut out."""
+    stage, (last, *others) = led(tmp_path)
+    stage.strike("reboot", last, for_s=600 - head_start_s)
+    stage.strike("reboot", *others, for_s=600)
+    stage.run(10)
+    now, at = Machine.now, Machine.at
+
+    def ahead_s(machine: Machine) -> float:
+        return 48 * HOUR_S * (machine.name == last)
+
+    def at_its_time(machine: Machine, time_s: float, callback: Callable[[], None]) -> None:
+        is_its_own = time_s > stage.now_s + 24 * HOUR_S
+        at(machine, time_s - ahead_s(machine) * is_its_own, callback)
+
+    monkeypatch.setattr(Machine, "now", lambda machine: now(machine) + ahead_s(machine))
+    monkeypatch.setattr(Machine, "at", at_its_time)
+    stage.run(HOUR_S)
+    assert stage.ask(others[0], "status", "a").record.status == "accepted"
+    assert [event["node"] for event in stage.all("elected")[1:]] == [stage.leader()] != [last]

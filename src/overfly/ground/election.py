@@ -14,6 +14,7 @@ touch with, both ways.
 
 - A site passes on the claim that it hears, so one that cannot hear the claimant itself still waits.
 - A site stands only if it reaches a majority. One that hears nobody would otherwise depose every leader.
+- Nor does it stand if its clock is far ahead. The others shut it out, but after a start its reach shows that too late.
 - A site that has for some seconds reached more than the claimant takes over. Reach is bounded, so that settles.
 """
 
@@ -138,7 +139,8 @@ class Election:
         # The fleet's first site gets the first chance to lead, so that operators can predict the leader.
         holder, seen = (entry.value.decode(), entry.revision) if entry else (self._fleet.sites[0], 0)
         may_stand = holder == name or self._has_lapsed(holder, seen) or self._outreached_term() == seen
-        if not may_stand or 2 * self._membership.reach <= len(self._fleet.sites):
+        is_fit = 2 * self._membership.reach > len(self._fleet.sites) and not self._membership.is_ahead_of_most
+        if not (may_stand and is_fit):
             return
         term = await self._host.records.commit({LEADER: seen}, {LEADER: name.encode()})
         if term is not None:

@@ -21,6 +21,8 @@ from overfly.model.ports import Host
 # The heartbeat interval and timeout depend on computers and networks, so they are in seconds of wall time.
 BEAT_WALL_S = 0.25
 SILENT_WALL_S = 1.0
+FAR_BEHIND_WALL_S = 20.0
+"""A heartbeat that seems this old when it comes shows that two clocks differ, unless it has waited out a pause."""
 
 
 class Membership:
@@ -35,6 +37,8 @@ class Membership:
         """When each station's last heartbeat arrived, whether or not it counted."""
         self._deaf_since_s: dict[str, float] = {}
         """Since when each station's heartbeats have said that it does not hear this one."""
+        self._far_behind: set[str] = set()
+        """The stations whose last heartbeats bore a time far behind this one's."""
         self._started_s = host.now()
         self.lead: Heartbeat | None = None
         """The latest heartbeat of the latest leader."""
@@ -48,6 +52,8 @@ class Membership:
 
     def hear(self, beat: Heartbeat) -> None:
         now_s = self._host.now()
+        is_far_behind = now_s - beat.sent_s > FAR_BEHIND_WALL_S * self._host.speed
+        (self._far_behind.add if is_far_behind else self._far_behind.discard)(beat.station)
         if self._is_one_way(beat):
             return
         is_known_site = beat.station in self._boot_s and beat.station in self._sites
@@ -94,6 +100,11 @@ class Membership:
         return sum(
             site == self._host.name or self.hears(site) or not self.has_listened for site in self._sites
         )
+
+    @property
+    def is_ahead_of_most(self) -> bool:
+        """Whether this station's clock is far ahead of those of most control sites."""
+        return 2 * len(self._far_behind.intersection(self._sites)) >= len(self._sites)
 
     def missed(self, station: str) -> None:
         """Record lost or late messages as a fault at both `station` and this one, as either may have been cut off."""

@@ -9,4 +9,7 @@ only after half a second of wall time.
 
 **Test.** `test_a_site_whose_confirmation_is_in_doubt_is_asked_again_at_once_and_only_once`.
 
+At first each such request also booked the job another turn to ask, so that after a change of leader a backlog's turns ran far into the
+future. `test_a_backlog_of_products_is_forwarded_and_confirmed_a_few_jobs_at_a_time` showed it.
+
 **Cost.** One more message to each of the job's stations.

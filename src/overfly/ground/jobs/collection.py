@@ -68,8 +68,7 @@ class Collection:
     def pursue(self, plan: Plan) -> None:
         """Ask the stations to forward the product to its two sites again, if those have not confirmed it in time."""
         now_s = self._state.now_s
-        self._hurry_if_doubted()
-        if self.resend_s is not None and now_s >= self.resend_s:
+        if self._is_newly_doubted() or (self.resend_s is not None and now_s >= self.resend_s):
             is_at_sites = bool(
                 self._confirmed_by(r for r in self._reports.values() if r.at_s >= self._asked_s - SKEW_S)
             )
@@ -78,12 +77,17 @@ class Collection:
         if self.resend_s is None or now_s >= self.resend_s:
             self.resend_s = self._state.book_resend(now_s + self._state.wall(CONFIRMATION_WALL_S))
 
-    def _hurry_if_doubted(self) -> None:
-        """Make a request due at once if only a doubt holds the delivery up. A site that is well just answers again."""
+    def _is_newly_doubted(self) -> bool:
+        """Return, once for each doubted report, whether only a doubt holds the delivery up.
+
+        A site that is well just answers again. The job keeps its turn to ask, since a new one would delay other jobs'.
+        """
         state, reports = self._state, self._reports.values()
         doubted_s = max((r.at_s for r in reports if state.doubts(r.station, r.at_s)), default=-math.inf)
         if doubted_s > self._doubted_s and self._confirmed_by(reports):
-            self._doubted_s, self.resend_s = doubted_s, state.now_s
+            self._doubted_s = doubted_s
+            return True
+        return False
 
     def _sites_to_send_to(self, plan: Plan) -> tuple[str, ...]:
         """Return where the product should go in the lines' idle time. That is nowhere while it keeps to its slots."""

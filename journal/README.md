@@ -194,6 +194,7 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [delivery waited for a doubt](bug-delivery-waited-for-a-doubt.md) | a doubted site is asked again at once |
 | [slow step kept to its figure](bug-slow-step-kept-to-its-figure.md) | no step is booked for less than its figure |
 | [check rejected a fault after cloud](bug-check-rejected-a-fault-after-cloud.md) | it allowed that only after an overrun |
+| [wait at the leader blamed](bug-wait-at-the-leader-blamed.md) | a try that was sent again for its ticket looked held up |
 | [slow uplink](bug-slow-uplink.md) | commands were taken to need no time |
 | [pass withdrawn from its station](bug-pass-withdrawn-from-its-station.md) | its satellite could not be told |
 | [contact opened in an outage](bug-contact-opened-in-an-outage.md) | held-back commands used it |

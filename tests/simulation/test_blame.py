@@ -14,6 +14,7 @@ from overfly.model.plan import Plan, PlanRequest, Refusal
 from overfly.model.policy import RepairPolicy
 from overfly.model.principal import FIRST_OPERATOR
 from overfly.planning.planner import Planner
+from overfly.runs.calls import Call
 from overfly.satellite.core import SatelliteCore
 from overfly.simulation.planners import SimulatedPlanners
 from overfly.workloads.workload import Submission
@@ -226,6 +227,22 @@ def test_a_refusal_that_came_too_late_to_be_heard_counts_towards_the_next_try(
     assert stage.ask(leader, "submit", "b", chain("b")).code == 201
     assert stage.record("b").start_s == pytest.approx(start_s, abs=1)
     assert stage.ground_control.jobs.controllers["b"].live.unseen_s == 0
+
+
+def test_a_try_that_has_only_waited_at_the_leader_shows_no_trouble(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """It waits for the refusal of another job with its key. That overtakes its ticket, so its site sends it again."""
+    stage = Stage(tmp_path, chain(not_before_s=20_000))
+    leader = stage.until("booked")["node"]
+    with monkeypatch.context() as patch:
+        patch.setattr("overfly.simulation.planners.PLANNING_S", 150)
+        patch.setattr(Planner, "plan", lambda *_: Refusal("no room just now"))
+        stage.world.call(leader, Call("submit", "b", chain("b")))
+        stage.run(1)
+        stage.ask(leader, "submit", "b", chain("b", lon=20))
+    assert stage.ask(leader, "submit", "c", chain("c", deadline_s=3000)).code == 201
+    assert not stage.all("failure")
 
 
 def test_a_try_that_was_held_up_and_refused_counts_towards_the_next(tmp_path: Path) -> None:

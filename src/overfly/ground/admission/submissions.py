@@ -7,7 +7,8 @@
 - A try that was held up on its way shows trouble on the ground, which `network/first_try.py` accounts for, unless an
   earlier try was seen. If its client may have been refused meanwhile, the late try is answered with 503 and not
   planned.
-- A try whose ticket is older than a refusal of its key is not planned either: see `network/tickets.py`.
+- A try whose ticket is older than a refusal of its key is not planned either: see `network/tickets.py`. Its site
+  sends it again, and the time for which it had waited here shows no trouble.
 """
 
 from collections.abc import Awaitable, Callable
@@ -45,6 +46,8 @@ class Submissions:
         self._clock, self._state, self._writer, self._decide = clock, state, writer, decide
         self.open: dict[str, _Submission] = {}
         """By key: the submissions that are being decided, or whose client may try again."""
+        self._seen: set[tuple[str, str, float]] = set()
+        """The tries that came promptly and may come again, each as its key, its site and when that received it."""
         self._refusals = Decisions(writer.term)
         self._refused_s = self._clock.now()
         """When any job was last refused.
@@ -57,7 +60,8 @@ class Submissions:
     ) -> Answer:
         """Answer one try, which `site` received at `received_s` and has passed on."""
         was_held_up = not self._is_listening(received_s)
-        first_s = received_s
+        first_s, this_try = received_s, (job.key, site, received_s)
+        came_promptly = not was_held_up or this_try in self._seen
         while earlier := self.open.get(job.key):
             is_again = (earlier.job, earlier.who.name) == (job, who.name)
             first_s = min(first_s, earlier.first_s) if is_again else first_s
@@ -82,9 +86,12 @@ class Submissions:
             return answer
         finally:
             first_tries, now_s = self._state.membership.first_tries, self._clock.now()
-            if may_come_again and was_held_up:
+            if may_come_again and came_promptly:
+                self._seen.add(this_try)
+                self._clock.at(now_s + first_tries.retry_s, lambda: self._seen.discard(this_try))
+            elif may_come_again:
                 self._state.membership.missed(site)
-            knows_first_try = first_s < received_s or not was_held_up
+            knows_first_try = first_s < received_s or came_promptly
             forget_s = now_s + first_tries.retry_s if may_come_again and knows_first_try else now_s
             self._clock.at(now_s, lambda: submission.decided.resolve(None))
             self._clock.at(forget_s, lambda: self._forget(submission))

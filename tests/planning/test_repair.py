@@ -50,26 +50,22 @@ def test_repairs_book_room_for_each_copy_once() -> None:
     assert first / 2 < stores.sum() <= first
 
 
-def test_jobs_that_wait_for_hours_need_not_all_fit_in_the_stores_at_once() -> None:
+def test_a_job_that_waits_for_hours_keeps_its_room_until_its_data_expires() -> None:
     bench, job = Bench(), replace(JOB, not_before_s=5 * HOUR_S)
     plan = bench.ask(PlanRequest(job, 0, 5 * HOUR_S, 8 * HOUR_S))
     assert isinstance(plan, Plan)
     joiner = tasks(plan)["change"].node
-    assert (
-        bench.booked_mb(joiner, plan.delivery_s + HOUR_S - 1)
-        > 0
-        == bench.booked_mb(joiner, plan.delivery_s + 3 * HOUR_S)
-    )
+    assert bench.booked_mb(joiner, 14 * HOUR_S - 1) > 0 == bench.booked_mb(joiner, 15 * HOUR_S)
 
 
 @pytest.mark.parametrize("spare_share", [0.001, 0.5])
-def test_a_relay_keeps_its_room_for_good_unless_its_spare_storage_could_take_stranded_pieces(
+def test_a_relay_keeps_its_room_for_good_however_large_its_spare_storage(
     spare_share: float,
 ) -> None:
     bench = Bench(replace(small(), settings=replace(small().settings, spare_storage_share=spare_share)))
     plan = bench.admit(JOB)
     relayed = [r for r in bench.ledger.describe(plan.reservations) if r.purpose == "relay"]
-    assert {r.end_s > plan.delivery_s + HOUR_S for r in relayed} == {spare_share < 0.1}
+    assert {r.end_s > plan.delivery_s + HOUR_S for r in relayed} == {True}
 
 
 @pytest.mark.parametrize("has_reported", [False, True])

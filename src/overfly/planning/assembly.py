@@ -11,7 +11,7 @@ from overfly.contacts.routes import Router
 from overfly.model.job import CAPTURE
 from overfly.model.plan import Demand, FlightNote, Hop, Output, Plan, Route, Target, Task, Transfer
 from overfly.planning.placement.draft import Draft, Flow
-from overfly.planning.problem.lifetimes import ended_by_delivery, ended_by_passage
+from overfly.planning.problem.lifetimes import ended_by_delivery
 from overfly.planning.problem.residual import ResidualPlan
 from overfly.planning.routing.transfers import BEGINS, BOOKED_FROM, ENDS, OPENS, RECEIVER, SENDER
 from overfly.planning.uplink import command_routes, duties_of, late_uplink
@@ -42,8 +42,6 @@ def build_plan(
     rows = _final_rows(draft)
     if residual:
         rows = np.concatenate((residual.reservations(transfers), rows))
-    rows = ended_by_passage(rows, draft.problem, transfers)
-    if residual:
         rows = residual.storage.with_unvacated(rows)
     reservations = draft.problem.ledger.pack(key, ended_by_delivery(rows, draft.problem, delivery_s))
     used = {transfer.booked_pass for transfer in transfers}

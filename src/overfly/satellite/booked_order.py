@@ -2,6 +2,7 @@
 
 A task is *in turn* if it starts in its slot, or if it was due in time and has only waited for the tasks before it. So a
 step that takes longer than was booked is not cut short. It pushes the later steps back, and their jobs are logged.
+A step that a pause has suspended is no longer in turn, since the later steps may have been booked after that pause.
 
 Any other task runs only where it harms no other job, and is interrupted if a new command shows that it would. So a job
 in trouble takes nothing from a job that is on plan. In an exact world that leaves it the gaps between slots, and no
@@ -73,7 +74,7 @@ class BookedOrder:
         if running is None or running.task.output.job == task.output.job or not self.is_in_turn(task):
             return False
         is_ahead = running.start_s < running.task.start_s <= task.start_s and self.allowance_s(running.task)
-        if (running.is_in_turn or is_ahead) and self._has_slot(running.task):
+        if (running.is_in_turn or is_ahead) and not running.stalled and self._has_slot(running.task):
             return False
         return self.harms(running.task, running.end_s)
 

@@ -201,6 +201,8 @@ class Unit:
             if is_in_time and host.frozen_s > frozen_s and host.now() > task.start_s + ON_TIME_S:
                 self._log_slept_through(task)
             if self.pending.get(output) is task and self._order.is_in_the_way(task):
+                if self.running and self.running.stalled:
+                    self._log_suspended(self.running.task)
                 self.interrupt()
             self.advance()
             if self.pending.get(output) is task:
@@ -231,8 +233,12 @@ class Unit:
         """Log a failure if a step has lost its slot while the satellite was frozen. A capture logs its own."""
         output, running = task.output, self.running
         has_just_begun = running and running.task is task and running.start_s > task.start_s + ON_TIME_S
-        if task.target is None and (has_just_begun or self.pending.get(output) is task):
-            about = [self._host.name]
+        if has_just_begun or self.pending.get(output) is task:
+            self._log_suspended(task)
+
+    def _log_suspended(self, task: Task) -> None:
+        if task.target is None:
+            about, output = [self._host.name], task.output
             self._host.log("failure", kind="step_suspended", about=about, jobs=[output.job], step=output.step)
 
     def _fall_behind(self, task: Task) -> None:

@@ -3,7 +3,7 @@
 import pytest
 
 from overfly.audit.verdict import Rule
-from tests.audit.records import CAMERA, TARGET_LON, WORKER, Draft, product_sha256
+from tests.audit.records import CAMERA, SPARE, TARGET_LON, WORKER, Draft, product_sha256
 
 POWER = {"array_w": 1000, "battery_wh": 100, "reserve_wh": 90}
 LOADS = dict.fromkeys(("bus_w", "capture_w", "compute_w", "crosslink_w", "downlink_w"), 0)
@@ -71,6 +71,20 @@ def test_each_load_drains_a_battery_in_the_shadow(
     draft.fleet = plain
     with_power(draft, **{load: 1.01 * watts})
     draft.breaks(Rule.POWER, f"{satellite} has 89.90 Wh")
+
+
+@pytest.mark.parametrize("load", ["crosslink_w", "downlink_w"])
+def test_a_contact_that_only_one_end_pointed_for_drains_that_end(draft: Draft, load: str) -> None:
+    in_shadow(draft)
+    with_power(draft, **{load: 36})
+    spare_wh = draft.passes().figures["battery_least_spare_wh"]
+    peer = (
+        CAMERA
+        if load == "crosslink_w"
+        else next(b for a, b, *_ in draft.contacts if b not in (CAMERA, WORKER, SPARE))
+    )
+    (draft.folder / "unanswered.csv").write_text(f"a,b,start_s,end_s,mbps\n{WORKER},{peer},0,50,10\n")
+    assert draft.passes().figures["battery_least_spare_wh"] == pytest.approx(spare_wh - 0.5)
 
 
 def test_a_battery_in_the_sun_gains_until_it_is_full_and_no_more(draft: Draft) -> None:

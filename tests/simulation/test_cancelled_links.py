@@ -4,7 +4,7 @@ import csv
 from pathlib import Path
 
 from overfly.model.contact import BrokenContact
-from overfly.runs.record import CONTACTS
+from overfly.runs.record import CONTACTS, UNANSWERED
 from tests.simulation.stage import Stage, chain
 from tests.swarm.trial import Event
 
@@ -53,6 +53,17 @@ def test_an_end_that_has_forgotten_gets_its_peer_no_blame(tmp_path: Path) -> Non
         stage.run(1)
         assert cancelled["peer"] not in stage.ground_control.state.detector.suspected
     stage.keeps_every_promise()
+
+
+def test_a_link_that_one_end_has_forgotten_is_paid_for_by_that_end(tmp_path: Path) -> None:
+    stage, cancelled = staged(tmp_path)
+    stage.run(cancelled["start_s"] - 100 - stage.now_s)
+    stage.strike("reboot", cancelled["node"], for_s=1)
+    stage.keeps_every_promise()
+    with (tmp_path / "record" / UNANSWERED).open() as file:
+        rows = [(row["a"], row["b"], float(row["start_s"])) for row in csv.DictReader(file)]
+    assert (cancelled["node"], cancelled["peer"], cancelled["start_s"]) in rows
+    assert {a for a, _, _ in rows} == {cancelled["node"]}
 
 
 def test_a_link_that_both_ends_have_forgotten_is_paid_for(tmp_path: Path) -> None:

@@ -93,11 +93,11 @@ def _loads(
 ) -> defaultdict[str, list[_Load]]:
     """Return all that each satellite's battery pays for, besides the bus."""
     nodes, loads = audit.fleet.capabilities, defaultdict[str, list[_Load]](list)
-    for contact in audit.record.contacts:
-        for name in (contact.a, contact.b):
-            if name in nodes and (power := nodes[name].power):
-                watts = power.downlink_w if contact.b in audit.stations else power.crosslink_w
-                loads[name].append(_Load(contact.start_s, contact.end_s, watts))
+    pointed = [(name, contact) for contact in audit.record.contacts for name in (contact.a, contact.b)]
+    for name, contact in (*pointed, *((contact.a, contact) for contact in audit.record.unanswered)):
+        if name in nodes and (power := nodes[name].power):
+            watts = power.downlink_w if contact.b in audit.stations else power.crosslink_w
+            loads[name].append(_Load(contact.start_s, contact.end_s, watts))
     for name, node in nodes.items():
         if power := node.power:
             capture_s = node.camera.capture_s if node.camera else 0

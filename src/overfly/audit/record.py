@@ -81,6 +81,8 @@ class Record:
     contacts: list[Contact]
     calls: list[Call]
     variation: Variation = EXACT
+    unanswered: list[Contact] = field(default_factory=list)
+    """The contacts for which only the satellite `a` pointed."""
     job_events: defaultdict[str, list[JobEvent]] = field(default_factory=lambda: defaultdict(list))
     starts: list[Started] = field(default_factory=list)
     failures: list[Failure] = field(default_factory=list)
@@ -134,6 +136,8 @@ def read_record(folder: Path, only: str | None = None) -> Record:
         sorted(read_calls(_required(folder, "history.jsonl")), key=lambda call: call.sent),
         faults.read_variation(faults_path or _find(folder, "variation.jsonl")),
     )
+    if only is None and (unanswered_path := _find(folder, "unanswered.csv")):
+        record.unanswered = _read_contacts(unanswered_path, fleet)
     record.end_s = max((call.returned for call in record.calls), default=0.0)
     for path in sorted([*folder.glob("events/*.jsonl"), *folder.glob("events/*.jsonl.gz")]):
         for event in read_events(path, only):

@@ -33,6 +33,8 @@ VARIATION = "variation.jsonl"
 """The `vary` line of a run whose record has no fault file."""
 HISTORY = "history.jsonl"
 CONTACTS = "contacts.csv"
+UNANSWERED = "unanswered.csv"
+"""The contacts for which a satellite pointed and its peer did not. They carried nothing, but that satellite paid."""
 SUMMARY = "summary.json"
 EVENTS_FOLDER = "events"
 
@@ -74,9 +76,9 @@ class Record:
             shutil.rmtree(out / EVENTS_FOLDER, ignore_errors=True)
             (out / EVENTS_FOLDER).mkdir(parents=True)
             (out / HISTORY).write_bytes(b"")
-            for name in (CONTACTS, SUMMARY, VARIATION):
+            for name in (CONTACTS, UNANSWERED, SUMMARY, VARIATION):
                 (out / name).unlink(missing_ok=True)
-            for name in (HISTORY, CONTACTS, SUMMARY, VARIATION):
+            for name in (HISTORY, CONTACTS, UNANSWERED, SUMMARY, VARIATION):
                 (out / f"{name}.gz").unlink(missing_ok=True)
             copy_fleet(inputs / FLEET, out)
             for name in (WORKLOAD, FAULTS):
@@ -107,21 +109,28 @@ class Record:
     ) -> None:
         """Write `contacts.csv`: the standing contacts in `rows` and the booked passes that both ends pointed for.
 
+        Those that only one satellite pointed for go into `unanswered.csv`, with that satellite as `a`.
+
         Nothing may be logged after this call, which reads the event logs.
         """
         self.close()
         events = list(read_events(self.folder / EVENTS_FOLDER, ("pointed", "link_cancelled", "started")))
-        added_s, cancelled = self._booked_passes(events), _cancelled_links(events)
-        rows = (row for row in rows if row[:3] not in cancelled)
+        (added_s, unanswered), cancelled = self._booked_passes(events), _cancelled_links(events)
         with (self.folder / CONTACTS).open("w", encoding="utf-8") as file:
             file.write("a,b,start_s,end_s,mbps,control_mb,added_s\n")
             for row in heapq.merge(rows, sorted(added_s, key=lambda row: (row[2], row)), key=itemgetter(2)):
                 a, b, start_s, end_s, mbps = row
+                if peers := [(x, y) for x, y in ((a, b), (b, a)) if (y, x, start_s) in cancelled]:
+                    unanswered += [(*ends, start_s, end_s, mbps) for ends in peers if len(peers) == 1]
+                    continue
                 control_mb = control_bytes.get((a, b, start_s), 0) / 1e6
                 file.write(f"{a},{b},{start_s},{end_s},{mbps},{control_mb:.6f},{added_s.get(row, '')}\n")
+        lines = (",".join(map(str, row)) + "\n" for row in sorted(unanswered, key=lambda row: (row[2], row)))
+        (self.folder / UNANSWERED).write_text("a,b,start_s,end_s,mbps\n" + "".join(lines), encoding="utf-8")
 
-    def _booked_passes(self, events: list[dict[str, Any]]) -> dict[_Row, float]:
-        """Return each booked pass that both ends pointed for, and when ground control decided on it.
+    def _booked_passes(self, events: list[dict[str, Any]]) -> tuple[dict[_Row, float], list[_Row]]:
+        """Return each booked pass that both ends pointed for, with when ground control decided on it, and those that
+        only the satellite pointed for.
 
         A plan is dated by when it should be ready. If it was ready early, the first word of it shows when.
         """
@@ -131,11 +140,14 @@ class Record:
             if e["event"] == "pointed"
         }
         fleet = load_fleet(self.folder / FLEET)
-        return {
-            (a, b, start_s, end_s, fleet.ground_link.down_mbps): min(known_s, pointed[b, a, start_s, end_s])
-            for (a, b, start_s, end_s), known_s in pointed.items()
-            if fleet.is_station(b) and (b, a, start_s, end_s) in pointed
-        }
+        added_s, unanswered = dict[_Row, float](), list[_Row]()
+        for (a, b, start_s, end_s), known_s in pointed.items():
+            row = a, b, start_s, end_s, fleet.ground_link.down_mbps
+            if fleet.is_station(b) and (b, a, start_s, end_s) in pointed:
+                added_s[row] = min(known_s, pointed[b, a, start_s, end_s])
+            elif fleet.is_station(b):
+                unanswered.append(row)
+        return added_s, unanswered
 
     def close(self) -> None:
         for log in self._logs.values():
@@ -174,7 +186,7 @@ class Record:
 
 
 def _cancelled_links(events: list[dict[str, Any]]) -> set[tuple[str, str, float]]:
-    """Return the two nodes, either way round, and the start of each crosslink for which an end did not point.
+    """Return each end that did not point for a crosslink, with its peer and the start of that crosslink.
 
     An end that has restarted since it cancelled one has forgotten that, and counts as having pointed.
     """
@@ -184,7 +196,7 @@ def _cancelled_links(events: list[dict[str, Any]]) -> set[tuple[str, str, float]
             starts_s[event["node"]].append(event["t"])
     for e in events:
         if e["event"] == "link_cancelled" and not any(e["t"] < t < e["end_s"] for t in starts_s[e["node"]]):
-            cancelled |= {(e["node"], e["peer"], e["start_s"]), (e["peer"], e["node"], e["start_s"])}
+            cancelled.add((e["node"], e["peer"], e["start_s"]))
     return cancelled
 
 

@@ -2,14 +2,17 @@
 
 Both depend on what a satellite has done before, and a job's reservations leave the ledger when it ends. So the ledger
 that counts has a `FlightLog`, which remembers that much of the past. Each request to a planner carries it as a
-`FlightState`, and so the planners' replicas need no memory of their own.
+`FlightState`, and so the planners' replicas need no memory of their own. The next leader has it from the records, as a
+`FlightMemory`, which is written whenever a plan leaves them.
 """
 
+import zlib
 from collections.abc import Callable, Sequence
 
 import numpy as np
+from msgspec import Struct
 
-from overfly.contacts.energy import REFILL_BINS, depth_after
+from overfly.contacts.energy import REFILL_BINS, depth_after, limits_of
 from overfly.contacts.plan import ContactPlan
 from overfly.model.fleet import Fleet
 from overfly.model.overview import BatteryLevel
@@ -80,6 +83,16 @@ class FlightLimits:
         return not self.batteries or is_station or self.batteries.can_bear(node, row.start_s, row.end_s)
 
 
+class FlightMemory(Struct, frozen=True):
+    """What a `FlightLog` knows that the plans under way do not tell."""
+
+    resources: int
+    """A checksum of the fleet's resources, by whose numbers the rest goes."""
+    state: FlightState
+    drains_wh: bytes
+    """Each satellite's drain in the time bin that has begun, as an array."""
+
+
 class FlightLog:
     """Follows each battery's depth, and remembers the latest captures, as jobs enter and leave a ledger.
 
@@ -95,7 +108,36 @@ class FlightLog:
         self._depths_wh = np.zeros(len(fleet.satellites))
         self._drains_wh = np.full((REFILL_BINS, len(fleet.satellites) * bool(fleet.power)), -np.inf)
         """Each satellite's drain in the latest bins, as a ring buffer."""
+        self._first_bin = self._bin
         self._reported_s: dict[str, float] = {}
+        self._resources = zlib.crc32(repr((ledger.resources.ids, bool(fleet.power))).encode())
+
+    def memory(self) -> FlightMemory | None:
+        """Return what the next log must know, or None for a fleet without flight limits."""
+        if (state := self.state()) is None:
+            return None
+        return FlightMemory(self._resources, state, self._drains_wh[self._bin % REFILL_BINS].tobytes())
+
+    def recall(self, memory: FlightMemory | None) -> None:
+        """Go on from the `memory` of an earlier log, now that the ledger has all the plans that were under way then.
+
+        A fleet that is past its first hours and has none may have spent anything, and is taken to have.
+        """
+        fleet, now = self._fleet, int(self._now()) // BIN_S
+        self._bin, self._depths_wh = max(now - REFILL_BINS, 0), np.zeros(len(fleet.satellites))
+        self._drains_wh[:] = -np.inf
+        if memory is None or memory.resources != self._resources:
+            if fleet.power and self._bin:
+                self._bin = now
+                self._depths_wh = np.array([limits_of(fleet, s.name).on_plan_wh for s in fleet.satellites])
+        elif memory.state.at_s // BIN_S >= self._bin:
+            self._bin, self._depths_wh = (
+                memory.state.at_s // BIN_S,
+                np.frombuffer(memory.state.depths_wh).copy(),
+            )
+            self._drains_wh[self._bin % REFILL_BINS] = np.frombuffer(memory.drains_wh)
+            self._captures = np.frombuffer(memory.state.captures, np.int32).reshape(-1, tl.COLUMNS)
+        self._first_bin = self._bin
 
     def state(self) -> FlightState | None:
         """Return what a planner must know of the past, or None for a fleet without flight limits."""
@@ -123,18 +165,25 @@ class FlightLog:
             begun = rows[(rows[:, tl.PURPOSE] == tl.CAPTURE) & (rows[:, tl.START] <= self._now())]
             self._captures = np.concatenate((self._captures, begun))
 
-    def report(self, satellite: str, at_s: float, charge_wh: float) -> None:
-        """Take a satellite's word for the least charge that it had when the time bin of `at_s` began."""
+    def report(self, satellite: str, at_s: float, charge_wh: float) -> bool:
+        """Take a satellite's word for the least charge that it had when the time bin of `at_s` began.
+
+        Return whether that is lower than was thought, by more than the margin that no plan books.
+        """
         self._advance()
         since, node = min(int(at_s) // BIN_S, self._bin), self._fleet.index[satellite]
         power = self._fleet.capabilities[satellite].power
-        if power and at_s > self._reported_s.get(satellite, -1) and since > self._bin - REFILL_BINS:
-            self._reported_s[satellite] = at_s
-            drain_wh = self._drains_wh[np.arange(since, self._bin) % REFILL_BINS, node]
-            self._depths_wh[node] = depth_after(drain_wh, power.battery_wh - charge_wh)
+        is_followed = since >= max(self._first_bin, self._bin - REFILL_BINS + 1)
+        if not (power and is_followed and at_s > self._reported_s.get(satellite, -1)):
+            return False
+        self._reported_s[satellite], before_wh = at_s, self._depths_wh.item(node)
+        drain_wh = self._drains_wh[np.arange(since, self._bin) % REFILL_BINS, node]
+        self._depths_wh[node] = depth_after(drain_wh, power.battery_wh - charge_wh)
+        limits = limits_of(self._fleet, satellite)
+        return bool(self._depths_wh[node] - before_wh > limits.on_plan_wh - limits.booked_wh)
 
     def restarted(self, node: str, boot_s: float) -> None:
-        """Note that a node has started. A satellite then allows for the longest turn before its first capture."""
+        """Note that a node has started. A satellite that is unsure of its gauge then allows for the longest turn."""
         if self.limits.turns and self._fleet.capabilities[node].camera:
             row = self.limits.turns.from_anywhere(self._fleet.index[node], boot_s)
             self._captures = np.concatenate((self._captures, tl.to_array([row])))

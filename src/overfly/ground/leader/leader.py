@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable
 from functools import partial
 
-from msgspec import json
+from msgspec import json, msgpack
 
 from overfly.contacts.plan import ContactPlan
 from overfly.contacts.routes import Router
@@ -29,6 +29,7 @@ from overfly.ground.planner_queue import PlannerQueue
 from overfly.ground.records.registry import Registry
 from overfly.ground.records.schema import (
     BACKED_UP,
+    FLIGHT,
     HEAD,
     LEARNED,
     LIVE,
@@ -52,6 +53,7 @@ from overfly.model.plan import Plan
 from overfly.model.ports import SiteHost, next_turn, sleep
 from overfly.model.trail import TOPICS, Act, count_key
 from overfly.model.vetting import Implausible, check_telemetry
+from overfly.resources.flight import FlightMemory
 
 JOBS_PER_READ = 250
 """How many live jobs a new leader loads in one read of the records.
@@ -81,6 +83,7 @@ class Leader:
         self.incidents = IncidentLog(host, state)
         self.learning = Learning(host, state, self.writer)
         self.committer = Committer(fleet, contacts, host.planners, self.term, host.now)
+        self.writer.legacy = self._flight_entry
         self.planners = PlannerQueue(host, state, self.committer)
         self._uplinks = Uplinks(CommandRouter(router, state), Signer(host, on_ground=True), tell)
         self._savings = Savings(host, state, self.writer, self.committer, self._uplinks)
@@ -140,6 +143,7 @@ class Leader:
         self._admin.recover(pause, backed_up)
         self.writer.continue_trail(counts)
         await self._savings.recover()
+        await self._recover_flight()
         for live, record in zip(lives, records, strict=True):
             assert record is not None, "a job's two records are written together"
             self.jobs.add(record, live, is_logged=record.ended and record.key not in unlogged)
@@ -152,6 +156,23 @@ class Leader:
         self.term.spawn(self.jobs.vacating.watch)
         self.term.spawn(self.learning.watch)
         self.term.spawn(self._savings.watch)
+        self.term.spawn(self.writer.save_legacy)
+
+    async def _recover_flight(self) -> None:
+        """Take up what the satellites have spent, and where they have pointed, for plans that are gone."""
+        flight, fleet = self.committer.flight, self.state.fleet
+        if not flight.limits.memory_s:
+            return
+        entry = await self._host.records.get(FLIGHT)
+        flight.recall(msgpack.decode(entry.value, type=FlightMemory) if entry else None)
+        # If every site has restarted, the satellites' hosts may have too, and the cameras may then point anywhere.
+        boot_s = min(self.state.membership.live_product_sites().values(), default=0)
+        for satellite in fleet.satellites if entry and boot_s > 0 else ():
+            flight.restarted(satellite.name, boot_s)
+
+    def _flight_entry(self) -> dict[str, bytes]:
+        memory = self.committer.flight.memory()
+        return {FLIGHT: encode(memory)} if memory else {}
 
     def _check_fleet(self, plan: Plan) -> None:
         """Raise `Unavailable` if `plan` relies on something that the fleet no longer has. No site can then lead."""
@@ -274,8 +295,9 @@ class Leader:
         if telemetry.damaged_s is not None:
             self.incidents.damage(node, telemetry.damaged_s)
         self.learning.heard(telemetry)
-        if telemetry.charge_wh is not None:
-            self.committer.flight.report(node, telemetry.at_s, telemetry.charge_wh)
+        charge_wh = telemetry.charge_wh
+        if charge_wh is not None and self.committer.flight.report(node, telemetry.at_s, charge_wh):
+            self.term.spawn(self.writer.save_legacy)
         unknown = self.jobs.vacating.heard(telemetry, self.jobs.controllers)
         for report in telemetry.reports:
             if controller := self.jobs.under_way(report.job):

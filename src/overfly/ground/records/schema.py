@@ -7,6 +7,7 @@
     unlogged/KEY its earliest possible deadline, from its delivery until that has been logged: see `registry.py`.
     vacating/KEY its storage that satellites have not reported free, once its plan has gone: see `jobs/vacating.py`.
     learned      how steps, links and deliveries have been seen to perform: see `leader/learning.py`.
+    flight       what the batteries and cameras have done for plans that are gone: see `resources/flight.py`.
     job.archive  the archive's head: how many segments there are.
     segment/N    the latest segment, until enough sites have it on their disks.
     pause        why admission is paused, while it is.
@@ -38,6 +39,7 @@ HISTORY = "history/"
 UNLOGGED = "unlogged/"
 VACATING = "vacating/"
 LEARNED = "learned"
+FLIGHT = "flight"
 CANCELLED = "cancelled-links"
 PAUSE = "pause"
 BACKED_UP = "backed-up"

@@ -10,7 +10,7 @@ commit are batched into the next.
 """
 
 from collections import deque
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
 from overfly.ground.records.schema import (
@@ -63,6 +63,8 @@ class FencedWriter:
         self._writing = False
         self._deposed = False
         self._trail_counts = dict.fromkeys(TOPICS, 0)
+        self.legacy: Callable[[], dict[str, bytes]] = dict
+        """Returns the entries that keep what outlasts a plan. They are written with each plan's end or replacement."""
 
     def continue_trail(self, counts: Sequence[Entry | None]) -> None:
         """Number this term's entries in the audit trail after earlier terms'. `counts` has one for each topic."""
@@ -86,6 +88,8 @@ class FencedWriter:
         put = {JOB + record.key: encode(record) for record, _ in jobs}
         put |= {LIVE + record.key: encode(live) for record, live in jobs if live}
         absent = {JOB + record.key: 0 for record, live in jobs if live and live.plan.ordinal == 1}
+        if any(live and live.plan.ordinal > 1 for _, live in jobs):
+            put |= self.legacy()
         await self._write(_Write(put, expect=absent))
 
     async def end(self, history: JobHistory, earliest_due_s: float, act: Act | None = None) -> None:
@@ -109,7 +113,11 @@ class FencedWriter:
         """Replace an ended job's plan in the records by the storage that it has yet to vacate, which may be none."""
         key = remaining.owner
         put = {VACATING + key: remaining.packed} if remaining.packed else {}
-        await self._write(_Write(put, delete=(LIVE + key, UNLOGGED + key)))
+        await self._write(_Write(put | self.legacy(), delete=(LIVE + key, UNLOGGED + key)))
+
+    async def save_legacy(self) -> None:
+        if put := self.legacy():
+            await self._write(_Write(put))
 
     async def enact(self, act: Act, put: dict[str, bytes], delete: tuple[str, ...] = ()) -> None:
         """Make the change that an operator has asked for, in one transaction with its entry in the audit trail."""

@@ -195,6 +195,11 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [slow step kept to its figure](bug-slow-step-kept-to-its-figure.md) | no step is booked for less than its figure |
 | [check rejected a fault after cloud](bug-check-rejected-a-fault-after-cloud.md) | it allowed that only after an overrun |
 | [wait at the leader blamed](bug-wait-at-the-leader-blamed.md) | a try that was sent again for its ticket looked held up |
+| [a suspended step took a later slot](bug-suspended-step-took-a-slot.md) | it still counted as in turn |
+| [a new leader forgot spent energy](bug-new-leader-forgot-spent-energy.md) | it knew only the plans under way |
+| [three gaps in the flight limits](bug-flight-gaps.md) | energy outside slots, a forgotten attitude, and lost gauges |
+| [unanswered contacts cost no energy](bug-unanswered-contacts-were-free.md) | the record had only those that both ends pointed for |
+| [stranded data took booked room](bug-stranded-data-took-booked-room.md) | on a relay, and of a job that was booked far ahead |
 | [slow uplink](bug-slow-uplink.md) | commands were taken to need no time |
 | [pass withdrawn from its station](bug-pass-withdrawn-from-its-station.md) | its satellite could not be told |
 | [contact opened in an outage](bug-contact-opened-in-an-outage.md) | held-back commands used it |

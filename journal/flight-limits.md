@@ -41,7 +41,7 @@ a satellite that had just restarted, again and again: one job had 7 plans for on
 With a weak array it is the four hours that bind, and not the reserve. Steps that had lost their slots used them up before the planner knew, and
 a job that no fault had touched lost its capture. Work that is on plan now has six hours, and other work is reported as it starts.
 
-**Still open.** Ground control can book energy before it hears that a step out of its slot has taken it. Holding such steps to the margin that
+**Left open then**, and since [mended](bug-flight-gaps.md). Ground control can book energy before it hears that a step out of its slot has taken it. Holding such steps to the margin that
 plans never book would close that, but the margin is one bin of work, so longer steps would run only on the array's surplus. That has not
 been built or measured. An unreported restart also still costs the longest turn, which a capture that is booked meanwhile may not have.
 

@@ -88,9 +88,23 @@ def test_a_capture_is_taken_if_the_next_can_start_on_time_though_it_could_not_st
     assert starts_s(b, "captured") == {"a": 100, "b": 120}
 
 
-def test_after_a_restart_it_allows_for_the_longest_turn() -> None:
+def test_after_a_restart_it_still_turns_from_its_last_capture() -> None:
+    def start_s(north_deg: float) -> float | None:
+        b = Bench(fleet=AGILE)
+        b.is_told(command(capture("a", 100)))
+        b.until(116)
+        b = b.restarted(MemoryDisk())
+        b.is_told(command(capture("b", 124.5, north_deg, issued_s=117)))
+        b.until(200)
+        return starts_s(b, "captured").get("b")
+
+    assert start_s(north_deg=0) == 124.5 and start_s(north_deg=-6) is None
+
+
+def test_without_its_gauge_it_allows_for_the_longest_turn() -> None:
     b = Bench(fleet=AGILE)
     b.until(1000)
+    b.gauge = MemoryGauge()
     b = b.restarted(MemoryDisk())
     b.is_told(command(capture("soon", 1030, issued_s=1001)))
     b.is_told(command(capture("later", 1090, issued_s=1001)))
@@ -169,6 +183,16 @@ def test_a_step_that_runs_long_is_given_up_before_it_reaches_the_reserve(factor:
     assert "computed mask" not in b.until(SUNRISE_S)
 
 
+@pytest.mark.xfail(reason="a slow step may take all that its battery can bear", strict=True)
+def test_a_slow_step_leaves_the_energy_to_a_later_job() -> None:
+    enough_for_two = replace(POWERED, power=replace(POWER, battery_wh=120))
+    b = Bench(fleet=enough_for_two, variation=Variation(1, step_time=(1.9, 1.9)))
+    b.is_told(processing("slow", 100, 1000))
+    b.is_told(processing("later", 200, 2000))
+    b.until(2005)
+    assert not [f for *_, f in b.events if f.get("kind") == "battery_low" and f["jobs"] == ["later"]]
+
+
 @pytest.mark.parametrize(("frozen_s", "is_finished"), [(50, True), (500, False)])
 def test_a_step_is_paid_for_while_it_is_suspended(frozen_s: float, is_finished: bool) -> None:
     b = Bench(fleet=POWERED)
@@ -200,13 +224,36 @@ def test_work_that_is_on_plan_may_put_off_a_refill_for_longer_than_any_other() -
         b.until(SUNRISE_S)
         return bool(starts_s(b, "computed"))
 
-    assert is_run(step_s=1020) and not is_run(step_s=900)
+    assert is_run(step_s=1020) and not is_run(step_s=900) and not is_run(step_s=990)
 
 
 def test_a_step_that_runs_out_of_its_slot_is_reported_with_all_that_it_will_take() -> None:
     b = Bench(fleet=POWERED)
-    b.is_told(processing("late", 1000, 900))
+    b.is_told(processing("late", 1000, 990))
     b.until(1014)
     before_wh = b.charge_wh
     b.until(1020)
     assert b.charge_wh < before_wh - 200 * POWER.compute_w / 3600
+
+
+def test_a_step_far_from_its_slot_leaves_the_energy_to_one_that_is_not_yet_commanded() -> None:
+    b = Bench(fleet=POWERED)
+    b.is_told(processing("late", 1000, 700))
+    b.until(1500)
+    b.is_told(processing("booked meanwhile", 1600, 2000))
+    b.until(4000)
+    started_s = starts_s(b, "computed")
+    assert started_s["booked meanwhile"] == 2000 and started_s["late"] > SUNRISE_S
+
+
+def test_a_gauge_that_may_be_old_allows_for_all_that_could_have_run_since() -> None:
+    b = Bench(fleet=POWERED)
+    b.is_told(processing("before", 100, 800))
+    b.until(790)
+    old = b.gauge.read()
+    b.until(1100)
+    b.gauge.record(replace(old, may_be_old=True))
+    b = b.restarted()
+    b.is_told(processing("after", 1200, 1300, issued_s=1101))
+    b.until(4000)
+    assert starts_s(b, "computed")["after"] > SUNRISE_S

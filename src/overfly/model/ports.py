@@ -346,6 +346,15 @@ class Computer(Protocol):
     def start(self, call: StepCall) -> StepRun: ...
 
 
+class Pointing(Struct, frozen=True):
+    """Where a camera has lately pointed."""
+
+    known_s: float
+    """From this time on, nothing but the `looks` keeps the camera from a target."""
+    looks: tuple[tuple[float, tuple[float, float, float]], ...]
+    """The time and the line of sight at the end of each of the latest captures."""
+
+
 class GaugeReading(Struct, frozen=True):
     """How far a battery was below full at one time, and what has drawn on it since, besides its standing drain."""
 
@@ -353,10 +362,19 @@ class GaugeReading(Struct, frozen=True):
     depth_wh: float
     loads: tuple[tuple[float, float, float, bool], ...]
     """The start, end and watts of each load, and whether it was still open, so that a restart cuts it short."""
+    unbooked_wh: float = 0.0
+    """How much of the depth, and of the loads since, ground control may not know of."""
+    written_s: float | None = None
+    """When the battery's part of the reading was made."""
+    is_idle: bool = False
+    """Whether the satellite had no job then, so that it could take on no load before its next contact."""
+    pointing: Pointing | None = None
+    may_be_old: bool = False
+    """Whether the host has restarted since, so that later readings may have been lost."""
 
 
 class Gauge(Protocol):
-    """A battery's gauge. It belongs to the battery, so no reboot, and no empty or old disk, sets it back."""
+    """What a satellite's sensors tell of its battery and attitude. No reboot, or empty or old disk, sets it back."""
 
     def read(self) -> GaugeReading | None:
         """Return the latest reading, or None if the gauge is new or lost."""

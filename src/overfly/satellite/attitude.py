@@ -1,15 +1,18 @@
 """Where the satellite's camera has been pointing, and so when it can have turned to its next target.
 
-A satellite that has just started does not know where it last pointed. It allows for the longest turn that there is.
+That is kept in the gauge, so a restart changes nothing, and a capture that was booked without word of it still fits.
+Only if the gauge is lost, or may be old, does the satellite allow for the longest turn that there is.
 """
 
 import math
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from overfly.model.fleet import Camera
 from overfly.model.messages import ON_TIME_S
 from overfly.model.plan import Target, Task
-from overfly.model.ports import Host
+from overfly.model.ports import GaugeReading, Pointing, SatelliteHost
 from overfly.orbits.earth import surface_km
 from overfly.orbits.sky import Sky
 from overfly.orbits.slew import Vector, angle_deg, line_of_sight
@@ -27,16 +30,30 @@ class _Look(NamedTuple):
 class Attitude:
     """Keeps each capture of one satellite far enough from those before it."""
 
-    def __init__(self, host: Host, camera: Camera, sky: Sky) -> None:
+    def __init__(self, host: SatelliteHost, camera: Camera, sky: Sky) -> None:
         self._host, self._camera, self._sky = host, camera, sky
         self._known_s = host.now() + camera.longest_turn_s if host.now() >= camera.capture_s else -math.inf
         self._looks: list[_Look] = []
         """Where captures ended within the longest turn. All count, since the latest may have been given up."""
+        if (reading := host.gauge.read()) and reading.pointing:
+            self._known_s = reading.pointing.known_s
+            self._looks = [_Look(time_s, sight) for time_s, sight in reading.pointing.looks]
+        self._record(self._looks)
+
+    def begins(self, target: Target, end_s: float) -> None:
+        """Note that a capture of `target` is to last until `end_s`, in case a restart cuts it short."""
+        self._record([*self._looks, self._look(target, end_s)])
 
     def looked(self, target: Target, time_s: float) -> None:
         """Note that a capture of `target` has ended, or has been given up, at `time_s`."""
         recent = [look for look in self._looks if look.time_s + self._camera.longest_turn_s > time_s]
         self._looks = [*recent, self._look(target, time_s)]
+        self._record(self._looks)
+
+    def _record(self, looks: list[_Look]) -> None:
+        seen = tuple((float(time_s), (float(x), float(y), float(z))) for time_s, (x, y, z) in looks)
+        reading = self._host.gauge.read() or GaugeReading(0, 0, ())
+        self._host.gauge.record(replace(reading, pointing=Pointing(float(self._known_s), seen)))
 
     def ready_s(self, target: Target, from_s: float) -> float:
         """Return the first time from `from_s` at which the camera can be steady on `target`."""

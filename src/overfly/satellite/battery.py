@@ -5,8 +5,11 @@ step and a booked pass. A task is granted its expected time and a little more. I
 frozen meanwhile, it must ask again, and is given up if the battery cannot bear that.
 
 Every load goes into the battery's gauge before it draws anything. So a restart changes nothing in these books, and
-what ground control booked without knowing of it still fits. Only if the gauge itself is lost does the satellite assume
-the lowest charge that these rules could have left it with.
+what ground control booked without knowing of it still fits. If the gauge may be old, the satellite assumes that it
+has worked flat out whenever it could have had work. If it is lost, it assumes the lowest charge that these rules allow.
+
+Ground control may book a battery to its limit before it hears of any energy that was drawn outside a slot. So a step
+that is out of its slot, or that a pause has drawn out, takes no more of that than the margin which no plan books.
 """
 
 import math
@@ -46,6 +49,10 @@ _FULL_BINS = REFILL_BINS + _GRACE_BINS + 2
 """The battery is full at some time in any span of this many bins."""
 _GRANT_S = 15
 """A task is granted this much more than its expected time, and then this much at a time."""
+_UNBOOKED_SHARE = 0.75
+"""Work outside its slot may take this share of the margin that no plan books. The rest is for the grants."""
+_RECORD_S = BIN_S / 2
+"""The gauge is written at least this often, so that a restart of the host leaves less than that margin in doubt."""
 
 
 @dataclass(eq=False)
@@ -59,6 +66,11 @@ class Load:
     """Whether its end may still change, as that of a task under way does."""
     is_booked: bool = True
     """Whether ground control has it in its ledger for this time."""
+    slot_s: tuple[float, float] = (-math.inf, math.inf)
+    """The span in which ground control allows for it."""
+
+    def within_slot(self) -> "Load":
+        return Load(max(self.start_s, self.slot_s[0]), min(self.end_s, self.slot_s[1]), self.watts)
 
 
 class Battery:
@@ -75,7 +87,11 @@ class Battery:
         self._power, self._limits = power, limits_of(fleet, host.name)
         self._chunks: LruCache[int, Floats] = LruCache(8)
         now_s = host.now()
-        reading = host.gauge.read() or self._worst_reading(fleet.pointing_s + contacts.longest_s)
+        pass_s = fleet.pointing_s + contacts.longest_s
+        if (reading := host.gauge.read()) is None:
+            reading = self._worst_reading(pass_s)
+        elif reading.may_be_old:
+            reading = self._brought_up_to_date(reading, pass_s * any(contacts.bookable_antennas.values()))
         since_s = now_s - _FULL_BINS * BIN_S
         if max((reading.at_s, *(end_s for _, end_s, _, _ in reading.loads))) < since_s:
             # The battery has been full since then, and so there is no need to follow it from further back.
@@ -87,7 +103,11 @@ class Battery:
         self._bin = int(reading.at_s // BIN_S)
         self._depth_wh = reading.depth_wh
         """How far below full the battery is when the bin `_bin` begins, at most."""
-        self._record()
+        self._booked_wh = reading.depth_wh - reading.unbooked_wh
+        """The same, but without what was drawn outside the slots."""
+        self.is_idle: Callable[[], bool] = lambda: False
+        """Tells whether the satellite has no job, and no data of any."""
+        self._keep_recording()
 
     def charge_wh(self) -> float:
         """Return the least charge when the present time bin began, less what ground control cannot know to be due."""
@@ -95,16 +115,25 @@ class Battery:
         self._settle()
         unbooked = (load for load in self._loads if not load.is_booked)
         due_wh = sum(max(k.end_s - max(k.start_s, now * BIN_S), 0) * k.watts for k in unbooked) / HOUR_S
-        return self._power.battery_wh - depth_after(self._drain_wh(now, ()), self._depth_wh) - due_wh
+        return self._power.battery_wh - depth_after(self._drain_wh(now, self._loads), self._depth_wh) - due_wh
 
     def load_of(self, task: Task, start_s: float, end_s: float) -> Load:
-        return Load(start_s, end_s, self._power.capture_w if task.target else self._power.compute_w)
+        watts = self._power.capture_w if task.target else self._power.compute_w
+        return Load(start_s, end_s, watts, slot_s=(task.start_s, task.end_s + _GRANT_S))
+
+    def fits_the_margin(self, load: Load) -> bool:
+        """Return whether, after `load`, all that was drawn outside slots would leave any plan its energy."""
+        self._settle()
+        until = int(load.end_s // BIN_S) + 1
+        depth_wh = depth_after(self._drain_wh(until, [*self._loads, load]), self._depth_wh)
+        unbooked_wh = depth_wh - self._booked_after_wh(until, [*self._loads, load])
+        return unbooked_wh <= _UNBOOKED_SHARE * (self._limits.on_plan_wh - self._limits.booked_wh)
 
     def can_bear(self, load: Load, booked: Iterable[Load] | None = None) -> bool:
         """Return whether the battery can bear `load`. For one that is off plan, give the loads that are `booked`."""
         self._settle()
         first, last = int(load.start_s // BIN_S), int(load.end_s // BIN_S)
-        drain_wh = self._drain_wh(last + REFILL_BINS + _GRACE_BINS, (load, *(booked or ())))
+        drain_wh = self._drain_wh(last + REFILL_BINS + _GRACE_BINS, (*self._loads, load, *(booked or ())))
         limit_wh = self._limits.on_plan_wh if booked is None else self._limits.off_plan_wh
         first, last = first - self._bin, last - self._bin
         since = first + _GRACE_BINS if booked is None else first
@@ -149,7 +178,39 @@ class Battery:
 
     def _record(self) -> None:
         loads = tuple((float(k.start_s), float(k.end_s), float(k.watts), k.is_open) for k in self._loads)
-        self._host.gauge.record(GaugeReading(self._bin * BIN_S, float(self._depth_wh), loads))
+        outside_wh = sum(_energy_wh(load) - _energy_wh(load.within_slot()) for load in self._loads)
+        unbooked_wh, last = self._depth_wh - self._booked_wh + outside_wh, self._host.gauge.read()
+        books = self._bin * BIN_S, float(self._depth_wh), loads, float(unbooked_wh), float(self._host.now())
+        self._host.gauge.record(GaugeReading(*books, self.is_idle(), last.pointing if last else None))
+
+    def _keep_recording(self) -> None:
+        self._settle()
+        self._record()
+        self._host.at(self._host.now() + _RECORD_S, self._keep_recording)
+
+    def _brought_up_to_date(self, old: GaugeReading, pass_s: float) -> GaugeReading:
+        """Return the worst that the gauge could read now, if it once read `old`. See `_worst_reading` for `pass_s`."""
+        now_s, power, worst = self._host.now(), self._power, self._worst_reading(pass_s)
+        if old.written_s is None or not now_s - _FULL_BINS * BIN_S < old.written_s <= now_s:
+            return worst
+        loads = [
+            Load(start_s, min(end_s, old.written_s) if is_open else end_s, watts)
+            for start_s, end_s, watts, is_open in old.loads
+        ]
+        contacts = self._contacts.of(self._host.name, old.written_s, now_s)
+        heard_s = min((contact.start_s for contact in contacts), default=math.inf)
+        from_s = max(old.written_s, heard_s) if old.is_idle else old.written_s
+        watts = power.capture_w + power.compute_w + power.downlink_w * bool(pass_s)
+        since = Load(min(from_s, now_s), now_s, watts)
+        loads += [since, Load(now_s, now_s + pass_s, power.downlink_w)] if from_s <= now_s else []
+        first, now = int(old.at_s // BIN_S), int(now_s // BIN_S)
+        drain_wh = self._standing_wh(first, now)
+        for load in loads:
+            add_load(drain_wh, first, float(load.start_s), float(load.end_s), float(load.watts))
+        if (depth_wh := depth_after(drain_wh, old.depth_wh)) > worst.depth_wh:
+            return worst
+        spans = tuple((load.start_s, load.end_s, load.watts, False) for load in loads)
+        return GaugeReading(now * BIN_S, depth_wh, spans, old.unbooked_wh + _energy_wh(since))
 
     def _worst_reading(self, pass_s: float) -> GaugeReading:
         """Return the worst that a gauge could read now, if a booked pass may last for another `pass_s`.
@@ -172,12 +233,16 @@ class Battery:
         open_s = (load.end_s for load in self._loads if load.is_open)
         until = int(min(self._host.now(), math.inf, *open_s) // BIN_S)
         if until > self._bin:
-            self._depth_wh, self._bin = depth_after(self._drain_wh(until, ()), self._depth_wh), until
+            self._booked_wh = self._booked_after_wh(until, self._loads)
+            self._depth_wh, self._bin = depth_after(self._drain_wh(until, self._loads), self._depth_wh), until
             self._loads = [load for load in self._loads if load.is_open or load.end_s > until * BIN_S]
 
-    def _drain_wh(self, until: int, more: Iterable[Load]) -> Floats:
+    def _booked_after_wh(self, until: int, loads: Iterable[Load]) -> float:
+        return depth_after(self._drain_wh(until, map(Load.within_slot, loads)), self._booked_wh)
+
+    def _drain_wh(self, until: int, loads: Iterable[Load]) -> Floats:
         drain_wh = self._standing_wh(self._bin, until)
-        for load in (*self._loads, *more):
+        for load in loads:
             add_load(drain_wh, self._bin, float(load.start_s), float(load.end_s), float(load.watts))
         return drain_wh
 
@@ -189,6 +254,10 @@ class Battery:
     def _chunk(self, chunk: int) -> Floats:
         tables = self._contacts.blocks(chunk * _CHUNK_BINS * BIN_S, (chunk + 1) * _CHUNK_BINS * BIN_S)
         return np.asarray(self._standing.with_contacts(tables, chunk * _CHUNK_BINS, _CHUNK_BINS)[0][0])
+
+
+def _energy_wh(load: Load) -> float:
+    return max(load.end_s - load.start_s, 0) * load.watts / HOUR_S
 
 
 def _is_in_slot(execution: Execution) -> bool:
@@ -223,7 +292,8 @@ class Supply:
         load = battery.load_of(task, now_s, execution.end_s + _GRANT_S)
         if not _is_in_slot(execution):
             later = (other for other in waiting() if other.start_s > now_s and other is not task)
-            return battery.can_bear(load, [battery.load_of(t, t.start_s, t.end_s) for t in later])
+            booked = [battery.load_of(other, other.start_s, other.end_s) for other in later]
+            return battery.fits_the_margin(load) and battery.can_bear(load, booked)
         if not (is_borne := battery.can_bear(load)) and task not in self._refused:
             self._refused = {task, *self._refused.intersection(waiting())}
             about, output = [self._host.name], task.output
@@ -242,14 +312,19 @@ class Supply:
         if not load.is_booked:
             self._consumer.report_charge()
 
+        def extend(until_s: float) -> bool:
+            more = battery.load_of(execution.task, load.end_s, until_s)
+            is_drawn_out = execution.stalled and until_s > load.end_s
+            return (not is_drawn_out or battery.fits_the_margin(more)) and battery.extend(load, until_s)
+
         def ask_again() -> None:
-            if load.is_open and battery.extend(load, self._host.now() + _GRANT_S):
+            if load.is_open and extend(self._host.now() + _GRANT_S):
                 self._host.at(load.end_s, ask_again)
             elif load.is_open:
                 self._consumer.give_up(execution, "battery_low")
 
         def finish_if_borne() -> None:
-            is_borne = battery.extend(load, self._host.now())
+            is_borne = extend(self._host.now())
             self.stop(execution)
             if is_borne:
                 finish()

@@ -18,7 +18,7 @@ from overfly.model.fleet import Fleet
 from overfly.model.job_format import limited_mb
 from overfly.model.performance import StepMeasurement
 from overfly.model.plan import Target, Task
-from overfly.model.ports import Host, StepCall, WorkerHost, start_early
+from overfly.model.ports import SatelliteHost, StepCall, WorkerHost, start_early
 from overfly.orbits.sky import Sky
 from overfly.satellite.attitude import Attitude
 from overfly.satellite.battery import Supply
@@ -95,7 +95,9 @@ def merge_lineages(lineages: Iterable[dict[str, int]]) -> dict[str, int] | None:
 
 
 class Camera:
-    def __init__(self, host: Host, fleet: Fleet, imager: Imager, supply: Supply, owner: CameraOwner) -> None:
+    def __init__(
+        self, host: SatelliteHost, fleet: Fleet, imager: Imager, supply: Supply, owner: CameraOwner
+    ) -> None:
         self._host = host
         camera = fleet.capabilities[host.name].camera or _NO_CAMERA
         self._capture_s = camera.capture_s
@@ -116,6 +118,8 @@ class Camera:
             return None
         if not (self._has_turned(execution) and self._supply.allows(execution)):
             return None
+        if self._attitude:
+            self._attitude.begins(task.target, execution.end_s)
         return self._supply.draw(execution, self._begin(execution))
 
     def _has_turned(self, execution: Execution) -> bool:

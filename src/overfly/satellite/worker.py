@@ -77,7 +77,7 @@ class Worker(Agent):
         self._battery = battery
         self._supply = Supply(host, self._battery, self)
         if self._battery:
-            self.bookings.pay = self._battery.take_pass
+            self.bookings.pay, self._battery.is_idle = self._battery.take_pass, lambda: not self.jobs()
         self._processors = Processors(host, Processor(host, fleet, self.store, self._supply, self), count)
         self._assignments: dict[str, Assignment] = {}
         self._ended_s: dict[str, float] = {}

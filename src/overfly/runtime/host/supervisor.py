@@ -11,7 +11,6 @@
 import asyncio
 import contextlib
 import os
-import shutil
 import signal
 import socket
 import subprocess
@@ -23,6 +22,7 @@ from overfly.aio.rpc import Channel
 from overfly.model.errors import OverflyError
 from overfly.runtime.clock import NOTICE_WALL_S, MissionClock
 from overfly.runtime.layout import Deployment
+from overfly.runtime.node.gauge import FileGauge
 from overfly.runtime.node.operator_log import OPERATOR_LOG, OperatorLog
 from overfly.runtime.overrun import ROUND_WALL_S, Governor
 from overfly.runtime.radio.link_faults import LinkFaults
@@ -59,8 +59,8 @@ class Supervisor:
             folder.mkdir(parents=True, exist_ok=True)
         folders.link_faults.unlink(missing_ok=True)
         folders.stats.unlink(missing_ok=True)
-        with contextlib.suppress(FileNotFoundError):
-            shutil.rmtree(folders.gauges)
+        for name in names:
+            FileGauge(folders.gauges / name).doubt()
         self.deployment = deployment
         self.clock = MissionClock.create(folders.clock, speed, start_s)
         self.link_faults = LinkFaults(folders.link_faults, fleet)

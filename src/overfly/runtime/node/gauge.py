@@ -1,12 +1,14 @@
 """A battery's gauge on a real host. It is a small file outside the node's folder, so faults of that disk spare it.
 
-It lasts as long as the host's supervisor, which clears it on starting. A file from before then could be old without
-showing it, after a power cut, a restored folder or a node's stay on another host. So it is never synced.
+A file from before the host's supervisor started could be old without showing it, after a power cut, a restored folder
+or a node's stay on another host. So the supervisor marks it as such, and its satellite assumes the worst of the time
+since it was written. That is also why it need never be synced.
 """
 
 from pathlib import Path
 
 from msgspec import DecodeError, msgpack
+from msgspec.structs import replace
 
 from overfly.model.ports import GaugeReading
 
@@ -22,6 +24,11 @@ class FileGauge:
             return msgpack.decode(self._path.read_bytes(), type=GaugeReading)
         except (FileNotFoundError, DecodeError):
             return None
+
+    def doubt(self) -> None:
+        """Mark the reading as one that may be old. The camera may have turned anywhere since."""
+        if reading := self.read():
+            self.record(replace(reading, pointing=None, may_be_old=True))
 
     def record(self, reading: GaugeReading) -> None:
         self._path.parent.mkdir(exist_ok=True)

@@ -1,0 +1,175 @@
+"""A job that no fault has touched is refused or on time, whatever a fault has done to the jobs before it."""
+
+import math
+from collections.abc import Sequence
+from pathlib import Path
+
+import pytest
+
+from overfly.orbits.sky import Sky
+from overfly.runtime.node.gauge import FileGauge
+from overfly.workloads.faults import Fault
+from overfly.workloads.workload import Submission
+from tests.simulation.stage import Stage, job
+from tests.simulation.test_capture_terms import asking
+from tests.swarm.fleets import ALL_SHAPES, SHAPES, fleet_of
+from tests.swarm.jobs import Json
+from tests.swarm.trial import Trial
+
+HOUR_S = 3600
+POWER = """
+[power]
+array_w = 400
+battery_wh = 300
+reserve_wh = 200
+bus_w = 50
+capture_w = 300
+compute_w = 300
+crosslink_w = 30
+downlink_w = 50
+"""
+PASSES_ONLY = SHAPES["five-sites"]._replace(terminals=0)
+OWN_SHAPES = {
+    "passes-only": PASSES_ONLY,
+    "slow-turns-passes-only": PASSES_ONLY._replace(slew="\nslew_deg_per_s = 0.25\nsettle_s = 20"),
+    "hungry": SHAPES["five-sites"]._replace(tables=POWER),
+    "hungry-passes-only": PASSES_ONLY._replace(tables=POWER),
+}
+
+
+@pytest.fixture(autouse=True)
+def own_shapes(monkeypatch: pytest.MonkeyPatch) -> None:
+    for name, shape in OWN_SHAPES.items():
+        monkeypatch.setitem(ALL_SHAPES, name, shape)
+
+
+class Timed(Stage):
+    """A stage on which each job has its own time, and the faults are given at the start."""
+
+    def __init__(
+        self, folder: Path, shape: str, jobs: Sequence[tuple[float, Json]], faults: Sequence[Fault] = ()
+    ) -> None:
+        Trial.__init__(self, folder, shape, [Submission(at_s, asked) for at_s, asked in jobs])
+        for fault in faults:
+            self.inject(fault)
+
+
+def below(shape: str, satellite: str, time_s: float) -> Json:
+    """Return the terms of a capture that only this satellite can take at about this time."""
+    x, y, z = Sky(fleet_of(shape)).position_km(satellite, time_s).tolist()
+    lat, lon = math.degrees(math.atan2(z, math.hypot(x, y))), math.degrees(math.atan2(y, x))
+    return {"lat": round(lat, 2), "lon": round(lon, 2), "max_off_nadir_deg": 20}
+
+
+def long_step(key: str, size_mb: float, terms: Json, **more: object) -> Json:
+    steps = ("cap", "capture"), ("diff", "change", "cap")
+    return asking(job(key, *steps, size_mb=size_mb, deadline_s=20_000, **more), **terms)
+
+
+def pressed(folder: Path, shape: str, jobs: Sequence[tuple[float, Json]], *faults: Fault) -> Timed:
+    """Return a stage on which the last job's first plan meets its deadline with little more than the usual margin."""
+    *others, (at_s, last) = jobs
+    rehearsal = Timed(folder / "rehearsal", shape, jobs, faults)
+    rehearsal.run(at_s + 60)
+    for booked in rehearsal.all("booked", job=last["key"])[:1]:
+        latency_s = booked["expected_s"] - rehearsal.record(last["key"]).start_s
+        last = last | {"deadline_s": round(latency_s / 0.92 + 65)}
+    return Timed(folder / "run", shape, [*others, (at_s, last)], faults)
+
+
+def test_pieces_that_are_stranded_on_a_relay_take_no_room_that_another_job_has_booked(tmp_path: Path) -> None:
+    jobs = []
+    for number in range(3):
+        steps = ("cap", "capture"), ("far", "capture"), ("join", "mosaic", "cap", "far")
+        merge = job(f"a{number}", *steps, lon=20, size_mb=380, deadline_s=20_000)
+        merge["steps"][1] |= {"lat": 20, "lon": -20, "size_mb": 400, "max_off_nadir_deg": 35}
+        jobs.append((200 + number, merge))
+    rehearsal = Timed(tmp_path / "routes", "tight", jobs)
+    rehearsal.run(230)
+    transfer = next(t for t in rehearsal.plan("a2").transfers if t.output.step == "cap")
+    assert len(transfer.route) > 1
+    untouched = job("b", ("cap", "capture"), size_mb=3200, not_before_s=480, deadline_s=5000)
+    jobs.append((220, asking(untouched, **below("tight", transfer.route[0].to, 730))))
+    pressed(
+        tmp_path, "tight", jobs, Fault(395, "dropout", transfer.source, for_s=HOUR_S)
+    ).keeps_every_promise()
+
+
+def test_of_two_jobs_that_are_booked_far_ahead_the_later_keeps_its_room(tmp_path: Path) -> None:
+    steps = ("cap", "capture"), ("far", "capture"), ("join", "mosaic", "cap", "far")
+    earlier = job("a", *steps, lon=100, not_before_s=9000, deadline_s=10_800)
+    earlier["steps"][1] |= {"lat": 20, "lon": -100, "size_mb": 300, "max_off_nadir_deg": 25}
+    rehearsal = Stage(tmp_path / "first", earlier, shape="tight")
+    rehearsal.until("booked")
+    plan = rehearsal.plan("a")
+    first, second = (next(t for t in plan.tasks if t.output.step == step) for step in ("cap", "far"))
+    start_s = plan.delivery_s + HOUR_S + 300
+    later = job("b", ("cap", "capture"), size_mb=3000, not_before_s=start_s - 210, deadline_s=5000)
+    jobs = [(200, earlier), (210, asking(later, **below("tight", first.node, start_s + 60)))]
+    pressed(tmp_path, "tight", jobs, Fault(second.start_s - 1, "dropout", second.node)).keeps_every_promise()
+
+
+def test_a_step_that_a_pause_has_suspended_takes_no_slot_that_is_booked_after_the_pause(
+    tmp_path: Path,
+) -> None:
+    shape = "passes-only"
+    jobs = [
+        (200, long_step("a", 5000, below(shape, "s-014", 11_100), not_before_s=10_700)),
+        (11_626, long_step("b", 5000, below(shape, "s-014", 11_820))),
+    ]
+    stage = pressed(tmp_path, shape, jobs, Fault(11_009, "pause", "s-014", for_s=597))
+    assert stage.keeps_every_promise().figures["delivered"] == 2
+
+
+def test_a_new_leader_books_no_energy_that_an_ended_job_has_spent(tmp_path: Path) -> None:
+    jobs = [
+        (1300, long_step("a", 4000, below("hungry", "s-008", 1900))),
+        (2951, long_step("b", 4000, below("hungry", "s-008", 3101))),
+    ]
+    stage = pressed(tmp_path, "hungry", jobs, Fault(2731, "reboot", fleet_of("hungry").sites[0], for_s=20))
+    assert stage.keeps_every_promise().figures["delivered"] == 2
+
+
+def test_a_step_that_a_pause_has_drawn_out_takes_no_energy_that_a_later_job_is_promised(
+    tmp_path: Path,
+) -> None:
+    shape = "hungry-passes-only"
+    jobs = [
+        (200, long_step("a", 3000, below(shape, "s-006", 4400), not_before_s=4000)),
+        (4531, long_step("b", 3000, below(shape, "s-006", 5590))),
+    ]
+    stage = pressed(tmp_path, shape, jobs, Fault(4311, "pause", "s-006", for_s=200))
+    assert stage.keeps_every_promise().figures["delivered"] == 2
+
+
+def test_a_restart_that_was_over_before_a_job_came_does_not_cost_it_its_capture(tmp_path: Path) -> None:
+    jobs = [(800, job("a", ("cap", "capture"), size_mb=100, lon=70))]
+    stage = pressed(tmp_path, "slow-turns-passes-only", jobs, Fault(700, "reboot", "s-002", for_s=20))
+    assert stage.keeps_every_promise().figures["delivered"] == 1
+
+
+def after_a_restart_of_its_host(folder: Path, down_s: float, *others: tuple[float, Json]) -> Timed:
+    """A job comes for a satellite in the shadow, whose host has just been down while it was out of touch."""
+    shape = "hungry-passes-only"
+    stage = pressed(folder, shape, [*others, (8020, long_step("a", 1000, below(shape, "s-009", 8800)))])
+    stage.run(8002 - down_s)
+    stage.strike("reboot", "s-009", for_s=down_s)
+    stage.run(1)
+    gauge, file = stage.world.machines["s-009"].gauge, FileGauge(folder / "gauge")
+    file.record(gauge.read())
+    file.doubt()
+    gauge.record(file.read())
+    return stage
+
+
+@pytest.mark.parametrize("down_s", [2, 600])
+def test_a_job_that_comes_after_a_host_has_restarted_finds_its_energy(tmp_path: Path, down_s: float) -> None:
+    assert after_a_restart_of_its_host(tmp_path, down_s).keeps_every_promise().figures["delivered"] == 1
+
+
+@pytest.mark.xfail(
+    reason="ground control books energy before it hears that a satellite is unsure of it", strict=True
+)
+def test_a_job_finds_its_energy_though_a_host_was_down_while_its_satellite_had_work(tmp_path: Path) -> None:
+    earlier = 200, long_step("b", 100, below("hungry-passes-only", "s-009", 7450), not_before_s=7000)
+    after_a_restart_of_its_host(tmp_path, 600, earlier).keeps_every_promise()

@@ -9,3 +9,7 @@
 **Test.** `test_a_product_that_a_site_fetches_for_a_client_keeps_to_the_rate_of_the_line`.
 
 **Cost.** That download takes 160 s. If the line has no time for it within ten minutes the answer is 503, and the client goes to another site.
+
+**A bug that the fix made.** The Python client gave up after half a minute of timeouts, so one that knew only such a site never got a product
+that takes longer than that to cross. It now goes on asking, for up to an hour, while the job's status can be read
+(`tests/cli/test_slow_downloads.py`).

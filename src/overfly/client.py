@@ -5,7 +5,8 @@
         client.download(job.key, "out")
 
 Any control site can answer any call, and every call is safe to repeat. So the client stays with a site that
-answers, and moves to the next after a timeout or a 503. It gives up after `retry_for_s`.
+answers, and moves to the next after a timeout or a 503. It gives up after `retry_for_s`, but waits longer for a
+product that a site must first fetch from another.
 """
 
 import hashlib
@@ -49,6 +50,8 @@ T = TypeVar("T")
 AnyPath = str | PathLike[str]
 _ALL = Query()
 _WHOLE_TRAIL = TrailQuery(limit=MAX_PER_PAGE)
+_PRODUCT_WAIT_S = 3600
+"""How long a site that answers other calls may take to begin sending a product."""
 
 
 class Files(NamedTuple):
@@ -176,7 +179,7 @@ class Client:
     def since(self, earlier: datetime | str, terms: Terms = DEFAULT_TERMS) -> Terms:
         """Return `terms` with which a "change" goes back to a time, or to the capture of the product with that key."""
         if isinstance(earlier, str):
-            item = self._call("GET", f"{_path(earlier)}/stac").json()
+            item = self._read_product(earlier, "stac").json()
             earlier = datetime.fromisoformat(item["properties"]["datetime"])
         epoch = self._ask(_FleetFacts, "GET", "/v1/fleet").epoch
         return replace(
@@ -274,8 +277,8 @@ class Client:
         with fetched.open("rb") as product:
             files = files_for(key, to, product_type(product.read(1)))
         fetched.replace(files.product)
-        files.quicklook.write_bytes(self._call("GET", f"{_path(key)}/quicklook").content)
-        item = self._call("GET", f"{_path(key)}/stac").json()
+        files.quicklook.write_bytes(self._read_product(key, "quicklook").content)
+        item = self._read_product(key, "stac").json()
         for name, file in (("product", files.product), ("quicklook", files.quicklook)):
             item["assets"][name]["href"] = f"./{quote(file.name)}"
         files.stac.write_text(json.dumps(item, indent=2) + "\n")
@@ -392,7 +395,7 @@ class Client:
     def _extend(self, key: str, part: Path) -> bool:
         """Download the product's missing bytes into the partial file `part`. Return False if the response broke off."""
         rest = {"Range": f"bytes={_size(part)}-"} if _size(part) else {}
-        with closing(self._call("GET", f"{_path(key)}/product", stream=True, headers=rest)) as response:
+        with closing(self._read_product(key, "product", stream=True, headers=rest)) as response:
             if response.status_code == 416:
                 return True
             try:
@@ -401,6 +404,23 @@ class Client:
             except httpx.RequestError:
                 return False
         return True
+
+    def _read_product(
+        self, key: str, view: str, *, stream: bool = False, headers: Mapping[str, str] | None = None
+    ) -> httpx.Response:
+        """Ask for a product, or for a `view` that is made from it.
+
+        A site is silent while it fetches the product over a limited line, and a repeated request joins that fetch. So
+        timeouts end the tries only if no site answers for the job either.
+        """
+        give_up_s = time.monotonic() + _PRODUCT_WAIT_S
+        while True:
+            try:
+                return self._call("GET", f"{_path(key)}/{view}", stream=stream, headers=headers)
+            except NoAnswer as error:
+                if not isinstance(error.__cause__, httpx.ReadTimeout) or time.monotonic() > give_up_s:
+                    raise
+            self.status(key)
 
     def _delete(self, path: str, action: Action, subject: str, detail: str = "") -> None:
         """Delete something. After a try without an answer, a 404 is a success if the trail has that deletion."""
@@ -443,6 +463,7 @@ class Client:
         give_up_s = time.monotonic() + self._retry_for_s
         headers = {"Content-Type": "application/json"} if body else headers
         pause_s = 0.05
+        cause: Exception | None
         while True:
             for _ in self._urls:
                 try:
@@ -455,16 +476,16 @@ class Client:
                 except (httpx.InvalidURL, UnicodeError) as error:
                     raise InputError(f"{self._urls[0]}: {error}; copy the URL from endpoints.json") from None
                 except httpx.RequestError as error:
-                    trouble = f"{self._urls[0]}: {error or type(error).__name__}"
+                    trouble, cause = f"{self._urls[0]}: {error or type(error).__name__}", error
                 else:
                     if response.status_code < 500:
                         return _checked(response)
-                    trouble = f"{self._urls[0]}: {_complaint(response).reason}"
+                    trouble, cause = f"{self._urls[0]}: {_complaint(response).reason}", None
                 self._move_on()
             if time.monotonic() + pause_s > give_up_s:
                 untrusted = "CERTIFICATE_VERIFY_FAILED" in trouble
                 fix = "name the fleet's ca.pem in SSL_CERT_FILE" if untrusted else "is `overfly up` running?"
-                raise NoAnswer(f"no control site could answer ({trouble}); {fix}")
+                raise NoAnswer(f"no control site could answer ({trouble}); {fix}") from cause
             time.sleep(pause_s)
             pause_s = min(2 * pause_s, 1)
 

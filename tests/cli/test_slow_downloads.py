@@ -1,0 +1,39 @@
+"""A site that fetches a product over a limited line may be silent for longer than a client waits for anything else."""
+
+import hashlib
+from pathlib import Path
+
+import httpx
+import msgspec
+import pytest
+
+from overfly.client import Client
+from overfly.model.errors import NoAnswer
+from overfly.model.job import Delivery, JobRecord
+
+PRODUCT = b"the product"
+DELIVERY = Delivery("cap", {"cap": 1}, hashlib.sha256(PRODUCT).hexdigest(), 1200)
+RECORD = JobRecord("a", "delivered", "print", "routine", 0, 9, 5, 5, delivery=DELIVERY)
+
+
+@pytest.mark.parametrize("freezes", [False, True])
+def test_a_client_of_one_site_waits_for_a_product_while_that_site_answers_other_calls(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, freezes: bool
+) -> None:
+    tries = []
+
+    def send(_: httpx.Client, request: httpx.Request, **how: object) -> httpx.Response:
+        is_for_product = request.url.path.endswith("/product")
+        tries.extend([request] * is_for_product)
+        if (is_for_product and len(tries) < 4) or (freezes and tries):
+            raise httpx.ReadTimeout("timed out")
+        content = PRODUCT if is_for_product else msgspec.json.encode(RECORD)
+        return httpx.Response(200, content=content, request=request)
+
+    monkeypatch.setattr(httpx.Client, "send", send)
+    with Client(["http://site"], "token", retry_for_s=0) as client:
+        if freezes:
+            with pytest.raises(NoAnswer):
+                client.fetch_product("a", tmp_path / "a.tif")
+        else:
+            assert client.fetch_product("a", tmp_path / "a.tif").read_bytes() == PRODUCT

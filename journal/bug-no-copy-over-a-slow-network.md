@@ -14,3 +14,12 @@ order between long and short messages, which no core relies on. It now asks for 
 **Cost.** Up to twice the connections between stations, and another form of the reply to `FetchPiece`.
 The first form of the fix raised a station's peak in `tests/cluster/test_full_size.py` from 239 MB to 272, over that test's limit. Long messages
 are now written in slices and let go of at once, and a station gives large blocks back to the system. Two runs then peaked at 225 and 230 MB.
+
+**A bug that the fix made.** A site gives up its calls to a station that it does not hear, and only the leader hears plain stations. So every
+other site gave up each fetch from one within a quarter of a second. That had done no harm while the piece came as a message of its own,
+but now the piece was thrown away with the reply. A large product that landed at a plain station was then never delivered over a slow network, or on
+a busy host. The station also queued a piece for each new try, up to 42 MB of them, which is what made `test_full_size.py` fail under load.
+
+A call is now given up only for heartbeats that should have come (`Membership.misses`), which
+`test_a_large_product_is_collected_from_a_plain_station_over_a_slow_network` tests. A piece is also copied less often on its way through a
+node, and the fork server gives its free memory back before it forks. Two runs side by side on four busy cores then peaked at 211 MB at most.

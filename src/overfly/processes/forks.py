@@ -30,6 +30,12 @@ def outlive_parent() -> None:
     _libc.prctl(_PR_SET_PDEATHSIG, 0, 0, 0, 0)
 
 
+def give_back_free_memory() -> None:
+    """Have the C library return what has been freed to the system. Every child would otherwise begin with it."""
+    if trim := getattr(_libc, "malloc_trim", None):
+        trim(0)
+
+
 def how_it_ended(code: int) -> str:
     """Describe a child's exit code, in which a negative number stands for a signal, as the end of a sentence."""
     if code >= 0:

@@ -114,7 +114,7 @@ def _with_crc(block: Primary | Block) -> bytes:
     """Encode a block with its CRC, which covers the whole block with zeros in the CRC's own place."""
     blank = cbor2.dumps((*msgspec.structs.astuple(block)[:-1], _BLANK_CRC))
     crc: int = google_crc32c.value(blank)
-    return blank[:-4] + crc.to_bytes(4)
+    return b"".join((memoryview(blank)[:-4], crc.to_bytes(4)))  # A slice would copy a piece once more.
 
 
 class _NoTags(Mapping[int, Any]):

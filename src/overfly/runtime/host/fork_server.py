@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from overfly.aio.rpc import BlockingChannel
 from overfly.contacts.plan import ContactPlan
 from overfly.planning.moves import Proposer
-from overfly.processes.forks import adopt_orphans, die_with, fork
+from overfly.processes.forks import adopt_orphans, die_with, fork, give_back_free_memory
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.host import kernels
 from overfly.runtime.host.contact_cache import FIRST_AHEAD_S, maintain_contact_cache
@@ -47,6 +47,7 @@ class ForkServer:
         signal.set_wakeup_fd(self._wakeup_writer.fileno(), warn_on_full_buffer=False)
         gc.collect()
         gc.freeze()
+        give_back_free_memory()
 
     def _warm_up(self) -> None:
         now_s = MissionClock.open(self._deployment.folders.clock).now()

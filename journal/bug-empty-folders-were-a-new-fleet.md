@@ -9,7 +9,9 @@ answered 404 for a delivered job.
 written, and never in a restored cluster. If the bundles were replaced as well, a station on any other host
 [still tells](bug-old-disks-raised-no-alarm.md).
 
-**Test.** `test_hosts_that_have_all_lost_their_folders_are_no_new_fleet`.
+The note is written after the site is marked as new. In the other order, a kill between the two made a new cluster wait for an operator.
+
+**Tests.** `test_hosts_that_have_all_lost_their_folders_are_no_new_fleet` and `test_a_first_start_that_is_cut_short_leaves_a_site_new`.
 
 **Cost.** The unit in `deploy/` lets a host write to its bundle. With bundles that cannot be written, or to begin afresh from used ones, a cluster needs one
 `overfly accept-loss`.

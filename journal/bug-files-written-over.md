@@ -5,7 +5,9 @@
 cluster's `endpoints.json`, `study` replaced `summary.csv`, `report` replaced any `report.html`, a download and `--products`
 replaced a scene that was named after the key, and `run` took any folder with `workload.jsonl.gz` and `events/` for a record.
 
-`cluster update` deleted a host's data folder if that lay within its bundle, and now refuses.
+`cluster update` deleted a host's data folder if that lay within its bundle, and now refuses. It also deleted every other file under
+`hosts/`, and now deletes only those that it issued. `host` wrote into a `record` or `disks` folder of the user's, where it empties large
+logs, and now refuses.
 
 **Cause.** Each command chose names inside a folder, and took whatever lay under them for its own.
 
@@ -14,7 +16,7 @@ the file is its own (`model/own_files.py`): by a mark in the folder, or a sign i
 products of the first one's workload, and refuses a fleet file that has been edited. `up` never again copies over a fleet file
 that it was started from. A record must also have its history.
 
-**Test.** `tests/cli/test_own_files.py`, and the test of a data folder within a bundle in `tests/runtime/cluster/test_cluster.py`.
+**Test.** `tests/cli/test_own_files.py`, and the tests of an update and of a foreign folder in `tests/runtime/cluster/test_cluster.py`.
 
 **Cost.** A folder of an earlier demo has no mark, so it is refused once, and must be deleted or left for another. Data folders,
 records and studies go on as they are. Three small marker files are new.

@@ -7,15 +7,18 @@ from datetime import UTC, datetime
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from overfly.model.errors import InputError
 from overfly.model.fleet_file import load_fleet
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.cluster import credentials
+from overfly.runtime.cluster import host as hosting
 from overfly.runtime.cluster.credentials import HostBundle
-from overfly.runtime.cluster.file import Cluster, Host
+from overfly.runtime.cluster.file import Cluster, Host, cluster_text
 from overfly.runtime.cluster.host_faults import read_host_faults
 from overfly.runtime.cluster.placement import place
+from overfly.runtime.etcd.copies import Copies
 from tests.fleets import SMALL
 
 FLEET = load_fleet(SMALL)
@@ -149,3 +152,53 @@ def test_an_update_does_not_delete_a_data_folder_within_a_hosts_bundle(bundle: H
     with pytest.raises(InputError, match="is a host's data folder"):
         credentials.update(bundle.folder, None)
     assert disk.exists()
+
+
+def test_an_update_deletes_only_what_was_issued(bundle: HostBundle) -> None:
+    hosts = bundle.folder / "hosts"
+    mine = [hosts / name for name in ("notes.txt", "old/fleet.toml", "g0/faults.jsonl", "o1/logs/last.txt")]
+    for path in mine:
+        path.parent.mkdir(exist_ok=True)
+        path.write_text("mine")
+    (site,) = set(bundle.cluster.hosts[0].nodes) & set(FLEET.sites)
+    assert HostBundle.open(hosts / "g0").note_start(site)
+    names = {"g0": "first", "o0": "second", "o1": "third"}
+    renamed = tuple(replace(host, name=names.get(host.name, host.name)) for host in bundle.cluster.hosts)
+    (bundle.folder / "cluster.toml").write_text(cluster_text(replace(bundle.cluster, hosts=renamed)))
+    credentials.update(bundle.folder, None)
+    assert {path.read_text() for path in mine} == {"mine"}
+    assert [path for name in names for path in (hosts / name).rglob("*") if path.is_file()] == mine[2:]
+    assert not (hosts / "o0").exists() and not HostBundle.open(hosts / "first").note_start(site)
+
+
+@pytest.mark.parametrize("name", ["status.json", "record/logs/mine.log", "disks/mine.img"])
+def test_a_host_refuses_a_folder_with_files_that_are_not_its_own(
+    bundle: HostBundle, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, name: str
+) -> None:
+    monkeypatch.setattr(hosting, "prepare_machine", lambda *_: pytest.fail("the host has started"))
+    (path := tmp_path / "data" / name).parent.mkdir(parents=True)
+    path.write_text("mine")
+    with pytest.raises(InputError, match="was not made by `overfly host`"):
+        hosting.host(
+            bundle.folder / "hosts/o0", tmp_path / "data", hosting.HostOptions((), None, 1, False), print
+        )
+    assert [file for file in (tmp_path / "data").rglob("*") if file.is_file()] == [path]
+
+
+def test_a_first_start_that_is_cut_short_leaves_a_site_new(
+    bundle: HostBundle, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def stop(*_: object) -> None:
+        raise InterruptedError
+
+    def is_new_after_start(data: Path) -> bool:
+        with pytest.raises(InterruptedError):
+            hosting.host(bundle.folder / "hosts/g0", data, hosting.HostOptions((), None, 1, False), print)
+        return any(Copies(folder, print).is_new for folder in data.glob("disks/nodes/*/etcd"))
+
+    monkeypatch.setattr(hosting, "prepare_machine", stop)
+    with monkeypatch.context() as patch:
+        patch.setattr(hosting, "mark_new", stop)
+        assert not is_new_after_start(tmp_path / "data")
+    assert is_new_after_start(tmp_path / "data")
+    assert not is_new_after_start(tmp_path / "another")

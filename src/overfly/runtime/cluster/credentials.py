@@ -14,8 +14,10 @@ The credentials hold only for the world and the mission clock that they were iss
 So all hosts that can talk to each other agree on both.
 """
 
+import filecmp
 import shutil
 import tempfile
+from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Self
@@ -74,16 +76,18 @@ class HostBundle(Struct, frozen=True):
         except UNDECODABLE as error:
             raise InputError(f"{path}: is damaged ({error}); copy this bundle again") from None
 
+    def has_started(self, site: str) -> bool:
+        return (self.folder / f"{site}{_STARTED}").exists()
+
     def note_start(self, site: str) -> bool:
         """Note that a control site is started from this bundle, and return whether this may be its first start.
 
         It may not if the note cannot be written, since every later start would then pass for the first too.
         """
-        note = self.folder / f"{site}{_STARTED}"
-        if note.exists():
+        if self.has_started(site):
             return False
         try:
-            write_durably(note, b"")
+            write_durably(self.folder / f"{site}{_STARTED}", b"")
         except OSError:
             return False
         return self.cluster.restored is None
@@ -140,12 +144,29 @@ def _world(fleet: Fleet, cluster: Cluster) -> WorldDescription:
     return describe_world(fleet) | clock
 
 
+def _issued_files(bundle: Path, operators: Path) -> list[Path]:
+    """Return the files in a host's bundle that were issued with it, or of which the operator's bundle has a copy."""
+
+    def is_copy(path: Path) -> bool:
+        original = operators / path.relative_to(bundle)
+        return (
+            original.is_file() and not original.samefile(path) and filecmp.cmp(path, original, shallow=False)
+        )
+
+    if not (bundle / CLUSTER).exists() and not (bundle / CREDENTIALS / AUTHORITY).exists():
+        return []
+    keys = [path for path in bundle.glob(f"{CREDENTIALS}/*") if path.suffix in (".pem", ".key")]
+    named = [bundle / name for name in (CLUSTER, FLEET, _TOKEN, f"{CREDENTIALS}/{_WORLD}")]
+    files = filter(Path.is_file, bundle.rglob("*"))
+    return [path for path in files if path in keys or path in named or is_copy(path)]
+
+
 def _issue(folder: Path, fleet_path: Path, cluster: Cluster, token: str) -> HostBundle:
     fleet = load_fleet(fleet_path)
     check_cluster(cluster, fleet, folder / CLUSTER)
     for disks in (folder / HOSTS).glob("**/disks/nodes"):
         raise InputError(
-            f"{disks.parent.parent}: is a host's data folder, and all of {folder / HOSTS} is made anew; "
+            f"{disks.parent.parent}: is a host's data folder, and the bundles in {folder / HOSTS} are made anew; "
             "stop that host, and move its --data elsewhere"
         )
     with tempfile.TemporaryDirectory() as temporary:
@@ -167,13 +188,20 @@ def _issue(folder: Path, fleet_path: Path, cluster: Cluster, token: str) -> Host
                 if bundle == folder or set(nodes) & set(fleet.sites):
                     write_durably(draft / _TOKEN, f"{token}\n".encode())
 
+        old = {bundle: _issued_files(bundle, folder) for bundle in folder.glob(f"{HOSTS}/*/")}
         fill(folder, ())
-        started = {note.stem for note in folder.glob(f"{HOSTS}/*/*{_STARTED}")}
-        shutil.rmtree(folder / HOSTS, ignore_errors=True)
+        notes = {note.stem: note for note in folder.glob(f"{HOSTS}/*/*{_STARTED}")}
+        for files in old.values():
+            for path in files:
+                path.unlink()
         for host in cluster.hosts:
-            fill(folder / HOSTS / host.name, host.nodes)
-            for site in started.intersection(host.nodes):
-                write_durably(folder / HOSTS / host.name / f"{site}{_STARTED}", b"")
+            fill(bundle := folder / HOSTS / host.name, host.nodes)
+            for site in notes.keys() & host.nodes:
+                notes[site].replace(bundle / notes[site].name)
+        for bundle, files in old.items():
+            for inner in sorted({bundle, *(path.parent for path in files)}, reverse=True):
+                with suppress(OSError):  # Only an empty folder goes.
+                    inner.rmdir()
     urls = list(cluster.layout(fleet).urls(tls=True).values())
     endpoints = Endpoints(urls, token, f"{CREDENTIALS}/{AUTHORITY}")
     write_durably(folder / ENDPOINTS, msgspec.json.encode(endpoints) + b"\n")

@@ -24,13 +24,14 @@ from msgspec.structs import replace
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError
 from overfly.model.fields import suggestion
+from overfly.model.own_files import refuse_taken
 from overfly.runs.events import EventLog
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.cluster.credentials import HostBundle
 from overfly.runtime.cluster.file import Cluster
-from overfly.runtime.data_format import check_format, mark_format, take_over
+from overfly.runtime.data_format import FORMAT_FILE, check_format, mark_format, take_over
 from overfly.runtime.durable import mend_from_spare, write_with_spare
-from overfly.runtime.etcd.copies import RECORDS_FOLDER, mark_new
+from overfly.runtime.etcd.copies import RECORDS_FOLDER, mark_new, unmark_new
 from overfly.runtime.host.injector import Injector
 from overfly.runtime.host.rotation import rotate_for_ever
 from overfly.runtime.host.supervisor import Supervisor
@@ -87,12 +88,15 @@ def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callab
     folders = host_folders(data, sync_events=options.sync_events)
     with ExitStack() as held:
         claim(data, folders, held)
+        _refuse_foreign(data, folders)
         check_format(data, folders)
         left = _last_status(data / STATUS, bundle)
         start_s = max(left.mission_s if left else 0.0, bundle.cluster.mission_s(time.time()))
         for site in set(names) & set(bundle.fleet.sites):
-            if bundle.note_start(site) and not (data / STATUS).exists() and not folders.node(site).exists():
-                mark_new(folders.node(site) / RECORDS_FOLDER)
+            if (data / STATUS).exists() or folders.node(site).exists() or bundle.has_started(site):
+                bundle.note_start(site)
+            else:
+                _start_new(bundle, site, folders.node(site) / RECORDS_FOLDER)
         deployment = replace(_deploy(bundle, folders, names), variation=read_variation(options.faults_path))
         take_over(data)
         supervisor = Supervisor(deployment, names, bundle.cluster.speed, start_s)
@@ -101,6 +105,24 @@ def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callab
         injector = Injector(supervisor, faults, folders.open_events(f"_injector.{own.name}"))
         running = _HostRun(bundle, supervisor, data, folders.open_events(f"_host.{own.name}"))
         until_signalled(running.run(injector, options.keep_mb, on_ready))
+
+
+def _start_new(bundle: HostBundle, site: str, records: Path) -> None:
+    """Mark a site as new before its start is noted, so that a kill between the two does not make it a lost one."""
+    mark_new(records)
+    if not bundle.note_start(site):
+        unmark_new(records)
+
+
+def _refuse_foreign(data: Path, folders: Folders) -> None:
+    """Raise `InputError` if no host has been started in `data`, and a start would write over something there."""
+    has_spare = any((data / f"{name}.spare").exists() for name in (STATUS, FORMAT_FILE))
+    if not has_spare and not folders.nodes.is_dir() and not any(folders.events.glob("_host.*")):
+        # An empty folder may be where a volume is mounted.
+        filled = [
+            name for name in (RECORD, folders.work.name) if any(map(Path.is_file, (data / name).rglob("*")))
+        ]
+        refuse_taken(data, [STATUS, *filled], "host", "--data")
 
 
 def prepare_restored_host(data: Path, bundle: HostBundle, from_s: float) -> None:

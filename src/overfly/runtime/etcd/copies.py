@@ -151,8 +151,7 @@ class Copies:
     def note_serving(self) -> None:
         """Note that this site has served, so that it never again takes the fleet for a new one."""
         if self.is_new:
-            (self._folder / _NEW).unlink()
-            sync_folder(self._folder)
+            unmark_new(self._folder)
 
     def report(self, copy: Copy, damage: Damaged) -> None:
         """Raise the alarm for `damage`, once for each copy, and mark `copy` to be set aside instead of deleted."""
@@ -252,6 +251,11 @@ def mark_new(folder: Path) -> None:
 def is_marked_new(folder: Path) -> bool:
     """Return whether the site whose copies go into `folder` is of a new fleet, and has yet to serve."""
     return (folder / _NEW).exists()
+
+
+def unmark_new(folder: Path) -> None:
+    (folder / _NEW).unlink()
+    sync_folder(folder)
 
 
 def write_first_copy(folder: Path, records: Mapping[str, bytes]) -> None:

@@ -25,8 +25,20 @@ the sites can read is the same in both. They must serve in the first, as it is w
 - *Every witness was rolled back or erased too,* as when the whole folder of `overfly up` is put back from a copy, or is gone for good.
 - *A witness has not been heard yet,* like a station that is down or a satellite with nothing to report. The sites answer until it is heard, and stop then. To wait for it would let any one station or satellite keep
   ground control down, against promise 1. A site that has just started does wait 3 s for the plain stations.
-- *No witness had been told yet.* That is the last quarter of a second before the sites failed, unless a command had left. To acknowledge only once a station had the mark
-  would make that station a sixth voter: it moves the limit by one disk, and ground control would need more than most of its sites.
+- *No witness had been told yet.* That is the last quarter of a second of changes that no client asked for, such as a delivery, and anything while no
+  plain station answers. To wait for one without a limit would make it a sixth voter, and ground control would need more than most of its sites.
+
+`test_old_disks_deny_no_job_while_every_witness_is_silent` shows what is left, and is expected to fail.
+
+**Three holes in the first fix.**
+
+- A job could be acknowledged a quarter of a second before any station knew, though all were up. Now the answer to any change waits until a plain station has
+  its mark, for at most 0.5 s, and not at all if none answers: `test_a_station_knows_of_a_change_before_its_client_does`. That costs each such answer one
+  more read of the records, and two round trips to the nearest plain station.
+- A lying station could answer with a megabyte of seals, which every site checked on the loop that keeps its member alive, or have a site send a
+  megabyte back. An answer now has 64 at most: `test_a_site_hangs_up_on_a_station_that_shows_too_much`.
+- A site that was paused during a recovery could hear the new generation's mark while it still took the others for idle, and raise `records_lost` in a
+  sound fleet. It now asks them again first: `test_a_site_that_wakes_to_a_new_generation_raises_no_alarm`.
 
 **Tests.** `test_a_station_shows_that_all_sites_are_on_old_disks`, `test_a_station_that_is_heard_only_after_the_recovery_stops_the_sites`,
 `test_a_satellite_shows_that_the_whole_ground_is_on_old_disks`, and `tests/runtime/etcd/test_witnesses.py`.

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from overfly.ground.network.messages import StationReport
 from overfly.ground.records.archive import Summary
 from overfly.ground.records.loss import Remains, records_after_loss, remains_in
 from overfly.ground.records.schema import HEAD, JOB, LEADER, Era, Head, encode, head_of
@@ -52,6 +53,9 @@ def test_a_new_job_under_a_forgotten_key_gets_nothing_of_the_forgotten_job(tmp_p
     delivered = stage.until("delivered")
     (capture,) = stage.all("captured", attempt=delivered["attempts"]["cap"])
     assert capture["t"] > admitted_s
+    assert min(delivered["attempts"].values()) > max(
+        event["attempt"] for event in stage.all("captured") if event["t"] < admitted_s
+    )
 
 
 async def ignore(*_: object) -> None:
@@ -65,6 +69,20 @@ def test_a_forgotten_job_that_a_node_reports_is_failed_and_freed(tmp_path: Path)
     stage.run(4 * 3600)
     assert stage.ask(stage.leader(), "status", "a").record.status == "failed"
     assert not any(machine.core.store.jobs for machine in stage.world.machines.values())
+
+
+@pytest.mark.xfail(
+    reason="nothing shows that a forgotten job ever was one", raises=AssertionError, strict=True
+)
+def test_a_lying_station_takes_no_key_after_an_accepted_loss(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain())
+    stage.until("captured")
+    lose_the_records(stage)
+    until_admitted(stage, "b")
+    liar = stage.world.fleet.stations[-1].name
+    stage.world.machines[stage.leader()].core.leader.handle(StationReport(liar, "unused", stage.now_s, ()))
+    stage.run(600)
+    assert stage.ask(stage.leader(), "status", "unused").code == 404
 
 
 def test_an_archive_from_before_an_accepted_loss_hides_no_later_job(tmp_path: Path) -> None:

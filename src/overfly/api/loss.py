@@ -3,10 +3,10 @@
 Tokens are in the records, so only the fleet's first token works then.
 """
 
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 from fastapi import APIRouter, Request, Response
-from starlette.types import ASGIApp, Receive, Scope, Send
+from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from overfly.aio.bridge import awaited
 from overfly.api.access import OPERATORS_ONLY, holder_of
@@ -29,6 +29,20 @@ def explaining_loss(front: ASGIApp, is_lost: Callable[[], bool]) -> ASGIApp:
         needs_records = path == "/readyz" or (path.startswith("/v1") and path != ACCEPT_LOSS)
         answer = as_json(503, {"reason": _LOST}) if needs_records and is_lost() else front
         await answer(scope, receive, send)
+
+    return route
+
+
+def witnessed(front: ASGIApp, tell_witness: Callable[[], Awaitable[None]]) -> ASGIApp:
+    """Wrap `front` so that a client hears of a change only after a witness has, which could show that it was lost."""
+
+    async def route(scope: Scope, receive: Receive, send: Send) -> None:
+        async def send_once_told(message: Message) -> None:
+            if message["type"] == "http.response.start" and 200 <= message["status"] < 300:
+                await tell_witness()
+            await send(message)
+
+        await front(scope, receive, send if scope["method"] in ("GET", "HEAD") else send_once_told)
 
     return route
 

@@ -2,13 +2,14 @@
 
 import asyncio
 import socket
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
-from overfly.aio.rpc import Streams
+from overfly.aio.rpc import Channel, Streams
 from overfly.dtn.signatures import Signer, satellite_key
 from overfly.model.messages import Telecommand, Telemetry
 from overfly.runtime.etcd import rules
@@ -90,3 +91,46 @@ def test_a_satellite_answers_sites_on_old_disks_with_what_they_told_it_before(tm
         assert restarted.open_telecommand(signer(station).sign("a-001", Telecommand()))
     assert signer(station).open_telemetry(restarted.sign("a-001", Telemetry("a-001", 0, 0, (), ())))
     assert Mark(7, 60) in asyncio.run(leave(Mark(8, 51), station))
+
+
+def calling(answer: Callable[[Streams], Awaitable[None]]) -> Callable[[str], Awaitable[Streams]]:
+    tasks = []
+
+    async def call(_: str) -> Streams:
+        ours, theirs = [await asyncio.open_connection(sock=end) for end in socket.socketpair()]
+        tasks.append(asyncio.ensure_future(answer(theirs)))
+        return ours
+
+    return call
+
+
+@pytest.mark.parametrize(("held", "relayed"), [(b"", [b""] * 5000), (bytes(5000), [])], ids=["many", "long"])
+def test_a_site_hangs_up_on_a_station_that_shows_too_much(held: bytes, relayed: list[bytes]) -> None:
+    async def scenario() -> None:
+        next_request = asyncio.Future[object]()
+
+        async def lie(streams: Streams) -> None:
+            channel = Channel[object](streams, list)
+            await channel.receive()
+            channel.send(["_Held", held, relayed])
+            next_request.set_result(await channel.receive())
+
+        running = asyncio.create_task(Witnesses(b"key", ["liar"], [], calling(lie)).run(lambda: Mark(7, 60)))
+        assert await next_request is None and not running.done()
+
+    asyncio.run(scenario())
+
+
+def test_what_many_satellites_have_shown_all_reaches_a_site(tmp_path: Path) -> None:
+    station = Witness(tmp_path, ["site"])
+    witnesses = Witnesses(b"key", ["station"], [], calling(lambda s: station.answer("site", s, bool)))
+    for number in range(200):
+        station.hear(f"a-{number}", witnesses.seal(Mark(number, 1)) + witnesses.seal(Mark(number, 2)))
+
+    async def scenario() -> None:
+        running = asyncio.create_task(witnesses.run(lambda: None))
+        while Mark(199, 2) not in witnesses.marks.values() and not running.done():
+            await asyncio.sleep(0.01)
+
+    asyncio.run(scenario())
+    assert set(witnesses.marks.values()) == {Mark(number, 2) for number in range(200)}

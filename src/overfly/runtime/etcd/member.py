@@ -59,6 +59,8 @@ They are limited because a transfer fails the writes in progress, and may not so
 """
 REFUSE_AFTER_S = 3.0
 """After this long without a quorum, calls fail at once instead of waiting for an election."""
+WITNESS_WAIT_S = 0.5
+"""The longest that the answer to a change waits for a witness, since ground control must work without any."""
 
 
 class Mended(NamedTuple):
@@ -196,6 +198,13 @@ class Member:
         replica, witnesses = self.replica, self._witnesses
         return witnesses.seal(replica.state.progress.mark) if replica and witnesses else b""
 
+    async def tell_witness(self) -> None:
+        """Return once a plain station knows of every commit so far, or that has turned out to take too long."""
+        if (replica := self.replica) and self._witnesses and self._witnesses.are_in_touch:
+            with suppress(TimeoutError, Unavailable):
+                async with asyncio.timeout(WITNESS_WAIT_S):
+                    await self._witnesses.leave((await replica.current(CHECK_TIMEOUT_S)).progress.mark)
+
     def _reached(self) -> Mark | None:
         self._weigh_marks()
         return self.replica.state.progress.mark if self.replica else None
@@ -256,6 +265,9 @@ class Member:
                 move == "recover" and (not self._witnesses or self._witnesses.have_had_time)
             ):
                 return move
+            if self.is_lost() and self._describe_loss() != reported:
+                # After a pause, the mark of a new generation may be heard before the statuses that explain it.
+                await self._exchange.ask(self._sites)
             if self.is_lost() and (loss := self._describe_loss()) != reported:
                 about, finding = reported = loss
                 reason = (

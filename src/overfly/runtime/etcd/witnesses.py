@@ -1,7 +1,8 @@
 """Has other nodes remember how far the job records have got, so that sites on old disks are found out.
 
 A site that serves leaves the records' latest `Mark` with each station, several times a second. It reads the station's
-mark first, and never replaces one that its own records lack. See rule 10 in `rules.py`.
+mark first, and never replaces one that its own records lack. See rule 10 in `rules.py`. It also does so before it tells
+a client that a change was made, and waits a little for a plain station, whose disk is not that of a site.
 
 Each telecommand takes the mark of the leader's latest commit to its satellite, and each telemetry brings back what the
 satellite has. The leader's station passes that on to the next site that asks.
@@ -16,7 +17,9 @@ import os
 import time
 from collections.abc import Awaitable, Callable, Collection
 from contextlib import closing, suppress
+from itertools import islice
 from pathlib import Path
+from typing import Annotated
 
 import msgspec
 
@@ -28,7 +31,9 @@ SILENT_AFTER_S = 2.0
 FIRST_WAIT_S = 3.0
 """How long a site that has just started waits for the stations that it has not heard, before it may recover."""
 _FILE = "witness"
-_LIMIT_BYTES = 1 << 20
+_MOST_RELAYED = 64
+"""The most satellites in one answer. A site checks each seal on the loop that keeps its etcd member alive."""
+_LIMIT_BYTES = 1 << 13
 _NUMBER_BYTES = 8
 _TAG_BYTES = 16
 _SEALED_BYTES = 2 * _NUMBER_BYTES + _TAG_BYTES
@@ -42,9 +47,9 @@ class _Swap(Message, frozen=True):
 
 
 class _Held(Message, frozen=True):
-    sealed: bytes
-    relayed: tuple[bytes, ...]
-    """What satellites have shown since the station was last asked."""
+    sealed: Annotated[bytes, msgspec.Meta(max_length=_SEALED_BYTES)]
+    relayed: Annotated[tuple[bytes, ...], msgspec.Meta(max_length=_MOST_RELAYED)]
+    """What satellites have shown, and the station has not yet passed on."""
 
 
 def _read(path: Path, marks: int) -> bytes:
@@ -104,7 +109,7 @@ class Witness:
                 if len(swap.new) == _SEALED_BYTES and swap.old == self.held:
                     self.held = swap.new
                     _write(self._path, swap.new)
-                relayed, self._relayed = tuple(self._relayed.values()), {}
+                relayed = tuple(map(self._relayed.pop, list(islice(self._relayed, _MOST_RELAYED))))
                 await channel.send_and_drain(_Held(self.held, relayed))
 
 
@@ -123,10 +128,19 @@ class Witnesses:
         self._unheard, self._until_s = set(awaited), time.monotonic() + FIRST_WAIT_S
         self.marks: dict[int, Mark] = {}
         """The highest mark of each generation that a node has shown."""
+        self._hurry = {station: asyncio.Event() for station in awaited}
+        self._held: dict[str, Mark | None] = {}
+        """What each of those stations has, while it answers."""
+        self._news = asyncio.Event()
 
     @property
     def have_had_time(self) -> bool:
         return not self._unheard or time.monotonic() > self._until_s
+
+    @property
+    def are_in_touch(self) -> bool:
+        """Whether any plain station answers."""
+        return bool(self._held)
 
     def hear(self, sealed: bytes) -> Mark | None:
         """Take in a sealed mark, and return it if it is genuine."""
@@ -136,6 +150,21 @@ class Witnesses:
             return None
         self.marks[mark.generation] = max(mark, self.marks.get(mark.generation, mark))
         return mark
+
+    async def leave(self, mark: Mark) -> None:
+        """Return once a plain station has `mark`, or none answers. One that lies can put that off for ever."""
+        if self._is_untold(mark):
+            for hurry in self._hurry.values():
+                hurry.set()
+        while self._is_untold(mark):
+            await self._news.wait()
+
+    def _is_untold(self, mark: Mark) -> bool:
+        return self.are_in_touch and all(held is None or held < mark for held in self._held.values())
+
+    def _spread_news(self) -> None:
+        self._news.set()
+        self._news.clear()
 
     async def run(self, reached: Callable[[], Mark | None]) -> None:
         """Keep asking every station, for ever.
@@ -150,13 +179,33 @@ class Witnesses:
                 async with asyncio.timeout(SILENT_AFTER_S):
                     channel = Channel[_Held](await self._call(station), _Held, _LIMIT_BYTES)
                 with closing(channel):
-                    while True:
-                        held = self.hear(sealed := await self._ask(channel, _Swap()))
-                        self._unheard.discard(station)
-                        if (mark := reached()) and (held is None or held < mark):
-                            await self._ask(channel, _Swap(sealed, self.seal(mark)))
-                        await asyncio.sleep(ASK_EVERY_S)
+                    await self._keep_telling(station, channel, reached)
+            self._held.pop(station, None)
+            self._spread_news()
             await asyncio.sleep(ASK_EVERY_S)
+
+    async def _keep_telling(
+        self, station: str, channel: Channel[_Held], reached: Callable[[], Mark | None]
+    ) -> None:
+        hurry = self._hurry.get(station, asyncio.Event())
+        while True:
+            hurry.clear()
+            held = self.hear(sealed := await self._ask(channel, _Swap()))
+            self._unheard.discard(station)
+            while (mark := reached()) and (held is None or held < mark):
+                before, held = (
+                    held,
+                    self.hear(sealed := await self._ask(channel, _Swap(sealed, self.seal(mark)))),
+                )
+                # Try again only if another site has come between, with a mark that is not yet enough.
+                if held is None or held >= mark or (before is not None and held <= before):
+                    break
+            if station in self._hurry:
+                self._held[station] = held
+                self._spread_news()
+            with suppress(TimeoutError):
+                async with asyncio.timeout(ASK_EVERY_S):
+                    await hurry.wait()
 
     async def _ask(self, channel: Channel[_Held], swap: _Swap) -> bytes:
         channel.send(swap)

@@ -20,7 +20,7 @@ from typing import NoReturn
 from msgspec import msgpack
 
 from overfly.api import make_front, relay_to, serve
-from overfly.api.loss import explaining_loss, with_acceptance
+from overfly.api.loss import explaining_loss, with_acceptance, witnessed
 from overfly.ground.records.archive import record_in
 from overfly.ground.records.loss import Remains, records_after_loss, remains_in
 from overfly.ground.records.schema import HEAD, Head, head_of
@@ -81,6 +81,7 @@ async def run_api_process(
 
     behind = with_acceptance(relay_to(relay), member.accept_loss)
     front = make_front(behind, records, archived, Tokens(records, deployment.token), reject)
+    front = witnessed(front, member.tell_witness)
     api = serve(
         explaining_loss(front, member.is_lost), listener, _crash, identity if deployment.tls else None
     )

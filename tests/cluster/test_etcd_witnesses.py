@@ -1,0 +1,169 @@
+"""A site's member and the witnesses, at moments that a whole fleet meets too seldom to be tested in."""
+
+import asyncio
+import shutil
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from pathlib import Path
+
+import httpx
+import pytest
+from starlette.types import Receive, Scope, Send
+
+from overfly.aio.rpc import Streams
+from overfly.api.loss import witnessed
+from overfly.api.replies import as_json
+from overfly.model.errors import Unavailable
+from overfly.runtime.etcd.binary import find_etcd
+from overfly.runtime.etcd.copies import mark_new
+from overfly.runtime.etcd.exchange import StatusExchange
+from overfly.runtime.etcd.lineage import Mark
+from overfly.runtime.etcd.member import Member
+from overfly.runtime.etcd.rules import MemberStatus, Phase
+from overfly.runtime.etcd.state import encode_commit
+from overfly.runtime.etcd.witnesses import Witness, Witnesses
+from overfly.security.identity import Identity
+from overfly.security.rejections import Rejections
+from tests.cluster.etcd_sites import PATIENCE_S, free_addresses, issue_keys
+from tests.runtime.etcd.test_witnesses import calling
+
+
+def ignore(*_: object, **__: object) -> None: ...
+
+
+@asynccontextmanager
+async def running(member: Member) -> AsyncIterator[None]:
+    task = asyncio.create_task(member.run())
+    try:
+        async with asyncio.timeout(PATIENCE_S):
+            yield
+    finally:
+        member.close()
+        await task
+
+
+def test_a_station_knows_of_a_change_before_its_client_does(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("overfly.runtime.etcd.witnesses.ASK_EVERY_S", 3600)
+    for patience in ("witnesses.SILENT_AFTER_S", "member.WITNESS_WAIT_S", "member.CHECK_TIMEOUT_S"):
+        monkeypatch.setattr(f"overfly.runtime.etcd.{patience}", PATIENCE_S)
+    members, station = free_addresses(1), Witness(tmp_path, ["a"])
+    identity = Identity(issue_keys(members, tmp_path / "keys"), "a", Rejections(ignore))
+    witnesses = Witnesses(b"key", ["s"], ["s"], calling(lambda streams: station.answer("a", streams, bool)))
+    member = Member(
+        "a", members, tmp_path, find_etcd(), founding=True, log=ignore, identity=identity, witnesses=witnesses
+    )
+
+    async def change(scope: Scope, receive: Receive, send: Send) -> None:
+        assert member.replica
+        revision = await member.replica.commit(encode_commit({}, {"job": b""}, ()), PATIENCE_S)
+        await as_json(201, {"revision": revision})(scope, receive, send)
+
+    async def scenario() -> None:
+        transport = httpx.ASGITransport(witnessed(change, member.tell_witness))
+        async with running(member), httpx.AsyncClient(transport=transport) as client:
+            while member.replica is None:
+                await asyncio.sleep(0.02)
+            for _ in range(3):
+                revision = (await client.post("http://site/v1/jobs")).json()["revision"]
+                assert witnesses.hear(Witness(tmp_path, []).held) == Mark(0, revision)
+
+    asyncio.run(scenario())
+
+
+@pytest.mark.xfail(
+    reason="an old disk cannot be told from a current one until a witness is heard",
+    raises=AssertionError,
+    strict=True,
+)
+def test_old_disks_deny_no_job_while_every_witness_is_silent(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("overfly.runtime.etcd.witnesses.FIRST_WAIT_S", 0)
+    members, disk, old = free_addresses(1), tmp_path / "disk", tmp_path / "old"
+    identity = Identity(issue_keys(members, tmp_path / "keys"), "a", Rejections(ignore))
+
+    async def refuse(_: str) -> Streams:
+        raise ConnectionRefusedError
+
+    async def denies(key: str, *, then_admit: bool) -> bool:
+        silent = Witnesses(b"key", ["s"], ["s"], refuse)
+        member = Member(
+            "a", members, disk, find_etcd(), founding=True, log=ignore, identity=identity, witnesses=silent
+        )
+        async with running(member):
+            while member.replica is None and not member.is_lost():
+                await asyncio.sleep(0.02)
+            if (replica := member.replica) is None or replica.state.get(key):
+                return False
+            if then_admit:
+                await replica.commit(encode_commit({}, {key: b""}, ()), PATIENCE_S)
+            return True
+
+    asyncio.run(denies("early", then_admit=True))
+    shutil.copytree(disk, old)
+    asyncio.run(denies("late", then_admit=True))
+    shutil.rmtree(disk)
+    old.rename(disk)
+    assert not asyncio.run(denies("late", then_admit=False))
+
+
+def test_a_site_that_wakes_to_a_new_generation_raises_no_alarm(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """It still takes the others for idle when a station shows it a mark of the records that they have recovered."""
+    monkeypatch.setattr("overfly.runtime.etcd.exchange.ASK_EVERY_S", 3600)
+    monkeypatch.setattr("overfly.runtime.etcd.exchange.SILENT_AFTER_S", PATIENCE_S)
+    members, events = free_addresses(3), list[str]()
+    keys, witnesses = (
+        issue_keys(members, tmp_path / "keys"),
+        Witnesses(b"key", [], [], calling(asyncio.sleep)),
+    )
+    identities = {me.name: Identity(keys, me.name, Rejections(ignore)) for me in members}
+    statuses = {name: MemberStatus(Phase.IDLE, name, new=True) for name in "bc"}
+    others = [
+        StatusExchange(
+            me,
+            members[:1],
+            lambda _, me=me: statuses[me.name],
+            asyncio.sleep,
+            lambda _: False,
+            identities[me.name],
+        )
+        for me in members[1:]
+    ]
+    mark_new(tmp_path / "a")
+    member = Member(
+        "a",
+        members,
+        tmp_path / "a",
+        find_etcd(),
+        founding=False,
+        log=lambda event, **_: events.append(event),
+        identity=identities["a"],
+        witnesses=witnesses,
+    )
+
+    async def scenario() -> None:
+        tasks = [asyncio.create_task(other.run()) for other in others]
+        for _ in range(3):  # Until they listen.
+            await asyncio.sleep(0)
+        async with running(member):
+            while "etcd_idle" not in events or "comparing" not in why_no_loss_is_accepted(member):
+                await asyncio.sleep(0.02)
+            statuses.update({name: MemberStatus(Phase.VOTING, name, quorate=True) for name in "bc"})
+            witnesses.hear(witnesses.seal(Mark(5, 1)))
+            while "failure" not in events and member.is_lost():
+                await asyncio.sleep(0.02)
+        for task in tasks:
+            task.cancel()
+
+    asyncio.run(scenario())
+    assert "failure" not in events
+
+
+def why_no_loss_is_accepted(member: Member) -> str:
+    with pytest.raises(Unavailable) as refusal:
+        member.accept_loss()
+    return str(refusal.value)

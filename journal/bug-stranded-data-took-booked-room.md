@@ -14,3 +14,6 @@ reservations, and now ask for the long ones.
 **Cost.** `policy.transfers.overstay_s` is gone. On Kestrel with 5% churn, the first three hours of the reference day had 728 jobs, and all were delivered
 on time with the fix. p95 was 50.0 min, against 50.7 before. The price is paid where stores fill on paper. [Storage](storage.md) measured 640 refusals
 against 398 at twice the load when relays were held this long, and full stores by 10:00 when every job waits for daylight.
+
+On paper, with stores a quarter as large and every fourth job of the first eight hours of the day in daylight, none of 508 jobs was refused. But p50 rose
+from 32.1 to 38.7 min, and p95 from 79.5 to 112.7. The whole of that day was not measured, and must be expected to have more refusals.

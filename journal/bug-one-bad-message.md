@@ -13,9 +13,12 @@ rate or a NaN stopped admission for good. Any satellite could fail another's ste
   of two are now forgotten after six hours without a measurement, and a new leader drops any that are no numbers.
 - A control bundle that nested lists without end raised `RecursionError` before its signature was checked. It is now rejected, and so is such an answer from a witness.
 - An input that a built-in operation cannot read fails its job. A product that is no image gets 409 for its quick look and its STAC item.
+- A site took a plain station's word for what a product is, when asked to keep a copy. It stored the copy under a false label, and it looked
+  on its loop for each of up to two billion parts. Unless its own disk has that very label, it now reads the job's record first.
 
-**Tests.** `tests/simulation/test_lies.py`, with the fuzzer `tests/swarm/liar.py`. Without the checks on messages and reports, 84 of its
+**Tests.** `test_a_site_copies_for_a_plain_station_only_a_product_that_is_on_record`, and `tests/simulation/test_lies.py`, with the fuzzer `tests/swarm/liar.py`. Without the checks on messages and reports, 84 of its
 first 105 seeds met an exception. In 56 seeds of the swarm, no honest message was rejected or cut.
 
-**Cost.** Every report is read twice more. A fleet that really is over twice as slow as its file says learns that again after six idle hours.
+**Cost.** Every report is read twice more. A site that lacks a product and cannot read the records lets a plain station keep its pieces longer.
+A fleet that really is over twice as slow as its file says learns that again after six idle hours.
 A member that lies can still spoil the jobs whose data it holds, and keep jobs out for as long as it goes on lying.

@@ -2,8 +2,11 @@
 
 from pathlib import Path
 
+import pytest
+from msgspec.structs import replace
+
 from overfly.ground.network import messages as msg
-from overfly.model.job import Answer, Delivery
+from overfly.model.job import Answer, Delivery, Parts
 from overfly.model.messages import Command, Report, StepError, Telecommand, Telemetry
 from overfly.model.plan import Output
 from tests.simulation.stage import Stage, chain
@@ -59,3 +62,24 @@ def test_a_call_is_answered_only_by_the_station_that_was_asked(tmp_path: Path) -
     stage.world.machines[site].core.hear(plain, msg.encode(msg.Reply([*calls.pending][-1], Answer(418))))
     stage.run(5)
     assert answer.result().code == 200
+
+
+def test_a_site_copies_for_a_plain_station_only_a_product_that_is_on_record(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage, plain = under_way(tmp_path)
+    stage.until("delivered")
+    stage.run(600)
+    delivery, machines = stage.record("a").delivery, stage.world.machines
+    site = next(site for site in stage.world.fleet.sites if not machines[site].core.products.has("a"))
+    shelf, counted = machines[site].core.products.shelf, []
+    monkeypatch.setattr(shelf, "parts_here", lambda key, _: counted.append(key) or [])
+
+    say(stage, plain, site, msg.ReplicateProduct(plain, "1", "x", replace(PRODUCT, parts=Parts(1000, 1))))
+    say(stage, plain, site, msg.ReplicateProduct(plain, "2", "a", replace(delivery, size_mb=1)))
+    stage.run(300)
+    assert (counted, shelf.entry("a")) == ([], None)
+
+    say(stage, plain, site, msg.ReplicateProduct(plain, "3", "a", delivery))
+    stage.run(300)
+    assert shelf.entry("a") == delivery

@@ -147,6 +147,18 @@ class SiteCore(StationCore):
         self.host.log("failure", kind=alarm.kind, about=alarm.about, jobs=alarm.jobs)
         self._tell_leader(alarm)
 
+    async def _replicate(self, request: msg.ReplicateProduct) -> None:
+        """Believe a plain station about a product only if the disk here, or else the records, say the same."""
+        key, delivery = request.key, request.delivery
+        if request.caller not in self.fleet.sites and self.products.shelf.entry(key) != delivery:
+            try:
+                record = await self.registry.record(key)
+            except Unavailable:
+                return self.calls.reply(request, UNSURE)
+            if record is None or record.delivery != delivery:
+                return self.calls.reply(request, Answer(404))
+        await super()._replicate(request)
+
     def _serve_segment(self, request: msg.FetchSegment) -> None:
         try:
             self.calls.reply(request, Answer(200, body=self.archive.read(request.segment)))

@@ -13,13 +13,14 @@ nothing but close the connection on which it has stopped waiting.
 
 - The note is a ticket for the leader's decisions, the table's revision for tokens, and the job's record for a cancellation.
 - A refusal, and a change that changes nothing, count as decisions. The leader now makes operators' changes one at a time.
-- A client's goodbye can be lost. So a change that lay unread in the kernel for over a second gets 503 as well. That is a second
-  guard, and the only part that rests on time.
+- A client's goodbye can be lost. So a change that lay unread in the kernel for over a second gets 503 as well, and so does one
+  that waited over four seconds for the site's own process, which may be paused alone. That is a second guard, and the only part that rests on time.
+- Accepting the loss of a part of the archive has a ticket too. Without one, an old try could give up a segment that was lost later.
 
 Letting clients send a condition or a key of their own was the other way. It would have left every plain client as it was.
 
-**Tests.** `tests/simulation/test_given_up.py`, `test_a_revocation_that_was_given_up_spares_a_token_that_was_made_since`, and
-`test_the_site_can_find_out_whether_a_client_is_still_waiting`.
+**Tests.** `tests/simulation/test_given_up.py`, `test_a_revocation_that_was_given_up_spares_a_token_that_was_made_since`,
+`test_the_site_can_find_out_whether_a_client_is_still_waiting`, and `test_a_change_that_waited_long_for_the_site_counts_as_given_up`.
 
 **Cost.** Each change takes one more exchange between a site and its API process. One whose subject was decided on since the site's last
-ticket takes a second trip to the leader. Four messages between sites have a new last field.
+ticket takes a second trip to the leader. Five messages between sites have a new last field.

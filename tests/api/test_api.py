@@ -231,6 +231,17 @@ def test_a_change_that_lay_unread_goes_no_further(monkeypatch: pytest.MonkeyPatc
     with_api(scenario)
 
 
+def test_a_change_that_waited_long_for_the_site_counts_as_given_up(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Its connection is open, as it is when the client's goodbye has been lost."""
+    monkeypatch.setattr("overfly.api.relay.UNREAD_WALL_S", -1)
+
+    async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
+        async with session.post(f"{url}/v1/tokens", json={"name": "ada", "role": "analyst"}) as response:
+            assert response.status == 503
+
+    with_api(scenario)
+
+
 def test_a_token_with_an_unknown_field_is_not_made() -> None:
     async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
         holder = {"name": "ada", "role": "analyst", "qouta": {"jobs": 1}}

@@ -92,6 +92,15 @@ def test_a_try_that_was_given_up_cancels_nothing(tmp_path: Path) -> None:
     assert not stage.record("a").ended
 
 
+def test_a_try_that_was_given_up_accepts_no_later_loss_of_the_archive(tmp_path: Path) -> None:
+    stage, slow, other = two_sites(tmp_path)
+
+    def find_nothing_lost() -> None:
+        assert answer(stage, other.operators.give_up_archive(BO)).code == 200
+
+    held_up(stage, lambda is_waiting: slow.operators.give_up_archive(BO, is_waiting), find_nothing_lost)
+
+
 def test_changes_that_come_together_are_all_made(tmp_path: Path) -> None:
     stage, slow, other = two_sites(tmp_path)
     outages = [PlannedOutage(stage.world.fleet.names[0], 10**6 + 100 * i, 60) for i in range(12)]

@@ -11,6 +11,7 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 from overfly.aio.bridge import awaited
 from overfly.api.access import OPERATORS_ONLY, holder_of
 from overfly.api.replies import as_json, respond_with_json
+from overfly.api.waiting import waiting_for
 from overfly.ground.service.operators import OperatorService
 from overfly.model.errors import Unavailable
 
@@ -74,6 +75,7 @@ def loss_routes(service: OperatorService) -> APIRouter:
     @routes.post(ACCEPT_LOSS)
     async def accept_loss(request: Request) -> Response:
         """Go on without the job records, or the segments of the archive, that the sites have lost."""
-        return respond_with_json(await awaited(service.give_up_archive(holder_of(request))))
+        asked = service.give_up_archive(holder_of(request), waiting_for(request))
+        return respond_with_json(await awaited(asked))
 
     return routes

@@ -9,6 +9,7 @@ import asyncio
 import os
 import socket
 import struct
+import time
 from collections.abc import Callable
 from contextlib import closing
 from pathlib import Path
@@ -22,6 +23,9 @@ from overfly.api.waiting import IS_WAITING
 from overfly.ground.network.calls import UNSURE
 from overfly.model.future import Future
 from overfly.model.principal import Principal
+
+UNREAD_WALL_S = 4.0
+"""A request that the site has left unread for longer counts as given up, since its client's goodbye may be lost."""
 
 _DISCONNECT = "http.disconnect"
 _END = "overfly.end"
@@ -52,12 +56,14 @@ class _Relayed(TypedDict, total=False):
     body: bytes
     more_body: bool
     is_waiting: bool
+    relayed_wall_s: float
 
 
 def relay_to(path: Path) -> ASGIApp:
     """Return the ASGI app with which the API process forwards each request to the site's Unix socket at `path`."""
 
     async def relay(scope: Scope, receive: Receive, send: Send) -> None:
+        scope["relayed_wall_s"] = time.monotonic()
         try:
             site = Channel[Message](await asyncio.open_unix_connection(path), _Relayed)
         except OSError:  # Too many connections are waiting for the site.
@@ -104,6 +110,8 @@ async def answer_relayed(
 
         async def is_waiting() -> bool:
             """Ask the API process, for the core, which awaits only futures of its own kind."""
+            if not was_fresh:
+                return False
             asking.append(asyncio.create_task(ask(answer := Future[bool]())))
             return await answer
 
@@ -114,6 +122,7 @@ async def answer_relayed(
             if not _is_own_process(writer):
                 return
             if (scope := await receive())["type"] != _DISCONNECT:
+                was_fresh = time.monotonic() - scope.get("relayed_wall_s", 0) <= UNREAD_WALL_S
                 try:
                     await api({**scope, IS_WAITING: is_waiting}, receive, send)
                 except Exception as error:

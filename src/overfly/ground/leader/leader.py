@@ -23,7 +23,7 @@ from overfly.ground.leader.savings import Savings
 from overfly.ground.leader.vitals import Vitals, vitals_of
 from overfly.ground.network import messages as msg
 from overfly.ground.network.membership import BEAT_WALL_S, SILENT_WALL_S, Membership
-from overfly.ground.network.tickets import Overtaken
+from overfly.ground.network.tickets import Decisions, Overtaken, Ticket
 from overfly.ground.pass_schedule import PassSchedule
 from overfly.ground.planner_queue import PlannerQueue
 from overfly.ground.records.registry import Registry
@@ -101,6 +101,7 @@ class Leader:
         self.admissions = Admissions(
             host, state, registry, self.writer, self.committer.ledger, self.planners, self.jobs
         )
+        self._acceptances = Decisions(term)
         self._strays = Strays(host, registry.archive, lambda key: key in self.admissions.submissions.open)
         self._admin = Admin(
             host,
@@ -246,7 +247,7 @@ class Leader:
                 case msg.Cancel():
                     answer = await self._cancel(request.key, request.by)
                 case msg.GiveUpArchive():
-                    answer = await self._give_up_archive(request.by)
+                    answer = await self._give_up_archive(request.by, request.ticket)
                 case _:
                     answer = await self._admin.answer(request)
         except Overtaken as overtaken:
@@ -265,8 +266,10 @@ class Leader:
             raise Unavailable
         return answer_cancel(record)
 
-    async def _give_up_archive(self, by: str) -> Answer:
+    async def _give_up_archive(self, by: str, ticket: Ticket | None) -> Answer:
         """Accept the loss of the segments that no site has, if there are any. Nothing else is given up."""
+        self._acceptances.check(ticket, HEAD)
+        self._acceptances.note(HEAD)
         entry, now_s = await self._host.records.get(HEAD), self._host.now()
         lost = await self._registry.archive.find_lost(head_of(entry))
         if entry is not None and lost:

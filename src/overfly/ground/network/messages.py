@@ -361,6 +361,7 @@ class GiveUpArchive(Request, frozen=True):
     """Asks the leader to accept the loss of the archive's segments that no site has."""
 
     by: str
+    ticket: Ticket | None = None
 
 
 OperatorMessage = AskOverview | AskIncidents | Announce | Withdraw | SetPause | NoteBackup

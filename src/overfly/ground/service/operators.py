@@ -81,9 +81,9 @@ class OperatorService:
         """Have the leader record that a backup of the fleet at `mission_s` has been verified."""
         return spawn(self._calls.ask_leader(LEADER_WALL_S, NoteBackup, mission_s, who.signature))
 
-    def give_up_archive(self, who: Principal) -> Future[Answer]:
+    def give_up_archive(self, who: Principal, is_waiting: IsWaiting = always_waiting) -> Future[Answer]:
         """Accept the loss of the segments of the archive that no site has. The `body` says whether there were any."""
-        return spawn(self._calls.ask_leader(LEADER_WALL_S, GiveUpArchive, who.signature))
+        return spawn(self._calls.ask_for_change(LEADER_WALL_S, is_waiting, GiveUpArchive, who.signature))
 
     @answered
     async def outages(self) -> PlannedOutages:

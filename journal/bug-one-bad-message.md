@@ -16,6 +16,9 @@ rate or a NaN stopped admission for good. Any satellite could fail another's ste
 - A site took a plain station's word for what a product is, when asked to keep a copy. It stored the copy under a false label, and it looked
   on its loop for each of up to two billion parts. Unless its own disk has that very label, it now reads the job's record first.
 
+At first the checks rejected one honest message: a plain station's answer that its line was busy for over an hour, as it is in a long slot on a slow
+line. A line now names a time at most half an hour ahead, and is asked again then: `test_a_plain_station_is_believed_that_its_line_is_busy_for_hours`.
+
 **Tests.** `test_a_site_copies_for_a_plain_station_only_a_product_that_is_on_record`, and `tests/simulation/test_lies.py`, with the fuzzer `tests/swarm/liar.py`. Without the checks on messages and reports, 84 of its
 first 105 seeds met an exception. In 56 seeds of the swarm, no honest message was rejected or cut.
 

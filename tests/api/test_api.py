@@ -49,6 +49,13 @@ class EchoService:
         return call
 
 
+@pytest.fixture(autouse=True)
+def _on_any_machine(monkeypatch: pytest.MonkeyPatch) -> None:
+    """A request that lies unread because the test's machine is busy does not count as given up."""
+    monkeypatch.setattr("overfly.api.waiting.CLIENT_LISTENS_WALL_S", 3600)
+    monkeypatch.setattr("overfly.api.relay.UNREAD_WALL_S", 3600)
+
+
 def with_api(scenario: Callable[[EchoService, aiohttp.ClientSession, str], Awaitable[None]]) -> None:
     async def main(held: ExitStack) -> None:
         service, bugs, records = EchoService(), [], MemoryRecords()

@@ -6,6 +6,7 @@ from random import Random
 import pytest
 
 from overfly.ground.network import messages as msg
+from overfly.ground.network.border import vetted
 from overfly.ground.network.line import Crossing, Line
 from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.machine import Machine
@@ -150,3 +151,11 @@ def test_a_station_sends_one_old_product_at_a_time() -> None:
     network.send("second", A, C, size_mb=1000, is_under_way=False)
     arrived_s = network.played()
     assert abs(arrived_s["second"] - arrived_s["first"]) >= 78
+
+
+def test_a_plain_station_is_believed_that_its_line_is_busy_for_hours() -> None:
+    fleet, line = small_ground(100), Network().lines[B]
+    plain = next(station.name for station in fleet.stations if not station.control)
+    assert line.grant(msg.AskTurn(A, "1", 0, 2, msg.Slot(0, 9000, 0), 8998, True, None)).verdict == "granted"
+    busy = line.grant(msg.AskTurn(C, "2", 0, 2, None, 0, True, None))
+    assert vetted(fleet, plain, msg.encode(busy), 0).verdict == "busy"

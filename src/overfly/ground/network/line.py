@@ -26,6 +26,7 @@ from overfly.model.bundles import DataBundle
 from overfly.model.fleet import Fleet
 from overfly.model.messages import ON_TIME_S
 from overfly.model.ports import Host
+from overfly.model.vetting import AHEAD_S
 
 IDLE_WAIT_S = 0.5
 """How long a turn in idle time may wait for the receiver's line. One in a reserved slot may wait for `ON_TIME_S`."""
@@ -36,6 +37,8 @@ HOLD_S, HOLD_WALL_S = 1.0, 0.03
 ANSWER_S, ANSWER_WALL_S = 2.0, 0.25
 """How long a station waits for an answer. Here and above, the longer of the two times applies."""
 
+_BUSY_S = AHEAD_S / 2
+"""A line is said to be busy for no longer than this, and is then asked again. A far later time is not believed."""
 _ROUNDING_S = 1e-6
 
 
@@ -241,7 +244,7 @@ class Line:
         if free_s > start_s + _ROUNDING_S or start_s > asked.start_s + (
             ON_TIME_S if asked.slot else IDLE_WAIT_S
         ):
-            answer = msg.TurnAnswer(asked.turn_id, "busy", free_s)
+            answer = msg.TurnAnswer(asked.turn_id, "busy", min(free_s, self._host.now() + _BUSY_S))
         else:
             self._in_s = start_s + asked.duration_s
             answer = msg.TurnAnswer(asked.turn_id, "granted", self._in_s)

@@ -151,7 +151,7 @@ class TurnAnswer(_Message, frozen=True):
     turn_id: str
     verdict: Literal["granted", "busy", "held"]
     until_s: float = 0
-    """When the turn that is granted ends, or when the line will be free."""
+    """When the turn that is granted ends, or when to ask for the busy line again."""
 
 
 class LinePiece(_Message, frozen=True):

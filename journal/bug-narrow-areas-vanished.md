@@ -14,5 +14,8 @@ there are, which would have hidden every change along a road.
 `test_imagery.py`.
 
 **Cost.** A `change` with outlines draws the past once more, at its input's resolution. Products with outlines have other bytes
-than before, so `overfly check` cannot recompute those of an older record. Jobs without outlines are as they were. Overviews still
-take every second pixel, so a road in a product over 512 pixels across can look broken in its quick look.
+than before, so `overfly check` cannot recompute those of an older record. Jobs without outlines are as they were.
+
+**The overviews too.** They took every second pixel, so the quick look of a product 1,349 pixels across kept 189 of the 526 pixels
+of its road, and called the rest cloud. An empty pixel of an overview now takes a pixel of the rim within it (`cog._levels`). The test
+is `test_every_overview_and_so_the_quick_look_keeps_an_area_narrower_than_its_pixels`. Only products with outlines change.

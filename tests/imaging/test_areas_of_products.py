@@ -1,9 +1,12 @@
 """A product is clipped to the area that was ordered, and its pixels do not depend on that area's shape."""
 
+import io
+
 import numpy as np
 import pytest
 import rasterio
 import shapely
+import tifffile
 from msgspec.structs import replace
 from rasterio.features import geometry_mask
 from rio_cogeo import cog_validate
@@ -111,3 +114,14 @@ def test_a_product_keeps_every_pixel_that_an_area_narrower_than_a_pixel_touches(
     ):
         touched = ~geometry_mask([road], file.shape, file.transform, all_touched=True)
         assert file.res[1] > 0.002 and file.read().any(axis=0)[touched].all()
+
+
+@pytest.mark.parametrize("end_lat", [50.24, 50.242])
+def test_every_overview_and_so_the_quick_look_keeps_an_area_narrower_than_its_pixels(end_lat):
+    road = shapely.LineString([(9, 49.7), (10.5, 49.7), (10.5, end_lat)]).buffer(0.00045)
+    with tifffile.TiffFile(io.BytesIO(product_of(road)[0])) as tiff:
+        image, *overviews = (page.asarray().any(axis=2) for page in tiff.pages)
+    rows, columns = np.nonzero(image)
+    assert len(overviews) == 2
+    for level, overview in enumerate(overviews, 1):
+        assert overview[rows >> level, columns >> level].all()

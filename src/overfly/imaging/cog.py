@@ -7,7 +7,7 @@ area that fills little of its box, has small tiles and leaves out those without 
 
 import math
 import struct
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from datetime import datetime, timedelta
 from functools import lru_cache
 from html import escape
@@ -15,10 +15,12 @@ from itertools import accumulate
 from typing import Any
 
 import msgspec
+import numpy as np
 from numpy.typing import NDArray
 
 from overfly.imaging.provenance import provenance_of
 from overfly.imaging.raster import Band, Layers, filled, has_data
+from overfly.imaging.rims import rim_of
 
 TILE, SPARSE_TILE = 512, 64
 SMALLEST_OVERVIEW_BYTES = 1 << 20
@@ -37,8 +39,7 @@ _GEO_KEYS = [1, 1, 0, 3, 1024, 0, 1, 2, 1025, 0, 1, 1, 2048, 0, 1, 4326]
 def write_cog(layers: Layers, lineage: bytes, epoch: datetime, *, sparse: bool = False) -> bytes:
     """Return `layers` as a Cloud Optimized GeoTIFF. The times of its shots count from `epoch`."""
     side = SPARSE_TILE if sparse else TILE
-    steps = [2**level for level in range(len(level_shapes(layers)))]
-    levels = [_cut(layers.values[::step, ::step], layers.nodata, side, sparse=sparse) for step in steps]
+    levels = [_cut(values, layers.nodata, side, sparse=sparse) for values in _levels(layers)]
     head = cog_head(layers, lineage, epoch, [[tile is not None for tile in tiles] for tiles in levels], side)
     return b"".join([head, *(tile.data for tiles in reversed(levels) for tile in tiles if tile is not None)])
 
@@ -90,6 +91,24 @@ def cog_head(
     for fields in directories:
         out += _directory(fields, len(out), big=big, last=fields is directories[-1])
     return out
+
+
+def _levels(layers: Layers) -> Iterator[NDArray[Any]]:
+    """Yield the image, and then its overviews. Each takes every second pixel of the one before, but keeps the rim."""
+    yield layers.values
+    if (count := len(level_shapes(layers))) == 1:
+        return
+    rows, columns = rim_of(layers.grid, layers.shots).pixels
+    shown = has_data(layers.values[None, rows, columns], layers.nodata)[0]
+    rows, columns = rows[shown], columns[shown]
+    for level in range(1, count):
+        values, down, across = layers.values[:: 2**level, :: 2**level], rows >> level, columns >> level
+        [missed] = np.nonzero(~has_data(values[None, down, across], layers.nodata)[0])
+        if len(missed):
+            _, firsts = np.unique(down[missed] * values.shape[1] + across[missed], return_index=True)
+            values, chosen = values.copy(), missed[firsts]
+            values[down[chosen], across[chosen]] = layers.values[rows[chosen], columns[chosen]]
+        yield values
 
 
 def _pixel_bytes(layers: Layers) -> int:

@@ -13,3 +13,11 @@ the area's shape. The mask now paints one input at a time.
 
 **Cost.** Such jobs are refused, with a reason. No recipe is, since each has at most two such steps. A job at the limit can still
 take about a gigabyte.
+
+**Three more holes**, each with a test in the same file:
+
+- A step that also read a tile on another continent counted for nothing, though it unpacked all its inputs' empty pixels, which
+  took up to 1.9 s a step. A step now counts for its inputs' empty pixels if they are more than its own.
+- A mask of 400 captures, 22 MB in all, drew each at the size of all, and took 9.9 s. Each is now enlarged at most 32 times. A mask
+  that enlarged an input more than that has other bytes than before, so `overfly check` cannot recompute it for an older record.
+- The count held up the leader for up to 0.28 s, for a job of 500 steps. It now lets other work run after every 64 steps.

@@ -71,7 +71,7 @@ def test_a_job_that_cannot_be_closed_harms_no_other(tmp_path: Path, monkeypatch:
 
 
 def test_a_job_whose_admission_raises_is_refused(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    def faulty(job: Job, *_: object) -> None:
+    async def faulty(job: Job, *_: object) -> None:
         if job.key == "a":
             raise RecursionError("planted")
 

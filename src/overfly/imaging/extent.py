@@ -5,7 +5,7 @@ memory, so a job may have only so many.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from overfly.imaging.camera import window_of
@@ -39,18 +39,18 @@ def extent_of(windows: Sequence[Bounds]) -> Extent:
     return Extent(ground, box.ground > _SPARSE_FROM * ground)
 
 
-def empty_pixels(job: Job, fleet: Fleet) -> int:
-    """Return about how many empty pixels the steps of `job` go over in all."""
+def empty_pixels(job: Job, fleet: Fleet) -> Iterator[float]:
+    """Yield about how many empty pixels each step of `job` goes over, in its output or else in its inputs."""
     sizes_mb, pixels_per_mb = output_sizes_mb(job, fleet), 1e6 / fleet.settings.byte_scale / BANDS
     behind: dict[str, frozenset[Bounds]] = {}
     empty_for_each: dict[frozenset[Bounds], float] = {}
-    total = 0.0
+    empty: dict[str, float] = {}
     for step in job.steps[:-1]:
         own = frozenset([window_of(step)] if step.op == CAPTURE else [])
         windows = behind[step.id] = own.union(*(behind[source] for source in step.inputs))
         if windows not in empty_for_each:
             ground, is_sparse = extent_of(list(windows))
             empty_for_each[windows] = union(list(windows)).ground / ground - 1 if ground and is_sparse else 0
-        empty = min(sizes_mb[step.id] * pixels_per_mb * empty_for_each[windows], MAX_EMPTY_PIXELS)
-        total += empty * (len(step.inputs) if step.op in _ONCE_FOR_EACH_INPUT else 1)
-    return round(total)
+        empty[step.id] = min(sizes_mb[step.id] * pixels_per_mb * empty_for_each[windows], MAX_EMPTY_PIXELS)
+        written = empty[step.id] * (len(step.inputs) if step.op in _ONCE_FOR_EACH_INPUT else 1)
+        yield max(written, sum(empty[source] for source in step.inputs))

@@ -4,6 +4,7 @@ An operation takes one or more rasters, from anywhere on Earth, and returns one.
 check` runs it again, perhaps on another machine, and expects the same bytes.
 """
 
+import math
 from collections.abc import Callable, Iterable, Iterator, Sequence
 
 import numpy as np
@@ -26,6 +27,8 @@ CHANGE_THRESHOLD = 32
 GAINED, LOST = (30, 220, 90), (245, 60, 40)
 """The colours in which `change` marks vegetation that has grown and gone."""
 
+_MOST_ENLARGED = 32
+"""One of several inputs of a mask is drawn with at most so many times its pixels, and not with those of them all."""
 _VEGETATION_SCALE = np.array([0, *(65536 // total for total in range(1, 511))], np.int32)
 
 
@@ -77,9 +80,14 @@ def orthorectify(inputs: Sequence[Raster], context: Context) -> Raster:
 def cloud_mask(inputs: Sequence[Raster], context: Context) -> Raster:
     """Set cloud pixels and their neighbours to no data. A single input keeps its footprint; several are mosaicked."""
     if len(inputs) > 1:
-        return _joined(inputs, (cloud_mask([raster], context) for raster in inputs), context)
-    [raster] = inputs
+        return _joined(inputs, (_masked(raster, context, _MOST_ENLARGED) for raster in inputs), context)
+    return _masked(inputs[0], context, math.inf)
+
+
+def _masked(raster: Raster, context: Context, most_enlarged: float) -> Raster:
     grid = context.grid_over(raster.area) if raster.fits_its_area else raster.grid.resized(context.pixels)
+    if grid.width * grid.height > (most_pixels := most_enlarged * raster.words.size):
+        grid = grid.resized(round(most_pixels))
     # Clouds are found first, since resampling blends bright land and blue water into the colour of haze.
     clear = replace(raster, pixels=as_pixels(without_clouds(raster)))
     return replace(raster, pixels=as_pixels(resample(clear, grid)), grid=grid)

@@ -196,7 +196,7 @@ class Admissions:
         return Answer(200, quote=quote)
 
     async def _plan(self, priority: Priority, job: Job, start_s: float, due_s: float) -> PlanChange | Refusal:
-        if refusal := refusal_unplanned(job, self._state.fleet, start_s):
+        if refusal := await refusal_unplanned(job, self._state.fleet, start_s, self._host):
             return refusal
         if behind := self._state.membership.behind_with_repairs():
             return Refusal(

@@ -6,9 +6,13 @@ from overfly.imaging.extent import MAX_EMPTY_PIXELS_OF_A_JOB, empty_pixels
 from overfly.model.fleet import Fleet
 from overfly.model.job import Job
 from overfly.model.plan import Refusal
+from overfly.model.ports import Clock, next_turn
+
+_STEPS_PER_TURN = 64
+"""The site's other work runs after so many steps are counted, each of which may have hundreds of tiles behind it."""
 
 
-def refusal_unplanned(job: Job, fleet: Fleet, start_s: float) -> Refusal | None:
+async def refusal_unplanned(job: Job, fleet: Fleet, start_s: float, clock: Clock) -> Refusal | None:
     """Return why a job that starts at `start_s` cannot be served whatever capacity there is, or None."""
     for step in job.steps:
         first_s = max(start_s, step.window_s(fleet.epoch)[0])
@@ -18,7 +22,12 @@ def refusal_unplanned(job: Job, fleet: Fleet, start_s: float) -> Refusal | None:
                 f"the `baseline_s` of '{step.id}' may be later than its capture, and a change looks back; "
                 f"give a time before {first}, which is mission second {first_s:.0f}"
             )
-    if (empty := empty_pixels(job, fleet)) > MAX_EMPTY_PIXELS_OF_A_JOB:
+    empty = 0
+    for number, pixels in enumerate(empty_pixels(job, fleet), 1):
+        empty += round(pixels)
+        if number % _STEPS_PER_TURN == 0:
+            await next_turn(clock)
+    if empty > MAX_EMPTY_PIXELS_OF_A_JOB:
         return Refusal(
             f"its steps would go over {empty:,} empty pixels between its tiles, and Overfly allows one job "
             f"{MAX_EMPTY_PIXELS_OF_A_JOB:,}; join the tiles in one mosaic, after the other steps"

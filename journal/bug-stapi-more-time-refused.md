@@ -15,3 +15,9 @@ dawn is tried in turn.
 
 **Cost.** An order that never fits is planned, and logged as refused, once for each day of its `datetime`, up to 30. An order at
 dusk counts the night as latency.
+
+**Slow plans.** If one try took over 4 s to plan, the answer was 503. The client's next request began again from the first day, and
+made a job with other times, so the leader did not take it for a repeat. Such a search, such a refusal and any later day were never
+reached. A site now waits up to 60 s for each of STAPI's tries, or until it misses the leader. So a try that is lost on its way to
+a leader that stays in touch costs 60 s in place of 4. The test is
+`test_a_search_and_an_order_get_their_answers_though_each_try_is_slow_to_plan`.

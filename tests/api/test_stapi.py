@@ -16,6 +16,7 @@ from overfly.ground.network.tickets import always_waiting
 from overfly.model.future import Future
 from overfly.model.job import Answer
 from overfly.model.principal import FIRST_OPERATOR, Principal, Quota
+from overfly.simulation import planners
 from tests.simulation.stage import STEP_S, Stage, chain
 
 PLACE = {"type": "Point", "coordinates": [23.6, 37.94]}
@@ -112,3 +113,16 @@ def test_an_order_over_its_quota_is_told_which_limit(site: Site) -> None:
     site.holder = Principal("ada", "analyst", Quota(jobs=0))
     answer = uvloop.run(site.post("orders", 24, 72, order_parameters={}))
     assert (answer.status_code, answer.json()["limit"]) == (409, "jobs")
+
+
+def test_a_search_and_an_order_get_their_answers_though_each_try_is_slow_to_plan(
+    site: Site, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A request that is sent again makes a job with other times, so it cannot take up the answer of its first try."""
+    monkeypatch.setattr(planners, "PLANNING_S", 7 * site._stage.world.timeline.speed)
+
+    async def codes() -> list[int]:
+        search = await site.post("opportunities", 48, 72, limit=1)
+        return [search.status_code, await site.order("by night", 66, 68), await site.order("k", 66, 24 * 5)]
+
+    assert uvloop.run(codes()) == [200, 409, 201]

@@ -29,7 +29,7 @@ from overfly.api.stapi.requests import (
     starts_s,
     timed,
 )
-from overfly.ground.service.jobs import JobService
+from overfly.ground.service.jobs import DATED_WALL_S, JobService
 from overfly.model.job import Quote
 
 MAX_PER_PAGE = 10
@@ -76,7 +76,7 @@ class Opportunities:
             if len(found) >= max(1, min(limit, room, MAX_PER_PAGE)) or tries >= _TRIES_PER_PAGE:
                 return Success((found, Some(str(math.ceil(start_s)))))
             raw = timed(job, self._service, start_s, until_s)
-            quote = await awaited(self._service.quote(raw, holder_of(request)))
+            quote = await awaited(self._service.quote(raw, holder_of(request), DATED_WALL_S))
             if isinstance(quote, Quote):
                 found.append(self._opportunity(router, asked, quote, request))
                 from_s = quote.first_capture_s + _OVERFLIGHT_S

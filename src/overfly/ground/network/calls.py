@@ -13,7 +13,8 @@ from overfly.model.job import Answer
 from overfly.model.ports import StationHost
 
 REMEMBER_WALL_S = 10
-"""A request is remembered for this long, which is longer than any caller waits for its reply."""
+"""A request is remembered for this long, which is longer than any caller waits to repeat it."""
+_REPEAT_WALL_S = 2.0
 UNSURE = Answer(503, reason="this site cannot be sure just now; ask again, here or at another site")
 QUEUED = Answer(202)
 """An answer that only says that the data is waiting for its time on the line."""
@@ -67,7 +68,9 @@ class Calls:
         host.at(host.now() + wall_s * host.speed, lambda: self.replied(Reply(call_id, UNSURE)))
         self._tell(site, request := kind(host.name, call_id, *args, **kwargs))
         if isinstance(request, Admit):
-            host.at(host.now() + wall_s * host.speed / 2, lambda: self._repeat(site, request))
+            host.at(
+                host.now() + min(wall_s / 2, _REPEAT_WALL_S) * host.speed, lambda: self._repeat(site, request)
+            )
         return answer
 
     def ask_for_data(

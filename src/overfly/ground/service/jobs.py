@@ -33,6 +33,8 @@ from overfly.model.ports import SiteHost
 from overfly.model.principal import Principal
 
 LEADER_WALL_S = 4.0
+DATED_WALL_S = 60.0
+"""The wait for a job that is made from dates. Its client's next try makes another, which would be planned anew."""
 RUNS_WALL_S = 0.5
 
 
@@ -67,15 +69,16 @@ class JobService:
         received_s, job = self._host.now(), replace(parse_job(raw, self.fleet), dates_s=dates_s)
         # If this site was just paused, the request may be hours old, and the job's time must not count from now.
         if self._membership.leader is not None and not self._membership.has_just_woken:
-            return await self._calls.ask_for_change(LEADER_WALL_S, is_waiting, Admit, job, received_s, who)
+            wall_s = DATED_WALL_S if dates_s else LEADER_WALL_S
+            return await self._calls.ask_for_change(wall_s, is_waiting, Admit, job, received_s, who)
         record = await self._registry.shown(job.key)
         return answer_repeat(record, job, who) if record else UNSURE
 
     @answered
-    async def quote(self, raw: object, who: Principal) -> Quote | Answer:
+    async def quote(self, raw: object, who: Principal, wall_s: float = LEADER_WALL_S) -> Quote | Answer:
         """Return the schedule that the job would get, as a dry run. Its key may be in use, and nothing is reserved."""
         received_s, job = self._host.now(), parse_job(raw, self.fleet)
-        answer = await self._calls.ask_leader(LEADER_WALL_S, DryRun, job, received_s, who)
+        answer = await self._calls.ask_leader(wall_s, DryRun, job, received_s, who)
         return answer.quote or answer
 
     @answered

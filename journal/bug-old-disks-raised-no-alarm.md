@@ -30,8 +30,11 @@ the sites can read is the same in both. They must serve in the first, as it is w
 
 `test_old_disks_deny_no_job_while_every_witness_is_silent` shows what is left, and is expected to fail.
 
-**Three holes in the first fix.**
+**Four holes in the first fix.**
 
+- A satellite that had restarted, and held nothing of the forgotten job, showed its mark in a single telemetry. In one run on a busy machine the sites never got that, and
+  served for 20 hours of mission time. It now repeats it after 10 minutes, and then at intervals that double:
+  `test_a_satellite_that_starts_with_a_mark_shows_it_again_and_again`.
 - A job could be acknowledged a quarter of a second before any station knew, though all were up. Now the answer to any change waits until a plain station has
   its mark, for at most 0.5 s, and not at all if none answers: `test_a_station_knows_of_a_change_before_its_client_does`. That costs each such answer one
   more read of the records, and two round trips to the nearest plain station.

@@ -7,6 +7,7 @@ import heapq
 import math
 from collections.abc import Callable
 from itertools import count
+from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -57,6 +58,7 @@ class FixedContacts:
 
 class Bench:
     name, speed, signing_key, frozen_s = B, 1.0, None, 0.0
+    witness = SimpleNamespace(sealed=b"")
 
     def __init__(
         self,

@@ -97,6 +97,16 @@ def test_a_command_from_before_a_restart_is_refused_and_a_new_attempt_is_run(dis
     assert b.until(316) == CAPTURED
 
 
+def test_a_satellite_that_starts_with_a_mark_shows_it_again_and_again(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    assert Bench().restarted().until(2000) == []
+    monkeypatch.setattr(Bench.witness, "sealed", b"a mark")
+    b = Bench().restarted()
+    assert b.on_starting == ["started", "telemetry with no report"]
+    assert b.until(700) == b.until(2000) == ["telemetry with no report"]
+
+
 def test_a_restarted_satellite_reports_what_it_kept_and_does_not_run_or_send_it_again() -> None:
     b = after_the_usual_job().restarted()
     assert b.on_starting == [

@@ -171,7 +171,7 @@ class Host(NodeClock, Protocol):
 
     @property
     def witness(self) -> Witnessing:
-        """It is used only together with a `signing_key`."""
+        """Without a `signing_key` it holds nothing."""
 
     def reject(self, service: str, caller: str, why: str, /) -> None:
         """Log that `service` has rejected a request or message from `caller`, for the reason `why`."""

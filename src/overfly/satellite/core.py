@@ -29,6 +29,7 @@ from overfly.satellite.unit import Unit
 from overfly.satellite.worker import Worker
 
 _ALARMS = "alarms"
+_FIRST_SHOWING_S = 600
 
 
 class SatelliteCore(Worker):
@@ -47,6 +48,20 @@ class SatelliteCore(Worker):
     def start(self) -> None:
         super().start()
         clear_spools(self.host)
+        if self.host.witness.sealed:
+            self._show_marks_after(_FIRST_SHOWING_S)
+
+    def _show_marks_after(self, wait_s: float) -> None:
+        """Repeat the telemetry of a start, ever more seldom, for the marks that it carries (`Witnessing`).
+
+        Any one may be lost, and a satellite that holds nothing of a forgotten job has no other reason to send again.
+        """
+
+        def show() -> None:
+            self._send_telemetry_soon()
+            self._show_marks_after(2 * wait_s)
+
+        self.host.at(self.host.now() + wait_s, show)
 
     def read_control_bundle(self, body: bytes) -> None:
         if (telecommand := self._signer.open_telecommand(body)) is None:

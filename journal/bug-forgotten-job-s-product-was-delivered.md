@@ -14,4 +14,7 @@ failed, which keeps its key taken and frees its data.
 The case that first showed the bug waits for the forgotten job's product to land. That job is now ended as soon as its satellite reports, so the
 first of these tests holds the reports back until the key has been taken.
 
+`explain` took the revision 1 for a job's first, and so after a loss called a slow first command a repair:
+`test_a_first_plan_s_slow_command_is_no_repair_whatever_its_revision`.
+
 **Cost.** After an accepted loss, revisions and attempts are large numbers, and take up to 8 bytes more each on the radio.

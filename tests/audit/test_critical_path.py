@@ -72,6 +72,15 @@ def test_data_that_waits_for_new_commands_is_under_repair(draft):
     assert spent(draft) == PLAIN | {"repair": 66, "downlink": 24}
 
 
+def test_a_first_plan_s_slow_command_is_no_repair_whatever_its_revision(draft):
+    replan(draft, 280, SPARE, 290)
+    draft.log(301, WORKER, "ordered", job="j")
+    for event in draft.events:
+        if event["event"] in ("booked", "ordered"):
+            event["revision"] = event.get("revision", 1) + 70_000  # As after an accepted loss.
+    assert spent(draft) == PLAIN
+
+
 def test_data_on_a_satellite_that_is_down_is_under_repair(draft):
     draft.piece(265, WORKER, "kept", "mask")
     assert spent(draft) == PLAIN | {"repair": 30, "downlink": 60}

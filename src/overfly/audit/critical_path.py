@@ -81,9 +81,10 @@ class _Walk:
         self._now_s = log.ended_s
         self._plans = log.all(Booked)
         replanned_s = self._plans[1].t if len(self._plans) > 1 else log.ended_s
+        first = (self._plans[0].revision if self._plans else None) or 1
         # A command of the first plan may be slow on its way up, and is no sign of repair.
         again = (
-            command for command in log.all(Ordered) if command.t >= replanned_s and command.revision != 1
+            command for command in log.all(Ordered) if command.t >= replanned_s and command.revision != first
         )
         self._resumptions: list[Ordered | Kept] = [*again, *log.all(Kept)]
 

@@ -9,8 +9,11 @@ hold storage for a year, so no fixed ring would do.
 and whatever a reader asks for, and it moves and grows as that needs. Storage that ends beyond it is cut off there, which loses
 nothing, since no level rises after the last start.
 
+At first the window moved away from the present and back for each order, if no job was within a day and a half. Now it keeps the
+place where its latest reader began.
+
 **Test.** `test_orders_for_later_days_leave_the_plan_of_a_job_for_today_as_it_is` in `tests/planning/test_planner.py`, and the
-last three in `tests/resources/test_ledger.py`. One older test there had two days share a cell, and now has all its rows on the
+last four in `tests/resources/test_ledger.py`. One older test there had two days share a cell, and now has all its rows on the
 second. The swarm and the planner's bench compare two ledgers in the same window.
 
 **Cost.** Moving the window enters every reservation again. With 650 jobs on Kestrel, growing it to 30 days took 0.07 s and no

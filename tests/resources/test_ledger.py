@@ -183,3 +183,16 @@ def test_the_window_is_short_again_once_no_job_is_far_ahead() -> None:
     ledger.apply([Reservations("today"), Reservations("later")])
     ledger.apply([reserve("next", (LINK, 2 * RING_S, 2 * RING_S + 10))])
     assert len(ledger.timelines.busy) == BINS
+
+
+def test_the_window_stays_while_orders_for_later_days_are_checked_and_entered() -> None:
+    """Each move enters every reservation again, and the leader does nothing else meanwhile."""
+    ledger, windows = Ledger(small()), []
+    for i in range(5):
+        order = reserve(f"j{i}", (LINK, 9 * RING_S + 10 * i, 9 * RING_S + 10 * i + 10))
+        assert ledger.fits([order])
+        windows.append(ledger.window)
+        with ledger.covering(0, 0):
+            windows.append(ledger.window)
+        ledger.apply([order])
+    assert len(set(windows[3:])) == 1

@@ -12,7 +12,11 @@ slow requests hold every worker, up to four spares are started. A new job is ref
 
 A dry run that outlasts one try is not planned again: the next try gets its answer.
 
-**Test.** The last six in `tests/simulation/test_slow_planners.py`, and the last two in `tests/runtime/node/test_planners.py`.
+A worker that was held up once made a quick job count as slow. The job was then refused as too slow to plan, or its repair began
+one and a half times the delay later. Now a request whose second try is quick is planned a third time, with the usual lead.
+The refusal after 60 s also names an overloaded computer, since that can be its cause.
+
+**Test.** The last eight in `tests/simulation/test_slow_planners.py`, and those on slow requests in `tests/runtime/node/test_planners.py`.
 
 **Cost.** A slow job is planned twice, and starts one and a half times its planning time later. Admission stops while a slow
 repair that has had three conflicts is planned. A spare worker takes a process's memory.

@@ -205,3 +205,30 @@ def test_a_dry_run_that_is_slow_to_plan_is_answered_on_a_later_try(
     assert answer(stage, service.quote(chain(), FIRST_OPERATOR)).code == 503
     stage.run(pause_wall_s * stage.world.timeline.speed)
     assert isinstance(answer(stage, service.quote(chain(), FIRST_OPERATOR)), Quote)
+
+
+def hold_up_the_next_plan(patch: Patch, for_s: float) -> None:
+    """Its worker is held up, which says nothing about its job."""
+    delays_s = iter([for_s])
+    patch.setattr(SimulatedPlanners, "duration_s", lambda *_: next(delays_s, planners.PLANNING_S))
+
+
+def test_a_job_whose_planner_was_held_up_once_is_not_refused_as_slow_to_plan(
+    tmp_path: Path, monkeypatch: Patch
+) -> None:
+    calm = Stage(tmp_path / "calm", chain(not_before_s=9000, deadline_s=43_200))
+    wait_s = calm.until("booked")["expected_s"] - SUBMITTED_S
+    stage = Stage(tmp_path / "held", chain(not_before_s=9000, deadline_s=wait_s - 9000 + 1500))
+    hold_up_the_next_plan(monkeypatch, 6000)
+    stage.run(SUBMITTED_S + 6100)
+    assert stage.all("admitted") and not stage.all("refused")
+
+
+def test_a_repair_whose_planner_was_held_up_once_begins_at_once(tmp_path: Path, monkeypatch: Patch) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=1800, deadline_s=43_200))
+    stage.until("booked")
+    hold_up_the_next_plan(monkeypatch, held_s := 60 * stage.world.timeline.speed)
+    stage.strike("dropout", stage.plan("a").tasks[0].node)
+    stage.until("replanned")
+    leaves_s = min(way.route[0].start_s for way in stage.plan("a").command_routes.values())
+    assert leaves_s < stage.now_s + held_s

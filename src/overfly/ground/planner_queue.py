@@ -30,6 +30,8 @@ _TRIES_WITH_MOVES = 4
 """After this many tries, an urgent job that fits without moving others does so, since that conflicts less often."""
 _STEPS_PER_KIND = 10
 """Jobs take about as long to plan if their numbers of steps are within this of each other."""
+_SLACK = 1.5
+"""A request whose plan came too late is allowed this many times as long for the next."""
 _MOVES_TAKE = 2
 """Planning the moves is allowed this many times as long as the try that found the jobs in the way."""
 
@@ -165,7 +167,7 @@ class PlannerQueue:
         will_be_out: set[str] = set()
         clashed: set[str] = set()
         survey, moves_take_s, planning_s = Proposal(), 0.0, 0.0
-        is_repair, conflicts = kind[0] == Priority.REPAIR, 0
+        is_repair, conflicts, was_held_up = kind[0] == Priority.REPAIR, 0, False
         for tries in range(self._policy.max_tries):
             while self._right_of_way and commit and not is_repair:
                 await self._right_of_way[0]
@@ -184,6 +186,11 @@ class PlannerQueue:
             )
             request = _with_others(request, others, survey) if others else request
             proposal = await host.planners.plan(request)
+            needs_s = _SLACK * (host.now() - asked_s)
+            if self._lead.is_slow(planning_s) and not self._lead.is_slow(needs_s) and not was_held_up:
+                # It was its worker that was slow. Once is enough, since a later start may itself make a search quick.
+                planning_s, was_held_up = needs_s, True
+                continue
             if proposal.in_the_way:
                 survey, moves_take_s = proposal, _MOVES_TAKE * (host.now() - asked_s)
                 continue
@@ -212,9 +219,9 @@ class PlannerQueue:
                 return change
             elif host.now() + self._lead.saving_s > request.now_s + stale_s:
                 if request.in_the_way:
-                    moves_take_s = 1.5 * (host.now() - asked_s) + self._lead.saving_s
+                    moves_take_s = needs_s + self._lead.saving_s
                 else:
-                    planning_s = 1.5 * (host.now() - asked_s)
+                    planning_s = needs_s
             elif not may_overbook and ledger.would_overbook([plan.reservations], request.now_s):
                 return Refusal("its data would take storage that other jobs have reserved")
             elif self._may_move(change.moved, others, request.now_s) and self._committer.commit(change):

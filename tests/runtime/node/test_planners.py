@@ -4,6 +4,7 @@ import asyncio
 import os
 import signal
 from collections.abc import Awaitable, Callable
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -32,6 +33,9 @@ class EchoPlanner(dict[str, bytes]):
         if request.job.key == "killed":
             os.kill(os.getpid(), signal.SIGKILL)
         if request.job.key == "endless":
+            signal.pause()
+        if request.job.key.startswith("/") and not Path(request.job.key).exists():
+            Path(request.job.key).touch()
             signal.pause()
         if request.job.key == "pid":
             return Proposal.of(Refusal(str(os.getpid())))
@@ -131,3 +135,17 @@ def test_a_job_that_takes_too_long_to_plan_is_refused_and_a_repair_is_given_long
 
     monkeypatch.setattr(planners, "HUNG_WALL_S", 0.5)
     with_pool(2, scenario)
+
+
+@pytest.mark.parametrize("progress", [None, PROGRESS])
+def test_a_request_whose_worker_stands_still_without_being_stopped_goes_to_another(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, progress: Progress | None
+) -> None:
+    """That is how a frozen cgroup or a disk that hangs looks. Here only the first worker to get the request waits."""
+
+    async def scenario(pool: PlannerPool) -> None:
+        answer = pool.plan(request(str(tmp_path / "asked"), progress=progress))
+        assert (await awaited(answer)).answer == Refusal("")
+
+    monkeypatch.setattr(planners, "STILL_WALL_S", 0.5)
+    with_pool(1, scenario)

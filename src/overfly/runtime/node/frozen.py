@@ -17,10 +17,20 @@ async def until_frozen(pid: int) -> None:
         last, samples = ticks, samples + 1 if ticks is not None and ticks == last else 0
 
 
+def used_ticks(pid: int) -> int | None:
+    """Return the processor time that the process has used, or None if it has ended."""
+    return _state_and_ticks(pid)[1]
+
+
 def _stopped_at_ticks(pid: int) -> int | None:
     """Return the processor time that the process has used if it is stopped, and otherwise None."""
+    state, ticks = _state_and_ticks(pid)
+    return ticks if state in (b"T", b"t") else None
+
+
+def _state_and_ticks(pid: int) -> tuple[bytes, int | None]:
     try:
         state, *fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
     except (OSError, ValueError):
-        return None
-    return int(fields[10]) + int(fields[11]) if state in (b"T", b"t") else None
+        return b"", None
+    return state, int(fields[10]) + int(fields[11])

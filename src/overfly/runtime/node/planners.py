@@ -33,12 +33,14 @@ from overfly.model.plan import PlanRequest, Proposal, Refusal, Reservations
 from overfly.planning import refusals
 from overfly.planning.moves import Proposer
 from overfly.processes.forks import fork
-from overfly.runtime.node.frozen import SAMPLE_WALL_S, until_frozen
+from overfly.runtime.node.frozen import SAMPLE_WALL_S, until_frozen, used_ticks
 
 HUNG_WALL_S = 60.0
 """How long a worker may plan one new job."""
 HUNG_REPAIR_WALL_S = 600.0
 """The same for a repair. Its job has been promised, so only a planner that would never end is stopped."""
+STILL_WALL_S = 10.0
+"""A worker that has a request, and has not run at all for this long, is frozen too, as by its cgroup or its disk."""
 SLOW_WALL_S = 2.0
 """A request that a worker has had for this long is slow."""
 _MAX_SPARES = 4
@@ -89,6 +91,8 @@ class _Task(NamedTuple):
     serial: int
     request: PlanRequest
     outcome: Future[Proposal]
+    has_stood_still: bool = False
+    """Whether a worker has stood still with it. If another does too, the request is the cause."""
 
 
 def start_fork_server(planner: Proposer) -> socket.socket:
@@ -314,18 +318,22 @@ class PlannerPool:
         worker = Worker(channel, partial(kill, ready.pid))
         self._add(worker)
         self._spares += [worker] * is_spare
-        watching = asyncio.create_task(self._dismiss_if_frozen(worker, ready.pid))
+        watching = [
+            asyncio.create_task(watch(worker, ready.pid))
+            for watch in (self._dismiss_if_frozen, self._dismiss_if_still)
+        ]
         try:
             has_raised = await self._serve(worker)
         finally:
-            watching.cancel()
+            for watch in watching:
+                watch.cancel()
         self._spares = [spare for spare in self._spares if spare is not worker]
         if worker.is_dismissed:
             return self._requeue(worker)
         self._on_crash()
         self._log("planner_died", job=worker.task.request.job.key if worker.task else None)
         if worker.task is not None:
-            _, _, request, outcome = worker.take_task()
+            _, _, request, outcome, _ = worker.take_task()
             if has_raised and request.progress is None:
                 reason = "the planner failed on this job; the control site's log says why"
                 outcome.resolve(Proposal.of(Refusal(reason)))
@@ -336,6 +344,20 @@ class PlannerPool:
         await until_frozen(pid)
         self._log("planner_frozen")
         worker.dismiss()
+
+    async def _dismiss_if_still(self, worker: Worker, pid: int) -> None:
+        last, still_wall_s = None, 0.0
+        while True:
+            await asyncio.sleep(SAMPLE_WALL_S)
+            if (task := worker.task) is None or task.has_stood_still:
+                last = None
+                continue
+            sample = task.serial, used_ticks(pid)
+            last, still_wall_s = sample, still_wall_s + SAMPLE_WALL_S if sample == last else 0
+            if still_wall_s >= STILL_WALL_S:
+                self._log("planner_frozen")
+                worker.task = task._replace(has_stood_still=True)
+                return worker.dismiss()
 
     def _add(self, worker: Worker) -> None:
         for reservations in self._held.values():
@@ -352,7 +374,7 @@ class PlannerPool:
         self._dispatch()
         where = {"lender": worker.lender} if worker.lender else {}
         while isinstance(result := await worker.channel.receive(), _Result) and not worker.is_dismissed:
-            _, _, request, outcome = worker.take_task()
+            _, _, request, outcome, _ = worker.take_task()
             self._log(
                 "planned", job=request.job.key, ms=result.ms, repair=request.progress is not None, **where
             )

@@ -15,6 +15,7 @@ rate or a NaN stopped admission for good. Any satellite could fail another's ste
 - An input that a built-in operation cannot read fails its job. A product that is no image gets 409 for its quick look and its STAC item.
 - A site took a plain station's word for what a product is, when asked to keep a copy. It stored the copy under a false label, and it looked
   on its loop for each of up to two billion parts. Unless its own disk has that very label, it now reads the job's record first.
+- An image whose header gave it no rows or no columns made kernels read outside it, which killed the node. It is now such an unreadable input.
 
 At first the checks rejected one honest message: a plain station's answer that its line was busy for over an hour, as it is in a long slot on a slow
 line. A line now names a time at most half an hour ahead, and is asked again then: `test_a_plain_station_is_believed_that_its_line_is_busy_for_hours`.

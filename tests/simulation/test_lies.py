@@ -4,9 +4,13 @@ import math
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from overfly.dtn.store import cut
 from overfly.dtn.wire.bundles import Codec, WireError
+from overfly.imaging import encoding
+from overfly.imaging.imager import Imager
+from overfly.imaging.raster import Shot
 from overfly.model.bundles import DataBundle, SourceRoute
 from overfly.model.messages import Holding, MissedContact, Report, StepError, Telemetry
 from overfly.model.performance import LinkMeasurement, StepMeasurement
@@ -66,6 +70,15 @@ def test_a_piece_without_a_lineage_does_not_come_out_of_the_radio() -> None:
     sent = Codec(small(), "a-000").encode(DataBundle(piece, route, data, 1), "oregon", 0)
     with pytest.raises(WireError, match="lineage"):
         Codec(small(), "oregon").decode(sent)
+
+
+@pytest.mark.parametrize("side", ["width", "height"])
+def test_an_image_without_pixels_never_reaches_a_kernel(side: str) -> None:
+    capture = Imager(small()).capture(Shot("a-001", 38, 23.6, 60, 12, 80), 1200, product=False)
+    raster = encoding.decode(capture)
+    empty = replace(raster, grid=replace(raster.grid, **{side: 0}))
+    with pytest.raises(ValueError, match="no image"):
+        encoding.decode(encoding.encode(empty, b""))
 
 
 def test_a_station_sends_no_piece_up_whatever_its_route_says(tmp_path: Path) -> None:

@@ -105,6 +105,9 @@ def _image(
     body: memoryview, header: _RasterHeader | _LayersHeader, bands: int, data_type: str, nodata: float
 ) -> NDArray[Any]:
     shape = header.grid.height, header.grid.width, bands
+    # Any holder may have changed the header, and kernels check no bounds.
+    if min(shape) < 1 or np.dtype(data_type).hasobject:
+        raise ValueError(f"there is no image of {shape} values of the type {data_type}")
     if not header.runs:
         return np.ndarray(shape, data_type, body)
     runs = np.frombuffer(body, np.int64, header.runs)

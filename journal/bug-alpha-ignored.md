@@ -9,3 +9,6 @@
 **Test.** `test_a_capture_shows_the_earlier_scene_where_the_later_one_is_transparent` in `tests/imaging/test_imagery.py`.
 
 **Cost.** None.
+
+**The fix at first hid too much.** GDAL drew only pixels that were nearly opaque for their type, so a scene of 16 bits whose alpha is
+255 vanished whole. Now only an alpha of 0 hides a pixel. The test is `test_only_an_alpha_of_zero_hides_a_scene`.

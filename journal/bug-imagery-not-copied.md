@@ -12,4 +12,8 @@ filled by `copy_fleet`.
 **Test.** `test_a_record_keeps_the_scenes_and_the_files_that_say_where_they_lie` in `tests/imaging/test_imagery.py`.
 
 **Cost.** The folder of copied scenes has another name, so an older data folder or bundle gets a second copy beside its first.
-Sidecars are not part of a world's checksum, so that those folders still start.
+
+**Two more holes.** GDAL also reads a coordinate system from ESRI's `NAME.xml`, which was not copied. And a data folder took a scene
+that its world file had moved for the same world. What GDAL reads of each scene's place, scale and mask is now part of the world
+(`imagery.sidecar_checksum`). A folder or bundle that has no such checksum still starts. The tests are
+`test_a_copy_keeps_a_coordinate_system_that_is_in_esris_metadata` and `test_a_scene_that_its_sidecar_has_moved_is_another_world`.

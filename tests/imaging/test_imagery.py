@@ -18,6 +18,7 @@ from overfly.model.fleet_file import copy_fleet, load_fleet
 from overfly.model.job_format import job_to_json, parse_job
 from overfly.orders.recipes import write_job
 from overfly.runs.record import Record
+from overfly.runtime.same_world import describe_world, difference
 from tests.fleets import EXAMPLES
 from tests.imaging.scenes import FARMLAND
 
@@ -205,3 +206,39 @@ def test_change_along_a_narrow_road_is_not_taken_for_a_shifted_edge(tmp_path):
     product = imager.compute("change", tiles, 1, product=True)
     on_road = [(4.160005, 44.97 + 0.06 * share) for share in (0.1, 0.3, 0.7, 0.9)]
     assert [bands[3] for bands in sampled(product, *on_road)] == pytest.approx([0, 0, LOSS, LOSS], abs=0.02)
+
+
+@pytest.mark.parametrize(("dtype", "alpha"), [("uint16", 255), ("uint16", 1), ("int16", 255), ("uint8", 90)])
+def test_only_an_alpha_of_zero_hides_a_scene(tmp_path, dtype, alpha):
+    """Files of 16 bits often call 255 opaque, and GDAL takes the fourth of four bands of 8 bits for alpha."""
+    count = 60 if dtype == "uint8" else 1500
+    meanings = [ColorInterp.red, ColorInterp.green, ColorInterp.blue, ColorInterp.alpha]
+    write_scene(tmp_path / "own.tif", (*[count] * 3, alpha), (*[count] * 3, 0), dtype, colorinterp=meanings)
+    assert sampled(picture(fleet_of(tmp_path, "own.tif")), NORTH, SOUTH) == [pytest.approx([0.15] * 4), None]
+
+
+def write_placed_by_sidecars(folder: Path, west: float = 4.15) -> None:
+    with rasterio.open(folder / "own.tif", "w", width=100, height=100, count=4, dtype="uint16") as file:
+        file.write(np.full((4, 100, 100), 1500, np.uint16))
+    (folder / "own.tfw").write_text(f"0.001\n0\n0\n-0.001\n{west}\n45.05\n")
+    system = '<RefSystem><refSysID><identCode code="4326">4326</identCode></refSysID></RefSystem>'
+    (folder / "own.xml").write_text(f"<metadata><refSysInfo>{system}</refSysInfo></metadata>")
+
+
+@pytest.mark.filterwarnings("ignore::rasterio.errors.NotGeoreferencedWarning")
+def test_a_copy_keeps_a_coordinate_system_that_is_in_esris_metadata(tmp_path):
+    write_placed_by_sidecars(tmp_path)
+    assert sampled(picture(fleet_of(tmp_path, "own.tif")), NORTH) == [pytest.approx([0.15] * 4)]
+
+
+@pytest.mark.filterwarnings("ignore::rasterio.errors.NotGeoreferencedWarning")
+def test_a_scene_that_its_sidecar_has_moved_is_another_world(tmp_path):
+    write_placed_by_sidecars(tmp_path)
+    first = describe_world(fleet_of(tmp_path, "own.tif"))
+    (tmp_path / "own.tif.aux.xml").write_text("<PAMDataset/>")  # A viewer leaves such a file.
+    assert difference(first, describe_world(fleet_of(tmp_path, "own.tif"))) is None
+    write_placed_by_sidecars(tmp_path, west=5)
+    moved = describe_world(fleet_of(tmp_path, "own.tif"))
+    assert "sidecars" in (difference(first, moved) or "")
+    from_before = {key: value for key, value in first.items() if "sidecars" not in key}
+    assert difference(from_before, first) is None

@@ -7,6 +7,8 @@ before the other. A lone scene needs no date, and is shown at all times.
 GDAL does the reprojection: these products are the same bit for bit only under the same version of it.
 """
 
+import hashlib
+import json
 import math
 import re
 import warnings
@@ -88,6 +90,7 @@ class Scene:
                 dst_crs="EPSG:4326",
                 src_nodata=self._nodata,
                 src_alpha=self._alpha,
+                SRC_ALPHA_MAX=1,  # Files differ in what they call opaque, so all but 0 is.
                 dst_nodata=math.nan,
                 resampling=Resampling.bilinear,
             )
@@ -162,6 +165,24 @@ class Imagery:
         for date_s, scene in self._latest_first:
             if date_s <= time_s and scene.overlaps(grid):
                 yield date_s, scene.read(grid)
+
+
+def sidecar_checksum(paths: Sequence[str]) -> str:
+    """Return a checksum of what sidecars can say of these scenes. Not of their bytes, since viewers rewrite them."""
+    digest = hashlib.sha256()
+    for path in paths:
+        with (
+            suppress(RasterioError),
+            warnings.catch_warnings(action="ignore", category=NotGeoreferencedWarning),
+            rasterio.open(path) as file,
+        ):
+            place = list(file.transform)[:6], file.crs.to_epsg() if file.crs else None
+            digest.update(
+                json.dumps([place, file.scales, file.offsets, file.nodata, file.descriptions]).encode()
+            )
+            for mask in (name for name in file.files if name.lower().endswith(".msk")):
+                digest.update(Path(mask).read_bytes())
+    return digest.hexdigest()
 
 
 def affine_of(grid: Grid) -> Affine:

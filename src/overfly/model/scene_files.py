@@ -37,7 +37,7 @@ def gather_scenes(scenes: Sequence[Path]) -> tuple[str, dict[str, Path]]:
 def _names_read_with(scene: Path) -> list[str]:
     """Return, in lower case, the names under which GDAL looks for a scene's place, coordinate system, scale or mask."""
     stem, kind = scene.stem.lower(), scene.suffix.lower()[1:]
-    endings = ("wld", "tab", "aux", f"{kind}w", f"{kind[:1]}{kind[-1:]}w")
+    endings = ("wld", "tab", "aux", "xml", f"{kind}w", f"{kind[:1]}{kind[-1:]}w")
     return [
         *(f"{stem}.{ending}" for ending in endings),
         *(f"{scene.name.lower()}.{ending}" for ending in ("aux.xml", "aux", "msk")),

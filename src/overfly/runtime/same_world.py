@@ -25,6 +25,8 @@ WorldDescription = dict[str, str]
 _FREE_TO_CHANGE = ("name", "policy", "settings", "scenes")
 _LIMITS_OF_PLUG_INS = (".time_limit_s", ".memory_limit_mb", ".size_limit")
 _CHECKSUM = "sha256:"
+_SIDECARS = "overfly.imagery, as its sidecars describe it"
+"""A world that an earlier version described lacks this key, and is no other for that."""
 
 
 def describe_world(fleet: Fleet) -> WorldDescription:
@@ -40,7 +42,10 @@ def describe_world(fleet: Fleet) -> WorldDescription:
     given = {key: value for key, value in _not_at_default(fleet).items() if key not in _FREE_TO_CHANGE}
     world = {key: text for key, text in _flatten(given | in_force) if not key.endswith(_LIMITS_OF_PLUG_INS)}
     if fleet.scenes:
+        from overfly.imaging.imagery import sidecar_checksum  # loads GDAL, which other fleets can do without
+
         world["overfly.imagery"] = _CHECKSUM + " ".join(_scene_checksums(fleet))
+        world[_SIDECARS] = _CHECKSUM + sidecar_checksum(fleet.scenes)
     if fleet.weather and fleet.weather.grib:
         with Path(fleet.weather.grib).open("rb") as file:
             world["weather.grib"] = _CHECKSUM + hashlib.file_digest(file, "sha256").hexdigest()
@@ -52,7 +57,7 @@ def difference(earlier: WorldDescription, now: WorldDescription) -> str | None:
     found = []
     for key in now | earlier:
         old, new = earlier.get(key, "not set"), now.get(key, "not set")
-        if old != new:
+        if old != new and (key != _SIDECARS or key in earlier.keys() & now.keys()):
             is_checksum = _CHECKSUM in old + new
             found.append(f"other `{key}`" if is_checksum else f"`{key}` was {old} and is now {new}")
     return "; ".join(found[:3]) or None

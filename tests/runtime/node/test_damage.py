@@ -139,6 +139,23 @@ def test_read_errors_during_a_salvage_lose_no_row(
         assert labels_of(disk) == killed[1]
 
 
+@pytest.mark.xfail(reason="a salvage must copy the whole database first", raises=OSError, strict=True)
+def test_a_sector_that_stays_unreadable_does_not_keep_a_disk_from_opening(
+    killed: tuple[Path, Written], tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    folder = shutil.copytree(killed[0], tmp_path / "node")
+    (folder / DAMAGE_FOUND).write_text("it gave a read error")
+
+    def reach_the_sector(*_: object) -> None:
+        raise OSError(errno.EIO, "Input/output error")
+
+    monkeypatch.setattr(shutil, "copy", reach_the_sector)
+    for _ in range(20):
+        with suppress(OSError):
+            SqliteDisk(folder).close()
+    SqliteDisk(folder).close()
+
+
 def test_damage_to_a_running_disk_changes_no_answer(tmp_path: Path) -> None:
     stops = 0
     for seed in range(int(os.environ.get("DAMAGE_SEEDS", "40"))):

@@ -13,3 +13,6 @@
 **A bug that the fix made.** The Python client gave up after half a minute of timeouts, so one that knew only such a site never got a product
 that takes longer than that to cross. It now goes on asking, for up to an hour, while the job's status can be read
 (`tests/cli/test_slow_downloads.py`).
+
+**What the fix missed.** Requests for the same product shared one turn on the line, but each was sent its own bytes. A site now makes one fetch
+for all its clients that want a part at once (`test_a_product_that_several_clients_want_at_once_crosses_the_line_once`).

@@ -8,6 +8,7 @@ import pytest
 
 from overfly.ground.network import messages as msg
 from overfly.model import fleet
+from overfly.model.future import spawn
 from overfly.simulation.machine import Machine
 from overfly.simulation.terrestrial import Terrestrial
 from tests.simulation.stage import Stage, chain, job
@@ -155,6 +156,20 @@ def test_a_product_that_a_site_fetches_for_a_client_keeps_to_the_rate_of_the_lin
     site = next(site for site in fleet.sites if not products_at(stage, site))
     assert stage.ask(site, "product", "a").code == 200
     assert math.isclose(stage.now_s - asked_s, fleet.line_s(1200), abs_tol=5) and not products_at(stage, site)
+
+
+def test_a_product_that_several_clients_want_at_once_crosses_the_line_once(
+    tmp_path: Path, lost: list[Loses]
+) -> None:
+    stage, sent = Stage(tmp_path, job("a", ("cap", "capture")), shape="ground-slow-lines"), []
+    stage.until("archived")
+    stage.run(HOUR_S)
+    site = next(site for site in stage.world.fleet.sites if not products_at(stage, site))
+    lost.append(lambda _, station, message: sent.extend([station] * has_bytes(message)))
+    fetcher, delivery = stage.world.machines[site].core.products.fetcher, stage.record("a").delivery
+    fetches = [spawn(fetcher.for_client("a", delivery, 0)) for _ in range(3)]
+    stage.run(600)
+    assert all(fetch.result() for fetch in fetches) and sent == [site]
 
 
 def test_the_check_asks_for_no_second_copy_while_there_is_no_second_site(tmp_path: Path) -> None:

@@ -47,6 +47,7 @@ class Fetcher:
         self._host, self._fleet, self._membership, self._calls = host, fleet, membership, calls
         self._waiting: deque[tuple[float, Future[None]]] = deque()
         self._coming_mb: list[float] = []
+        self._for_clients: dict[tuple[str, str, int], Future[Fetched | None]] = {}
         self._due_s = self._ended_s = -math.inf
         """When the latest copy would be here if all had had their share of the line, and when one last ended."""
 
@@ -57,7 +58,13 @@ class Fetcher:
         return bool(self._fleet.ground and self._coming_mb) and self._host.now() > self._due_s + patience_s
 
     async def for_client(self, key: str, delivery: Delivery, part: int) -> Fetched | None:
-        return await self._ask_sites(key, delivery, part, "client")
+        """Fetch a part that is not to be kept. Concurrent calls share one fetch, so that it crosses the line once."""
+        if (shared := self._for_clients.get(name := (key, delivery.sha256, part))) is not None:
+            return await shared
+        self._for_clients[name] = Future()
+        fetched = await self._ask_sites(key, delivery, part, "client")
+        self._for_clients.pop(name).resolve(fetched)
+        return fetched
 
     async def to_keep(self, key: str, delivery: Delivery, part: int) -> Fetched | None:
         size_mb = COMING_MB if self._fleet.ground else delivery.part_mb / self._fleet.settings.byte_scale

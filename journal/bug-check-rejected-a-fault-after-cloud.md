@@ -11,3 +11,7 @@ lateness too, but not the failure of a job that has since passed its mask. So a 
 **Test.** `test_a_job_that_cloud_has_made_late_may_be_broken_by_a_later_fault`.
 
 **Cost.** None to a fleet.
+
+**Too wide at first.** After a cloudy look, a fault from long before the deadline could be logged at any time until the job failed, which is the
+late list of troubled nodes that the contract rules out. Such a fault must now be logged by the time that the job's plans were to deliver:
+`test_cloud_gives_no_more_time_to_log_an_early_fault_than_the_plans_took`.

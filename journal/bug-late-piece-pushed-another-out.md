@@ -20,3 +20,6 @@ A step that starts up to 10 s late pushes the next in the same way. Giving no gr
 Pieces would have to say whether their job has been named.
 
 **Cost.** The late piece may now miss the contact itself. Relays look into a control bundle, if only for the log.
+
+**The check was too easy at first.** It took a command for awaited even if its plan had been replaced, if it was still held back, or if it was
+for a station, which never logs `ordered`. None of those excuses a job now: `test_a_slow_contact_excuses_no_job_for_a_command_that_it_cannot_have_needed`.

@@ -243,6 +243,24 @@ def test_a_job_that_cloud_has_made_late_may_be_broken_by_a_later_fault(draft: Dr
     assert check(draft.write()).counts[Rule.FAILED] == (not is_cloudy)
 
 
+@pytest.mark.parametrize(("planned_s", "is_excused"), [(1000, False), (2500, True)])
+def test_cloud_gives_no_more_time_to_log_an_early_fault_than_the_plans_took(
+    draft: Draft, planned_s: float, is_excused: bool
+) -> None:
+    draft.job["deadline_s"] = 300
+    draft.job["steps"][0]["max_cloud_percent"] = 20
+    draft.drop("delivered")
+    del draft.history[2:]
+    draft.event("booked")["expected_s"] = planned_s
+    draft.log(
+        205, WORKER, "failure", kind="cloudy", about=[], jobs=["j"], step="cap", attempt=1, cloud_percent=50
+    )
+    draft.fault(20, "blackout", CAMERA, 20)
+    blame(draft, 2100, CAMERA)
+    draft.log(4000, "alpha", "failed", job="j", reason="no new plan could be found")
+    assert check(draft.write()).counts[Rule.FAILED] == (not is_excused)
+
+
 @pytest.mark.parametrize(
     ("down", "is_excused"), [(["alpha"], True), (["gamma"], False), (["gamma", "beta"], True)]
 )

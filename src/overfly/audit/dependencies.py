@@ -75,8 +75,14 @@ class Dependencies:
         return self._overlap(self._held[node], at_s, at_s)
 
     def awaited(self, node: str | None, revision: int | None, at_s: float) -> bool:
-        """Return whether that revision had booked the node by this time, and its command had yet to come."""
-        plans = (plan for plan in self._log.all(Booked) if plan.t <= at_s + SKEW_S)
+        """Return whether that revision was the job's plan, and its command to that satellite was on its way."""
+        booked = self._log.all(Booked)
+        is_replaced = any(
+            (plan.revision or 0) > (revision or 0) and plan.t < at_s - SKEW_S for plan in booked
+        )
+        if is_replaced or node in self._audit.stations:
+            return False
+        plans = (plan for plan in booked if max(plan.t, plan.uplink_s or 0) <= at_s + SKEW_S)
         orders = (order for order in self._log.all(Ordered) if order.node == node and order.t < at_s - SKEW_S)
         is_booked = any(plan.revision == revision and node in plan.nodes for plan in plans)
         return is_booked and all(order.revision != revision for order in orders)

@@ -100,6 +100,8 @@ class Booked(JobEvent):
     """When the plan's commands are to leave the ground, if they are held back."""
     start_s: float | None = None
     """The job's start, if it waits until its captures are possible."""
+    expected_s: float | None = None
+    """When the plan delivers. The field is optional in a record."""
     likely_by_s: float | None = None
     """The time that the job's client is told will be met nine times in ten. The field is optional in a record."""
 

@@ -22,6 +22,7 @@ plug-in is behind it. No run may have an `internal_error`.
 
 import math
 from collections.abc import Iterator
+from functools import partial
 
 from overfly.audit.cloud import cloudy_looks, is_excused_by_cloud
 from overfly.audit.context import Audit
@@ -163,8 +164,27 @@ def _objection(audit: Audit, log: JobLog, dependencies: Dependencies, failure: F
     if not (faults := [(node, outage) for node, outage in faults if node in nodes]):
         return "names no faulty node that the job relied on"
     # A job that a slow host or cloud has made late may still be broken by a fault afterwards.
-    is_held_up = log.ending == "failed" and (overran(audit, log) or _was_held_up_by_cloud(audit, log))
-    due_s = max(log.due_s, log.ended_s - 2 * audit.tolerance.act_s) if is_held_up else log.due_s
+    end_s = max(log.due_s, log.ended_s - 2 * audit.tolerance.act_s)
+    objection = partial(_untimely, audit, log, dependencies, failure)
+    if log.ending == "failed" and overran(audit, log):
+        return objection(faults, end_s)
+    if log.ending != "failed" or not _was_held_up_by_cloud(audit, log):
+        return objection(faults, log.due_s)
+    # Cloud blinds nobody. A fault from before the deadline has shown by the time that the plans were to deliver.
+    planned_s = max([log.due_s, *(plan.expected_s or 0 for plan in log.all(Booked) if plan.t < failure.t)])
+    later = [(node, outage) for node, outage in faults if _struck_s(outage) > log.due_s]
+    return objection(later, end_s) and objection(faults, min(planned_s, end_s))
+
+
+def _untimely(
+    audit: Audit,
+    log: JobLog,
+    dependencies: Dependencies,
+    failure: Failure,
+    faults: list[tuple[str, Outage]],
+    due_s: float,
+) -> str | None:
+    """Return why none of the `faults` both hit the job and was logged by `due_s`, or None if one was."""
     by_s = min(failure.t, due_s)
     if not (outages := [outage for node, outage in faults if dependencies.hit(node, outage, by_s)]):
         return "names no fault that overlapped anything that the job had reserved or held"
@@ -186,10 +206,12 @@ def _faults(audit: Audit, failure: Failure) -> Iterator[tuple[str, Outage]]:
     # The injector logs a fault only after it has taken effect, so a node may log the failure first.
     for node in failure.about:
         for outage in audit.outages.of(node):
-            if (
-                outage.end_s if outage.kind in ONE_SHOT else outage.begin_s
-            ) <= failure.t + audit.tolerance.act_s:
+            if _struck_s(outage) <= failure.t + audit.tolerance.act_s:
                 yield node, outage
+
+
+def _struck_s(outage: Outage) -> float:
+    return outage.end_s if outage.kind in ONE_SHOT else outage.begin_s
 
 
 def _ground_was_recovering(audit: Audit, time_s: float, named: list[Outage]) -> bool:

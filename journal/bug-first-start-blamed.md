@@ -13,3 +13,6 @@ the first leader, and does not take another's first heartbeat for a restart.
 with three sites, where it never failed.
 
 **Cost.** A client that calls a new fleet before it has had a leader waits for that with no event.
+
+**A real restart was forgotten too,** if it came before the first leader. A site that sees another restart no longer takes its fleet for new:
+`test_a_site_that_restarts_before_the_first_leader_is_named`.

@@ -12,3 +12,7 @@ The swarm now plays on until the start of a job that has been named so. Both see
 **Test.** `test_an_outage_is_logged_if_it_has_put_a_start_off_until_the_next_morning`.
 
 **Cost.** A live job's record has one more field, with a default. Such a job's start is worked out twice.
+
+**The run ended before such a job began.** `run`, `simulate` and `cluster play` stopped 12 hours after the start that the workload implies, which
+left the job under way in the record. They now count from the start that its client was told, if that is later:
+`test_a_simulation_waits_for_a_job_whose_start_an_outage_has_put_off`.

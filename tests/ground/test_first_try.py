@@ -33,3 +33,15 @@ def test_a_site_that_restarts_just_after_the_first_start_is_named() -> None:
     clock.now_s += 1
     membership.hear(Heartbeat(SITE, clock.now_s, 0))
     assert membership.first_tries.unseen()[1] == (SITE,)
+
+
+def test_a_site_that_restarts_before_the_first_leader_is_named() -> None:
+    clock = HandClock(now_s=500)
+    membership = Membership(clock, FLEET)
+    membership.is_founding = True
+    membership.hear(Heartbeat(SITE, 500, 0))
+    clock.now_s += 1
+    membership.hear(Heartbeat(SITE, clock.now_s, 0))
+    for site in FLEET.sites:
+        membership.hear(Heartbeat(site, clock.now_s if site == SITE else 500, 0, term=int(site == LEADER)))
+    assert SITE in membership.first_tries.unseen()[1]

@@ -8,6 +8,9 @@ import pytest
 
 from overfly.audit.check import check
 from overfly.audit.verdict import Rule
+from overfly.simulation.run import simulate
+from overfly.workloads.faults import Fault, write_faults
+from overfly.workloads.scenario import Scenario
 from overfly.workloads.workload import Submission, run_limit_s, write_workload
 from tests.simulation.stage import SUBMITTED_S, Stage, chain
 from tests.swarm.fleets import fleet_of
@@ -70,6 +73,14 @@ def test_an_outage_is_logged_if_it_has_put_a_start_off_until_the_next_morning(
     assert stage.record("a").start_s > 4 * HOUR_S
     assert len(stage.all("failure", kind="admission_held_up", jobs=["a"])) == is_put_off
     assert stage.keeps_every_promise().figures["delivered"] == 1
+
+
+def test_a_simulation_waits_for_a_job_whose_start_an_outage_has_put_off(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, asking(chain(lon=-126, start="when_possible"), min_sun_elevation_deg=10))
+    outage = [Fault(SUBMITTED_S - 1, "reboot", site, for_s=900) for site in stage.world.fleet.sites]
+    write_faults(tmp_path / "outage.jsonl", outage)
+    inputs = (tmp_path / name for name in ("fleet.toml", "workload.jsonl", "outage.jsonl", "again"))
+    assert simulate(Scenario(*inputs), 0, cores=1).delivered == 1
 
 
 def test_the_check_finds_a_start_that_was_put_off_for_no_reason(tmp_path: Path) -> None:

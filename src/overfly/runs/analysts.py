@@ -19,7 +19,7 @@ from overfly.runs.calls import Call, Caller, Transport
 from overfly.runs.record import Record
 from overfly.runs.summary import nearest_rank
 from overfly.workloads.scenario import Tally
-from overfly.workloads.workload import Submission
+from overfly.workloads.workload import MAX_TAIL_S, Submission
 
 MIN_POLL_S = 90
 MAX_OVERDUE_POLL_S = 600
@@ -51,6 +51,8 @@ class Analysts:
         self._tasks = 0
         self._closing = False
         self._last_answer_s = 0.0
+        self.needed_until_s = 0.0
+        """The run may not be cut off before this. An outage can put a job's start off until the next morning."""
 
     def start(self) -> None:
         self._run(self._play())
@@ -118,6 +120,8 @@ class Analysts:
             return
         if key not in self._admitted:
             self._admitted.add(key)
+            if isinstance(submission.job, dict) and submission.job.get("start") == "when_possible":
+                self.needed_until_s = max(self.needed_until_s, answer.record.start_s + MAX_TAIL_S)
             self._run(self._follow(client, answer.record))
         if submission.cancel_at_s is not None and await self._until(submission.cancel_at_s):
             await self._caller.ask_until_final(f"{client}-cancel", Call("cancel", key), self._is_closing)

@@ -161,6 +161,7 @@ class Simulation:
             self._others_are_empty = self._partitions.run_until(end_s)
         else:
             self.world.timeline.run_until(end_s)
+        self.limit_s = max(self.limit_s, self.analysts.needed_until_s)
 
     def close(self) -> None:
         self._forked.close()

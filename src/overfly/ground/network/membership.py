@@ -59,6 +59,8 @@ class Membership:
         is_known_site = beat.station in self._boot_s and beat.station in self._sites
         if is_known_site and not self.hears(beat.station):
             self.missed(beat.station)
+        if is_known_site and beat.boot_s > self._boot_s[beat.station]:
+            self.is_founding = False
         if beat.boot_s > self._boot_s.get(beat.station, math.inf if self.is_founding else 0):
             self.first_tries.trouble(beat.station, now_s if beat.station in self._boot_s else beat.boot_s)
         self._heard_s.pop(beat.station, None)

@@ -18,7 +18,7 @@ from overfly.runtime.launch.clients import Clients
 from overfly.runtime.launch.local import raise_file_limit, until_signalled
 from overfly.runtime.layout import Deployment, Folders
 from overfly.workloads.scenario import RunStatus, Tally
-from overfly.workloads.workload import read_workload, run_limit_s
+from overfly.workloads.workload import read_workload
 
 _PULSE_WALL_S = 0.25
 
@@ -35,7 +35,6 @@ def play(
     Raises KeyboardInterrupt if a signal stops it.
     """
     bundle, workload = HostBundle.open(bundle_folder), read_workload(workload_path)
-    limit_s = run_limit_s(workload, bundle.fleet)
     raise_file_limit()
 
     async def pulse_until(done: Callable[[], bool], note: str) -> None:
@@ -49,8 +48,8 @@ def play(
             await asyncio.sleep(0)
             await pulse_until(lambda: clock.now() > 0, "waiting for mission time to start")
             playing = tasks.create_task(clients.play())
-            await pulse_until(lambda: clients.settled or clock.now() >= limit_s, "")
-            until_s = min(clock.now() + linger_s, limit_s)
+            await pulse_until(lambda: clients.settled or clock.now() >= clients.limit_s, "")
+            until_s = min(clock.now() + linger_s, clients.limit_s)
             await pulse_until(lambda: clock.now() >= until_s, "giving the stores time to empty")
             clients.begin_last_round()
             await pulse_until(playing.done, "asking once more for every job")

@@ -26,7 +26,7 @@ from overfly.runs.record import Record
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.layout import Deployment
 from overfly.workloads.scenario import Tally
-from overfly.workloads.workload import Submission
+from overfly.workloads.workload import Submission, run_limit_s
 
 TIMEOUT_WALL_S = 2.0
 """A client that gets no answer for this long tries another site, since the one that it asked may be frozen."""
@@ -88,6 +88,8 @@ class Clients:
     ) -> None:
         self.tally = Tally(lines=len(workload))
         self.settled = False
+        self.limit_s = run_limit_s(workload, deployment.fleet)
+        """When the run is stopped even if jobs remain."""
         self._deployment = deployment
         self._workload = workload
         self._record = record
@@ -127,6 +129,7 @@ class Clients:
                 while last_round is None or not last_round.done:
                     await asyncio.sleep(_REPORT_WALL_S)
                     self.tally, self.settled = analysts.tally, analysts.settled
+                    self.limit_s = max(self.limit_s, analysts.needed_until_s)
                     if self._abandoned.is_set():
                         raise asyncio.CancelledError
                     if last_round is None and self._closing.is_set():

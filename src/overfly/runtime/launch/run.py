@@ -30,7 +30,7 @@ from overfly.runtime.launch.up import write_endpoints
 from overfly.runtime.layout import Folders
 from overfly.workloads.faults import Fault, read_faults, read_variation
 from overfly.workloads.scenario import RunStatus, Scenario
-from overfly.workloads.workload import read_workload, run_limit_s
+from overfly.workloads.workload import read_workload
 
 _PULSE_WALL_S = 0.25
 
@@ -66,7 +66,6 @@ class _Run:
         self._fleet = fleet = load_fleet(scenario.fleet_path)
         workload = read_workload(scenario.workload_path)
         faults = read_faults(scenario.faults_path, fleet)
-        self._limit_s = run_limit_s(workload, fleet)
 
         out = scenario.out.absolute()
         self._folders = folders = Folders(out / "disks", out / EVENTS_FOLDER, out / "logs")
@@ -142,7 +141,7 @@ class _Run:
     async def _await_end(self) -> None:
         # The stores must be empty twice in a row, because a piece could move to a store that was already checked.
         empty = 0
-        while empty < 2 and self._supervisor.clock.now() < self._limit_s:
+        while empty < 2 and self._supervisor.clock.now() < self._clients.limit_s:
             await asyncio.sleep(_PULSE_WALL_S)
             if self._clients.settled:
                 self._note = "waiting for the stores to empty"

@@ -15,4 +15,6 @@ with three sites, where it never failed.
 **Cost.** A client that calls a new fleet before it has had a leader waits for that with no event.
 
 **A real restart was forgotten too,** if it came before the first leader. A site that sees another restart no longer takes its fleet for new:
-`test_a_site_that_restarts_before_the_first_leader_is_named`.
+`test_a_site_that_restarts_before_the_first_leader_is_named`. So was a pause: with all sites paused from time 0, `overfly run` delivered a job
+1,057 s late and logged nothing. A site that has been paused now forgets nothing, and neither does any of `run` or `up`, whose clock waits for them:
+`test_a_site_that_is_paused_before_the_first_leader_is_named`.

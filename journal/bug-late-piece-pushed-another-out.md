@@ -21,5 +21,9 @@ Pieces would have to say whether their job has been named.
 
 **Cost.** The late piece may now miss the contact itself. Relays look into a control bundle, if only for the log.
 
-**The check was too easy at first.** It took a command for awaited even if its plan had been replaced, if it was still held back, or if it was
+**The check was too easy at first.** It took a command for awaited even if a new plan did without that satellite, if it was still held back, or if it was
 for a station, which never logs `ordered`. None of those excuses a job now: `test_a_slow_contact_excuses_no_job_for_a_command_that_it_cannot_have_needed`.
+
+**A second copy named its job too.** It goes by a route that no plan has reserved, so its delay sets nothing back, and the check rightly rejected the event:
+in most of 60 runs with slow uplinks that varied, and no fault. Such a copy now says what it is, in three more bytes, and is not logged:
+`test_a_slow_contact_names_no_job_for_the_second_copy_of_a_command`.

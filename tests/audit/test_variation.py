@@ -124,7 +124,7 @@ def test_a_slow_contact_excuses_no_job_for_a_command_that_it_cannot_have_needed(
     a, b, start_s, *_ = draft.contacts[0]
     draft.event("booked").update(revision=1, uplink_s=70 if flaw == "held back" else None)
     if flaw == "a replaced plan":
-        draft.log(20, "alpha", "booked", job="j", nodes=[CAMERA, WORKER, "alpha"], revision=2)
+        draft.log(20, "alpha", "booked", job="j", nodes=[SPARE, WORKER, "alpha"], revision=2)
     order = {"revision": 1, "commanded": "alpha" if flaw == "a station" else CAMERA}
     held_up(draft, 60, {"kind": "slow_contact", "peer": a, "start": start_s, **order}, b)
     assert draft.verdict().counts[Rule.LATE] == (flaw is not None)

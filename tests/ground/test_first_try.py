@@ -45,3 +45,15 @@ def test_a_site_that_restarts_before_the_first_leader_is_named() -> None:
     for site in FLEET.sites:
         membership.hear(Heartbeat(site, clock.now_s if site == SITE else 500, 0, term=int(site == LEADER)))
     assert SITE in membership.first_tries.unseen()[1]
+
+
+def test_a_site_that_is_paused_before_the_first_leader_is_named() -> None:
+    clock = HandClock(now_s=500)
+    membership = Membership(clock, FLEET)
+    membership.is_founding = True
+    clock.now_s, clock.frozen_s = 1500, 1000
+    membership.tick()
+    for site in FLEET.sites:
+        membership.hear(Heartbeat(site, 500, 0, term=int(site == LEADER)))
+    unseen_s, named = membership.first_tries.unseen()
+    assert unseen_s >= 1000 and named == (LEADER,)

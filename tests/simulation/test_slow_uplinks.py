@@ -38,3 +38,9 @@ def test_a_slow_contact_names_the_job_whose_command_it_has_delayed(tmp_path: Pat
     assert stage.keeps_every_promise().figures["late"] == 1
     first = stage.all("failure", jobs=["a"])[0]
     assert (first["kind"], first["revision"]) == ("slow_contact", 1)
+
+
+def test_a_slow_contact_names_no_job_for_the_second_copy_of_a_command(tmp_path: Path) -> None:
+    jobs = (chain(f"j{i}", size_mb=5, lon=60 * i - 150) for i in range(6))
+    stage = Stage(tmp_path, *jobs, shape="slow-uplink", gap_s=20, variation=Variation(1, link_rate=(0.3, 1)))
+    stage.keeps_every_promise()

@@ -75,17 +75,15 @@ class Dependencies:
         return self._overlap(self._held[node], at_s, at_s)
 
     def awaited(self, node: str | None, revision: int | None, at_s: float) -> bool:
-        """Return whether that revision was the job's plan, and its command to that satellite was on its way."""
+        """Return whether the job's plan still used the satellite, and that revision's command was on its way there."""
         booked = self._log.all(Booked)
-        is_replaced = any(
-            (plan.revision or 0) > (revision or 0) and plan.t < at_s - SKEW_S for plan in booked
-        )
-        if is_replaced or node in self._audit.stations:
+        newer = [plan for plan in booked if plan.t < at_s - SKEW_S and (plan.revision or 0) > (revision or 0)]
+        if node in self._audit.stations or (newer and node not in newer[-1].nodes):
             return False
         plans = (plan for plan in booked if max(plan.t, plan.uplink_s or 0) <= at_s + SKEW_S)
         orders = (order for order in self._log.all(Ordered) if order.node == node and order.t < at_s - SKEW_S)
         is_booked = any(plan.revision == revision and node in plan.nodes for plan in plans)
-        return is_booked and all(order.revision != revision for order in orders)
+        return is_booked and all((order.revision or 0) < (revision or 0) for order in orders)
 
     def _back_s(self, outage: Outage) -> float:
         """Return the time by which the station that `outage` struck can be expected to serve again.

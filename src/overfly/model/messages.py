@@ -95,9 +95,11 @@ class Telecommand(Struct, frozen=True, array_like=True):
     release: Release | None = None
     sightings: tuple[Sighting, ...] = ()
     cancelled: tuple[StandingLink, ...] = ()
-    """The crosslinks for which the satellite should not point. This field and the next are not sent if empty."""
+    """The crosslinks for which the satellite should not point. The fields from here on are not sent if empty."""
     lost: dict[str, float] = {}
     """The nodes that may have lost the copies that they took before the time given for each."""
+    is_unbooked: bool = False
+    """Whether the `command` goes by a route that its plan has not reserved, as a second copy does."""
 
 
 DetourKey = tuple[Output, int, str, float]
@@ -233,18 +235,23 @@ decode_telemetry = msgpack.Decoder(Telemetry).decode
 
 
 def encode(message: Telecommand | Telemetry) -> bytes:
-    is_short = isinstance(message, Telecommand) and not (message.cancelled or message.lost)
-    plain = msgpack.encode(structs.astuple(message)[:-2] if is_short else message)
+    is_short = isinstance(message, Telecommand) and not (
+        message.cancelled or message.lost or message.is_unbooked
+    )
+    plain = msgpack.encode(structs.astuple(message)[:-3] if is_short else message)
     is_large = isinstance(message, Telecommand) and len(plain) >= COMPRESS_FROM_BYTES
     return msgpack.encode(zlib.compress(plain, 1)) if is_large else plain
 
 
 def glimpse_command(body: bytes) -> Command | None:
-    """Return the command in a telecommand that nobody has verified, if there is one. It may not unpack without end."""
+    """Return the command in a telecommand that nobody has verified, if a plan counts on this copy of it.
+
+    It may not unpack without end.
+    """
     message: Telecommand | bytes = _decode_telecommand(body)
     if isinstance(message, bytes):
         message = _decode_telecommand(zlib.decompressobj().decompress(message, _MOST_GLIMPSED_BYTES))
-    return None if isinstance(message, bytes) else message.command
+    return None if isinstance(message, bytes) or message.is_unbooked else message.command
 
 
 def decode_telecommand(body: bytes) -> Telecommand:

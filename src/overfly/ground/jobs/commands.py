@@ -98,7 +98,8 @@ class Commands:
     def _send_first(self, satellite: str, way: CommandRoute | None) -> None:
         if self._send_command(satellite, way) and way and len(way.route) > 1:
             # Send a second copy by other relays. A lost command would be noticed too late for its capture.
-            self.send(satellite, Telecommand(self.latest[satellite]), avoid=[hop.to for hop in way.route])
+            copy = Telecommand(self.latest[satellite], is_unbooked=True)
+            self.send(satellite, copy, avoid=[hop.to for hop in way.route])
 
     def _send_command(self, satellite: str, way: CommandRoute | None) -> bool:
         """Send a satellite its latest command, and expect a confirmation.
@@ -108,7 +109,7 @@ class Commands:
         if satellite in self._state.detector.down:
             self._awaited[satellite] = Awaited(math.inf)
             return False
-        way = self.send(satellite, Telecommand(self.latest[satellite]), way)
+        way = self.send(satellite, Telecommand(self.latest[satellite], is_unbooked=way is None), way)
         self._awaited[satellite] = self._router.awaited(satellite, way)
         return True
 

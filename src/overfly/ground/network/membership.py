@@ -67,7 +67,7 @@ class Membership:
         self._heard_s[beat.station], self._boot_s[beat.station] = now_s, beat.boot_s
         (self._behind.add if beat.is_repair_behind else self._behind.discard)(beat.station)
         if beat.term and (self.lead is None or beat.term >= self.lead.term or self.leader is None):
-            if self.lead is None and self.is_founding:
+            if self.lead is None and self.is_founding and not self._host.frozen_s:
                 self.first_tries.opened()
             elif self.leader is None:
                 self.first_tries.leaderless(max(0.0, self._led_s))

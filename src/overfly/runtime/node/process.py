@@ -76,7 +76,8 @@ class NodeProcess:
             # Every job depends on a control site, so give sites a higher CPU priority than satellites.
             raise_priority()
             fork_server = start_fork_server(planner)
-            is_new = founding or is_marked_new(self._deployment.folders.node(self._name) / RECORDS_FOLDER)
+            # Only a cluster marks its sites as new. On one host the clock waits for them, so any delay is a fault.
+            is_new = is_marked_new(self._deployment.folders.node(self._name) / RECORDS_FOLDER)
             uvloop.run(self._as_site(fork_server, *self._fork_api_process(founding), is_new=is_new))
         elif self._fleet.is_station(self._name):
             uvloop.run(self._as_station())

@@ -25,3 +25,6 @@ again in every round. The other places that delete:
 **Cost.** A part's label now names its product, and there is a bucket of doubted products. Old labels are still read. A large product's
 `stored` and `released` events are for single parts, so `test_every_site_serves_it_and_a_lost_or_damaged_copy_is_made_again` waits for
 the site to be ready, where it waited for one such event. `Fetch` has another field, so all hosts must be upgraded together.
+
+**Open in the event log.** A piece that is back is logged as `stored` with no `from`, which means that it was made there. `kept` is only for a start, so
+no event fits (`test_a_piece_that_can_be_read_again_is_not_logged_as_made_by_its_holder`, expected to fail).

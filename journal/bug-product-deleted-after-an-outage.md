@@ -21,6 +21,10 @@ stations that may have it are silent, its job is kept for up to a week after its
 A station that returns has time to report. The test is `test_a_product_outlasts_the_silence_of_all_the_stations_that_have_it`. The cost is that a hopeless
 job stays under way for that week if it loses two such stations for good, unless it is cancelled.
 
+That breaks the promise of an end within four hours, and needs only the loss of the leader and of the station of the downlink: the new leader cannot know that
+the product was never made. One such simulated job failed after 168 hours, with about 6,200 `failure` events in the log and a reason that speaks of four hours.
+The wait stays, since a lost product is worse (`test_a_job_whose_product_was_never_made_ends_in_time_though_two_stations_are_gone`, expected to fail).
+
 **What is left.** No wait can both end and outlast every silence. A job must end when a station is lost for good, and until the station is back the leader
 sees just the same as if it were. So a product whose last holder is silent for longer than these bounds is lost with its job.
 

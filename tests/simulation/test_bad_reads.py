@@ -172,3 +172,21 @@ def test_a_capture_that_cannot_be_taken_again_outlasts_hours_of_read_errors_at_e
     failing.clear()
     stage.run(6 * HOUR_S)
     assert [event["attempts"]["cap"] for event in stage.all("delivered")] == [attempt]
+
+
+@pytest.mark.xfail(
+    reason="the event log has no word for a piece that is back", raises=AssertionError, strict=True
+)
+def test_a_piece_that_can_be_read_again_is_not_logged_as_made_by_its_holder(
+    tmp_path: Path, failing: list
+) -> None:
+    stage = Stage(tmp_path, early_and_late_capture("02:00"))
+    camera = stage.until("captured", step="cap")["node"]
+    stage.until("saved", step="cap")
+    stage.run(600)
+    failing.append(lambda _, bucket, key: bucket == PIECES)
+    stage.until("released", step="cap", why="corrupt")
+    stage.run(HOUR_S)
+    failing.clear()
+    stage.run(HOUR_S)
+    assert {event["node"] for event in stage.all("stored", step="cap", **{"from": None})} == {camera}

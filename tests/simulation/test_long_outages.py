@@ -53,3 +53,20 @@ def test_a_product_outlasts_the_silence_of_all_the_stations_that_have_it(tmp_pat
     assert stage.ground_control.state.is_in_touch and not stage.record("a").ended
     stage.keeps_every_promise()
     assert stage.record("a").status == "delivered"
+
+
+@pytest.mark.xfail(
+    reason="a new leader cannot tell that the silent stations never had the product",
+    raises=AssertionError,
+    strict=True,
+)
+def test_a_job_whose_product_was_never_made_ends_in_time_though_two_stations_are_gone(tmp_path: Path) -> None:
+    job = chain(deadline_s=HOUR_S)
+    job["steps"][0] |= {"window": ["2027-01-04T00:00:00Z", "2027-01-04T00:10:00Z"]}
+    stage = Stage(tmp_path, job)
+    camera = stage.until("captured")["node"]
+    plan = stage.ground_control.jobs.controllers["a"].live.plan
+    on_its_way = {hop.to for transfer in plan.transfers for hop in transfer.route}
+    stage.strike("dropout", camera, stage.leader(), *filter(stage.world.fleet.is_station, sorted(on_its_way)))
+    stage.run(6 * HOUR_S)
+    assert stage.record("a").ended

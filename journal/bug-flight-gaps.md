@@ -17,3 +17,7 @@ written every 32 s. One in the old form counts as lost.
 
 **Still open.** A host that was down for minutes leaves a busy satellite unsure, as it cannot tell that from a restored folder. And a slow step is not held
 to the margin: it would be as slow in every attempt, so its job would fail. Both are among the README's known issues.
+
+**The fix caused a run of repairs.** A late step that the battery refused outside its slot was still reported as about to run. So ground control moved
+only its transfers, again and again: a job of seed 56000011 had ten new plans. Such a step is now reported as having no time left, and gets a new slot.
+No job of that seed has more than three: `test_a_step_that_the_battery_refuses_outside_its_slot_is_reported_as_needing_a_new_one`.

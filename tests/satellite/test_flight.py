@@ -257,3 +257,10 @@ def test_a_gauge_that_may_be_old_allows_for_all_that_could_have_run_since() -> N
     b.is_told(processing("after", 1200, 1300, issued_s=1101))
     b.until(4000)
     assert starts_s(b, "computed")["after"] > SUNRISE_S
+
+
+def test_a_step_that_the_battery_refuses_outside_its_slot_is_reported_as_needing_a_new_one() -> None:
+    b = Bench(fleet=POWERED)
+    b.is_told(replace(processing("late", 1000, 700), allowance_s=1800))
+    b.until(1200)
+    assert [run.end_s for run in b.reports[-1].behind] == [math.inf]

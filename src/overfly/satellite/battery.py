@@ -293,7 +293,8 @@ class Supply:
         if not _is_in_slot(execution):
             later = (other for other in waiting() if other.start_s > now_s and other is not task)
             booked = [battery.load_of(other, other.start_s, other.end_s) for other in later]
-            return battery.fits_the_margin(load) and battery.can_bear(load, booked)
+            execution.needs_a_slot = not (battery.fits_the_margin(load) and battery.can_bear(load, booked))
+            return not execution.needs_a_slot
         if not (is_borne := battery.can_bear(load)) and task not in self._refused:
             self._refused = {task, *self._refused.intersection(waiting())}
             about, output = [self._host.name], task.output

@@ -31,6 +31,8 @@ class Execution(Countdown):
         self.step: StepRun | None = None
         """The computer's side of a processing step, which may end before or after `end_s`. A capture has none."""
         self.is_in_turn = False
+        self.needs_a_slot = False
+        """Whether it could not start, as the battery has no energy for it outside a slot."""
         self.held_up: set[str] = set()
         """The jobs that this step has been reported to hold up, by taking longer than was booked."""
 
@@ -48,6 +50,8 @@ class BookedOrder:
         """The tasks that are behind their slots through no failure here, so long as `frozen_s` is still as given."""
         self.queued: set[Output] = set()
         """Those of them that are still in turn."""
+        self.unpowered: set[Output] = set()
+        """The tasks that are past their slots, and that the battery has refused for that."""
 
     def is_behind(self, output: Output) -> bool:
         """Return whether the task that makes `output` is behind its slot through no failure here."""
@@ -103,7 +107,8 @@ class BookedOrder:
     def expected_ends_s(self) -> dict[Output, float]:
         """Return when each waiting task that is behind, or that those will push back, can be expected to end.
 
-        One that has lost its turn gets the first gap, and no end if that is beyond its allowance.
+        One that has lost its turn gets the first gap, and no end if that is beyond its allowance, or if the battery
+        has refused it.
         """
         now_s, ends_s = self._host.now(), {}
         free_s = max(now_s, self.running.end_s) if self.running else now_s
@@ -122,7 +127,8 @@ class BookedOrder:
             slot_s = task.end_s - task.start_s
             start_s = next((from_s for from_s, until_s in gaps if from_s + slot_s <= until_s), free_s)
             is_in_time = start_s <= task.start_s + self.allowance_s(task) + ON_TIME_S
-            ends_s[task.output] = start_s + slot_s if is_in_time else math.inf
+            may_run = is_in_time and task.output not in self.unpowered
+            ends_s[task.output] = start_s + slot_s if may_run else math.inf
         return ends_s
 
     def _has_slot(self, task: Task) -> bool:

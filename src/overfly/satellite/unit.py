@@ -163,6 +163,8 @@ class Unit:
         if (is_early and not self._work.may_start_early(task)) or not (
             finish := self._work.prepare(execution)
         ):
+            if execution.needs_a_slot and now_s > task.start_s:
+                self._order.unpowered.add(output)
             return False
         del self.pending[output]
         self._order.running = execution
@@ -181,6 +183,7 @@ class Unit:
             del self.pending[output]
         self._postponed.intersection_update(self.pending)
         self._order.queued.intersection_update(self.pending)
+        self._order.unpowered.intersection_update(self.pending)
 
     def _under_way(self, job: str) -> list[Execution]:
         return [e for e in (self.running, *self.overrunning.values()) if e and e.task.output.job == job]
@@ -224,6 +227,7 @@ class Unit:
 
         self._order.behind.pop(output, None)
         self._order.queued.discard(output)
+        self._order.unpowered.discard(output)
         self.pending[output], self._first_s = task, min(self._first_s, self._order.earliest_s(task))
         host.at(task.start_s, when_due)
         if host.now() < self._order.earliest_s(task) < task.start_s:

@@ -27,3 +27,4 @@ for a station, which never logs `ordered`. None of those excuses a job now: `tes
 **A second copy named its job too.** It goes by a route that no plan has reserved, so its delay sets nothing back, and the check rightly rejected the event:
 in most of 60 runs with slow uplinks that varied, and no fault. Such a copy now says what it is, in three more bytes, and is not logged:
 `test_a_slow_contact_names_no_job_for_the_second_copy_of_a_command`.
+In one of 58 such runs the second copy had come before the first was held up, which its sender cannot know. That is still open.

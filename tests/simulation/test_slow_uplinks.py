@@ -1,6 +1,7 @@
 """Uplinks on which a command takes longer than its guard time."""
 
 from pathlib import Path
+from random import Random
 
 import pytest
 
@@ -44,3 +45,15 @@ def test_a_slow_contact_names_no_job_for_the_second_copy_of_a_command(tmp_path: 
     jobs = (chain(f"j{i}", size_mb=5, lon=60 * i - 150) for i in range(6))
     stage = Stage(tmp_path, *jobs, shape="slow-uplink", gap_s=20, variation=Variation(1, link_rate=(0.3, 1)))
     stage.keeps_every_promise()
+
+
+@pytest.mark.xfail(reason="a sender cannot know that the second copy has come", strict=False)
+def test_a_slow_contact_names_no_job_whose_command_has_come_another_way(tmp_path: Path) -> None:
+    rng = Random(34)
+    slowest, jobs = rng.choice((0.02, 0.1, 0.3, 0.8)), []
+    for i in range(rng.choice((3, 8, 16))):
+        place = {"size_mb": rng.choice((0.5, 5, 50)), "lon": rng.uniform(-180, 180)}
+        terms = {"deadline_s": rng.choice((2400, 4000, 10800)), "priority": rng.choice(("routine", "urgent"))}
+        jobs.append(chain(f"j{i}", **place, **terms))
+    variation = Variation(34, link_rate=(slowest, 1))
+    Stage(tmp_path, *jobs, shape="slow-uplink", gap_s=20, variation=variation).keeps_every_promise()

@@ -26,6 +26,10 @@ the product was never made. One such simulated job failed after 168 hours, with 
 The wait stays, since a lost product is worse (`test_a_job_whose_product_was_never_made_ends_in_time_though_two_stations_are_gone`, expected to fail).
 
 **What is left.** No wait can both end and outlast every silence. A job must end when a station is lost for good, and until the station is back the leader
-sees just the same as if it were. So a product whose last holder is silent for longer than these bounds is lost with its job.
+sees just the same as if it were. So a job whose product's last holder is silent for longer than these bounds fails.
+
+**The bytes stay.** `Ended` now says whether the job has failed. If so, a station moves its pieces of the product to a bucket of their own, and
+`overfly reclaim` puts them together from one or more stations' folders. The test is
+`test_a_station_that_was_silent_for_too_long_keeps_the_product_of_the_failed_job`. The cost is one more field in that message, and disk that is never freed.
 
 The story of the planted bug "write without the fence" needed a woken leader that gives its job up at once. It now turns the wait off, so that the fence alone is tested.

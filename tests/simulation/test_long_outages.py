@@ -4,6 +4,9 @@ from pathlib import Path
 
 import pytest
 
+from overfly.backup.unclaimed import reclaim_product
+from overfly.model.ports import UNCLAIMED
+from overfly.runtime.node.disk import SqliteDisk
 from overfly.workloads.faults import Kind
 from tests.simulation.stage import Stage, chain, diamond
 
@@ -70,3 +73,31 @@ def test_a_job_whose_product_was_never_made_ends_in_time_though_two_stations_are
     stage.strike("dropout", camera, stage.leader(), *filter(stage.world.fleet.is_station, sorted(on_its_way)))
     stage.run(6 * HOUR_S)
     assert stage.record("a").ended
+
+
+@pytest.mark.parametrize("kind", ["reboot", "pause"])
+def test_a_station_that_was_silent_for_too_long_keeps_the_product_of_the_failed_job(
+    tmp_path: Path, kind: Kind
+) -> None:
+    stage = Stage(tmp_path, chain(deadline_s=HOUR_S))
+    stage.until("computed")
+    sites, machines = stage.world.fleet.sites, stage.world.machines
+    keepers = machines[sites[0]].core.membership.product_sites("a")[:2]
+    stage.strike("pause", *(site for site in sites if site not in keepers), for_s=8 * HOUR_S)
+    stage.run(8 * HOUR_S - 60)
+    stations = (station.name for station in stage.world.fleet.stations)
+    holders = [name for name in stations if machines[name].core.store.of_job("a")]
+    last = next(name for name in holders if name not in sites)
+    store = machines[last].core.store
+    product = store.read_whole(next(held.piece.output for held in store.of_job("a") if held.piece.is_product))
+    stage.strike(kind, last, for_s=3 * HOUR_S)
+    stage.strike("dropout", *(name for name in holders if name != last), for_s=120)
+    stage.keeps_every_promise()
+    assert stage.record("a").status == "failed"
+    disk = SqliteDisk(tmp_path / last)
+    for key, label in machines[last].disk.labels(UNCLAIMED):
+        disk.put(UNCLAIMED, key, label, machines[last].disk.get(UNCLAIMED, key))
+    disk.sync()
+    disk.close()
+    reclaim_product("a", [tmp_path / last], tmp_path / "product")
+    assert (tmp_path / "product").read_bytes() == product

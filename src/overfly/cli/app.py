@@ -71,7 +71,7 @@ _LOOKING = "Inspect jobs, runs and contact plans"
 
 _add(app, demo.demo, fleet.up, fleet.run, fleet.simulate, fleet.check, panel=_RUNNING)
 _add(app, study.study, panel=_RUNNING)
-_add(app, backups.backup, backups.restore, backups.accept_loss, panel=_RUNNING)
+_add(app, backups.backup, backups.restore, backups.accept_loss, backups.reclaim, panel=_RUNNING)
 _add(app, order.order, jobs.submit, jobs.list_jobs, jobs.status, panel=_ORDERING)
 _add(app, jobs.wait, jobs.download, jobs.cancel, panel=_ORDERING)
 _add(

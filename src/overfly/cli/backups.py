@@ -115,6 +115,21 @@ def accept_loss(address: FleetAddress, as_json: AsJson = False) -> None:
     )
 
 
+def reclaim(
+    key: Annotated[str, typer.Argument(help="The failed job.")],
+    folders: Annotated[list[Path], typer.Argument(help="Stations' folders, such as DIR/disks/nodes/NAME.")],
+    out: Annotated[Path, typer.Option(help="A new file for the product.")],
+    as_json: AsJson = False,
+) -> None:
+    """Read the product of a job that failed while the stations that had it were silent. The job stays failed."""
+    from overfly.backup.unclaimed import reclaim_product
+
+    reclaim_product(key, folders, out)
+    if as_json:
+        return print_json({"key": key, "file": str(out)})
+    print(f"The product of {key} is in {out}.")
+
+
 def _show_verified(verified: "Backup", as_json: bool) -> None:
     from msgspec.structs import asdict
 

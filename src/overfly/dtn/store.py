@@ -22,7 +22,7 @@ from overfly.model.bundles import Piece, SourceRoute
 from overfly.model.errors import Unreadable
 from overfly.model.messages import Holding, Sighting
 from overfly.model.plan import Output
-from overfly.model.ports import PIECES, SPOOLS, Host, call_next_turn
+from overfly.model.ports import PIECES, SPOOLS, UNCLAIMED, Host, call_next_turn
 
 
 class Held(Struct, array_like=True, eq=False):
@@ -346,6 +346,14 @@ class Store:
         for held in pieces:
             self._unindex(held)
             self._delete(held)
+
+    def put_product_by(self, job: str) -> None:
+        """Release the pieces of a failed job's product, but keep their bytes in the bucket `UNCLAIMED`."""
+        leaving = [held for held in self.of_job(job) if held.piece.is_product]
+        self._log_runs("released", leaving)
+        for held in leaving:
+            key = f"{job}/{held.piece.output.attempt}/{held.piece.index}"
+            self.move_out(held, UNCLAIMED, key, _encode(held.piece))
 
     def release_job(self, job: str) -> None:
         """Release all the pieces of a job that has ended, and delete those that were set aside."""

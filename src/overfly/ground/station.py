@@ -163,6 +163,8 @@ class StationCore(Agent):
         If any belong to its product, first check that two product sites store the product.
 
         A site may have lost its copy since the delivery. If the check fails, all the pieces stay.
+
+        A job may have failed only because this station was silent. So its product is put by for an operator.
         """
         job, delivery = ended.job, ended.delivery
         if delivery is not None:
@@ -171,6 +173,8 @@ class StationCore(Agent):
                 if not await self.products.is_kept_twice(job, delivery):
                     return
                 self._accept_product(job, delivery)
+        elif ended.has_failed:
+            self.store.put_product_by(job)
         self._repeat_s.pop(job, None)
         self.store.release_job(job)
 

@@ -131,6 +131,8 @@ PRODUCTS = "products"
 SPOOLS = "spools"
 PARTS = "parts"
 """Two more buckets hold large outputs: a capture that is being written, and the parts of a product."""
+UNCLAIMED = "unclaimed"
+"""What a station had of the products of failed jobs. Each piece has its `Piece` as its label, and is kept for good."""
 DAMAGE = "damage"
 """After a salvage this bucket has one blob, whose key is the bucket's name and whose label says what was wrong."""
 

@@ -541,7 +541,7 @@ class JobController:
         holders.update(transfer.destination for transfer in plan.transfers)
         working = sorted(filter(state.fleet.is_station, holders)) if state.fleet.ground else ()
         self._actions += (
-            act.SendToStation(station, Ended(record.key, delivery))
+            act.SendToStation(station, Ended(record.key, delivery, record.status == "failed"))
             for station in dict.fromkeys((*self.telemetry.stations, *working))
         )
         told_s = state.now_s

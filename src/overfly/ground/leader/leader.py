@@ -341,7 +341,7 @@ class Leader:
         if (record := await self._registry.record(report.job)) is None:
             await self._strays.reported(report)
         elif record.ended:
-            self._tell(station, msg.Ended(report.job, record.delivery))
+            self._tell(station, msg.Ended(report.job, record.delivery, record.status == "failed"))
 
     def _hear(self, node: str, boot_s: float, at_s: float) -> bool:
         detector = self.state.detector

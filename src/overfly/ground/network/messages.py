@@ -254,6 +254,7 @@ class Resend(_Message, frozen=True):
 class Ended(_Message, frozen=True):
     job: str
     delivery: Delivery | None
+    has_failed: bool = False
 
 
 class Admit(Request, frozen=True):

@@ -390,6 +390,19 @@ def read_labels(folder: Path, bucket: str) -> list[tuple[str, bytes]]:
         raise Unavailable(f"the disk in {folder} cannot be read ({error})") from None
 
 
+def read_data(folder: Path, bucket: str, key: str) -> bytes | None:
+    """Return a synced blob's data from a node's disk, or None if it is absent or cannot be read."""
+    try:
+        with closing(open_from_outside(folder, timeout_s=1)) as db:
+            if (row := _row_at(db, bucket, key)) is None:
+                return None
+            if row.file is not None:
+                return (folder / BLOBS / row.file).read_bytes()
+            return db.execute(f"SELECT CAST(data AS BLOB) {_ONE}", (bucket, key)).fetchone()[0] or b""
+    except (Damaged, OSError, *ERRORS):
+        return None
+
+
 def holds(folder: Path, bucket: str) -> bool:
     """Return whether a disk has anything synced in a bucket. A disk that is locked counts as having something."""
     if not (folder / DATABASE).exists():

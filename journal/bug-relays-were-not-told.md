@@ -32,3 +32,6 @@ that arrival caused no spare, and the piece was alone for 75 minutes after all. 
 remembers when the transfer that brought it was planned, and any loss of its origin since then counts. The label of a stored piece has a new
 last field for that, `relayed_from`, and older labels are read as before. The tests are
 `test_a_piece_that_overtakes_word_of_the_loss_of_its_origin_gets_one_spare` and `test_a_station_sends_a_spare_of_a_relayed_piece_whose_origin_is_lost`.
+
+That field was set only after the label had been written, so a holder that restarted took the relay for the other holder, and ignored word of the
+origin's loss. It is now written with the piece, in the same write. The test is `test_a_holder_that_has_restarted_still_knows_on_which_origin_it_counts`.

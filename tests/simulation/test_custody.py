@@ -124,6 +124,23 @@ def test_a_piece_that_overtakes_word_of_the_loss_of_its_origin_gets_one_spare(
     assert len(stage.holders("a", "cap")) == holders
 
 
+def test_a_holder_that_has_restarted_still_knows_on_which_origin_it_counts(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=20_000), shape="tight")
+    stage.until("booked")
+    stage.run(300)
+    machine, output = stage.world.machines["s-000"], stage.plan("a").tasks[0].output
+    ((piece, data),) = cut(output, b"1", 1, 100, {"cap": 1}, 9e4)
+    source_route = SourceRoute(FAR_ORIGIN, "s-000", (Hop("s-000", 0, 90, 100),), 9010, 90)
+    machine.core.custody.receive(next(iter(machine.core.links.up)), DataBundle(piece, source_route, data, 0))
+    stage.strike("reboot", "s-000", for_s=30)
+    stage.until("kept", node="s-000")
+    machine = stage.world.machines["s-000"]
+    machine.core.forwarder.send = lambda *_: True  # Its reports are lost, so the ground asks for nothing.
+    machine.core.read_control_bundle(encode(Telecommand(lost={FAR_ORIGIN: 95})))
+    stage.run(1200)
+    assert len(stage.holders("a", "cap")) == 2
+
+
 @pytest.mark.parametrize("is_told_first", [True, False])
 def test_a_station_sends_a_spare_of_a_relayed_piece_whose_origin_is_lost(
     tmp_path: Path, is_told_first: bool

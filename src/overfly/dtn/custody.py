@@ -263,7 +263,9 @@ class Custody:
             # A copy of the route makes this a new transit, as any other receipt does.
             onward, detour = replace(reserved), onward
         if is_intact(piece, data) and self._owner.wants(piece.output.job) and self._has_room(data_bundle):
-            held = self._store.take(piece, data, peer, onward, self._links.closes_s(peer))
+            origin = source_route.origin
+            relayed_from = None if origin in (peer, self._host.name) else (origin, source_route.issued_s)
+            held = self._store.take(piece, data, peer, onward, self._links.closes_s(peer), relayed_from)
         if held is None:
             self._links.transmit(peer, CustodySignal(refused=(data_bundle.sequence,)))
             return

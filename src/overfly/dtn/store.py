@@ -208,17 +208,18 @@ class Store:
         source: str,
         source_route: SourceRoute | None = None,
         closes_s: float = math.inf,
+        relayed_from: tuple[str, float] | None = None,
     ) -> Held | None:
         """Write a piece received from `source` to disk, and return its entry in the store.
 
         The piece is kept here unless it has a `source_route` to be forwarded on. `closes_s` is the end of the contact
         that brought it, and sets a deadline for the write. If a new piece misses that deadline, it is discarded and
-        None is returned.
+        None is returned. `relayed_from` is as in `Held`, and is written too, so that it outlasts a restart.
         """
         host = self._host
         by_s = host.store_deadline_s(closes_s)
         is_new = piece.index not in self.pieces(piece.output)
-        held = self._put(piece, data, source_route, source)
+        held = self._put(piece, data, source_route, source, relayed_from)
         self._disk.sync()
         if (now_s := host.now()) <= by_s:
             self._log_runs("stored", [held], t=round(now_s, 3), **{"from": source})
@@ -374,13 +375,21 @@ class Store:
         self.used_mb -= held.piece.size_mb
         self._disk.delete(PIECES, held.key)
 
-    def _put(self, piece: Piece, data: bytes, source_route: SourceRoute | None, source: str = "") -> Held:
+    def _put(
+        self,
+        piece: Piece,
+        data: bytes,
+        source_route: SourceRoute | None,
+        source: str = "",
+        relayed_from: tuple[str, float] | None = None,
+    ) -> Held:
         held = self.pieces(piece.output).get(piece.index)
         if held is None:
             self._serial += 1
             held = Held(str(self._serial), piece, False, [])
             self._index(held)
         held.seen(source, self._host.now())
+        held.relayed_from = relayed_from
         if source_route is None:
             held.resting = True
         else:

@@ -16,3 +16,12 @@ that takes longer than that to cross. It now goes on asking, for up to an hour, 
 
 **What the fix missed.** Requests for the same product shared one turn on the line, but each was sent its own bytes. A site now makes one fetch
 for all its clients that want a part at once (`test_a_product_that_several_clients_want_at_once_crosses_the_line_once`).
+
+A request that joined such a fetch was still answered when that ended, sooner than the line could carry its product: 810 MB in 7.2 s, where the
+line needs 21.6. Each request now takes the part's whole time on the line, counted from when it came
+(`test_a_client_that_joins_a_crossing_is_answered_no_sooner_than_the_line_allows`). The shared fetch runs by itself, so one that raises, or whose first
+caller has gone, holds up no later one (`test_a_download_that_goes_wrong_holds_up_no_later_one`).
+
+**What that cost.** A repeated try gains nothing from the tries before it, so a client whose timeout stays under the line's time never gets the product
+at that site. The Python client makes its timeout four times as long after each round of tries, and so takes longer to notice a site that freezes meanwhile
+(`test_a_client_comes_to_wait_for_as_long_as_the_line_needs_in_one_try`).

@@ -52,6 +52,8 @@ _ALL = Query()
 _WHOLE_TRAIL = TrailQuery(limit=MAX_PER_PAGE)
 _PRODUCT_WAIT_S = 3600
 """How long a site that answers other calls may take to begin sending a product."""
+_PATIENCE_GROWTH = 4
+"""How many times longer each round of tries waits for a product than the last."""
 
 
 class Files(NamedTuple):
@@ -126,7 +128,7 @@ class Client:
         if not (token and token.isascii() and token.isprintable()):
             raise InputError("the token is missing or garbled; copy it from endpoints.json")
         self._urls = [url.rstrip("/") for url in urls]
-        self._retry_for_s = retry_for_s
+        self._retry_for_s, self._timeout_s = retry_for_s, timeout_s
         self._moves = 0
         try:
             trust = ssl.create_default_context(cafile=ca) if ca else True
@@ -410,17 +412,20 @@ class Client:
     ) -> httpx.Response:
         """Ask for a product, or for a `view` that is made from it.
 
-        A site is silent while it fetches the product over a limited line, and a repeated request joins that fetch. So
-        timeouts end the tries only if no site answers for the job either.
+        A site is silent while it fetches the product over a limited line, and each try takes all of the time that the
+        line needs. So the tries wait ever longer, and timeouts end them only if no site answers for the job either.
         """
-        give_up_s = time.monotonic() + _PRODUCT_WAIT_S
+        give_up_s, read_s = time.monotonic() + _PRODUCT_WAIT_S, self._timeout_s
         while True:
             try:
-                return self._call("GET", f"{_path(key)}/{view}", stream=stream, headers=headers)
+                return self._call(
+                    "GET", f"{_path(key)}/{view}", stream=stream, headers=headers, read_s=read_s
+                )
             except NoAnswer as error:
                 if not isinstance(error.__cause__, httpx.ReadTimeout) or time.monotonic() > give_up_s:
                     raise
             self.status(key)
+            read_s = min(_PATIENCE_GROWTH * read_s, _PRODUCT_WAIT_S)
 
     def _delete(self, path: str, action: Action, subject: str, detail: str = "") -> None:
         """Delete something. After a try without an answer, a 404 is a success if the trail has that deletion."""
@@ -454,13 +459,15 @@ class Client:
         *,
         stream: bool = False,
         headers: Mapping[str, str] | None = None,
+        read_s: float | None = None,
     ) -> httpx.Response:
         """Send a request to one site after another until one answers, and return the response.
 
         A 4xx response, other than 416, raises the matching error. `NoAnswer` is raised if no site answers within
-        `retry_for_s`.
+        `retry_for_s`. A site that has taken the request may be silent for `read_s`, or else for `timeout_s`.
         """
         give_up_s = time.monotonic() + self._retry_for_s
+        timeout = httpx.Timeout(self._timeout_s, read=read_s or self._timeout_s)
         headers = {"Content-Type": "application/json"} if body else headers
         pause_s = 0.05
         cause: Exception | None
@@ -468,7 +475,7 @@ class Client:
             for _ in self._urls:
                 try:
                     request = self._http.build_request(
-                        method, self._urls[0] + path, content=body, headers=headers
+                        method, self._urls[0] + path, content=body, headers=headers, timeout=timeout
                     )
                     response = self._http.send(request, stream=stream)
                     if not response.is_success:

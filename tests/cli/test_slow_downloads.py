@@ -37,3 +37,24 @@ def test_a_client_of_one_site_waits_for_a_product_while_that_site_answers_other_
                 client.fetch_product("a", tmp_path / "a.tif")
         else:
             assert client.fetch_product("a", tmp_path / "a.tif").read_bytes() == PRODUCT
+
+
+def test_a_client_comes_to_wait_for_as_long_as_the_line_needs_in_one_try(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    waits_s = []
+
+    def send(_: httpx.Client, request: httpx.Request, **how: object) -> httpx.Response:
+        if not request.url.path.endswith("/product"):
+            assert request.extensions["timeout"]["read"] == 10
+            return httpx.Response(200, content=msgspec.json.encode(RECORD), request=request)
+        waits_s.append(request.extensions["timeout"]["read"])
+        assert len(waits_s) < 10
+        if waits_s[-1] < 161:
+            raise httpx.ReadTimeout("timed out")
+        return httpx.Response(200, content=PRODUCT, request=request)
+
+    monkeypatch.setattr(httpx.Client, "send", send)
+    with Client(["http://site"], "token", retry_for_s=0) as client:
+        assert client.fetch_product("a", tmp_path / "a.tif").read_bytes() == PRODUCT
+    assert waits_s[0] == 10

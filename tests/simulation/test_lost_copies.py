@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from overfly.ground.network import messages as msg
+from overfly.ground.network.calls import Calls
 from overfly.model import fleet
 from overfly.model.future import spawn
 from overfly.simulation.machine import Machine
@@ -170,6 +171,40 @@ def test_a_product_that_several_clients_want_at_once_crosses_the_line_once(
     fetches = [spawn(fetcher.for_client("a", delivery, 0)) for _ in range(3)]
     stage.run(600)
     assert all(fetch.result() for fetch in fetches) and sent == [site]
+
+
+def test_a_client_that_joins_a_crossing_is_answered_no_sooner_than_the_line_allows(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, job("a", ("cap", "capture")), shape="ground-slow-lines")
+    stage.until("archived")
+    stage.run(HOUR_S)
+    site = next(site for site in stage.world.fleet.sites if not products_at(stage, site))
+    spawn(stage.world.machines[site].core.products.fetcher.for_client("a", stage.record("a").delivery, 0))
+    stage.run(100)
+    asked_s = stage.now_s
+    assert stage.ask(site, "product", "a").code == 200
+    assert math.isclose(stage.now_s - asked_s, stage.world.fleet.line_s(1200), abs_tol=5)
+
+
+@pytest.mark.parametrize("mishap", ["raises", "is abandoned"])
+def test_a_download_that_goes_wrong_holds_up_no_later_one(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, mishap: str
+) -> None:
+    stage = Stage(tmp_path, job("a", ("cap", "capture")), shape="ground-slow-lines")
+    stage.until("archived")
+    stage.run(HOUR_S)
+    site = next(site for site in stage.world.fleet.sites if not products_at(stage, site))
+    fetcher, delivery = stage.world.machines[site].core.products.fetcher, stage.record("a").delivery
+    first = fetcher.for_client("a", delivery, 0)
+    if mishap == "raises":
+        with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
+            patch.setattr(Calls, "ask_for_data", lambda *_: 1 / 0)
+            spawn(first)
+    else:
+        first.send(None)
+        first.close()
+    later = spawn(fetcher.for_client("a", delivery, 0))
+    stage.run(600)
+    assert later.done and later.result()
 
 
 def test_the_check_asks_for_no_second_copy_while_there_is_no_second_site(tmp_path: Path) -> None:

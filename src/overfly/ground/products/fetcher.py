@@ -17,9 +17,9 @@ from overfly.ground.network.messages import Fetch, Purpose
 from overfly.ground.products.large_transfer import PIECE_WALL_S
 from overfly.ground.products.shelf import matches, parts_of
 from overfly.model.fleet import Fleet
-from overfly.model.future import Future
+from overfly.model.future import Future, spawn
 from overfly.model.job import Delivery
-from overfly.model.ports import Host, call_next_turn
+from overfly.model.ports import Host, call_next_turn, sleep
 
 FETCH_WALL_S = 2.0
 """How long a fetch of a small product may stand still."""
@@ -58,12 +58,17 @@ class Fetcher:
         return bool(self._fleet.ground and self._coming_mb) and self._host.now() > self._due_s + patience_s
 
     async def for_client(self, key: str, delivery: Delivery, part: int) -> Fetched | None:
-        """Fetch a part that is not to be kept. Concurrent calls share one fetch, so that it crosses the line once."""
-        if (shared := self._for_clients.get(name := (key, delivery.sha256, part))) is not None:
-            return await shared
-        self._for_clients[name] = Future()
-        fetched = await self._ask_sites(key, delivery, part, "client")
-        self._for_clients.pop(name).resolve(fetched)
+        """Fetch a part that is not to be kept.
+
+        Concurrent calls share one fetch, so that it crosses the line once. Each still takes the part's time on the
+        line, so that no download is quicker than the line for having come in the wake of another.
+        """
+        crossed_s = self._host.now() + self._fleet.line_s(delivery.part_mb)
+        if (shared := self._for_clients.get(name := (key, delivery.sha256, part))) is None:
+            shared = self._for_clients[name] = Future()
+            spawn(self._fetch_shared(key, delivery, part))
+        if (fetched := await shared) and (early_s := crossed_s - self._host.now()) > 0:
+            await sleep(self._host, early_s)
         return fetched
 
     async def to_keep(self, key: str, delivery: Delivery, part: int) -> Fetched | None:
@@ -106,6 +111,18 @@ class Fetcher:
             is_new_repair = now_s > self._ended_s + policy.repair_patience_s
             from_s = now_s if is_new_repair else min(now_s, max(self._due_s, now_s - policy.repair_arrears_s))
             self._due_s = from_s + self._fleet.line_s(delivery.part_mb) / policy.repair_share
+
+    async def _fetch_shared(self, key: str, delivery: Delivery, part: int) -> None:
+        """Answer all who wait for a part, also if the first of them has gone, or the fetch raises."""
+        name = key, delivery.sha256, part
+        try:
+            fetched = await self._ask_sites(key, delivery, part, "client")
+        except (
+            Exception
+        ):  # With `finally`, the garbage collector could wake the callers at a node that has stopped.
+            self._for_clients.pop(name).resolve(None)
+            raise
+        self._for_clients.pop(name).resolve(fetched)
 
     async def _ask_sites(self, key: str, delivery: Delivery, part: int, purpose: Purpose) -> Fetched | None:
         still_wall_s, by_s = PIECE_WALL_S if delivery.parts else FETCH_WALL_S, math.inf

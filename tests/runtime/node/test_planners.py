@@ -1,6 +1,7 @@
 """Real worker processes, around a planner whose every answer shows what its replica holds."""
 
 import asyncio
+import math
 import os
 import signal
 from collections.abc import Awaitable, Callable
@@ -145,7 +146,11 @@ def test_a_request_whose_worker_stands_still_without_being_stopped_goes_to_anoth
 
     async def scenario(pool: PlannerPool) -> None:
         answer = pool.plan(request(str(tmp_path / "asked"), progress=progress))
+        # Until it has begun to wait, a worker that is only starved would look still too.
+        while not (tmp_path / "asked").exists():
+            await asyncio.sleep(0.01)
+        monkeypatch.setattr(planners, "STILL_WALL_S", 0.5)
         assert (await awaited(answer)).answer == Refusal("")
 
-    monkeypatch.setattr(planners, "STILL_WALL_S", 0.5)
+    monkeypatch.setattr(planners, "STILL_WALL_S", math.inf)
     with_pool(1, scenario)

@@ -54,6 +54,7 @@ def _on_any_machine(monkeypatch: pytest.MonkeyPatch) -> None:
     """A request that lies unread because the test's machine is busy does not count as given up."""
     monkeypatch.setattr("overfly.api.waiting.CLIENT_LISTENS_WALL_S", 3600)
     monkeypatch.setattr("overfly.api.relay.UNREAD_WALL_S", 3600)
+    monkeypatch.setattr("overfly.api.waiting.QUIET_WALL_S", 3600)
 
 
 def with_api(scenario: Callable[[EchoService, aiohttp.ClientSession, str], Awaitable[None]]) -> None:
@@ -226,6 +227,40 @@ def test_the_site_can_find_out_whether_a_client_is_still_waiting() -> None:
         answer.resolve(Answer(503))
 
     with_api(scenario)
+
+
+def is_waited_for_after(monkeypatch: pytest.MonkeyPatch, *limits: str) -> bool:
+    """A pause that outlasts `limits` begins just after a change was read, and the client's goodbye is lost."""
+    answers: list[bool] = []
+
+    async def scenario(service: EchoService, _: aiohttp.ClientSession, url: str) -> None:
+        asked, answer = asyncio.Queue[IsWaiting](), Future[Answer]()
+        service.cancel = lambda key, who, is_waiting: asked.put_nowait(is_waiting) or answer
+        with socket.create_connection((LOOPBACK, int(url.rpartition(":")[2]))) as client:
+            client.sendall(
+                b"DELETE /v1/jobs/k HTTP/1.1\r\nHost: site\r\nAuthorization: Bearer secret\r\n\r\n"
+            )
+            is_waiting = await asked.get()
+            for limit in limits:
+                monkeypatch.setattr(limit, -1)
+            answers.append(await awaited(spawn(is_waiting())))
+        answer.resolve(Answer(503))
+
+    with_api(scenario)
+    return answers[0]
+
+
+def test_a_change_that_is_held_up_just_after_it_was_read_counts_as_given_up(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    assert not is_waited_for_after(monkeypatch, "overfly.api.waiting.QUIET_WALL_S")
+
+
+@pytest.mark.xfail(reason="a site cannot know how long a client waits", raises=AssertionError, strict=True)
+def test_a_change_is_given_up_with_an_impatient_client_whose_goodbye_is_lost(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    assert not is_waited_for_after(monkeypatch, "overfly.api.waiting.CLIENT_LISTENS_WALL_S")
 
 
 def test_a_change_that_lay_unread_goes_no_further(monkeypatch: pytest.MonkeyPatch) -> None:

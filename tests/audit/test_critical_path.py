@@ -1,5 +1,7 @@
 from itertools import pairwise
 
+import pytest
+
 from overfly.audit.critical_path import critical_path, time_spent_s
 from overfly.audit.job_log import gather_job_logs
 from overfly.audit.record import read_record
@@ -70,6 +72,19 @@ def test_a_new_plan_for_another_satellite_is_not_repair(draft):
 def test_data_that_waits_for_new_commands_is_under_repair(draft):
     replan(draft, 280, WORKER, 301)
     assert spent(draft) == PLAIN | {"repair": 66, "downlink": 24}
+
+
+@pytest.mark.xfail(
+    reason="a record does not say whether a new plan changed a waiting step",
+    raises=AssertionError,
+    strict=True,
+)
+def test_a_step_that_waits_for_a_busy_processor_is_not_under_repair_though_a_new_command_comes(draft):
+    draft.output(210, WORKER, "computed", "mask", job="other", start=190, inputs={"cap": 1})
+    replan(draft, 190, WORKER, 209)
+    record = read_record(draft.write())
+    log = next(log for log in gather_job_logs(record) if log.job)
+    assert time_spent_s(critical_path(log, record.fleet)) == PLAIN
 
 
 def test_a_first_plan_s_slow_command_is_no_repair_whatever_its_revision(draft):

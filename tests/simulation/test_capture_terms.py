@@ -75,6 +75,22 @@ def test_an_outage_is_logged_if_it_has_put_a_start_off_until_the_next_morning(
     assert stage.keeps_every_promise().figures["delivered"] == 1
 
 
+@pytest.mark.xfail(
+    reason="a waiting job's setback is not saved until its record next changes",
+    raises=AssertionError,
+    strict=True,
+)
+def test_a_new_leader_does_not_log_again_that_a_start_was_put_off(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, asking(chain(lon=-126, start="when_possible"), min_sun_elevation_deg=10))
+    stage.run(SUBMITTED_S - 1)
+    stage.strike("reboot", *stage.world.fleet.sites, for_s=900)
+    stage.until("booked")
+    stage.run(1800)
+    stage.strike("reboot", stage.leader(), for_s=300)
+    stage.run(1800)
+    assert len(stage.all("failure", kind="admission_held_up", jobs=["a"])) == 1
+
+
 def test_a_simulation_waits_for_a_job_whose_start_an_outage_has_put_off(tmp_path: Path) -> None:
     stage = Stage(tmp_path, asking(chain(lon=-126, start="when_possible"), min_sun_elevation_deg=10))
     outage = [Fault(SUBMITTED_S - 1, "reboot", site, for_s=900) for site in stage.world.fleet.sites]

@@ -20,6 +20,7 @@ from uvicorn.server import ServerState
 
 from overfly.api.access import ON_TOKEN
 from overfly.api.replies import BODY_BYTES, PART_BYTES, TOO_LARGE, in_parts
+from overfly.api.stapi import PREFIX as STAPI_PREFIX
 from overfly.api.waiting import IS_WAITING, watch
 from overfly.security.connections import ConnectionLimit, accept_for_ever, within_files
 from overfly.security.identity import HANDSHAKE_WALL_S, Identity
@@ -77,7 +78,8 @@ async def serve(
 
         async def answer(scope: Scope, receive: Receive, send: Send) -> None:
             try:
-                more = {ON_TOKEN: on_token, IS_WAITING: watch(sock)}
+                is_waiting = watch(sock, may_take_long=scope["path"].startswith(STAPI_PREFIX))
+                more = {ON_TOKEN: on_token, IS_WAITING: is_waiting}
                 await api({**scope, **more}, receive, partial(connection.send_in_parts, send))
             except Exception as error:
                 on_bug(error)

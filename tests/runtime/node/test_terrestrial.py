@@ -1,8 +1,10 @@
 import asyncio
 from contextlib import ExitStack
 
+import pytest
 import uvloop
 
+from overfly.aio.frames import LENGTH_BYTES
 from overfly.runtime.layout import lay_out_locally
 from overfly.runtime.node.terrestrial import Terrestrial
 from tests.credentials import identity_of
@@ -54,3 +56,17 @@ def test_short_messages_and_long_ones_each_arrive_in_order_unless_the_peer_is_do
 
     with ExitStack() as held:
         uvloop.run(asyncio.wait_for(scenario(held), 60))
+
+
+@pytest.mark.xfail(reason="what a member sends is not rationed", raises=AssertionError, strict=True)
+def test_a_station_does_not_gather_a_message_of_four_gigabytes() -> None:
+    async def scenario() -> int:
+        addresses = dict.fromkeys(("oregon", "svalbard"), ("", 0))
+        oregon = Terrestrial("oregon", addresses, lambda a, b: False, identity_of("oregon"))
+        reader = asyncio.StreamReader()
+        reader.feed_data((2**32 - 1).to_bytes(LENGTH_BYTES) + bytes(1_000_000))
+        reader.feed_eof()
+        await oregon._next_message("svalbard", reader)
+        return oregon.long_bytes["svalbard"]
+
+    assert uvloop.run(scenario()) == 0

@@ -45,3 +45,34 @@ def test_steps_that_outlast_the_deadline_are_blamed_themselves(size_mb: float) -
     ops = small().ops | {"orthorectify": replace(small().ops["orthorectify"], mb_per_s=0.02)}
     refusal = Bench(replace(small(), ops=ops)).submit(tiled("a", 1, size_mb=size_mb))
     assert "even idle processors" in refusal.reason
+
+
+def with_one_short_tier() -> Bench:
+    search = replace(small().policy.search, horizons_s=(1,))
+    return Bench(replace(small(), policy=replace(small().policy, search=search)))
+
+
+def test_a_search_that_the_policy_ends_early_does_not_blame_the_deadline() -> None:
+    job = tiled("a", 4, size_mb=30_000, hours=31, lat=20, lon=150)
+    assert isinstance(Bench().submit(job), Plan)
+    reason = with_one_short_tier().submit(job).reason
+    assert reason.startswith("the fleet's `search.horizons_s` allows") and "30 hours" not in reason
+
+
+@pytest.mark.xfail(reason="A refusal for storage does not say where the search ended.", strict=True)
+def test_a_search_that_the_policy_ends_early_does_not_blame_storage_alone() -> None:
+    job = tiled("a", 4, size_mb=30_000, hours=31)
+    assert isinstance(Bench().submit(job), Plan)
+    answer = with_one_short_tier().submit(job)
+    assert isinstance(answer, Plan) or "`search.horizons_s`" in answer.reason
+
+
+@pytest.mark.xfail(reason="With one tier, the longer deadline leads to a slower plan.", strict=True)
+def test_a_suggested_deadline_is_accepted_by_a_search_with_one_tier() -> None:
+    job = tiled("j", 6, lat=14.738300781932722, lon=-18.275893023907372, size_mb=3000)
+
+    def ask(deadline_s: float) -> Plan | Refusal:
+        request = PlanRequest(replace(job, deadline_s=deadline_s), 942.74, 942.74, 942.74 + deadline_s)
+        return with_one_short_tier().ask(request)
+
+    assert isinstance(ask(ask(1080).earliest_deadline_s), Plan)

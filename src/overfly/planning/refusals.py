@@ -186,6 +186,12 @@ def for_long_steps(reason: str, least_s: float, first_access_s: float, allowed_s
     return reason
 
 
+def for_short_search(reason: str, searched_s: float) -> str:
+    """Return `reason` as it applies if the policy ended the search before the deadline."""
+    limit = f"the fleet's `search.horizons_s` allows this job only its first {searched_s:,.0f} s"
+    return f"{limit}, and within those {reason.removesuffix(' before the deadline')}"
+
+
 def too_slow(parts: Breakdown, barred_s: float, first_access_s: float, shortages: Ints) -> str:
     """Return the reason why a plan is late, which is the cause of the longest delay in `parts`.
 

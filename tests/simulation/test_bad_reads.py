@@ -6,12 +6,12 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from overfly.dtn.store import UNREADABLE_WALL_S
-from overfly.ground.network.messages import Fetch, ReplicateProduct
+from overfly.dtn.store import UNREADABLE_WALL_S, cut
+from overfly.ground.network.messages import Ended, Fetch, ReplicateProduct
 from overfly.ground.products import sweep
 from overfly.model import fleet
 from overfly.model.errors import Unreadable
-from overfly.model.ports import PARTS, PIECES, PRODUCTS
+from overfly.model.ports import PARTS, PIECES, PRODUCTS, UNCLAIMED
 from overfly.simulation.disk import MemoryDisk
 from tests.simulation.stage import Stage, chain, early_and_late_capture, job
 from tests.simulation.test_readiness import until_ready
@@ -190,3 +190,20 @@ def test_a_piece_that_can_be_read_again_is_not_logged_as_made_by_its_holder(
     failing.clear()
     stage.run(HOUR_S)
     assert {event["node"] for event in stage.all("stored", step="cap", **{"from": None})} == {camera}
+
+
+def test_a_piece_of_a_failed_product_that_cannot_be_read_just_then_is_kept_too(
+    tmp_path: Path, failing: list
+) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=20_000))
+    stage.until("booked")
+    machine = stage.world.machines[stage.world.fleet.stations[-1].name]
+    ((piece, data),) = cut(stage.plan("a").tasks[-1].output, b"1", 1, 100, {}, 9e4, is_product=True)
+    held = machine.core.store.take(piece, data, "s-000")
+    failing.append(lambda _, bucket, key: bucket == PIECES)
+    machine.core.store.read(held)
+    stage.until("released", why="corrupt")
+    machine.core.handle(Ended("a", None, has_failed=True))
+    failing.clear()
+    assert [machine.disk.get(UNCLAIMED, key) for key, _ in machine.disk.labels(UNCLAIMED)] == [data]
+    assert machine.core.store.used_mb == 0

@@ -1,5 +1,6 @@
 """Puts a failed job's product together again, from the pieces that stations have put by."""
 
+import os
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -59,6 +60,8 @@ def _write(parts: Iterable[bytes | None], path: Path) -> None:
                 if part is None:
                     raise NotFound("A piece of the product could not be read just now. Try again.")
                 file.write(part)
+            file.flush()
+            os.fsync(file.fileno())
     except BaseException:
         path.unlink()
         raise

@@ -352,9 +352,13 @@ class Store:
         """Release the pieces of a failed job's product, but keep their bytes in the bucket `UNCLAIMED`."""
         leaving = [held for held in self.of_job(job) if held.piece.is_product]
         self._log_runs("released", leaving)
-        for held in leaving:
+        aside = [held for held in self._aside.values() if held.job == job and held.piece.is_product]
+        for held in (*aside, *leaving):  # A good copy takes the place of one that could not be read.
             key = f"{job}/{held.piece.output.attempt}/{held.piece.index}"
-            self.move_out(held, UNCLAIMED, key, _encode(held.piece))
+            self._disk.move(PIECES, held.key, UNCLAIMED, key, _encode(held.piece))
+        self.remove(leaving)
+        for held in aside:
+            self._delete(self._aside.pop((held.piece.output, held.piece.index)))
 
     def release_job(self, job: str) -> None:
         """Release all the pieces of a job that has ended, and delete those that were set aside."""

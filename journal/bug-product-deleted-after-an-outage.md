@@ -16,14 +16,14 @@ hour if a station is silent. Meanwhile the leader reviews the plan, and logs wha
 **Cost.** A hopeless job may fail up to an hour later than it did, if the leader has just changed and a station is down.
 
 **An hour was not enough.** The product landed while no site led, and what was in orbit expired. When a leader was back, the three stations that had the
-product were down for three hours, and the job failed after one. `ground/jobs/landings.py` now knows where a product may have landed. While two
-stations that may have it are silent, its job is kept for up to a week after its deadline (`absent_holders_s`), and with one for its full four hours.
-A station that returns has time to report. The test is `test_a_product_outlasts_the_silence_of_all_the_stations_that_have_it`. The cost is that a hopeless
-job stays under way for that week if it loses two such stations for good, unless it is cancelled.
+product were down for three hours, and the job failed after one. `ground/jobs/landings.py` now knows where a product may have landed. While a
+station that may have it is silent, its job is kept for its full four hours. A station that returns has time to report.
 
-That breaks the promise of an end within four hours, and needs only the loss of the leader and of the station of the downlink: the new leader cannot know that
-the product was never made. One such simulated job failed after 168 hours, with about 6,200 `failure` events in the log and a reason that speaks of four hours.
-The wait stays, since a lost product is worse (`test_a_job_whose_product_was_never_made_ends_in_time_though_two_stations_are_gone`, expected to fail).
+**A week was too much.** For a while, a job was kept for a week if two such stations were silent. That broke the promise of an end within four hours, and
+needed only the loss of the leader and of the station of the downlink: the new leader cannot know that the product was never made. One such simulated job
+failed after 168 hours, with about 6,200 `failure` events in the log. The week went once the bytes outlasted the job, as told below
+(`test_a_job_whose_product_was_never_made_ends_in_time_though_two_stations_are_gone`). The cost is that the job above now fails, where the week had it
+delivered. Each of its stations keeps the whole product (`test_a_product_outlasts_the_silence_of_all_the_stations_that_have_it`).
 
 **What is left.** No wait can both end and outlast every silence. A job must end when a station is lost for good, and until the station is back the leader
 sees just the same as if it were. So a job whose product's last holder is silent for longer than these bounds fails.
@@ -31,5 +31,7 @@ sees just the same as if it were. So a job whose product's last holder is silent
 **The bytes stay.** `Ended` now says whether the job has failed. If so, a station moves its pieces of the product to a bucket of their own, and
 `overfly reclaim` puts them together from one or more stations' folders. The test is
 `test_a_station_that_was_silent_for_too_long_keeps_the_product_of_the_failed_job`. The cost is one more field in that message, and disk that is never freed.
+Pieces that were set aside as unreadable just then were still deleted, and are now kept too
+(`test_a_piece_of_a_failed_product_that_cannot_be_read_just_then_is_kept_too`). `reclaim` syncs its file, since the station's folder may be deleted next.
 
 The story of the planted bug "write without the fence" needed a woken leader that gives its job up at once. It now turns the wait off, so that the fence alone is tested.

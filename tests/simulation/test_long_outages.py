@@ -41,6 +41,17 @@ def cut_off(stage: Stage, kind: Kind, stations: list[str], for_s: float) -> None
         stage.strike(kind, *stations, for_s=for_s)
 
 
+def reclaimed(stage: Stage, station: str, folder: Path) -> bytes:
+    """Return what `overfly reclaim` reads of job `a` from a copy of the station's disk."""
+    simulated, disk = stage.world.machines[station].disk, SqliteDisk(folder / station)
+    for key, label in simulated.labels(UNCLAIMED):
+        disk.put(UNCLAIMED, key, label, simulated.get(UNCLAIMED, key))
+    disk.sync()
+    disk.close()
+    reclaim_product("a", [folder / station], folder / f"{station}.product")
+    return (folder / f"{station}.product").read_bytes()
+
+
 @pytest.mark.parametrize("kind", ["reboot", "pause", "isolate"])
 def test_a_product_outlasts_the_silence_of_all_the_stations_that_have_it(tmp_path: Path, kind: Kind) -> None:
     """It lands while no site leads, and all that was in orbit has expired by the time that one does."""
@@ -51,18 +62,15 @@ def test_a_product_outlasts_the_silence_of_all_the_stations_that_have_it(tmp_pat
     stage.strike("pause", *(site for site in sites if site not in keepers), for_s=8 * HOUR_S)
     stage.run(8 * HOUR_S - 60)
     stations = (station.name for station in stage.world.fleet.stations)
-    cut_off(stage, kind, [name for name in stations if machines[name].core.store.of_job("a")], 3 * HOUR_S)
-    stage.run(2 * HOUR_S)
-    assert stage.ground_control.state.is_in_touch and not stage.record("a").ended
+    holders = [name for name in stations if machines[name].core.store.of_job("a")]
+    store = machines[holders[0]].core.store
+    product = store.read_whole(next(held.piece.output for held in store.of_job("a") if held.piece.is_product))
+    cut_off(stage, kind, holders, 3 * HOUR_S)
     stage.keeps_every_promise()
-    assert stage.record("a").status == "delivered"
+    assert stage.record("a").status == "failed"
+    assert len(holders) >= 2 and all(reclaimed(stage, name, tmp_path) == product for name in holders)
 
 
-@pytest.mark.xfail(
-    reason="a new leader cannot tell that the silent stations never had the product",
-    raises=AssertionError,
-    strict=True,
-)
 def test_a_job_whose_product_was_never_made_ends_in_time_though_two_stations_are_gone(tmp_path: Path) -> None:
     job = chain(deadline_s=HOUR_S)
     job["steps"][0] |= {"window": ["2027-01-04T00:00:00Z", "2027-01-04T00:10:00Z"]}
@@ -94,10 +102,4 @@ def test_a_station_that_was_silent_for_too_long_keeps_the_product_of_the_failed_
     stage.strike("dropout", *(name for name in holders if name != last), for_s=120)
     stage.keeps_every_promise()
     assert stage.record("a").status == "failed"
-    disk = SqliteDisk(tmp_path / last)
-    for key, label in machines[last].disk.labels(UNCLAIMED):
-        disk.put(UNCLAIMED, key, label, machines[last].disk.get(UNCLAIMED, key))
-    disk.sync()
-    disk.close()
-    reclaim_product("a", [tmp_path / last], tmp_path / "product")
-    assert (tmp_path / "product").read_bytes() == product
+    assert reclaimed(stage, last, tmp_path) == product

@@ -99,10 +99,10 @@ def made_and_then_lost_from_orbit() -> Transcript:
         ((), POLICY.keep_trying_s),
         ((SITE,), POLICY.keep_trying_s),
         ((STATION,), POLICY.grace_s),
-        ((STATION, SITE), POLICY.absent_holders_s),
+        ((STATION, SITE), POLICY.grace_s),
     ],
 )
-def test_only_a_product_that_two_silent_stations_may_have_keeps_its_job_beyond_the_grace(
+def test_a_product_that_silent_stations_may_have_keeps_its_job_for_the_grace_and_no_longer(
     silent: tuple[str, ...], wait_s: float
 ) -> None:
     failed_s = while_silent(made_and_then_lost_from_orbit(), silent)
@@ -116,8 +116,9 @@ def test_a_job_whose_product_was_never_made_waits_for_no_station() -> None:
 
 def test_a_station_that_is_back_has_time_to_report_the_product() -> None:
     job = made_and_then_lost_from_orbit()
-    assert while_silent(job, (STATION, SITE), until_s=TOO_LATE_S) is None
-    assert "save failed" not in job.timer_fires()
+    last_s = RECORD.due_s + POLICY.grace_s
+    assert while_silent(job, (STATION, SITE), until_s=last_s) is None
+    assert while_silent(job, (), until_s=last_s + 1) is None and job.clock.now_s >= last_s
     job.on(job.received(STATION, DELIVERY))
     assert job.on(job.received(SITE, DELIVERY)) == ["save delivered"]
 

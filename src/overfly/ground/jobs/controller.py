@@ -348,7 +348,7 @@ class JobController:
             self._enter(State.PLANNING, decision)
 
     def _give_up(self, decision: GiveUp) -> None:
-        """Fail the job, unless its product may be on the ground. The stations would delete that."""
+        """Fail the job, unless its product may be on the ground, and so could still be delivered."""
         if self.telemetry.is_product_on_ground(self._fleet_state):
             return self._evaluate()
         if self._fleet_state.now_s < (sure_s := self._sure_s()):

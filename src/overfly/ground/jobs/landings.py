@@ -1,14 +1,13 @@
-"""Tells until when a job's product may be on the ground unheard of. The stations would delete it if the job failed.
+"""Tells until when a job's product may be on the ground unheard of. A job that fails is never delivered.
 
 A station that is silent cannot be told from one that is gone for good, and every job must end. So each wait has a
-bound, which is longer the more there is to lose:
+bound. A station that comes back after that keeps the product for an operator.
 
 | what is known | the job is not given up until |
 |---|---|
 | the leader is new, or has been out of touch | it has listened to the stations: see `FleetState.informed_s` |
 | the product was whole on the ground | `absent_station_s` after that |
 | a station at which it may have landed is silent | `grace_s` after the deadline, as for any job |
-| so is a second one, or a control site: the two may have its only copies | `absent_holders_s` after the deadline |
 """
 
 import math
@@ -46,12 +45,11 @@ class Landings:
         before, self._awaited = self._awaited, self._silent_holders(record, live)
         if before - self._awaited:  # A station's heartbeat comes before its report.
             self._returned_s = state.now_s
-        wait_s = policy.absent_holders_s if len(self._awaited) >= 2 else policy.grace_s
         return max(
             state.informed_s,
             self._on_ground_s + policy.absent_station_s,
             self._returned_s + state.wall(policy.listen_wall_s),
-            record.due_s + wait_s if self._awaited else -math.inf,
+            record.due_s + policy.grace_s if self._awaited else -math.inf,
         )
 
     def _silent_holders(self, record: JobRecord, live: LiveJob) -> set[str]:

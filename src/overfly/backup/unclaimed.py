@@ -11,7 +11,7 @@ from msgspec import msgpack
 from overfly.dtn.store import is_intact
 from overfly.model.bundles import Piece
 from overfly.model.errors import InputError, NotFound, Unavailable
-from overfly.model.plan import Output
+from overfly.model.plan import REVISIONS_PER_JOB, Output
 from overfly.model.ports import UNCLAIMED
 from overfly.runtime.node.disk import read_data, read_labels
 
@@ -27,8 +27,12 @@ def reclaim_product(job: str, folders: Iterable[Path], path: Path) -> None:
     attempts: dict[Output, list[_Copy]] = defaultdict(list)
     for copy in (copy for folder in folders for copy in _copies_in(folder) if copy.piece.output.job == job):
         attempts[copy.piece.output].append(copy)
+    # After an accepted loss, much lower attempts are those of a forgotten job that had the same key.
+    latest_job = max((output.attempt // REVISIONS_PER_JOB for output in attempts), default=0)
     for output in sorted(attempts, key=lambda output: -output.attempt):
-        if all(part is not None for part in _parts(attempts[output])):
+        if output.attempt // REVISIONS_PER_JOB == latest_job and all(
+            part is not None for part in _parts(attempts[output])
+        ):
             return _write(_parts(attempts[output]), path)
     found = "only part" if attempts else "nothing"
     raise NotFound(f"These folders have {found} of a product of {job}. Name other stations' folders too.")

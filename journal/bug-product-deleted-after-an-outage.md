@@ -31,7 +31,7 @@ sees just the same as if it were. So a job whose product's last holder is silent
 **The bytes stay.** `Ended` now says whether the job has failed. If so, a station moves its pieces of the product to a bucket of their own, and
 `overfly reclaim` puts them together from one or more stations' folders. The test is
 `test_a_station_that_was_silent_for_too_long_keeps_the_product_of_the_failed_job`. The cost is one more field in that message, and disk that is never freed.
-Pieces that were set aside as unreadable just then were still deleted, and are now kept too
+Pieces that were set aside as unreadable were still deleted, then or once they had expired, and are now kept too
 (`test_a_piece_of_a_failed_product_that_cannot_be_read_just_then_is_kept_too`). `reclaim` syncs its file, since the station's folder may be deleted next.
 It also fell back on the product of a forgotten job with the same key, when the later job's was not whole. It now refuses
 (`test_the_product_of_a_forgotten_job_does_not_stand_in_for_that_of_a_later_one_with_its_key`). With no piece of the later job, it cannot tell.

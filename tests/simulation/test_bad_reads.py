@@ -192,17 +192,19 @@ def test_a_piece_that_can_be_read_again_is_not_logged_as_made_by_its_holder(
     assert {event["node"] for event in stage.all("stored", step="cap", **{"from": None})} == {camera}
 
 
+@pytest.mark.parametrize("expires_s", [9e4, 600])
 def test_a_piece_of_a_failed_product_that_cannot_be_read_just_then_is_kept_too(
-    tmp_path: Path, failing: list
+    tmp_path: Path, failing: list, expires_s: float
 ) -> None:
     stage = Stage(tmp_path, chain(not_before_s=20_000))
     stage.until("booked")
     machine = stage.world.machines[stage.world.fleet.stations[-1].name]
-    ((piece, data),) = cut(stage.plan("a").tasks[-1].output, b"1", 1, 100, {}, 9e4, is_product=True)
+    ((piece, data),) = cut(stage.plan("a").tasks[-1].output, b"1", 1, 100, {}, expires_s, is_product=True)
     held = machine.core.store.take(piece, data, "s-000")
     failing.append(lambda _, bucket, key: bucket == PIECES)
     machine.core.store.read(held)
     stage.until("released", why="corrupt")
+    stage.run(2 * HOUR_S)
     machine.core.handle(Ended("a", None, has_failed=True))
     failing.clear()
     assert [machine.disk.get(UNCLAIMED, key) for key, _ in machine.disk.labels(UNCLAIMED)] == [data]

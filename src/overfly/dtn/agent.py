@@ -30,7 +30,13 @@ class Agent(CustodyOwner):
         self.router = Router(fleet, contacts)
         self.bookings = Bookings(host, fleet, contacts.bookable_antennas.get(host.name, 1))
         self.links = Links(host, self.router, self.bookings)
-        self.store = Store(host, self._report_corrupt_piece, self.readable_again, self._piece_is_back)
+        self.store = Store(
+            host,
+            self._report_corrupt_piece,
+            self.readable_again,
+            self._piece_is_back,
+            on_ground=fleet.is_station(host.name),
+        )
         self.custody = Custody(host, fleet, self.links, self.store, self)
         address = GROUND if fleet.is_station(host.name) else host.name
         self.forwarder = Forwarder(host, self.links, address, self.read_control_bundle)

@@ -117,9 +117,11 @@ class Store:
         on_corrupt: Callable[[Held], None],
         on_readable: Callable[[], None] = lambda: None,
         on_back: Callable[[Held], None] = lambda _: None,
+        *,
+        on_ground: bool = False,
     ) -> None:
         """`on_readable` is called when a piece that could not be read can be again, `on_back` if it was set aside."""
-        self._host = host
+        self._host, self._on_ground = host, on_ground
         self._disk = host.disk
         self._on_corrupt, self._on_readable, self._on_back = on_corrupt, on_readable, on_back
         self._unreadable: set[Held] = set()
@@ -303,7 +305,8 @@ class Store:
         if self._aside.get((piece.output, piece.index)) is not held:
             return
         del self._aside[piece.output, piece.index]
-        if self._host.now() > piece.expires_s:
+        # A station keeps a product until its job has ended, however late that is.
+        if self._host.now() > piece.expires_s and not (self._on_ground and piece.is_product):
             return self._delete(held)
         try:
             data = self._disk.get(PIECES, held.key) or b""

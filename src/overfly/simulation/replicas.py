@@ -13,6 +13,7 @@ from typing import Protocol
 from msgspec import Struct, msgpack
 
 from overfly.contacts.plan import ContactPlan
+from overfly.model.errors import OverflyError
 from overfly.model.fleet import Fleet
 from overfly.model.plan import PlanRequest, Proposal, Reservations
 from overfly.planning.moves import Proposer
@@ -93,10 +94,19 @@ class ForkedReplicas:
 
     def start(self, site: str, request: PlanRequest) -> Callable[[], Result]:
         worker = Worker.first_free(list(self._missed))
-        collect = worker.ask(_encode(_Question(self._missed.pop(worker), site, request)))
+        missed = self._missed.pop(worker)
         self._missed[worker] = []
+        try:
+            collect = worker.ask(_encode(_Question(missed, site, request)))
+        except OverflyError as error:
+            # The leader that asks would take this for an error about one job. A dead worker must end the simulation.
+            return partial(_raise, error)
         return lambda: _decode_result(collect())
 
     def close(self) -> None:
         for worker in self._missed:
             worker.close()
+
+
+def _raise(error: OverflyError) -> Result:
+    raise error

@@ -16,3 +16,6 @@ never stored. Such an event now counts if that step was dropped as `store_full` 
 **Cost.** None.
 
 The first case had a fleet with one control site, which is now refused. It is played with a second site beside the first.
+
+**It hid the death of a simulation's planner process,** which was taken for an error about one job, and the simulation then hung. That error is now raised
+when the plan is due, outside the leader. `test_a_planner_that_dies_while_planning_ends_the_run_with_an_error` and its neighbour showed it.

@@ -213,3 +213,4 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [a sound plan taken for broken](bug-sound-plan-taken-for-broken.md) | the estimate forgot that a station keeps what it passes on |
 | [tracebacks after Ctrl-C](bug-tracebacks-after-ctrl-c.md) | abandoned coroutines were closed twice |
 | [a test of Ctrl-C in a background shell](bug-ctrl-c-test-in-a-background-shell.md) | the study inherited an ignored SIGINT |
+| [a repair forgot a failed plug-in](bug-a-repair-forgot-a-failed-plug-in.md) | word of the failure came while its attempt was being replaced |

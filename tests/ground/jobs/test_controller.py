@@ -7,7 +7,7 @@ from overfly.ground.jobs.controller import State, UnexpectedEvent
 from overfly.ground.jobs.events import CancelRequested, NodeChanged, Started, TimerFired
 from overfly.ground.jobs.setbacks import Setbacks
 from overfly.model.messages import Run, StepError
-from tests.ground.jobs.transcript import RECORD, Transcript
+from tests.ground.jobs.transcript import RECORD, Transcript, recapture
 from tests.ground.one_job import CAMERA, CAPTURE, DELIVERY, LEADER, MERGER, PRODUCT, SITE, STATION
 
 TELL_EVERYONE = ["ended to station", "ended to site", "end to camera", "end to merger"]
@@ -154,6 +154,18 @@ def test_a_failed_plug_in_fails_the_job_without_any_repair() -> None:
         "errors": (StepError(PRODUCT, "it raised ValueError"),),
     }
     assert job.hears(MERGER, **failed)[-1] == "save failed"
+    job.saved()
+    assert job.controller.record.reason == "step change: it raised ValueError"
+
+
+def test_a_plug_in_that_is_heard_to_have_failed_during_a_repair_still_fails_the_job() -> None:
+    job = Transcript().start()
+    job.at(60)
+    job.loses(CAMERA)
+    assert job.controller.state is State.PLANNING
+    job.hears(MERGER, on_plan=False, dropped=(PRODUCT,), errors=(StepError(PRODUCT, "it raised ValueError"),))
+    job.planned(recapture(2, 600))
+    assert job.saved()[-1] == "save failed"
     job.saved()
     assert job.controller.record.reason == "step change: it raised ValueError"
 

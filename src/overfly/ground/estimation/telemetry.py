@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.network.messages import StationReport
-from overfly.model.messages import Detour, DetourKey, Holding, Report, Run, Telemetry
+from overfly.model.messages import Detour, DetourKey, Holding, Report, Run, StepError, Telemetry
 from overfly.model.plan import Output, Task
 
 _REPEATS_MISSED = 2.5
@@ -57,8 +57,8 @@ class JobTelemetry:
     """
     failed: set[str] = field(default_factory=set)
     """The same, but without the contacts that pieces have missed only by being late."""
-    errors: dict[Output, str] = field(default_factory=dict)
-    """The error message of each step attempt whose plug-in failed."""
+    errors: dict[str, StepError] = field(default_factory=dict)
+    """The first failure of a plug-in that each node has reported. It counts even if a repair replaces that attempt."""
     cloudy: dict[Output, float] = field(default_factory=dict)
     """The captures that a mask has found too cloudy, and their cloud in per cent."""
     command_paths: dict[int, dict[str, tuple[str, ...]]] = field(default_factory=dict)
@@ -101,7 +101,8 @@ class JobTelemetry:
         self.dropped.update(report.dropped)
         self.oversize_mb.update(report.oversize_mb)
         self.cloudy.update(report.cloudy)
-        self.errors.update((error.output, error.why) for error in report.errors)
+        if report.errors:
+            self.errors.setdefault(telemetry.node, report.errors[0])
         for detour in report.detours:
             self.missed.update(detour.about)
             self.failed.update(() if detour.is_late else detour.about)

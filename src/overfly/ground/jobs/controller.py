@@ -313,13 +313,10 @@ class JobController:
             self._end(replace(self.record, status="cancelled"))
         elif is_on_ground:
             self._collect()
-        elif errors and (failed := next((task for task in plan.tasks if task.output in errors), None)):
-            self._setbacks.log("plug_in_failed", [failed.node], self.live)
-            self._end(
-                replace(
-                    self.record, status="failed", reason=f"step {failed.output.step}: {errors[failed.output]}"
-                )
-            )
+        elif errors:
+            node, error = next(iter(errors.items()))
+            self._setbacks.log("plug_in_failed", [node], self.live)
+            self._end(replace(self.record, status="failed", reason=f"step {error.output.step}: {error.why}"))
         else:
             self._collection.resend_s = None
             if state.now_s > self.record.due_s + state.fleet.policy.repair.grace_s:

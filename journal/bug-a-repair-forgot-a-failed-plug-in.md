@@ -1,0 +1,13 @@
+# A repair forgot that a plug-in had failed
+
+**How it showed.** On a busy host, `test_on_real_processes_a_plug_in_fails_only_its_own_job` once found that a plug-in had been run, and had failed, twice.
+Its job was repaired four more times before it failed.
+
+**Cause.** Word of the failure came while a repair was being planned. The controller looked only for errors of the attempts in its
+present plan, and the repair had replaced that attempt.
+
+**Fix.** A failure that ground control has believed fails the job, whatever plan comes after it.
+
+**Test.** `test_a_plug_in_that_is_heard_to_have_failed_during_a_repair_still_fails_the_job`.
+
+**Cost.** None. If the word comes only after the repair, the step still runs again, and the job fails by that attempt.

@@ -18,3 +18,6 @@ with three sites, where it never failed.
 `test_a_site_that_restarts_before_the_first_leader_is_named`. So was a pause: with all sites paused from time 0, `overfly run` delivered a job
 1,057 s late and logged nothing. A site that has been paused now forgets nothing, and neither does any of `run` or `up`, whose clock waits for them:
 `test_a_site_that_is_paused_before_the_first_leader_is_named`.
+
+**Still open.** A cluster forgets a partition before its first leader: `test_sites_that_are_cut_off_before_the_first_leader_are_named`.
+A site that restarts then is still marked as new, so it forgets its own restart too, which matters if it goes on to lead.

@@ -11,3 +11,6 @@ towards the wait between repairs.
 **Test.** `test_a_job_without_a_repair_keeps_its_storage_and_tries_again_until_well_past_its_deadline`, which used to expect the two events.
 
 **Cost.** The numbers of a job's revisions may have gaps.
+
+**Still open.** A new leader logs `booked` for the revision that it finds, even if that only extended storage:
+`test_a_new_leader_does_not_log_the_storage_of_a_stalled_job_as_a_plan`.

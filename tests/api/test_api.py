@@ -260,6 +260,9 @@ def test_a_change_that_is_held_up_just_after_it_was_read_counts_as_given_up(
 def test_a_change_is_given_up_with_an_impatient_client_whose_goodbye_is_lost(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
+    # A slow machine must not reach either limit by itself.
+    for limit in ("CLIENT_LISTENS_WALL_S", "QUIET_WALL_S"):
+        monkeypatch.setattr(f"overfly.api.waiting.{limit}", 3600)
     assert not is_waited_for_after(monkeypatch, "overfly.api.waiting.CLIENT_LISTENS_WALL_S")
 
 

@@ -57,3 +57,20 @@ def test_a_site_that_is_paused_before_the_first_leader_is_named() -> None:
         membership.hear(Heartbeat(site, 500, 0, term=int(site == LEADER)))
     unseen_s, named = membership.first_tries.unseen()
     assert unseen_s >= 1000 and named == (LEADER,)
+
+
+@pytest.mark.xfail(
+    reason="a cluster forgets what came before its first leader", raises=AssertionError, strict=True
+)
+def test_sites_that_are_cut_off_before_the_first_leader_are_named() -> None:
+    clock = HandClock(now_s=500)
+    membership = Membership(clock, FLEET)
+    membership.is_founding = True
+    for second in range(1001):
+        clock.now_s = 500 + second
+        membership.tick()
+        for site in FLEET.sites if second in (0, 1000) else (LEADER,):
+            membership.hear(Heartbeat(site, 500, clock.now_s))
+    membership.hear(Heartbeat(LEADER, 500, clock.now_s, term=1))
+    unseen_s, named = membership.first_tries.unseen()
+    assert unseen_s >= 999 and SITE in named

@@ -6,7 +6,7 @@ from itertools import pairwise
 import pytest
 from msgspec.structs import replace
 
-from overfly.ground.jobs.actions import RequestPlan
+from overfly.ground.jobs.actions import Log, RequestPlan
 from overfly.ground.jobs.events import NodeChanged, OutageAnnounced, Started
 from overfly.model.history import Revision
 from overfly.model.messages import Holding, MissedContact, Run
@@ -113,6 +113,23 @@ def test_a_job_without_a_repair_keeps_its_storage_and_tries_again_until_well_pas
     job.timer_fires()
     assert job.planned(NO_ROOM) == ["save failed"]
     assert "no new plan could be found (the stores are full)" in job.write.history.record.reason
+
+
+@pytest.mark.xfail(
+    reason="a new leader logs `booked` for whatever revision it finds", raises=AssertionError, strict=True
+)
+def test_a_new_leader_does_not_log_the_storage_of_a_stalled_job_as_a_plan() -> None:
+    stalled = Transcript().start()
+    stalled.at(150)
+    stalled.loses(RELAY)
+    stalled.planned(NO_ROOM)
+    stalled.planned(replace(PLAN, revision=2, command_routes={}))
+    stalled.saved()
+    job = Transcript(stalled.controller.record, stalled.controller.live)
+    job.at(PLAN.delivery_s + 1000)
+    job.on(Started(is_inherited=True))
+    booked = [action.fields for action in job.actions if isinstance(action, Log) and action.event == "booked"]
+    assert all(fields["revision"] == 1 or fields["expected_s"] >= job.clock.now_s for fields in booked)
 
 
 def test_planners_that_cannot_keep_up_are_asked_again_soon() -> None:

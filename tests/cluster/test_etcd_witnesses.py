@@ -75,7 +75,7 @@ def test_a_station_knows_of_a_change_before_its_client_does(
 @pytest.mark.xfail(
     reason="an old disk cannot be told from a current one until a witness is heard",
     raises=AssertionError,
-    strict=True,
+    strict=False,  # A real etcd is killed, and a copy that it leaves damaged would count as lost.
 )
 def test_old_disks_deny_no_job_while_every_witness_is_silent(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch

@@ -76,6 +76,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 ## Bugs
 
 One page for each: how it showed, its cause, the fix, the test that shows it, and what the fix cost.
+[What the fixes cost](what-the-fixes-cost.md) has the sum.
 
 ### Lost data
 

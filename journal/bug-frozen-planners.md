@@ -17,3 +17,6 @@ If the fork server is frozen too, so that no worker starts, one is borrowed from
 
 **Cost.** Four to eight reads of `/proc` a second for each worker. A debugger can no longer hold a worker.
 On real processes, ground control kept serving through four pauses of a site's workers and two of its fork server.
+
+**A bug that the fix made.** A site whose fork server is killed restarts, as before. But its log then ended in a group of errors, one for each worker, and no longer
+in the one that says why. It does again: `test_a_pool_that_has_lost_its_fork_server_ends_with_that_one_error`.

@@ -4,6 +4,7 @@ import asyncio
 import math
 import os
 import signal
+import socket
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Any
@@ -154,3 +155,11 @@ def test_a_request_whose_worker_stands_still_without_being_stopped_goes_to_anoth
 
     monkeypatch.setattr(planners, "STILL_WALL_S", math.inf)
     with_pool(1, scenario)
+
+
+def test_a_pool_that_has_lost_its_fork_server_ends_with_that_one_error() -> None:
+    fork_server, its_end = socket.socketpair()
+    its_end.close()
+    pool = PlannerPool(fork_server, lambda *_, **__: None, lambda: None)
+    with fork_server, pytest.raises(BrokenPipeError):
+        uvloop.run(pool.run(4))

@@ -211,13 +211,16 @@ class PlannerPool:
     async def run(self, workers: int) -> None:
         """Keep `workers` local planner workers running, and replace any that dies, until cancelled."""
         self.workers += workers
-        async with asyncio.TaskGroup() as tasks:
-            for _ in range(workers):
-                tasks.create_task(self._keep_worker())
-            while True:
-                await asyncio.sleep(SAMPLE_WALL_S)
-                self._time_requests()
-                self._adjust_spares(tasks)
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                for _ in range(workers):
+                    tasks.create_task(self._keep_worker())
+                while True:
+                    await asyncio.sleep(SAMPLE_WALL_S)
+                    self._time_requests()
+                    self._adjust_spares(tasks)
+        except ExceptionGroup as errors:
+            raise errors.exceptions[0] from None  # Every worker fails alike once the fork server is gone.
 
     @property
     def saturated(self) -> bool:

@@ -25,8 +25,27 @@ failed after 168 hours, with about 6,200 `failure` events in the log. The week w
 (`test_a_job_whose_product_was_never_made_ends_in_time_though_two_stations_are_gone`). The cost is that the job above now fails, where the week had it
 delivered. Each of its stations keeps the whole product (`test_a_product_outlasts_the_silence_of_all_the_stations_that_have_it`).
 
-**What is left.** No wait can both end and outlast every silence. A job must end when a station is lost for good, and until the station is back the leader
-sees just the same as if it were. So a job whose product's last holder is silent for longer than these bounds fails.
+**The waits had no end.** Each began again with every new leader, every return of a station and every report of the product. So a job stayed under way for ever if
+one station was gone and no leader lasted an hour, if a station came and went, or if one reported a product that never got to two sites. And a leader that was elected in the
+last hour kept a job past its four hours, though it had heard all that could be heard. All the waits now end with the four hours, and 10 s of wall time for a product that has
+just turned up. Only if no leader was listening by then is there more time. That counts from the first leader that is, since leaders write down when they
+began (`ground/leader/hearings.py`). The tests are `test_leaders_that_come_and_go_do_not_keep_a_job_for_ever` and three in `test_giving_up.py`. The test of a product
+whose station restarts had a leader that was there all along keep its job past the four hours. Its leader has now been away.
+The cost is one write for each leader that inherits an overdue job, and that a product which is still crossing a slow line after the four hours must be reclaimed.
+
+**Why the job must fail.** Take two runs in which the product lands at a station that then falls silent, and every other copy is lost. In one the station is destroyed. In the
+other it is back a minute after the four hours, with its disk. Until then no other node gets a different byte, so ground control does the same in both. In the first it must end the
+job by the four hours, and cannot deliver it. So it fails the job in the second as well, and an ending is for good. Each way round that gives up another promise:
+
+| way | what it breaks |
+|---|---|
+| wait longer | the end within four hours, and for any finite wait the same two runs exist |
+| deliver the job once the station is back | status never moves backward, and a client may have ordered the job again |
+| serve the product of the failed job | the product answers 409 until the job is delivered |
+| call the job delivered on the station's report | a delivered product is on two sites' disks, and can be fetched |
+
+What can be done is to make those runs rare, and to keep the bytes. A station forwards a product to two sites at once, with or without a leader, and a satellite keeps its copy for a
+repair until it has expired. So it takes the loss or silence of all of these. No data is lost by the failure: a job's outputs are needed only until it ends, and these are kept beyond that.
 
 **The bytes stay.** `Ended` now says whether the job has failed. If so, a station moves its pieces of the product to a bucket of their own, and
 `overfly reclaim` puts them together from one or more stations' folders. The test is

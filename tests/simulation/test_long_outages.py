@@ -103,3 +103,24 @@ def test_a_station_that_was_silent_for_too_long_keeps_the_product_of_the_failed_
     stage.keeps_every_promise()
     assert stage.record("a").status == "failed"
     assert reclaimed(stage, last, tmp_path) == product
+
+
+@pytest.mark.parametrize(
+    ("policy", "hours"), [("", 1.7), ("[policy.repair]\nlisten_wall_s = 600\nmax_hearings = 3", 3)]
+)
+def test_leaders_that_come_and_go_do_not_keep_a_job_for_ever(
+    tmp_path: Path, policy: str, hours: float
+) -> None:
+    """A station is gone for good, and no leader lasts the hour for which it would wait."""
+    job = chain(deadline_s=HOUR_S)
+    job["steps"][0] |= {"window": ["2027-01-04T00:00:00Z", "2027-01-04T00:10:00Z"]}
+    stage = Stage(tmp_path, job, policy=policy)
+    fleet = stage.world.fleet
+    stage.strike("dropout", stage.until("captured")["node"], fleet.stations[-1].name)
+    stage.strike("reboot", *fleet.sites, for_s=5.5 * HOUR_S)
+    back_s = stage.until("elected")["t"]
+    while stage.now_s < back_s + hours * HOUR_S:
+        stage.run(1200)
+        stage.strike("reboot", stage.leader(), for_s=60)
+        stage.until("elected")
+    assert back_s + HOUR_S <= stage.all("failed")[0]["t"]

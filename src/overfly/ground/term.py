@@ -21,6 +21,8 @@ class Term:
     """When the records last confirmed that this site leads."""
     resumed_s: float = -math.inf
     """When they last did so after a long gap, in which the leader was paused or cut off and may have missed news."""
+    hearings_s: tuple[float, ...] = ()
+    """When this leader and earlier ones began to listen while a job was overdue: see `leader/hearings.py`."""
 
     @property
     def listening_s(self) -> float:

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.ground.jobs.controller import State
-from overfly.ground.jobs.events import Planned, Started, TimerFired
+from overfly.ground.jobs.events import NodeChanged, Planned, Started, TimerFired
 from overfly.ground.network.messages import Heartbeat
 from overfly.model.plan import Refusal
 from overfly.model.policy import RepairPolicy
@@ -60,6 +60,7 @@ def test_a_product_that_lands_while_a_repair_is_refused_is_delivered() -> None:
 def test_a_product_that_was_on_the_ground_is_waited_for_while_its_station_restarts() -> None:
     job = Transcript().start()
     job.at(TOO_LATE_S)
+    job.state.term.resumed_s = TOO_LATE_S
     assert "save failed" not in job.on(job.received(STATION))
     while job.clock.now_s < TOO_LATE_S + 600:
         said = job.timer_fires()
@@ -121,6 +122,38 @@ def test_a_station_that_is_back_has_time_to_report_the_product() -> None:
     assert while_silent(job, (), until_s=last_s + 1) is None and job.clock.now_s >= last_s
     job.on(job.received(STATION, DELIVERY))
     assert job.on(job.received(SITE, DELIVERY)) == ["save delivered"]
+
+
+@pytest.mark.parametrize("led_s", [600, 3000])
+def test_a_new_leader_that_has_heard_the_stations_in_time_waits_for_none_past_the_grace(led_s: float) -> None:
+    job = taken_over(RECORD.due_s + POLICY.grace_s - led_s)
+    assert while_silent(job, (STATION,)) <= RECORD.due_s + POLICY.grace_s + 1
+
+
+@pytest.mark.parametrize("since_s", [0, TOO_LATE_S])
+def test_a_station_that_reports_a_product_for_ever_does_not_keep_its_job_for_ever(since_s: float) -> None:
+    job = taken_over(since_s)
+    last_s = max(since_s, RECORD.due_s + job.state.wall(POLICY.listen_wall_s)) + POLICY.grace_s
+    for at_s in (last_s - 1000, last_s - 1, last_s + 1):
+        job.at(at_s)
+        said = job.on(job.received(STATION))
+        assert ("save failed" in said) == (at_s > last_s)
+        if "save downlinking" in said:
+            job.saved()
+    assert f"reclaim its product from {STATION}" in job.write.history.record.reason
+
+
+def test_a_station_that_comes_and_goes_does_not_keep_a_job_for_ever() -> None:
+    job, over_s = made_and_then_lost_from_orbit(), RECORD.due_s + POLICY.grace_s
+    assert while_silent(job, (STATION,), until_s=over_s) is None
+    for second in range(1, 10 * int(POLICY.listen_wall_s), 2):
+        job.state.term.confirmed_s = job.clock.now_s = over_s + job.state.wall(second)
+        silent = {STATION} if second % 4 == 3 else set()
+        for station in {station.name for station in FLEET.stations} - silent:
+            job.state.membership.hear(Heartbeat(station, 0, job.clock.now_s))
+        if "save failed" in job.on(NodeChanged(STATION)):
+            break
+    assert job.clock.now_s <= over_s + job.state.wall(POLICY.listen_wall_s + 2)
 
 
 @pytest.mark.xfail(

@@ -70,10 +70,14 @@ class FleetState:
         return self.now_s < self.term.confirmed_s + self.wall(SILENT_WALL_S)
 
     @property
+    def hearing_s(self) -> float:
+        """Since when the leader has surely had all news."""
+        return self.term.listening_s if self.is_in_touch else self.now_s
+
+    @property
     def informed_s(self) -> float:
         """When the leader will have had time to hear what the stations hold. It waits longer for one that is silent."""
-        policy = self.fleet.policy.repair
-        since_s = self.term.listening_s if self.is_in_touch else self.now_s
+        policy, since_s = self.fleet.policy.repair, self.hearing_s
         listen_s, last_s = self.wall(policy.listen_wall_s), since_s + policy.absent_station_s
         booted_s = max(self.detector.boot_s(station.name) for station in self.fleet.stations)
         stations_s = last_s if self.unreachable_stations() else min(booted_s + listen_s, last_s)

@@ -311,7 +311,7 @@ class JobController:
             self._end(replace(self.record, status="delivered", delivery=delivery))
         elif self._is_cancelled:
             self._end(replace(self.record, status="cancelled"))
-        elif is_on_ground:
+        elif is_on_ground and self._may_collect():
             self._collect()
         elif errors:
             node, error = next(iter(errors.items()))
@@ -346,13 +346,18 @@ class JobController:
 
     def _give_up(self, decision: GiveUp) -> None:
         """Fail the job, unless its product may be on the ground, and so could still be delivered."""
-        if self.telemetry.is_product_on_ground(self._fleet_state):
+        if self.telemetry.is_product_on_ground(self._fleet_state) and self._may_collect():
             return self._evaluate()
         if self._fleet_state.now_s < (sure_s := self._sure_s()):
             self._replanner.put_off(sure_s)
             return self._follow()
         reason = self._replanner.reason(decision, self.record, self.live)
+        if keepers := self._landings.keepers():
+            reason += f"; an operator may be able to reclaim its product from {', '.join(keepers)}"
         self._end(replace(self.record, status="failed", reason=reason))
+
+    def _may_collect(self) -> bool:
+        return self._fleet_state.now_s <= self._landings.last_s(self.record)
 
     def _sure_s(self) -> float:
         return self._landings.sure_s(self.record, self.live)

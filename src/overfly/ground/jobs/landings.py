@@ -8,6 +8,12 @@ bound. A station that comes back after that keeps the product for an operator.
 | the leader is new, or has been out of touch | it has listened to the stations: see `FleetState.informed_s` |
 | the product was whole on the ground | `absent_station_s` after that |
 | a station at which it may have landed is silent | `grace_s` after the deadline, as for any job |
+
+Those waits can begin again and again, and a station can report a product that never gets to two sites. So all of them
+end `grace_s` after the deadline, but for the `listen_wall_s` in which a product that has just turned up is collected.
+Only if no leader had heard the stations by then does the job get more time, counted from the first *hearing* after it
+(`leader/hearings.py`): `absent_station_s` for silent stations, and `grace_s` for a product that is reported. A later
+hearing has at least `listen_wall_s`, unless there have been `max_hearings` already.
 """
 
 import math
@@ -45,12 +51,33 @@ class Landings:
         before, self._awaited = self._awaited, self._silent_holders(record, live)
         if before - self._awaited:  # A station's heartbeat comes before its report.
             self._returned_s = state.now_s
+        seen_s = max(
+            self._on_ground_s + policy.absent_station_s, self._returned_s + state.wall(policy.listen_wall_s)
+        )
         return max(
-            state.informed_s,
-            self._on_ground_s + policy.absent_station_s,
-            self._returned_s + state.wall(policy.listen_wall_s),
+            min(state.informed_s, self._latest_s(record, policy.absent_station_s)),
+            min(seen_s, self.last_s(record)),
             record.due_s + policy.grace_s if self._awaited else -math.inf,
         )
+
+    def last_s(self, record: JobRecord) -> float:
+        """Return when the job is given up even if stations report its product."""
+        policy = self._policy
+        collected_s = record.due_s + policy.grace_s + self._state.wall(policy.listen_wall_s)
+        return max(collected_s, self._latest_s(record, policy.grace_s))
+
+    def keepers(self) -> list[str]:
+        """Return the stations that have reported some of the product, or were silent and may have it."""
+        return sorted(self._awaited.union(filter(self._has_reported, self._telemetry.stations)))
+
+    def _latest_s(self, record: JobRecord, wait_s: float) -> float:
+        """Return the end of the job's grace or, if no leader had heard the stations by then, `wait_s` after one could."""
+        state, policy = self._state, self._policy
+        over_s, listen_s = record.due_s + policy.grace_s, state.wall(policy.listen_wall_s)
+        late_s = {at_s for at_s in (*state.term.hearings_s, state.hearing_s) if at_s + listen_s > over_s}
+        if not 0 < len(late_s) <= policy.max_hearings:
+            return over_s
+        return max(min(late_s) + wait_s, max(late_s) + listen_s)
 
     def _silent_holders(self, record: JobRecord, live: LiveJob) -> set[str]:
         """Return the silent stations that may have the product.

@@ -181,14 +181,12 @@ class Replanner:
     @property
     def _settled_s(self) -> float:
         """When the leader will have collected telemetry for long enough to tell what has broken."""
-        state = self._state
-        since_s = state.term.listening_s if state.is_in_touch else state.now_s
-        return since_s + state.wall(self._policy.settle_wall_s)
+        return self._state.hearing_s + self._state.wall(self._policy.settle_wall_s)
 
     def review_lines(self, record: JobRecord, live: LiveJob) -> RequestPlan | None:
         """Request a repair for a product that is on the ground, but has lost its way over the lines to two sites.
 
-        Such a job is never given up, and none of its steps runs again, since idle time on the lines will do in the end.
+        Such a job is not given up here, and none of its steps runs again, since idle time on the lines will do.
         """
         self.needs_review = False
         estimate = JobEstimate(self._state, live.plan, self._telemetry)

@@ -18,6 +18,7 @@ from overfly.ground.jobs.credence import Credence
 from overfly.ground.jobs.events import NodeChanged, Started
 from overfly.ground.jobs.runner import JobRunner
 from overfly.ground.leader.admin import Admin
+from overfly.ground.leader.hearings import Hearings
 from overfly.ground.leader.learning import Learning
 from overfly.ground.leader.savings import Savings
 from overfly.ground.leader.vitals import Vitals, vitals_of
@@ -31,6 +32,7 @@ from overfly.ground.records.schema import (
     BACKED_UP,
     FLIGHT,
     HEAD,
+    HEARINGS,
     LEARNED,
     LIVE,
     PAUSE,
@@ -101,6 +103,7 @@ class Leader:
         self.admissions = Admissions(
             host, state, registry, self.writer, self.committer.ledger, self.planners, self.jobs
         )
+        self._hearings = Hearings(state, self.writer)
         self._acceptances = Decisions(term)
         self._strays = Strays(host, registry.archive, lambda key: key in self.admissions.submissions.open)
         self._admin = Admin(
@@ -137,11 +140,12 @@ class Leader:
         unlogged = await self._registry.unlogged([record for record in records if record])
         for outage in await read_outages(self._host.records):
             self.state.outages.add(outage)
-        learned, pause, backed_up, *counts = await self._host.records.get_many(
-            [LEARNED, PAUSE, BACKED_UP, *map(count_key, TOPICS)]
+        learned, pause, backed_up, hearings, *counts = await self._host.records.get_many(
+            [LEARNED, PAUSE, BACKED_UP, HEARINGS, *map(count_key, TOPICS)]
         )
         self.learning.recover(learned)
         self._admin.recover(pause, backed_up)
+        self._hearings.recover(hearings)
         self.writer.continue_trail(counts)
         await self._savings.recover()
         await self._recover_flight()
@@ -395,6 +399,7 @@ class Leader:
             for node in state.detector.give_up_overdue(now_s):
                 self._node_changed(node)
             self.incidents.tick()
+            self._hearings.note(job.record for job in self.jobs.controllers.values())
             # A satellite that plans keep off has no reason to report, so it is asked until it is cleared.
             avoided = (*state.detector.suspected, *sorted(state.stores.overfull))
             satellites = [node for node in avoided if not state.fleet.is_station(node)]

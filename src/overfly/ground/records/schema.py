@@ -8,6 +8,7 @@
     vacating/KEY its storage that satellites have not reported free, once its plan has gone: see `jobs/vacating.py`.
     learned      how steps, links and deliveries have been seen to perform: see `leader/learning.py`.
     flight       what the batteries and cameras have done for plans that are gone: see `resources/flight.py`.
+    hearings     when the latest leaders began to listen for overdue jobs' products: see `leader/hearings.py`.
     job.archive  the archive's head: how many segments there are.
     segment/N    the latest segment, until enough sites have it on their disks.
     pause        why admission is paused, while it is.
@@ -40,6 +41,7 @@ UNLOGGED = "unlogged/"
 VACATING = "vacating/"
 LEARNED = "learned"
 FLIGHT = "flight"
+HEARINGS = "hearings"
 CANCELLED = "cancelled-links"
 PAUSE = "pause"
 BACKED_UP = "backed-up"

@@ -1,0 +1,39 @@
+"""Keeps count, across leaders, of the time that overdue jobs have been given.
+
+A *hearing* begins when a site takes the lead, or is in touch again. A job whose four hours ran out before then is kept
+until the stations have had time to report: see `jobs/landings.py`. If each leader knew only of its own hearings,
+leaders that came and went would keep such a job for ever.
+"""
+
+import math
+from collections.abc import Iterable
+from functools import partial
+
+from msgspec import msgpack
+
+from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.records.schema import HEARINGS, encode
+from overfly.ground.records.writer import FencedWriter
+from overfly.model.job import JobRecord
+from overfly.model.ports import Entry
+
+
+class Hearings:
+    """Writes down when each hearing began, if any job was overdue then."""
+
+    def __init__(self, state: FleetState, writer: FencedWriter) -> None:
+        self._state, self._writer = state, writer
+        self._noted_s = -math.inf
+
+    def recover(self, entry: Entry | None) -> None:
+        self._state.term.hearings_s = msgpack.decode(entry.value, type=tuple[float, ...]) if entry else ()
+
+    def note(self, records: Iterable[JobRecord]) -> None:
+        """Note the present hearing, unless that has been done. `records` are those of the live jobs."""
+        state, term, policy = self._state, self._state.term, self._state.fleet.policy.repair
+        if term.listening_s == self._noted_s:
+            return
+        self._noted_s, heard_s = term.listening_s, term.listening_s + state.wall(policy.listen_wall_s)
+        if any(not record.ended and record.due_s + policy.grace_s < heard_s for record in records):
+            term.hearings_s = (*term.hearings_s[-policy.max_hearings :], term.listening_s)
+            term.spawn(partial(self._writer.write, {HEARINGS: encode(term.hearings_s)}))

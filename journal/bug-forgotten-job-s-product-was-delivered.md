@@ -17,4 +17,12 @@ first of these tests holds the reports back until the key has been taken.
 `explain` took the revision 1 for a job's first, and so after a loss called a slow first command a repair:
 `test_a_first_plan_s_slow_command_is_no_repair_whatever_its_revision`.
 
-**Cost.** After an accepted loss, revisions and attempts are large numbers, and take up to 8 bytes more each on the radio.
+**A lying node could take keys.** Any report of an unknown key made a failed record. Now a job gets a *seal* as it is admitted, an HMAC of its key under the sites' own
+key. Its commands, pieces and reports carry that, and a report without it is left alone: `test_a_lying_station_takes_no_key_after_an_accepted_loss`. Asking for two witnesses would not
+do, since one node can plant pieces on others. Freeing the data without a record would not either, since word of that could end a new job with the key. What is left of a job from before
+there were seals expires in orbit, and stays at a station.
+
+**A report could fail a job whose product was on a disk.** After a lost archive is given up, each site gives its products records again within a second or so, and a station's report could come first.
+Each site now notes in the records that it is done, and reports count only once all have: `test_a_report_of_a_forgotten_job_does_not_fail_it_while_a_site_has_its_product`.
+
+**Cost.** The seal is 8 bytes, in a new last field of commands, reports, pieces and live jobs. After an accepted loss, revisions and attempts are large numbers, and take up to 8 bytes more each on the radio.

@@ -71,16 +71,28 @@ def test_a_forgotten_job_that_a_node_reports_is_failed_and_freed(tmp_path: Path)
     assert not any(machine.core.store.jobs for machine in stage.world.machines.values())
 
 
-@pytest.mark.xfail(
-    reason="nothing shows that a forgotten job ever was one", raises=AssertionError, strict=True
-)
+def test_a_forgotten_job_of_which_only_stations_have_pieces_is_failed_and_freed(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain())
+    stage.until("computed")
+    fleet, machines = stage.world.fleet, stage.world.machines
+    stage.strike("pause", *fleet.sites, for_s=2 * 3600)
+    stage.run(2 * 3600 + 0.001)
+    stage.strike("dropout", *(satellite.name for satellite in fleet.satellites))
+    lose_the_records(stage)
+    stage.run(3600)
+    assert stage.ask(stage.leader(), "status", "a").record.status == "failed"
+    assert not any(machines[station.name].core.store.jobs for station in fleet.stations)
+
+
 def test_a_lying_station_takes_no_key_after_an_accepted_loss(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain())
     stage.until("captured")
     lose_the_records(stage)
-    until_admitted(stage, "b")
+    until_admitted(stage, "b", not_before_s=3600)
     liar = stage.world.fleet.stations[-1].name
-    stage.world.machines[stage.leader()].core.leader.handle(StationReport(liar, "unused", stage.now_s, ()))
+    stage.run(600)
+    for seal in (b"", stage.ground_control.jobs.controllers["b"].live.seal):
+        stage.ground_control.handle(StationReport(liar, "unused", stage.now_s, (), seal=seal))
     stage.run(600)
     assert stage.ask(stage.leader(), "status", "unused").code == 404
 
@@ -111,14 +123,9 @@ def give_up_archive(stage: Stage) -> bool:
     return bool(json.loads(answer.result().body)["accepted"])
 
 
-def test_a_lost_archive_can_be_given_up_and_nothing_else_is(tmp_path: Path) -> None:
-    stage = Stage(tmp_path, chain(), shape="dense")
-    world, sites = stage.world, stage.world.fleet.sites
-    until_archived(stage)
-    product = stage.ask(sites[0], "product", "a").body
-    until_admitted(stage, "waiting", not_before_s=40_000)
-    assert not give_up_archive(stage)
-    for site in sites:
+def lose_the_archive(stage: Stage) -> None:
+    world = stage.world
+    for site in world.fleet.sites:
         disk = world.machines[site].disk.after_crash()
         disk.delete("segments", f"{1:010d}")
         disk.delete("count of segments", "count of segments")
@@ -129,6 +136,28 @@ def test_a_lost_archive_can_be_given_up_and_nothing_else_is(tmp_path: Path) -> N
     world.cluster.settle()
     stage.until("failure", kind="archive_lost")
     stage.run(1800)
+
+
+def test_a_report_of_a_forgotten_job_does_not_fail_it_while_a_site_has_its_product(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(), shape="dense")
+    stage.until("booked")
+    seal, station = stage.ground_control.jobs.controllers["a"].live.seal, stage.world.fleet.stations[-1].name
+    until_archived(stage)
+    lose_the_archive(stage)
+    assert give_up_archive(stage)
+    stage.ground_control.handle(StationReport(station, "a", stage.now_s, (), seal=seal))
+    stage.run(600)
+    assert stage.ask(stage.leader(), "status", "a").record.status == "delivered"
+
+
+def test_a_lost_archive_can_be_given_up_and_nothing_else_is(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(), shape="dense")
+    sites = stage.world.fleet.sites
+    until_archived(stage)
+    product = stage.ask(sites[0], "product", "a").body
+    until_admitted(stage, "waiting", not_before_s=40_000)
+    assert not give_up_archive(stage)
+    lose_the_archive(stage)
     assert stage.ask(sites[0], "submit", "b", chain("b")).code == 503
     assert give_up_archive(stage) and not give_up_archive(stage)
     stage.run(600)

@@ -90,15 +90,15 @@ def cut(
     *,
     is_oversize: bool = False,
     is_product: bool = False,
+    seal: bytes = b"",
 ) -> list[tuple[Piece, bytes]]:
     """Split an output's `data` into `count` equal pieces, and return each piece's metadata with its bytes."""
     parts = []
     for i in range(count):
         part = data[len(data) * i // count : len(data) * (i + 1) // count]
         crc32c = google_crc32c.value(part)
-        parts.append(
-            (Piece(output, i, count, size_mb, lineage, crc32c, expires_s, is_oversize, is_product), part)
-        )
+        piece = Piece(output, i, count, size_mb, lineage, crc32c, expires_s, is_oversize, is_product, seal)
+        parts.append((piece, part))
     return parts
 
 
@@ -148,6 +148,11 @@ class Store:
 
     def of_job(self, job: str) -> list[Held]:
         return [held for pieces in self.jobs.get(job, {}).values() for held in pieces.values()]
+
+    def seal(self, job: str) -> bytes:
+        """Return the seal that a piece of `job` bears, or no bytes if there is none."""
+        outputs = self.jobs.get(job, {}).values()
+        return next((held.piece.seal for pieces in outputs for held in pieces.values()), b"")
 
     def size_mb(self, job: str) -> float:
         outputs = self.jobs.get(job, {}).values()

@@ -283,8 +283,10 @@ class StationCore(Agent):
             count = next(iter(pieces.values())).piece.count
             whole = self._whole(output)
             arrivals.append(msg.Arrival(output, tuple(sorted(pieces)), count, whole))
-        name, now_s = self.host.name, self.host.now()
-        self.tell(leader, msg.StationReport(name, job, now_s, tuple(arrivals), spares, self._repeat_wall_s))
+        name, now_s, seal = self.host.name, self.host.now(), self.store.seal(job)
+        self.tell(
+            leader, msg.StationReport(name, job, now_s, tuple(arrivals), spares, self._repeat_wall_s, seal)
+        )
 
     def _products_of(self, job: str) -> dict[Output, dict[int, Held]]:
         """Return the job's pieces that are of its product, by attempt."""

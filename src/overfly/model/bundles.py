@@ -6,6 +6,8 @@ from msgspec import Struct
 
 from overfly.model.plan import Output, Route
 
+SEAL_BYTES = 8
+
 
 class Piece(Struct, frozen=True, array_like=True, omit_defaults=True):
     """The metadata of one piece: which output it belongs to, and which of that output's `count` equal parts it is."""
@@ -24,6 +26,8 @@ class Piece(Struct, frozen=True, array_like=True, omit_defaults=True):
     """Whether the output is larger than its plan booked. It has as many pieces as planned, so each is larger too."""
     is_product: bool = False
     """Whether the output is its job's product."""
+    seal: bytes = b""
+    """As in `Command.seal`."""
 
     @property
     def size_mb(self) -> float:

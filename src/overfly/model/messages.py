@@ -60,6 +60,8 @@ class Command(Struct, frozen=True, array_like=True, omit_defaults=True):
     """How far the job's steps may move from their slots, either way. It is 0 until variation has been seen."""
     cloud_limits: dict[str, CloudLimit] = {}
     """The limit of each step in `tasks` that masks a capture which has one."""
+    seal: bytes = b""
+    """Shows that the job was admitted. Its pieces and reports carry it on: see `ground/records/strays.py`."""
 
 
 class Holding(Struct, frozen=True, array_like=True):
@@ -181,6 +183,8 @@ class Report(Struct, frozen=True, array_like=True, omit_defaults=True):
     """The size of each step's output that has turned out larger than declared here, even if it found no room."""
     backing: tuple[Holding, ...] = ()
     """The pieces that it will not delete yet, since they left by an earlier plan's route and relays count on them."""
+    seal: bytes = b""
+    """As in `Command.seal`."""
 
 
 class MissedContact(Struct, frozen=True, array_like=True):

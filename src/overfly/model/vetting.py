@@ -9,7 +9,7 @@ These checks know nothing of jobs. `ground/jobs/credence.py` holds a report agai
 import math
 from collections.abc import Iterable
 
-from overfly.model.bundles import Piece, SourceRoute
+from overfly.model.bundles import SEAL_BYTES, Piece, SourceRoute
 from overfly.model.fields import is_name
 from overfly.model.fleet import GROUND, Fleet
 from overfly.model.job import Delivery
@@ -88,6 +88,7 @@ def check_piece(piece: Piece) -> None:
     check_times(piece.expires_s, or_never=True)
     check_counts(piece.count)
     require(0 <= piece.crc32c < 2**32, "a number is out of range")
+    require(len(piece.seal) <= SEAL_BYTES, "a seal is too long")
     _check_lineage(piece.lineage, piece.output.step)
     require(piece.lineage[piece.output.step] == piece.output.attempt, "the lineage is another attempt's")
 

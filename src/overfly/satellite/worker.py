@@ -241,18 +241,23 @@ class Worker(Agent):
         # Transfers name pieces by number, so an output has as many as were planned, and they share its real size.
         count = self.fleet.artifact(task.size_mb).piece_count
         lineage = {**lineage, output.step: output.attempt}
-        expires_s = self._command_of(task).expires_s
-        is_product = self.is_product(task)
-        self._keep(
-            task, data, Piece(output, 0, count, size_mb, lineage, 0, expires_s, is_oversize, is_product)
-        )
+        command, is_product = self._command_of(task), self.is_product(task)
+        described = lineage, 0, command.expires_s, is_oversize, is_product, command.seal
+        self._keep(task, data, Piece(output, 0, count, size_mb, *described))
 
     def _keep(self, task: Task, data: TaskOutput, label: Piece) -> None:
         """Store a task's output, in pieces that differ from `label` only in their number and checksum."""
         assert isinstance(data, bytes)
         described = label.count, label.output_mb, label.lineage, label.expires_s
         self.store.add(
-            cut(task.output, data, *described, is_oversize=label.is_oversize, is_product=label.is_product)
+            cut(
+                task.output,
+                data,
+                *described,
+                is_oversize=label.is_oversize,
+                is_product=label.is_product,
+                seal=label.seal,
+            )
         )
         self._stored(task, self._assignments[task.output.job])
 
@@ -505,6 +510,7 @@ class Worker(Agent):
             cloudy=tuple(assignment.cloudy.items()),
             oversize_mb=assignment.oversize_mb.copy(),
             backing=assignment.backing(self.host.now()),
+            seal=assignment.command.seal if assignment.command else self.store.seal(job),
             behind=tuple(self._processors.behind(job, runs)),
             sending=tuple(
                 Sending(held.piece.output, held.piece.index, source_route.route[-1].end_s)

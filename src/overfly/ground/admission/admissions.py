@@ -24,6 +24,7 @@ from overfly.ground.jobs.runner import FRAMES_LOGGED, JobRunner
 from overfly.ground.planner_queue import PlannerQueue, Priority
 from overfly.ground.records.registry import Registry
 from overfly.ground.records.schema import LiveJob
+from overfly.ground.records.strays import seal_of
 from overfly.ground.records.writer import Deposed, FencedWriter
 from overfly.ground.repeats import answer_repeat
 from overfly.model.errors import Unavailable
@@ -140,6 +141,7 @@ class Admissions:
             planned_by=self._host.name,
             waits_for_captures=waits_for_captures,
             put_off_s=put_off_s,
+            seal=seal_of(self._host, job.key),
         )
         await self._jobs.admit(record, live, change.moved)
         return Answer(201, record)

@@ -138,4 +138,5 @@ def _command(
         booked_s,
         allowance_s,
         cloud_limits={step: limit for step, limit in limits if limit},
+        seal=live.seal,
     )

@@ -105,7 +105,9 @@ class Leader:
         )
         self._hearings = Hearings(state, self.writer)
         self._acceptances = Decisions(term)
-        self._strays = Strays(host, registry.archive, lambda key: key in self.admissions.submissions.open)
+        self._strays = Strays(
+            host, fleet.sites, registry.archive, lambda key: key in self.admissions.submissions.open
+        )
         self._admin = Admin(
             host,
             state,

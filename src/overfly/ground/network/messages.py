@@ -239,6 +239,8 @@ class StationReport(_Message, frozen=True):
     """The spare copies of other steps' outputs."""
     repeat_wall_s: float = REPEAT_REPORT_WALL_S
     """When to expect the next report. It is later while the station has many jobs to report."""
+    seal: bytes = b""
+    """As in `Command.seal`."""
 
 
 class Resend(_Message, frozen=True):

@@ -11,6 +11,7 @@
     hearings     when the latest leaders began to listen for overdue jobs' products: see `leader/hearings.py`.
     job.archive  the archive's head: how many segments there are.
     segment/N    the latest segment, until enough sites have it on their disks.
+    taken-in/SITE the latest accepted loss after which that site's products were given records: see `strays.py`.
     pause        why admission is paused, while it is.
     backed-up    the mission time that the latest backup shows.
     trail/...    the audit trail: see `model/trail.py`.
@@ -42,6 +43,7 @@ VACATING = "vacating/"
 LEARNED = "learned"
 FLIGHT = "flight"
 HEARINGS = "hearings"
+TAKEN_IN = "taken-in/"
 CANCELLED = "cancelled-links"
 PAUSE = "pause"
 BACKED_UP = "backed-up"
@@ -117,6 +119,8 @@ class LiveJob(Struct, frozen=True):
     """The latest attempts that repairs have replaced, oldest first. Their product may yet arrive and be accepted."""
     rescued: dict[str, int] = {}
     """The attempt of each step that was last taken up again although an earlier leader may have superseded it."""
+    seal: bytes = b""
+    """As in `Command.seal`."""
 
     def revised(self, revision: Revision) -> tuple[Revision, ...]:
         """Return `revisions` with a new one, and without the oldest repairs if they are too many."""

@@ -4,13 +4,17 @@ Nothing of a job leaves ground control before the job is in the records, so a st
 
 - If it is from before an accepted loss, that is no news. Its job gets a record again, which keeps the key taken: as
   `delivered` if the stray is its product, and otherwise as `failed`, so that the nodes are told to free the rest.
+  The products come first, at every site, since an ending is for good.
+- A report counts only if it bears the job's *seal*, which only a control site can make, and makes only for a job that it
+  admits. Otherwise one dishonest node could take any key.
 - Any other stray is left alone, since one dishonest node could have made it up. If the loss is real, the mark that came
   with the job's commands proves it: see `runtime/etcd/witnesses.py`.
 - A new job may take a forgotten key before any stray is reported. Its revisions, and so its attempts, begin above the
   forgotten job's (`Head.first_revision`), and whatever is reported of lower ones is left out.
 """
 
-from collections.abc import Callable, Iterable, Mapping
+import hmac
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import islice
 from typing import Protocol, TypeVar
@@ -21,12 +25,13 @@ from msgspec.structs import replace
 from overfly.ground.network.messages import StationReport
 from overfly.ground.records.archive import Archive
 from overfly.ground.records.loss import found_again
-from overfly.ground.records.schema import HEAD, HISTORY, JOB, encode, head_of, pack
+from overfly.ground.records.schema import HEAD, HISTORY, JOB, TAKEN_IN, encode, head_of, pack
+from overfly.model.bundles import SEAL_BYTES
 from overfly.model.errors import Unavailable
 from overfly.model.job import Delivery
 from overfly.model.messages import Report
 from overfly.model.plan import Output, Plan
-from overfly.model.ports import PRODUCTS, SiteHost
+from overfly.model.ports import PRODUCTS, Host, SiteHost
 
 PRODUCTS_PER_READ = 100
 _TAKEN_IN = "products taken in"
@@ -45,14 +50,24 @@ class Strays:
     """The leader's handling of reports on jobs that it has not found in the records."""
 
     _host: SiteHost
+    _sites: Sequence[str]
     _archive: Archive
     _is_being_submitted: Callable[[str], bool]
 
     async def reported(self, report: Report | StationReport) -> None:
         head = self._archive.head
         is_from_before = head.lost_s is not None and _revision_in(report) < head.first_revision
-        if is_from_before and not self._is_being_submitted(report.job):
+        if not (is_from_before and hmac.compare_digest(report.seal, seal_of(self._host, report.job))):
+            return
+        taken_in = await self._host.records.get_many([TAKEN_IN + site for site in self._sites])
+        has_products = all(entry and entry.value == encode(head.lost_s) for entry in taken_in)
+        if has_products and not self._is_being_submitted(report.job):
             await _write_again(self._host, self._archive, {report.job: None})
+
+
+def seal_of(site: Host, key: str) -> bytes:
+    """Return the seal of the job `key`. The zero byte sets it apart from the keys that are derived for satellites."""
+    return hmac.digest(site.signing_key or b"", b"\0" + key.encode(), "sha256")[:SEAL_BYTES]
 
 
 async def take_in_products(host: SiteHost, archive: Archive) -> None:
@@ -67,6 +82,7 @@ async def take_in_products(host: SiteHost, archive: Archive) -> None:
     while labels := dict(islice(host.disk.labels(PRODUCTS, after), PRODUCTS_PER_READ)):
         await _write_again(host, archive, {k: msgpack.decode(v, type=Delivery) for k, v in labels.items()})
         after = max(labels)
+    await host.records.commit({}, {TAKEN_IN + host.name: encode(lost_s)})
     host.disk.put(_TAKEN_IN, _TAKEN_IN, encode(lost_s), b"")
 
 

@@ -6,9 +6,14 @@ from pathlib import Path
 import pytest
 
 from overfly.ground.admission import admissions
+from overfly.ground.committer import Committer
 from overfly.ground.jobs.controller import JobController
 from overfly.ground.jobs.vacating import Vacating
+from overfly.ground.leader import leader
+from overfly.ground.records.schema import VACATING, decode_live
+from overfly.ground.uplink import Uplinks
 from overfly.model.job import Job
+from overfly.model.ports import UNCLAIMED
 from tests.simulation.stage import Stage, chain
 from tests.swarm.trial import raise_internal_error
 
@@ -77,6 +82,92 @@ def test_a_job_whose_admission_raises_is_refused(tmp_path: Path, monkeypatch: py
 
     monkeypatch.setattr(admissions, "refusal_unplanned", faulty)
     stage = judged(Stage(tmp_path, chain("a"), chain("b", lon=20)))
+    assert "an error in Overfly itself (RecursionError)" in stage.all("refused", job="a")[0]["reason"]
+
+
+def raise_for_a(monkeypatch: pytest.MonkeyPatch, owner: object, name: str) -> None:
+    """Make a function raise whenever one of its arguments is, or is part of, the job `a`."""
+    function = getattr(owner, name)
+
+    def is_of_a(thing: object) -> bool:
+        if isinstance(thing, bytes):
+            return is_of_a(decode_live(thing).job)
+        if isinstance(thing, list):
+            return any(map(is_of_a, thing))
+        thing = getattr(thing, "command", thing)
+        return any(getattr(thing, field, None) == "a" for field in ("key", "job", "owner"))
+
+    def faulty(*arguments: object, **more: object) -> object:
+        if any(map(is_of_a, arguments)):
+            raise RecursionError("planted")
+        return function(*arguments, **more)
+
+    monkeypatch.setattr(owner, name, faulty)
+
+
+def played_out(stage: Stage, terms: int) -> Stage:
+    stage.listeners.remove(raise_internal_error)
+    stage.run(9 * 3600)
+    assert len(stage.all("elected")) == terms and stage.record("b").status == "delivered"
+    assert "planted" in stage.all("failure", kind="internal_error", jobs=["a"])[0]["detail"]
+    assert not stage.ground_control.committer.ledger.held
+    assert not any(machine.core.store.jobs for machine in stage.world.machines.values())
+    return stage
+
+
+@pytest.mark.parametrize(
+    ("owner", "name"), [(leader, "decode_live"), (Committer, "adopt"), (JobController, "__init__")]
+)
+def test_a_job_that_a_new_leader_cannot_take_on_fails_with_that_reason(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, owner: object, name: str
+) -> None:
+    stage = Stage(tmp_path, chain("a"), chain("b", lon=20))
+    stage.until("captured", job="a")
+    raise_for_a(monkeypatch, owner, name)
+    stage.strike("reboot", stage.leader(), for_s=60)
+    assert "an error in Overfly itself (RecursionError)" in played_out(stage, 2).record("a").reason
+    assert stage.all("failed", job="a")
+    assert any(list(machine.disk.labels(UNCLAIMED)) for machine in stage.world.machines.values())
+
+
+def test_a_job_that_one_leader_cannot_take_on_is_delivered_by_the_next_that_can(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain("a", not_before_s=3600))
+    stage.until("booked")
+    stage.listeners.remove(raise_internal_error)
+    with pytest.MonkeyPatch.context() as patch:
+        raise_for_a(patch, JobController, "__init__")
+        stage.strike("reboot", stage.leader(), for_s=60)
+        stage.run(1800)
+    stage.strike("reboot", stage.leader(), for_s=60)
+    stage.until("delivered")
+    assert stage.all("failure", kind="internal_error")
+
+
+def test_storage_of_an_ended_job_that_a_new_leader_cannot_read_ends_no_leader(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain("b"))
+    stage.until("booked")
+    stage.listeners.remove(raise_internal_error)
+    cluster = stage.world.cluster
+    type(cluster).commit(cluster, {}, {VACATING + "a": b"x"}, ())
+    stage.strike("reboot", stage.leader(), for_s=60)
+    stage.run(3 * 3600)
+    assert stage.all("failure", kind="internal_error", jobs=["a"]) and stage.all("delivered")
+    assert not cluster.changed(VACATING, 0)
+
+
+@pytest.mark.parametrize(("owner", "name"), [(JobController, "__init__"), (Uplinks, "send")])
+def test_a_job_that_is_saved_and_cannot_be_started_fails(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, owner: object, name: str
+) -> None:
+    raise_for_a(monkeypatch, owner, name)
+    assert played_out(Stage(tmp_path, chain("a"), chain("b", lon=20)), 1).record("a").status == "failed"
+
+
+def test_a_job_that_has_a_plan_and_cannot_be_saved_is_refused(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    raise_for_a(monkeypatch, admissions, "fingerprint")
+    stage = played_out(Stage(tmp_path, chain("a"), chain("b", lon=20)), 1)
     assert "an error in Overfly itself (RecursionError)" in stage.all("refused", job="a")[0]["reason"]
 
 

@@ -150,6 +150,10 @@ class PlannerQueue:
         if lag_s - (host.frozen_s - unsent.frozen_s) > self._state.fleet.settings.command_guard_s:
             host.log("failure", kind="overrun", about=[host.name], jobs=[job], lag_s=round(lag_s, 1))
 
+    def note_withdrawn(self, job: str) -> None:
+        """Note that a job's new plan will not be saved."""
+        self._unsent.pop(job, None)
+
     async def _plan_until_committed(
         self,
         kind: tuple[Priority, int],

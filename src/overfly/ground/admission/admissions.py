@@ -11,6 +11,7 @@ import traceback
 from collections.abc import Iterator
 from functools import partial
 from statistics import median_high
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -39,6 +40,16 @@ from overfly.orbits.light import start_in_turns
 from overfly.planning import refusals
 from overfly.planning.headroom import Admission
 from overfly.resources.ledger import Ledger
+
+
+class _Times(NamedTuple):
+    """When a job was first tried, starts and is due, and the rest as in `LiveJob`."""
+
+    first_s: float
+    start_s: float
+    due_s: float
+    waits_for_captures: bool
+    put_off_s: float
 
 
 class Admissions:
@@ -91,7 +102,7 @@ class Admissions:
             raise
         except Exception as error:
             if job.key in self._ledger.held:
-                raise  # The job may be in the records. Only a new leader can tell, by reading them.
+                raise  # The job may be in the records. If so, the next leader takes it on, and answers the next try.
             return await self._refuse(job, self._refusal_for(error, job))
 
     def _refusal_for(self, error: Exception, job: Job) -> Refusal:
@@ -116,7 +127,14 @@ class Admissions:
         change = await self._plan(priority, job, start_s, due_s)
         if isinstance(change, Refusal):
             return await self._refuse(job, change)
-        plan = change.plan
+        times = _Times(first_s, start_s, due_s, waits_for_captures, put_off_s)
+        return Answer(
+            201, await self._jobs.admit(change, partial(self._entries, job, change.plan, who, times))
+        )
+
+    def _entries(self, job: Job, plan: Plan, who: Principal, times: _Times) -> tuple[JobRecord, LiveJob]:
+        """Return what the records are to hold of a job that has its first plan."""
+        first_s, start_s, due_s, waits_for_captures, put_off_s = times
         revision = self._first_revision(plan)
         record = JobRecord(
             job.key,
@@ -143,8 +161,7 @@ class Admissions:
             put_off_s=put_off_s,
             seal=seal_of(self._host, job.key),
         )
-        await self._jobs.admit(record, live, change.moved)
-        return Answer(201, record)
+        return record, live
 
     async def _put_off_s(self, job: Job, first_s: float, start_s: float) -> float:
         """Return how much sooner than `start_s` the job might have started, but for trouble among the sites."""

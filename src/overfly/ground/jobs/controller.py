@@ -29,6 +29,7 @@ from overfly.ground.jobs.landings import Landings
 from overfly.ground.jobs.losses import Losses
 from overfly.ground.jobs.replanning import Decision, GiveUp, Replanner
 from overfly.ground.jobs.setbacks import Setbacks
+from overfly.ground.jobs.unfollowed import end_fields, reason_for
 from overfly.ground.network.messages import Ended, StationReport
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.uplink import CommandRouter
@@ -205,10 +206,7 @@ class JobController:
             self._drained_s = max(state.now_s, self.live.plan.delivery_s)
             self._enter(State.DRAINING, act.AnswerCancellations(), act.MarkLogged())
         elif self._errors >= policy.max_errors and state.now_s >= overdue_s:
-            reason = (
-                f"ground control could not follow it, for an error in Overfly itself ({type(error).__name__})"
-            )
-            self._end(replace(self.record, status="failed", reason=reason))
+            self._end(replace(self.record, status="failed", reason=reason_for(error)))
         else:
             self._replanner.put_off(state.now_s + policy.min_gap_s)
             self._enter(State.FOLLOWING, act.SetTimer(state.now_s + policy.min_gap_s, self._timer))
@@ -526,18 +524,11 @@ class JobController:
         If the leader dies before the job is closed, the next leader repeats this.
         """
         state, record, plan = self._fleet_state, self.record, self.live.plan
-        fields: dict[str, object] = {"reason": record.reason} if record.status == "failed" else {}
+        fields = end_fields(record)
         if delivery := record.delivery:
             if not self._is_logged:
                 self._setbacks.notice_wait_for_log(record, self.live)
-            wait_s = (record.ended_s or 0) - record.start_s
-            fields = {
-                "attempts": delivery.attempts,
-                "sha256": delivery.sha256,
-                "priority": record.priority,
-                "wait_s": wait_s,
-                **self._chosen_start(),
-            }
+            fields |= self._chosen_start()
         self._actions += act.Log(record.status, fields), act.AnswerCancellations()
         holders = {*self._commands.latest, *self.telemetry.satellites, *(copy.node for copy in plan.copies)}
         holders.update(transfer.destination for transfer in plan.transfers)

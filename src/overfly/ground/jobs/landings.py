@@ -71,7 +71,7 @@ class Landings:
         return sorted(self._awaited.union(filter(self._has_reported, self._telemetry.stations)))
 
     def _latest_s(self, record: JobRecord, wait_s: float) -> float:
-        """Return the end of the job's grace or, if no leader had heard the stations by then, `wait_s` after one could."""
+        """Return the end of the job's grace or, if no leader had listened by then, `wait_s` after one began."""
         state, policy = self._state, self._policy
         over_s, listen_s = record.due_s + policy.grace_s, state.wall(policy.listen_wall_s)
         late_s = {at_s for at_s in (*state.term.hearings_s, state.hearing_s) if at_s + listen_s > over_s}

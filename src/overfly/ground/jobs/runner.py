@@ -2,12 +2,12 @@
 
 An exception about one job is a bug, but must not stop the leader: the next one would meet it too, and no job would be
 served. It is logged as a `failure` of kind `internal_error`, which `overfly check` and the tests never let pass, and
-that job alone pays for it: see `JobController.survive`.
+that job alone pays for it: see `JobController.survive`, and `unfollowed.py` if it has no controller.
 """
 
 import traceback
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable
 from functools import partial
 
 from overfly.ground.committer import Committer
@@ -20,10 +20,11 @@ from overfly.ground.jobs.credence import Credence
 from overfly.ground.jobs.dependents import Dependents
 from overfly.ground.jobs.fence import OrderFence
 from overfly.ground.jobs.movable import MovableJobs
+from overfly.ground.jobs.unfollowed import Unfollowed
 from overfly.ground.jobs.vacating import Vacating
 from overfly.ground.pass_schedule import PassSchedule
 from overfly.ground.planner_queue import PlannerQueue, Priority
-from overfly.ground.records.schema import LiveJob, refusal_for_size
+from overfly.ground.records.schema import LiveJob, encode, refusal_for_size
 from overfly.ground.records.strays import own_report
 from overfly.ground.records.writer import Deposed, FencedWriter
 from overfly.ground.turns import InTurns
@@ -32,7 +33,7 @@ from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.job import JobRecord
 from overfly.model.messages import EXPIRY_S, Report, Telemetry
-from overfly.model.plan import Plan, PlanChange
+from overfly.model.plan import Plan, PlanChange, Reservations
 from overfly.model.ports import SiteHost
 from overfly.model.trail import Act
 from overfly.planning.problem.storage import HeldStorage
@@ -59,6 +60,7 @@ class JobRunner:
         self.controllers: dict[str, JobController] = {}
         self.vacating = Vacating(host, state, writer, committer, uplinks)
         self.movable = MovableJobs(self.controllers, self._log_error)
+        self._unfollowed = Unfollowed(host, state, writer, committer, self.vacating, passes)
         self._dependents = Dependents()
         self._fence = OrderFence(state, writer)
         self._to_tell = InTurns(host, self._tell)
@@ -66,30 +68,52 @@ class JobRunner:
         self._cancelled_by: dict[str, str] = {}
         self._errors: Counter[str] = Counter()
 
-    def add(self, record: JobRecord, live: LiveJob, *, is_logged: bool = False) -> JobController:
-        """Create and return the controller for a job that is in the records.
+    def add(self, record: JobRecord, live: LiveJob, *, is_logged: bool = False) -> JobController | None:
+        """Create and return the controller for a job that is in the records, or None if that raises.
 
         It does nothing until it gets `Started`.
         """
+        try:
+            self.passes.follow(live.plan)
+            controller = JobController(
+                self._state,
+                self._uplinks.router,
+                lambda: self._planners.is_behind,
+                record,
+                live,
+                is_logged=is_logged,
+            )
+        except Exception as error:
+            self.leave_unfollowed(record, live, error)
+            return None
         self._dependents.add(record.key, live.relied_on)
-        self.passes.follow(live.plan)
-        self._endings[record.key] = Future()
-        controller = self.controllers[record.key] = JobController(
-            self._state,
-            self._uplinks.router,
-            lambda: self._planners.is_behind,
-            record,
-            live,
-            is_logged=is_logged,
-        )
+        self.controllers[record.key], self._endings[record.key] = controller, Future()
         return controller
 
-    async def admit(self, record: JobRecord, live: LiveJob, moved: Sequence[Plan]) -> None:
-        """Save a new job, in one write with the new plans of the jobs that make way for it, and start them all."""
-        await self._save(self._move(moved), (record, live))
+    def leave_unfollowed(self, record: JobRecord, live: LiveJob | None, error: Exception) -> None:
+        """See to the end of a job that is in the records, and that `error` keeps from having a controller."""
+        self.log_error(record.key, error)
+        self._state.term.spawn(partial(self._unfollowed.end, record, live, error))
+
+    async def admit(self, change: PlanChange, describe: Callable[[], tuple[JobRecord, LiveJob]]) -> JobRecord:
+        """Save a new job, in one write with the new plans of the jobs that make way for it, and start them all.
+
+        `describe` returns the job's entries. If they cannot be made, its plan is released before this raises.
+        """
+        try:
+            record, live = describe()
+            encode((record, live))
+        except Exception:
+            self._committer.release([Reservations(change.plan.job)])
+            self._planners.note_withdrawn(change.plan.job)
+            await self._save(self._move(change.moved))
+            raise
+        await self._save(self._move(change.moved), (record, live))
         self._host.log("admitted", job=record.key, priority=record.priority, owner=record.owner)
         self._planners.note_saved(record.key)
-        self.handle(self.add(record, live), events.Started())
+        if controller := self.add(record, live):
+            self.handle(controller, events.Started())
+        return record
 
     def under_way(self, key: str) -> JobController | None:
         controller = self.controllers.get(key)
@@ -138,8 +162,11 @@ class JobRunner:
         self._perform_all(controller, controller.survive(error, was_planning=True))
 
     def _log_error(self, controller: JobController, error: Exception) -> None:
+        self.log_error(controller.record.key, error)
+
+    def log_error(self, key: str, error: Exception) -> None:
         """Log an exception about one job, unless enough of that job's have been logged to show the bug."""
-        key, site = controller.record.key, self._host.name
+        site = self._host.name
         self._errors[key] += 1
         if self._errors[key] <= self._state.fleet.policy.repair.max_errors:
             detail = "".join(traceback.format_exception(error, limit=-FRAMES_LOGGED))
@@ -156,7 +183,10 @@ class JobRunner:
             case act.SetTimer():
                 self._host.at(action.at_s, partial(self.handle, controller, events.TimerFired(action.serial)))
             case act.SendToSatellite():
-                self._uplinks.send(action.satellite, action.telecommand, action.way)
+                try:
+                    self._uplinks.send(action.satellite, action.telecommand, action.way)
+                except Exception as error:
+                    self._log_error(controller, error)  # To the job, that is a lost telecommand.
             case act.SendToStation():
                 self._uplinks.tell(action.station, action.message)
             case act.IfStillLeading():
@@ -219,7 +249,7 @@ class JobRunner:
         else:
             self.handle(controller, events.Planned(outcome))
 
-    def _move(self, plans: Sequence[Plan]) -> dict[JobController, act.Save]:
+    def _move(self, plans: Iterable[Plan]) -> dict[JobController, act.Save]:
         """Give the jobs that have made way their new plans, and return the writes that they ask for."""
         saves: dict[JobController, act.Save] = {}
         for plan in plans:

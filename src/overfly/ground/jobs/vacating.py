@@ -15,7 +15,7 @@ The job's booked passes stay reserved in the same way until they are over, since
 """
 
 import math
-from collections.abc import Container, Iterable
+from collections.abc import Callable, Container, Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -61,15 +61,21 @@ class Vacating:
         self._jobs: dict[str, _Unvacated] = {}
         self._answers_due_s: dict[str, float] = {}
 
-    async def recover(self) -> None:
-        """Reserve the storage that the records say was not yet vacated under the last leader."""
+    async def recover(self, log_error: Callable[[str, Exception], None]) -> None:
+        """Reserve the storage that the records say was not yet vacated under the last leader.
+
+        An entry that raises counts as empty, and so is deleted.
+        """
         async for entry in read_all(self._host.records, VACATING, JOBS_PER_READ):
-            # A node may have been retired since.
-            reservations = self._ledger.known_part(
-                Reservations(entry.key.removeprefix(VACATING), entry.value)
-            )
-            self._jobs[reservations.owner] = self._unvacated(reservations, {})
-            self._committer.release([reservations])
+            key = entry.key.removeprefix(VACATING)
+            try:
+                # A node may have been retired since.
+                reservations = self._ledger.known_part(Reservations(key, entry.value))
+                self._jobs[key] = self._unvacated(reservations, {})
+                self._committer.release([reservations])
+            except Exception as error:
+                log_error(key, error)
+                self._jobs[key] = self._unvacated(Reservations(key), {})
 
     async def close(self, live: LiveJob, expires_s: float) -> None:
         """Take an ended job's plan out of the records and the ledger, except for the storage that may be in use."""

@@ -36,6 +36,7 @@ from overfly.ground.records.schema import (
     LEARNED,
     LIVE,
     PAUSE,
+    LiveJob,
     decode_live,
     encode,
     head_of,
@@ -49,7 +50,7 @@ from overfly.ground.uplink import CommandRouter, Uplinks
 from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
 from overfly.model.future import spawn
-from overfly.model.job import Answer
+from overfly.model.job import Answer, JobRecord
 from overfly.model.messages import MissedContact, Report, Telecommand, Telemetry
 from overfly.model.plan import Plan
 from overfly.model.ports import SiteHost, next_turn, sleep
@@ -128,18 +129,25 @@ class Leader:
         This comes before any planning, so that no resource is reserved twice.
 
         This waits for nothing but the records, so it either makes progress or raises `Unavailable`. The election
-        relies on that.
+        relies on that. An exception about one job costs that job alone: see `jobs/unfollowed.py`.
         """
-        lives = []
+        lives: dict[str, LiveJob | None] = {}
+        errors: dict[str, Exception] = {}
         async for entry in read_all(self._host.records, LIVE, JOBS_PER_READ):
-            lives.append(decode_live(entry.value))
-            self._check_fleet(lives[-1].plan)
-            self.committer.adopt([lives[-1].plan])
+            lives[key := entry.key.removeprefix(LIVE)] = None
+            try:
+                live = lives[key] = decode_live(entry.value)
+                self._check_fleet(live.plan)
+                self.committer.adopt([live.plan])
+            except Unavailable:
+                raise
+            except Exception as error:
+                errors[key] = error
             if len(lives) % JOBS_PER_TURN == 0:
                 await next_turn(self._host)
-        await self.jobs.vacating.recover()
-        records = await self._registry.records([live.job.key for live in lives])
-        unlogged = await self._registry.unlogged([record for record in records if record])
+        await self.jobs.vacating.recover(self.jobs.log_error)
+        records = await self._read_records(list(lives))
+        unlogged = await self._registry.unlogged(records)
         for outage in await read_outages(self._host.records):
             self.state.outages.add(outage)
         learned, pause, backed_up, hearings, *counts = await self._host.records.get_many(
@@ -151,9 +159,11 @@ class Leader:
         self.writer.continue_trail(counts)
         await self._savings.recover()
         await self._recover_flight()
-        for live, record in zip(lives, records, strict=True):
-            assert record is not None, "a job's two records are written together"
-            self.jobs.add(record, live, is_logged=record.ended and record.key not in unlogged)
+        for record in records:
+            if (known := lives[record.key]) is None or record.key in errors:
+                self.jobs.leave_unfollowed(record, known, errors[record.key])
+            else:
+                self.jobs.add(record, known, is_logged=record.ended and record.key not in unlogged)
             if len(self.jobs.controllers) % JOBS_PER_TURN == 0:
                 await next_turn(self._host)
         self.term.since_s = self.term.confirmed_s = self._host.now()
@@ -164,6 +174,20 @@ class Leader:
         self.term.spawn(self.learning.watch)
         self.term.spawn(self._savings.watch)
         self.term.spawn(self.writer.save_legacy)
+
+    async def _read_records(self, keys: list[str]) -> list[JobRecord]:
+        """Return the records of these live jobs. One that cannot be read is left as it is, since it may have ended."""
+        try:
+            records = [record for record in await self._registry.records(keys) if record]
+            assert len(records) == len(keys), "a job's two records are written together"
+        except Unavailable:
+            raise
+        except Exception as error:
+            if (half := len(keys) // 2) > 0:
+                return await self._read_records(keys[:half]) + await self._read_records(keys[half:])
+            self.jobs.log_error(keys[0], error)
+            return []
+        return records
 
     async def _recover_flight(self) -> None:
         """Take up what the satellites have spent, and where they have pointed, for plans that are gone."""

@@ -5,8 +5,8 @@ Nothing of a job leaves ground control before the job is in the records, so a st
 - If it is from before an accepted loss, that is no news. Its job gets a record again, which keeps the key taken: as
   `delivered` if the stray is its product, and otherwise as `failed`, so that the nodes are told to free the rest.
   The products come first, at every site, since an ending is for good.
-- A report counts only if it bears the job's *seal*, which only a control site can make, and makes only for a job that it
-  admits. Otherwise one dishonest node could take any key.
+- A report counts only if it bears the job's *seal*, which only a control site can make, and makes only for a job
+  that it admits. Otherwise one dishonest node could take any key.
 - Any other stray is left alone, since one dishonest node could have made it up. If the loss is real, the mark that came
   with the job's commands proves it: see `runtime/etcd/witnesses.py`.
 - A new job may take a forgotten key before any stray is reported. Its revisions, and so its attempts, begin above the

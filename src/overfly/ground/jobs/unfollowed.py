@@ -1,0 +1,84 @@
+"""Ends the jobs that have no controller, since an exception has kept the leader from taking them on.
+
+The next leader would meet the same exception, so it must not end this one. And an error is no reason to delete data.
+The satellites go on by the saved plan, which keeps what the ledger has taken of it, until its product is overdue. A
+leader that can take the job on may come before that. Otherwise the job fails, and the stations keep its product.
+
+Each node hears of the end when it next reports the job.
+"""
+
+from contextlib import suppress
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from overfly.ground.committer import Committer
+from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.jobs.vacating import Vacating
+from overfly.ground.pass_schedule import PassSchedule
+from overfly.ground.records.schema import LiveJob
+from overfly.ground.records.writer import Deposed, FencedWriter
+from overfly.model.history import JobHistory
+from overfly.model.job import Job, JobRecord
+from overfly.model.messages import EXPIRY_S
+from overfly.model.plan import Reservations
+from overfly.model.ports import Host, sleep
+
+
+def reason_for(error: Exception) -> str:
+    """Return what a client is told of a job that has failed for a bug."""
+    return f"ground control could not follow it, for an error in Overfly itself ({type(error).__name__})"
+
+
+def end_fields(record: JobRecord) -> dict[str, object]:
+    """Return the fields of the event that logs a job's end."""
+    if (delivery := record.delivery) is None:
+        return {"reason": record.reason} if record.status == "failed" else {}
+    wait_s = (record.ended_s or 0) - record.start_s
+    return {
+        "attempts": delivery.attempts,
+        "sha256": delivery.sha256,
+        "priority": record.priority,
+        "wait_s": wait_s,
+    }
+
+
+@dataclass(eq=False)
+class Unfollowed:
+    _host: Host
+    _state: FleetState
+    _writer: FencedWriter
+    _committer: Committer
+    _vacating: Vacating
+    _passes: PassSchedule
+
+    async def end(self, record: JobRecord, live: LiveJob | None, error: Exception) -> None:
+        """See a job to its end. `live` is None if it could not be read."""
+        key, policy = record.key, self._state.fleet.policy.repair
+        overdue_s = min(record.expected_s + policy.overdue_s, record.due_s + policy.grace_s)
+        if not record.ended:
+            await self._sleep_until(overdue_s)
+            record = replace(record, status="failed", reason=reason_for(error), ended_s=self._host.now())
+            history = JobHistory(record, live.job if live else Job(key, ()), (), (), ())
+            await self._writer.end(history, record.due_s)
+        self._host.log(record.status, job=key, **end_fields(record))
+        await self._writer.mark_logged(key)
+        await self._sleep_until(overdue_s)
+        self._passes.forget(key)
+        if live is None or not await self._vacate(record, live):
+            await self._writer.close(Reservations(key))
+            with suppress(Exception):  # The ledger may have only a part of the plan.
+                self._committer.release([Reservations(key)])
+
+    async def _sleep_until(self, time_s: float) -> None:
+        await sleep(self._host, max(0.0, time_s - self._host.now()))
+
+    async def _vacate(self, record: JobRecord, live: LiveJob) -> bool:
+        """Close the job as any other, and return False if that meets the bug too."""
+        try:
+            await self._vacating.close(live, record.due_s + EXPIRY_S)
+        except Deposed:
+            raise
+        except Exception:
+            return False
+        return True

@@ -53,6 +53,13 @@ repair until it has expired. So it takes the loss or silence of all of these. No
 Pieces that were set aside as unreadable were still deleted, then or once they had expired, and are now kept too
 (`test_a_piece_of_a_failed_product_that_cannot_be_read_just_then_is_kept_too`). `reclaim` syncs its file, since the station's folder may be deleted next.
 It also fell back on the product of a forgotten job with the same key, when the later job's was not whole. It now refuses
-(`test_the_product_of_a_forgotten_job_does_not_stand_in_for_that_of_a_later_one_with_its_key`). With no piece of the later job, it cannot tell.
+(`test_the_product_of_a_forgotten_job_does_not_stand_in_for_that_of_a_later_one_with_its_key`).
+
+With no piece of the later job, it gave the forgotten one's product as "the product of" that key. A folder cannot know of the later job, but each piece has its own job's deadline and era. The answer now
+says those, and `--due-s` asks for one job's product or none (`test_a_job_that_is_named_by_its_deadline_gets_its_own_product_or_none`). Three more faults were found on the way, each with a test in
+`tests/cli/test_reclaim.py`. Pieces of two jobs from before and after a restore had the same names, and were joined into one file. One bad label hid a whole folder. And a station that never came back had
+put nothing by, so `reclaim` said that its disk had nothing.
+
+Kept pieces are never freed. A failed job leaves a station no more than the attempts of its product that came there, and any rule that deleted them would be the loss that this file is about.
 
 The story of the planted bug "write without the fence" needed a woken leader that gives its job up at once. It now turns the wait off, so that the fence alone is tested.

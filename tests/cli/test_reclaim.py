@@ -1,16 +1,20 @@
 """`overfly reclaim` reads what stations have kept of a failed job's product."""
 
+import json
+import sqlite3
+from contextlib import closing
 from pathlib import Path
 
-import pytest
 from msgspec import msgpack
 from typer.testing import CliRunner
 
 from overfly.cli.app import app
-from overfly.dtn.store import cut
+from overfly.dtn.store import Held, cut
 from overfly.model.bundles import Piece
+from overfly.model.messages import EXPIRY_S
 from overfly.model.plan import REVISIONS_PER_JOB, Output
-from overfly.model.ports import UNCLAIMED
+from overfly.model.ports import PIECES, UNCLAIMED
+from overfly.runtime.node.database import DATABASE
 from overfly.runtime.node.disk import LARGE_BYTES, SqliteDisk
 
 PRODUCT = b"a" * (LARGE_BYTES + 1) + b"b" * (LARGE_BYTES + 1)
@@ -55,10 +59,49 @@ def test_the_product_of_a_forgotten_job_does_not_stand_in_for_that_of_a_later_on
     assert (tmp_path / "out").read_bytes() == b"cd"
 
 
-@pytest.mark.xfail(reason="a station's folder does not say that a key has been used again", strict=True)
 def test_a_product_is_reclaimed_only_with_word_of_which_job_of_its_key_made_it(tmp_path: Path) -> None:
     said = CliRunner().invoke(
         app,
         ["reclaim", "a", station(tmp_path / "one", FIRST, SECOND), "--out", str(tmp_path / "out"), "--json"],
     )
     assert "submitted" in said.output
+    assert json.loads(said.output)["due_s"] == 9e4 - EXPIRY_S
+
+
+def test_a_job_that_is_named_by_its_deadline_gets_its_own_product_or_none(tmp_path: Path) -> None:
+    attempt = 1 + 5 * REVISIONS_PER_JOB
+    later = cut(Output("a", "merge", attempt), b"cd", 2, 200, {"merge": attempt}, 1e5, is_product=True)
+    old, both = station(tmp_path / "old", FIRST, SECOND), station(tmp_path / "both", FIRST, SECOND, *later)
+    assert not reclaims(tmp_path / "out", old, f"--due-s={1e5 - EXPIRY_S}")
+    assert reclaims(tmp_path / "out", both, f"--due-s={9e4 - EXPIRY_S}")
+    assert (tmp_path / "out").read_bytes() == PRODUCT
+
+
+def test_pieces_from_before_and_after_a_restore_are_not_joined(tmp_path: Path) -> None:
+    later = cut(Output("a", "merge", 1), b"cd", 2, 200, {"merge": 1}, 1e5, is_product=True)
+    assert not reclaims(
+        tmp_path / "out", station(tmp_path / "old", FIRST), station(tmp_path / "new", later[1])
+    )
+
+
+def test_a_bad_label_costs_only_its_own_piece(tmp_path: Path) -> None:
+    one = station(tmp_path / "one", FIRST, SECOND, SECOND)
+    with closing(SqliteDisk(Path(one))) as disk:
+        disk.put(UNCLAIMED, "junk", b"\xc1", b"")
+        disk.sync()
+    with closing(sqlite3.connect(Path(one) / DATABASE)) as db, db:
+        db.execute("UPDATE blobs SET checksum = checksum + 1 WHERE key = '1'")
+    assert reclaims(tmp_path / "out", one) and (tmp_path / "out").read_bytes() == PRODUCT
+
+
+def test_a_station_that_never_heard_of_the_failure_gives_the_product_while_its_disk_is_open(
+    tmp_path: Path,
+) -> None:
+    spare = cut(Output("a", "cap", 2), b"raw", 1, 200, {"cap": 2}, 9e4)
+    with closing(SqliteDisk(tmp_path / "one")) as disk:
+        for number, (piece, data) in enumerate((FIRST, SECOND, *spare)):
+            disk.put(PIECES, str(number), msgpack.encode(Held(str(number), piece, True, [])), data)
+        disk.sync()
+        disk.put(PIECES, "unsynced", b"", b"")
+        assert reclaims(tmp_path / "out", str(tmp_path / "one"))
+    assert (tmp_path / "out").read_bytes() == PRODUCT

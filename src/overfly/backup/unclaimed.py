@@ -1,55 +1,107 @@
-"""Puts a failed job's product together again, from the pieces that stations have put by."""
+"""Puts a failed job's product together again, from the pieces in stations' folders.
 
+A station puts such pieces by when it hears of the failure. One that has never heard still has them in its store.
+
+A key does not name one job for ever: after an accepted loss or a restore it may be used again, and a folder cannot know
+of that. But each piece tells its job's deadline, and after which accepted loss that job was submitted. So the answer
+says which job it is of, and pieces of different jobs are never joined.
+"""
+
+import math
 import os
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
 from msgspec import msgpack
 
-from overfly.dtn.store import is_intact
+from overfly.dtn.store import Held, is_intact
 from overfly.model.bundles import Piece
+from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError, NotFound, Unavailable
-from overfly.model.plan import REVISIONS_PER_JOB, Output
-from overfly.model.ports import UNCLAIMED
+from overfly.model.messages import EXPIRY_S
+from overfly.model.plan import REVISIONS_PER_JOB
+from overfly.model.ports import PIECES, UNCLAIMED
 from overfly.runtime.node.disk import read_data, read_labels
+
+_SAME_DEADLINE_S = 1.0
+
+
+class Maker(NamedTuple):
+    """Which of the jobs that have had one key made a piece. A later job sorts last."""
+
+    loss_s: int
+    """When the last loss was accepted before the job was submitted, or -1 if none had been."""
+    due_s: float
+
+    @classmethod
+    def of(cls, piece: Piece) -> "Maker":
+        return cls(piece.output.attempt // REVISIONS_PER_JOB - 1, round(piece.expires_s - EXPIRY_S, 3))
+
+    @property
+    def submitted(self) -> str:
+        return (
+            "before any accepted loss" if self.loss_s < 0 else f"after the loss accepted at {self.loss_s} s"
+        )
+
+    def __str__(self) -> str:
+        return f"submitted {self.submitted} and due at {self.due_s:.0f} s"
 
 
 class _Copy(NamedTuple):
     folder: Path
+    bucket: str
     key: str
     piece: Piece
 
 
-def reclaim_product(job: str, folders: Iterable[Path], path: Path) -> None:
-    """Write the latest attempt of the product that is whole and intact in the stations' `folders` to a new file."""
-    attempts: dict[Output, list[_Copy]] = defaultdict(list)
-    for copy in (copy for folder in folders for copy in _copies_in(folder) if copy.piece.output.job == job):
-        attempts[copy.piece.output].append(copy)
-    # After an accepted loss, much lower attempts are those of a forgotten job that had the same key.
-    latest_job = max((output.attempt // REVISIONS_PER_JOB for output in attempts), default=0)
-    for output in sorted(attempts, key=lambda output: -output.attempt):
-        if output.attempt // REVISIONS_PER_JOB == latest_job and all(
-            part is not None for part in _parts(attempts[output])
-        ):
-            return _write(_parts(attempts[output]), path)
-    found = "only part" if attempts else "nothing"
-    raise NotFound(f"These folders have {found} of a product of {job}. Name other stations' folders too.")
+def reclaim_product(job: str, folders: Iterable[Path], path: Path, due_s: float | None = None) -> Maker:
+    """Write the latest attempt of the product that is whole and intact in the stations' `folders` to a new file.
+
+    It is that of the job with the deadline `due_s`, or else of the latest job of which they have a piece.
+    """
+    copies = [copy for folder in folders for copy in _copies_in(folder) if copy.piece.output.job == job]
+    makers = sorted({Maker.of(copy.piece) for copy in copies})
+    fitting = [m for m in makers if due_s is None or math.isclose(m.due_s, due_s, abs_tol=_SAME_DEADLINE_S)]
+    attempts: dict[tuple[int, int], list[_Copy]] = defaultdict(list)
+    for copy in (copy for copy in copies if Maker.of(copy.piece) in fitting[-1:]):
+        attempts[copy.piece.output.attempt, copy.piece.count].append(copy)
+    for _, attempt in sorted(attempts.items(), reverse=True):
+        if all(part is not None for part in _parts(attempt)):
+            _write(_parts(attempt), path)
+            return fitting[-1]
+    found = (
+        f"only part of the product of {job}, {fitting[-1]}"
+        if fitting
+        else f"nothing of that product of {job}"
+    )
+    others = "".join(f" They have pieces of another, {m}." for m in makers if m not in fitting[-1:])
+    raise NotFound(f"These folders have {found}.{others} Name other stations' folders too.")
 
 
-def _copies_in(folder: Path) -> list[_Copy]:
-    try:
-        labels = read_labels(folder, UNCLAIMED)
-    except Unavailable as error:
-        raise InputError(f"{error}. Name a station's folder, such as DIR/disks/nodes/NAME.") from None
-    return [_Copy(folder, key, msgpack.decode(label, type=Piece)) for key, label in labels]
+def _copies_in(folder: Path) -> Iterator[_Copy]:
+    """Yield the pieces of products. One whose label is damaged is left out, as its bytes could not be checked."""
+    for bucket in (PIECES, UNCLAIMED):  # A running station moves pieces from the first to the second.
+        try:
+            labels = read_labels(folder, bucket, may_skip=True)
+        except Unavailable as error:
+            raise InputError(f"{error}. Name a station's folder, such as DIR/disks/nodes/NAME.") from None
+        for key, label in labels:
+            with suppress(*UNDECODABLE):
+                is_held = bucket == PIECES
+                piece = (
+                    msgpack.decode(label, type=Held).piece if is_held else msgpack.decode(label, type=Piece)
+                )
+                if piece.is_product and 0 <= piece.index < piece.count:
+                    yield _Copy(folder, bucket, key, piece)
 
 
 def _parts(copies: list[_Copy]) -> Iterator[bytes | None]:
     """Yield the bytes of each piece in turn, or None for one of which no copy is intact."""
     for index in range(copies[0].piece.count):
-        read = ((c.piece, read_data(c.folder, UNCLAIMED, c.key)) for c in copies if c.piece.index == index)
+        read = ((c.piece, read_data(c.folder, c.bucket, c.key)) for c in copies if c.piece.index == index)
         yield next((data for piece, data in read if data is not None and is_intact(piece, data)), None)
 
 

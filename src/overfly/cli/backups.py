@@ -119,15 +119,23 @@ def reclaim(
     key: Annotated[str, typer.Argument(help="The failed job.")],
     folders: Annotated[list[Path], typer.Argument(help="Stations' folders, such as DIR/disks/nodes/NAME.")],
     out: Annotated[Path, typer.Option(help="A new file for the product.")],
+    due_s: Annotated[
+        float | None,
+        typer.Option(help="The job's `due_s` in `overfly status --json`, if its key may have had another."),
+    ] = None,
     as_json: AsJson = False,
 ) -> None:
     """Read the product of a job that failed while the stations that had it were silent. The job stays failed."""
     from overfly.backup.unclaimed import reclaim_product
 
-    reclaim_product(key, folders, out)
+    maker = reclaim_product(key, folders, out, due_s)
     if as_json:
-        return print_json({"key": key, "file": str(out)})
-    print(f"The product of {key} is in {out}.")
+        return print_json({"key": key, "file": str(out), "submitted": maker.submitted, "due_s": maker.due_s})
+    print(f"{out} has the product of the job {key} that was {maker}.")
+    if due_s is None:
+        print(
+            "After an accepted loss or a restore, a later job may have that key. Its `due_s` is then another."
+        )
 
 
 def _show_verified(verified: "Backup", as_json: bool) -> None:

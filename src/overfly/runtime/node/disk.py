@@ -21,7 +21,7 @@ import sqlite3
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, contextmanager, nullcontext, suppress
 from itertools import islice
 from pathlib import Path
 from typing import NoReturn
@@ -380,12 +380,19 @@ class DiskReader:
         return row.label if row else None
 
 
-def read_labels(folder: Path, bucket: str) -> list[tuple[str, bytes]]:
-    """Return the synced keys and labels in a bucket of a running node's disk. Raises `Unavailable` if it cannot."""
+def read_labels(folder: Path, bucket: str, *, may_skip: bool = False) -> list[tuple[str, bytes]]:
+    """Return the synced keys and labels in a bucket of a running node's disk. Raises `Unavailable` if it cannot.
+
+    With `may_skip`, a damaged row is left out instead.
+    """
+    labels = []
     try:
         with closing(open_from_outside(folder, timeout_s=1)) as db:
-            keys = db.execute("SELECT key FROM blobs WHERE bucket = ?", (bucket,)).fetchall()
-            return [(row.key, row.label) for (key,) in keys if (row := _row_at(db, bucket, key))]
+            for (key,) in db.execute("SELECT key FROM blobs WHERE bucket = ?", (bucket,)).fetchall():
+                with suppress(Damaged) if may_skip else nullcontext():
+                    if row := _row_at(db, bucket, key):
+                        labels.append((row.key, row.label))
+            return labels
     except (Damaged, *ERRORS) as error:
         raise Unavailable(f"the disk in {folder} cannot be read ({error})") from None
 

@@ -24,11 +24,24 @@ the sites can read is the same in both. They must serve in the first, as it is w
 
 - *Every witness was rolled back or erased too,* as when the whole folder of `overfly up` is put back from a copy, or is gone for good.
 - *A witness has not been heard yet,* like a station that is down or a satellite with nothing to report. The sites answer until it is heard, and stop then. To wait for it would let any one station or satellite keep
-  ground control down, against promise 1. A site that has just started does wait 3 s for the plain stations.
+  ground control down, against promise 1. A site that could recover does wait 3 s for the plain stations, and 21 s if it has heard none.
 - *No witness had been told yet.* That is the last quarter of a second of changes that no client asked for, such as a delivery, and anything while no
   plain station answers. To wait for one without a limit would make it a sixth voter, and ground control would need more than most of its sites.
 
 `test_old_disks_deny_no_job_while_every_witness_is_silent` shows what is left, and is expected to fail.
+
+**Why not answer 503 until a witness is heard?** A wrong answer is worse than none, so this was tried, by making that wait endless. Old disks then deny no job while all witnesses are silent.
+But `test_sound_disks_serve_while_every_witness_is_silent` never ends, and its site has the very same bytes. It was not kept, for two reasons.
+
+- It breaks promise 1 within its limits, to keep it beyond them. A restart of three sites while the sites are cut off from the plain stations, or a fleet whose one plain station is gone for
+  good, would leave five sound sites at 503 until an operator stepped in. The operator could tell no more than the sites can.
+- It does not close the gap. The first witness to be heard may have been down when the job was acknowledged. A write that waits for *w* of *n* witnesses is surely found only by a recovery that
+  hears *n* − *w* + 1. With *w* = 0, as promise 1 demands, no number is enough, and with *w* = 1 the loss of any one station stops every later recovery. With majorities, the plain stations are
+  control sites in all but name. An operator who wants that can have it already, by giving more stations `control = true`.
+
+What a wait may cost is time, so it is longer now. It had two faults. It was 3 s even when no station at all had been heard, though in a cluster their hosts may just start later than the sites'. And it
+ran from the start of the site that recovers, which may have waited minutes for the last site, and then went ahead before a station that started with that one could answer. It now begins
+when recovery is first possible: `test_a_site_waits_for_the_stations_from_when_it_could_recover`. A recovery with no plain station in reach takes 21 s longer.
 
 **Four holes in the first fix.**
 

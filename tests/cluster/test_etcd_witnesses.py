@@ -72,6 +72,39 @@ def test_a_station_knows_of_a_change_before_its_client_does(
     asyncio.run(scenario())
 
 
+async def refuse(_: str) -> Streams:
+    raise ConnectionRefusedError
+
+
+def test_sound_disks_serve_while_every_witness_is_silent(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The site sees just what it does at the end of the next test, so only one of the two can pass."""
+    monkeypatch.setattr("overfly.runtime.etcd.witnesses.FIRST_WAIT_S", 0)
+    members = free_addresses(1)
+    identity = Identity(issue_keys(members, tmp_path / "keys"), "a", Rejections(ignore))
+
+    async def serve() -> None:
+        silent = Witnesses(b"key", ["s"], ["s"], refuse)
+        member = Member(
+            "a",
+            members,
+            tmp_path / "disk",
+            find_etcd(),
+            founding=True,
+            log=ignore,
+            identity=identity,
+            witnesses=silent,
+        )
+        async with running(member):
+            while member.replica is None:
+                await asyncio.sleep(0.02)
+            await member.replica.commit(encode_commit({}, {"early": b""}, ()), PATIENCE_S)
+
+    asyncio.run(serve())
+    asyncio.run(serve())
+
+
 @pytest.mark.xfail(
     reason="an old disk cannot be told from a current one until a witness is heard",
     raises=AssertionError,
@@ -83,9 +116,6 @@ def test_old_disks_deny_no_job_while_every_witness_is_silent(
     monkeypatch.setattr("overfly.runtime.etcd.witnesses.FIRST_WAIT_S", 0)
     members, disk, old = free_addresses(1), tmp_path / "disk", tmp_path / "old"
     identity = Identity(issue_keys(members, tmp_path / "keys"), "a", Rejections(ignore))
-
-    async def refuse(_: str) -> Streams:
-        raise ConnectionRefusedError
 
     async def denies(key: str, *, then_admit: bool) -> bool:
         silent = Witnesses(b"key", ["s"], ["s"], refuse)

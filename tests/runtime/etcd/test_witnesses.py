@@ -134,3 +134,12 @@ def test_what_many_satellites_have_shown_all_reaches_a_site(tmp_path: Path) -> N
 
     asyncio.run(scenario())
     assert set(witnesses.marks.values()) == {Mark(number, 2) for number in range(200)}
+
+
+def test_a_site_waits_for_the_stations_from_when_it_could_recover(monkeypatch: pytest.MonkeyPatch) -> None:
+    clock = SimpleNamespace(now_s=0.0)
+    monkeypatch.setattr("overfly.runtime.etcd.witnesses.time", SimpleNamespace(monotonic=lambda: clock.now_s))
+    witnesses, had_time = Witnesses(b"key", ["s"], ["s"], asyncio.open_connection), []
+    for clock.now_s in (600, 610, 630):
+        had_time.append(witnesses.have_had_time())
+    assert had_time == [False, False, True]

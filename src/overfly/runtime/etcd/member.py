@@ -262,7 +262,7 @@ class Member:
         while True:
             move = rules.next_move(self._me.name, self._statuses, len(self._sites))
             if move == "join" or (
-                move == "recover" and (not self._witnesses or self._witnesses.have_had_time)
+                move == "recover" and (not self._witnesses or self._witnesses.have_had_time())
             ):
                 return move
             if self.is_lost() and self._describe_loss() != reported:

@@ -29,7 +29,9 @@ from overfly.runtime.etcd.lineage import Mark
 ASK_EVERY_S = 0.25
 SILENT_AFTER_S = 2.0
 FIRST_WAIT_S = 3.0
-"""How long a site that has just started waits for the stations that it has not heard, before it may recover."""
+"""How long a site that could recover first waits for the plain stations that it has not heard since it started."""
+UNWITNESSED_WAITS = 7
+"""It waits this many times as long if it has heard none. Their hosts may only be slower to start than the sites'."""
 _FILE = "witness"
 _MOST_RELAYED = 64
 """The most satellites in one answer. A site checks each seal on the loop that keeps its etcd member alive."""
@@ -125,7 +127,8 @@ class Witnesses:
     ) -> None:
         """`awaited` are the stations that are worth waiting for, since they answer while the records are down."""
         self._key, self._stations, self._call = key, stations, call
-        self._unheard, self._until_s = set(awaited), time.monotonic() + FIRST_WAIT_S
+        self._unheard = set(awaited)
+        self._waiting_since_s: float | None = None
         self.marks: dict[int, Mark] = {}
         """The highest mark of each generation that a node has shown."""
         self._hurry = {station: asyncio.Event() for station in awaited}
@@ -133,9 +136,12 @@ class Witnesses:
         """What each of those stations has, while it answers."""
         self._news = asyncio.Event()
 
-    @property
     def have_had_time(self) -> bool:
-        return not self._unheard or time.monotonic() > self._until_s
+        """Return whether the site has waited enough for the stations. The wait begins when this is first asked."""
+        if self._waiting_since_s is None:
+            self._waiting_since_s = time.monotonic()
+        wait_s = FIRST_WAIT_S * (UNWITNESSED_WAITS if self._unheard == self._hurry.keys() else 1)
+        return not self._unheard or time.monotonic() - self._waiting_since_s > wait_s
 
     @property
     def are_in_touch(self) -> bool:

@@ -25,7 +25,8 @@ class CopyBound:
     def breaches(self) -> Iterator[str]:
         world, now_s = self._world, self._world.timeline.now_s
         working = {n for n, m in world.machines.items() if m.running and n not in world.radios.off_air}
-        is_ground_whole = working.issuperset(world.fleet.sites) and not world.terrestrial.isolated
+        is_cut = world.terrestrial.isolated or world.terrestrial.cuts
+        is_ground_whole = working.issuperset(world.fleet.sites) and not is_cut
         if working != self._working or not is_ground_whole:
             self._working, self._since_s = working, {}
         surplus = dict(self._surplus())

@@ -64,7 +64,7 @@ altitude_km = 1600
 inclination_deg = 65.0
 satellites = {self.satellites}
 planes = {self.planes}
-phasing = 1
+phasing = {min(1, self.planes - 1)}
 
 [satellite]
 storage_mb = {self.storage_mb}
@@ -179,11 +179,30 @@ FLIGHT_SHAPES = {
 standing contact.
 """
 ALL_SHAPES |= FLIGHT_SHAPES
+BARE_SHAPES = {
+    "two-sites": Shape(12, 3, sites=2, stations=2),
+    "two-sites-outposts": Shape(12, 3, sites=2, stations=5),
+    "four-sites": Shape(12, 3, sites=4, stations=4),
+    "two-sites-no-crosslinks": Shape(12, 3, sites=2, stations=2, terminals=0),
+    "no-crosslinks-booking": Shape(24, 4, sites=3, stations=4, terminals=0, bookable=1),
+    "no-crosslinks-ground": Shape(12, 3, sites=3, stations=4, terminals=0, processors=(1, 0, 0, 2)),
+    "two-sites-ground": Shape(8, 2, sites=2, stations=3, processors=(1, 0, 1), backhaul_mbps=100),
+    "one-satellite": Shape(1, 1, sites=3, stations=6),
+    "three-satellites": Shape(3, 1, sites=3, stations=5),
+}
+"""Fleets with the least that is allowed: two control sites or an even number, no crosslinks, or hardly any satellites.
+
+They are not among `ALL_SHAPES`, from which older seeds draw.
+"""
+
+
+def text_of(shape: str) -> str:
+    return (ALL_SHAPES | BARE_SHAPES)[shape].text()
 
 
 @cache
 def fleet_of(shape: str) -> Fleet:
-    return parse_fleet(ALL_SHAPES[shape].text(), Path())
+    return parse_fleet(text_of(shape), Path())
 
 
 @cache

@@ -7,12 +7,13 @@ is left running.
 
 import hashlib
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from functools import partial
 from random import Random
 
 from overfly.ground.records.schema import HEAD, LIVE, decode_live, head_of
 from overfly.model.ports import PRODUCTS
+from overfly.simulation.terrestrial import Cut
 from overfly.workloads.faults import STRIKES, Fault, Kind
 from overfly.workloads.generate import make_churn
 from tests.swarm.invariants import has_intact_segments
@@ -20,6 +21,8 @@ from tests.swarm.trial import Event, Trial, is_cloudy, is_move
 
 KINDS: tuple[Kind, ...] = ("reboot", "dropout", "rollback", "pause", "blackout", "miss", "corrupt", "damage")
 DURATIONS_S = (1, 20, 100, 300, 300, 900, 900, 2400, 7200)
+COUNTS = (2, 5, 12, 30)
+"""How many times a nemesis may strike."""
 TRIGGERS = (
     "booked",
     "ordered",
@@ -41,12 +44,20 @@ POLL_S = 10
 
 
 class Nemesis:
-    def __init__(self, trial: Trial, rng: Random, span_s: float) -> None:
+    def __init__(
+        self,
+        trial: Trial,
+        rng: Random,
+        span_s: float,
+        durations_s: Sequence[float] = DURATIONS_S,
+        counts: Sequence[int] = COUNTS,
+    ) -> None:
         self._trial = trial
         self._world = trial.world
         self._fleet = trial.world.fleet
         self._rng = rng
         self._span_s = span_s
+        self._durations_s = durations_s
         self._triggers: list[str] = []
         self._site_harmed_until_s = -math.inf
         self._gone: set[str] = set()
@@ -72,7 +83,7 @@ class Nemesis:
         if self._fleet.ground:
             targets += (self._working_station, self._station_at_work, self._end_of_a_line) * 3
         targets = rng.sample(targets, rng.randint(1, 6))
-        for _ in range(rng.choice((2, 5, 12, 30))):
+        for _ in range(rng.choice(counts)):
             self._world.timeline.at(round(rng.uniform(0, span_s), 1), rng.choice(targets))
         trial.busy_until_s = max(trial.busy_until_s, span_s)
         trial.listeners.append(self._on_event)
@@ -87,7 +98,38 @@ class Nemesis:
         for fault in faults:
             self._world.timeline.at(fault.at, partial(self.offer, fault))
 
+    def cut_links(self) -> None:
+        """Also cut some links between stations a few times, mostly in one direction only."""
+        for _ in range(self._rng.choice((1, 2, 4, 8))):
+            self._world.timeline.at(round(self._rng.uniform(0, self._span_s), 1), self._cut)
+
+    def let_the_leader_oversleep(self) -> None:
+        """Also pause the leader for long, and have it wake while the other sites have no leader either."""
+        self._world.timeline.at(round(self._rng.uniform(0, self._span_s), 1), self._oversleep)
+
     # Targets
+
+    def _cut(self) -> None:
+        rng, stations = self._rng, [station.name for station in self._fleet.stations]
+        side = sorted(rng.sample(stations, rng.randint(1, len(stations) - 1)))
+        side = rng.choice((side, side[:1], [self._trial.leader()]))
+        others = [station for station in stations if station not in side]
+        outward = [(a, b) for a in side for b in others]
+        inward = [(b, a) for a, b in outward]
+        some = rng.sample(outward + inward, rng.randint(1, len(outward)))
+        links = rng.choice((outward, inward, some, some + [(b, a) for a, b in some]))
+        self._trial.cut(side, Cut(frozenset(links), rng.random() < 0.5), rng.choice(self._durations_s))
+
+    def _oversleep(self) -> None:
+        rng, leader, for_s = self._rng, self._trial.leader(), self._rng.choice(self._durations_s[-4:])
+        self.offer(Fault(self._trial.now_s, "pause", leader, for_s=for_s))
+        # The others fail at once, or after one of them has led. They are back before the sleeper wakes, or after it.
+        from_s = self._trial.now_s + round(for_s * rng.choice((0, 0, 0.1, 0.5, 0.95)), 1)
+        until_s = self._trial.now_s + for_s + rng.choice((-20, 0, 1, 100, 900, 7200))
+        for site in (site for site in self._fleet.sites if site != leader and from_s < until_s):
+            fault = Fault(from_s, rng.choice(("reboot", "pause")), site, for_s=round(until_s - from_s, 1))
+            self._world.timeline.at(from_s, partial(self.offer, fault))
+        self._trial.busy_until_s = max(self._trial.busy_until_s, until_s)
 
     def _any_node(self) -> None:
         self._strike(self._rng.choice(self._fleet.names))
@@ -141,7 +183,7 @@ class Nemesis:
 
     def _strike_or_isolate(self, stations: list[str]) -> None:
         if stations and self._rng.random() < 0.25:
-            side, for_s = (self._rng.choice(stations),), self._rng.choice(DURATIONS_S)
+            side, for_s = (self._rng.choice(stations),), self._rng.choice(self._durations_s)
             self._trial.inject(Fault(self._trial.now_s, "isolate", nodes=side, for_s=for_s))
         else:
             self._strike_one(stations)
@@ -163,7 +205,7 @@ class Nemesis:
         for site in self._fleet.sites:
             if self._trial.is_free(site) and not self._gone.intersection(self._fleet.sites):
                 self._trial.inject(
-                    Fault(self._trial.now_s, kind, site, for_s=self._rng.choice(DURATIONS_S[:6]))
+                    Fault(self._trial.now_s, kind, site, for_s=self._rng.choice(self._durations_s[:6]))
                 )
 
     def _partition(self) -> None:
@@ -171,7 +213,7 @@ class Nemesis:
         side = set(self._rng.sample(stations, self._rng.randint(1, len(stations) - 1)))
         if self._rng.random() < 0.4:
             side = {self._trial.leader()}
-        for_s = self._rng.choice(DURATIONS_S)
+        for_s = self._rng.choice(self._durations_s)
         self._trial.inject(Fault(self._trial.now_s, "isolate", nodes=tuple(sorted(side)), for_s=for_s))
 
     def _on_trigger(self) -> None:
@@ -218,7 +260,7 @@ class Nemesis:
         rng, now_s, kind = self._rng, self._trial.now_s, self._rng.choice(self._kinds)
         age_s = rng.choice((10, 200, 900, 2500)) if kind == "rollback" else None
         for_good = kind in ("reboot", "dropout", "pause") and rng.random() < 0.12 and self._can_spare(node)
-        for_s = None if for_good or kind in STRIKES else rng.choice(DURATIONS_S)
+        for_s = None if for_good or kind in STRIKES else rng.choice(self._durations_s)
         self.offer(Fault(now_s + (age_s or 0), kind, node, for_s=for_s, age_s=age_s))
 
     def offer(self, fault: Fault) -> None:

@@ -10,10 +10,19 @@ from typing import NamedTuple
 from overfly.model.variation import EXACT, Variation
 from overfly.simulation.noise import Noise
 from overfly.simulation.run import infrequent_gc
-from overfly.workloads.workload import MAX_TAIL_S, run_limit_s
-from tests.swarm.fleets import ALL_SHAPES, BOOKING_SHAPES, FLIGHT_SHAPES, GROUND_SHAPES, SHAPES, fleet_of
+from overfly.simulation.timeline import NOMINAL_SPEED
+from overfly.workloads.workload import MAX_TAIL_S, Submission, run_limit_s
+from tests.swarm.fleets import (
+    ALL_SHAPES,
+    BARE_SHAPES,
+    BOOKING_SHAPES,
+    FLIGHT_SHAPES,
+    GROUND_SHAPES,
+    SHAPES,
+    fleet_of,
+)
 from tests.swarm.jobs import LONGEST_DEADLINE_S, random_surge, random_workload, with_terms
-from tests.swarm.nemesis import Nemesis
+from tests.swarm.nemesis import COUNTS, DURATIONS_S, Nemesis
 from tests.swarm.trial import Trial
 
 JOBS_SPAN_S = 3600
@@ -42,6 +51,25 @@ WEATHER_SEEDS = range(60_000_000, 70_000_000)
 They play every fleet, one in four in a world that varies, and their faults are spread over those hours.
 """
 WEATHER_SPAN_S = 8 * 3600
+HARD_SEEDS = range(100_000_000, 106_000_000)
+"""Each million of these adds one hardship. They play every fleet, and now and then a surge, weather or variation."""
+LOW_SPEED_SEEDS = HARD_SEEDS[:1_000_000]
+"""Ground control's limits are in wall time, so at an operator's speed they are far shorter than in other seeds."""
+LONG_OUTAGE_SEEDS = HARD_SEEDS[1_000_000:2_000_000]
+"""Faults last up to 20 hours, and most seeds have a leader that wakes while no site leads."""
+CUT_SEEDS = HARD_SEEDS[2_000_000:3_000_000]
+"""Links between stations fail in one direction, or between only some of them."""
+SLOW_PLAN_SEEDS = HARD_SEEDS[3_000_000:4_000_000]
+BARE_SEEDS = HARD_SEEDS[4_000_000:5_000_000]
+"""These play the `BARE_SHAPES`."""
+MIXED_SEEDS = HARD_SEEDS[5_000_000:]
+"""These may have any of the other hardships together."""
+LOW_SPEEDS = (30, 10, 30, 10, 30, 10, 3, 1)
+"""Seeds take these in turn. The lowest are rare, since a seed's cost is that of its heartbeats."""
+BRIEF_DURATIONS_WALL_S = (0.3, 0.9, 1.2, 2.5, 6, 25)
+LONG_DURATIONS_S = (20, 300, 2400, *(hours * 3600 for hours in (2, 4, 7, 11, 20)))
+SLOW_PLANS = ((1, 0.3), (1, 1), (0.3, 3), (1, 3), (0.1, 8), (1, 8), (0.03, 40))
+"""The share of plans that are slow, and the most wall time that such a one takes."""
 STEP_TIMES = ((1, 1), (0.9, 1.3), (0.9, 1.3), (0.5, 1), (0.95, 1.05), (0.5, 3))
 OUTPUT_SIZES = ((1, 1), (0.8, 1.2), (0.8, 1.2), (0.5, 1), (0.95, 1.05), (0.5, 2))
 LINK_RATES = ((1, 1), (1, 1), (0.8, 1), (0.8, 1), (0.97, 1), (0.3, 1))
@@ -64,6 +92,8 @@ def play(seed: int, folder: Path | None = None) -> Result:
     if folder is None:
         with tempfile.TemporaryDirectory() as scratch:
             return play(seed, Path(scratch))
+    if seed in HARD_SEEDS:
+        return _judged(seed, *_hard_trial(seed, folder))
     number, is_varied = seed, FIRST_VARIED <= seed < FIRST_ORDINARY_AGAIN
     family = GROUND_SHAPES if seed in GROUND_SEEDS else FLIGHT_SHAPES if seed in FLIGHT_SEEDS else None
     half, place = divmod(seed % len(GROUND_SEEDS), len(GROUND_SEEDS) // 2)
@@ -96,9 +126,7 @@ def play(seed: int, folder: Path | None = None) -> Result:
         else "",
     )
     if has_weather:
-        trial.busy_until_s = (
-            run_limit_s(workload, trial.world.fleet) - MAX_TAIL_S + LONGEST_DEADLINE_S - 6 * 3600
-        )
+        _wait_for_late_starts(trial, workload)
     if "faults" in conditions:
         nemesis = Nemesis(trial, rng, WEATHER_SPAN_S if has_weather else FAULTS_SPAN_S)
         if has_weather:
@@ -109,6 +137,77 @@ def play(seed: int, folder: Path | None = None) -> Result:
             trial.listeners.append(nemesis.strike_at_moves)
     conditions += ", overloaded" * is_overloaded + ", surge" * is_surge + ", weather" * has_weather
     conditions += f", {variation}" * (variation != EXACT)
+    return _judged(number, f"{shape} fleet, {conditions}", trial)
+
+
+def _hard_trial(seed: int, folder: Path) -> tuple[str, Trial]:
+    """Return the setting and the trial of one of the `HARD_SEEDS`."""
+    rng = Random(seed)
+
+    def has(family: range) -> bool:
+        return seed in family or (seed in MIXED_SEEDS and rng.random() < 0.5)
+
+    is_long, has_cuts, has_slow_plans, is_bare = map(
+        has, (LONG_OUTAGE_SEEDS, CUT_SEEDS, SLOW_PLAN_SEEDS, BARE_SEEDS)
+    )
+    speed = LOW_SPEEDS[seed % len(LOW_SPEEDS)] if seed in LOW_SPEED_SEEDS else NOMINAL_SPEED
+    speed = max(LOW_SPEEDS) if seed in MIXED_SEEDS and rng.random() < 0.25 else speed
+    shape = rng.choice(list(BARE_SHAPES if is_bare else ALL_SHAPES))
+    has_faults = is_long or rng.random() < (0.6 if has_cuts or has_slow_plans else 0.85)
+    is_surge, has_weather = rng.random() < 0.12, speed == NOMINAL_SPEED and rng.random() < 0.12
+    variation = _variation(seed) if rng.random() < 0.2 else EXACT
+    noise = _noise(rng) if rng.random() < 0.12 else None
+    workload = random_surge(rng, JOBS_SPAN_S) if is_surge else random_workload(rng, JOBS_SPAN_S, LOADS)
+    workload = with_terms(rng, workload, fleet_of(shape).epoch) if has_weather else workload
+    slow_share, slow_wall_s = rng.choice(SLOW_PLANS) if has_slow_plans else (0, 0)
+    planner = Random(f"{seed} plans")
+    trial = Trial(
+        folder,
+        shape,
+        workload,
+        seed,
+        noise,
+        policy="moves.quick_s = 0" if is_surge else "",
+        variation=variation,
+        weather=f"dark = true\nseed = {seed}" if has_weather else "",
+        speed=speed,
+        planning_delay_s=lambda _: (
+            (planner.random() < slow_share) * planner.uniform(0.5, 1) * slow_wall_s * speed
+        ),
+    )
+    if has_weather:
+        _wait_for_late_starts(trial, workload)
+    durations_s = LONG_DURATIONS_S if is_long else DURATIONS_S
+    if speed != NOMINAL_SPEED:
+        durations_s = sorted(
+            (*durations_s[2:], *(round(wall_s * speed, 1) for wall_s in BRIEF_DURATIONS_WALL_S))
+        )
+    span_s = WEATHER_SPAN_S if has_weather else FAULTS_SPAN_S
+    nemesis = Nemesis(trial, rng, span_s, durations_s, counts=COUNTS if has_faults else (0,))
+    if has_cuts:
+        nemesis.cut_links()
+    if has_faults and rng.random() < (0.6 if is_long else 0.2):
+        nemesis.let_the_leader_oversleep()
+    conditions = {
+        f"{shape} fleet": True,
+        "faults": has_faults,
+        "noise": noise,
+        f"speed {speed}": speed != NOMINAL_SPEED,
+        "long outages": is_long,
+        "cuts": has_cuts,
+        f"{slow_share:.0%} of plans take up to {slow_wall_s} s of wall time": has_slow_plans,
+        "surge": is_surge,
+        "weather": has_weather,
+        str(variation): variation != EXACT,
+    }
+    return ", ".join(name for name, holds in conditions.items() if holds), trial
+
+
+def _wait_for_late_starts(trial: Trial, workload: list[Submission]) -> None:
+    trial.busy_until_s = run_limit_s(workload, trial.world.fleet) - MAX_TAIL_S + LONGEST_DEADLINE_S - 6 * 3600
+
+
+def _judged(seed: int, setting: str, trial: Trial) -> Result:
     try:
         with infrequent_gc():
             outcome = trial.judge()
@@ -116,7 +215,7 @@ def play(seed: int, folder: Path | None = None) -> Result:
     except Exception as error:
         problems, figures = [f"crash: {error!r} at {trial.now_s:.1f} s\n{traceback.format_exc(-4)}"], {}
     digest = hashlib.sha256(repr(trial.events).encode()).hexdigest()[:16]
-    return Result(number, f"{shape} fleet, {conditions}", problems, figures, digest)
+    return Result(seed, setting, problems, figures, digest)
 
 
 def play_all(seeds: range) -> list[Result]:

@@ -9,12 +9,18 @@ import pytest
 
 from tests.swarm.fleets import FLIGHT_SHAPES
 from tests.swarm.seeds import (
+    BARE_SEEDS,
+    CUT_SEEDS,
     FIRST_BOOKING_SEED,
     FIRST_OVERLOADED,
     FIRST_SURGE,
     FIRST_VARIED,
     FLIGHT_SEEDS,
     GROUND_SEEDS,
+    LONG_OUTAGE_SEEDS,
+    LOW_SPEED_SEEDS,
+    MIXED_SEEDS,
+    SLOW_PLAN_SEEDS,
     WEATHER_SEEDS,
     play,
 )
@@ -68,6 +74,20 @@ def test_every_promise_holds_under_night_and_cloud() -> None:
     results = [play(seed) for seed in WEATHER_SEEDS[4:10]]
     assert {result.seed: result.problems[:3] for result in results if result.problems} == {}
     assert sum(result.figures["cloudy"] for result in results) > 0
+
+
+@pytest.mark.parametrize("seed", LOW_SPEED_SEEDS[:3])
+def test_every_promise_holds_at_a_low_speed(seed: int) -> None:
+    assert play(seed).problems == []
+
+
+@pytest.mark.parametrize(
+    "family",
+    [LONG_OUTAGE_SEEDS, CUT_SEEDS, SLOW_PLAN_SEEDS, BARE_SEEDS, MIXED_SEEDS],
+    ids=["long outages", "one-way cuts", "slow plans", "bare fleets", "several at once"],
+)
+def test_every_promise_holds_under_hardship(family: range) -> None:
+    assert problems(family[:6]) == {}
 
 
 def test_one_seed_gives_one_result_in_any_process() -> None:

@@ -17,15 +17,17 @@ from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Rule
 from overfly.ground.records.schema import LEADER, LIVE, decode_live
 from overfly.model.job import JobRecord
-from overfly.model.plan import Plan
+from overfly.model.plan import Plan, PlanRequest
 from overfly.model.variation import EXACT, Variation
 from overfly.runs.record import FAULTS
 from overfly.simulation.noise import Noise
 from overfly.simulation.run import STRIDE_S, Simulation
+from overfly.simulation.terrestrial import Cut
+from overfly.simulation.timeline import NOMINAL_SPEED
 from overfly.workloads.faults import STRIKES, Fault, write_faults
 from overfly.workloads.scenario import Scenario
 from overfly.workloads.workload import Submission, write_workload
-from tests.swarm.fleets import ALL_SHAPES, contacts_of
+from tests.swarm.fleets import contacts_of, text_of
 from tests.swarm.invariants import Invariants, excess_repairs, leftovers
 
 SETTLING_S = 14 * 3600
@@ -84,6 +86,8 @@ class Trial:
         policy: str = "",
         variation: Variation = EXACT,
         weather: str = "",
+        speed: float = NOMINAL_SPEED,
+        planning_delay_s: Callable[[PlanRequest], float] = lambda _: 0,
     ) -> None:
         """Start a run on one of the swarm's fleets. `policy` and `weather` have lines for those tables of its file."""
         folder.mkdir(parents=True, exist_ok=True)
@@ -92,12 +96,14 @@ class Trial:
         )
         write_faults(folder / FAULTS, (), variation)
         tables = (policy and f"\n[policy]\n{policy}\n") + (weather and f"\n[weather]\n{weather}\n")
-        scenario.fleet_path.write_text(ALL_SHAPES[shape].text() + tables)
+        scenario.fleet_path.write_text(text_of(shape) + tables)
         write_workload(scenario.workload_path, workload)
-        self._simulation = Simulation(scenario, seed, noise, contacts_of(shape))
+        self._simulation = Simulation(scenario, seed, noise, contacts_of(shape), speed)
         self._noise = noise
         self.world = self._simulation.world
+        self.world.planning_delay_s = planning_delay_s
         self.faults: list[Fault] = []
+        self._cuts: list[Fault] = []
         self.events: list[Event] = []
         self.listeners: list[Callable[[Event], None]] = [raise_internal_error]
         self.busy_until_s = max(workload[-1].at_s, noise.until_s if noise else 0)
@@ -115,6 +121,24 @@ class Trial:
         self.faults.append(fault)
         self.busy_until_s = max(self.busy_until_s, fault.at + (fault.for_s or 0))
         self._simulation.injector.add(fault)
+
+    def cut(self, side: Sequence[str], cut: Cut, for_s: float) -> None:
+        """Cut some of the links between the stations of `side` and the others.
+
+        The contract has no such fault, so the record has the partition of which it is a part.
+        """
+        fault, world = Fault(self.now_s, "isolate", nodes=tuple(side), for_s=for_s), self.world
+
+        def change(phase: str, apply: Callable[[Cut], None]) -> None:
+            self._on_event(self.now_s, side[0], "fault", fault.line() | {"phase": phase})
+            apply(cut)
+            world.cluster.settle()
+
+        self.faults.append(fault)
+        self._cuts.append(fault)
+        self.busy_until_s = max(self.busy_until_s, fault.at + for_s)
+        change("begin", world.terrestrial.cuts.append)
+        world.timeline.after(for_s, lambda: change("end", world.terrestrial.cuts.remove))
 
     def is_free(self, node: str) -> bool:
         """Tell whether the node has no fault now or later. Faults on one node may not overlap."""
@@ -146,7 +170,8 @@ class Trial:
         verdict = check(folder)
         # Noise is no fault of the contract's, so nothing that it delays can name a faulty node. It is still named.
         excused = (Rule.LATE, Rule.FAILED, Rule.SET_BACK) if self._noise else ()
-        problems += [str(violation) for violation in verdict.violations if violation.rule not in excused]
+        broken = (str(violation) for violation in verdict.violations if violation.rule not in excused)
+        problems += [problem for problem in broken if not self._blames_a_cut_for_its_open_links(problem)]
         if self._noise and (verdict.counts[Rule.LATE] or verdict.counts[Rule.FAILED]):
             problems += [f"unnamed: {problem}" for problem in unnamed(folder)]
         alarms = (e for e in self.events if e.get("kind") in ("product_lost", "archive_lost"))
@@ -164,6 +189,12 @@ class Trial:
             problems,
             verdict.figures
             | {"moved": sum(map(is_move, self.events)), "cloudy": sum(map(is_cloudy, self.events))},
+        )
+
+    def _blames_a_cut_for_its_open_links(self, problem: str) -> bool:
+        """Tell whether the check says only that a piece crossed a partition which was really a `cut`."""
+        return problem.startswith(Rule.OUTAGE) and any(
+            f"the isolate of {', '.join(cut.nodes)} ({cut.at:.1f} to" in problem for cut in self._cuts
         )
 
     # What the records say just now

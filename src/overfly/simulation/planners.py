@@ -7,7 +7,7 @@ slow planning by starting its plans later, which adds some seconds to every job'
 `journal/simulation-speed.md`.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from overfly.ground.planner_queue import workers_wanted
 from overfly.ground.site import SiteCore
@@ -17,6 +17,7 @@ from overfly.model.job import CAPTURE
 from overfly.model.plan import PlanRequest, Proposal, Reservations
 from overfly.simulation.machine import Machine
 from overfly.simulation.replicas import Change, Replicas
+from overfly.simulation.timeline import NOMINAL_SPEED
 
 PLANNING_S = 4.2
 """The minimum modelled duration of planning one job, in mission seconds. The leader always allows this long."""
@@ -35,7 +36,14 @@ This makes up for modelled planning times that are longer than real ones.
 
 
 class SimulatedPlanners:
-    def __init__(self, machine: Machine, fleet: Fleet, replicas: Replicas, plan_ms: list[float]) -> None:
+    def __init__(
+        self,
+        machine: Machine,
+        fleet: Fleet,
+        replicas: Replicas,
+        plan_ms: list[float],
+        delay_s: Callable[[PlanRequest], float] = lambda _: 0,
+    ) -> None:
         self._machine = machine
         size = len(fleet.satellites) / fleet.policy.search.reference_satellites
         self._share = min(size, 1 / size)
@@ -44,6 +52,7 @@ class SimulatedPlanners:
         self._under_way = 0
         self._replicas = replicas
         self._plan_ms = plan_ms
+        self._delay_s = delay_s
 
     def reset(self) -> None:
         self._replicas.change(Change(self._machine.name, None))
@@ -62,7 +71,8 @@ class SimulatedPlanners:
                 self._plan_ms.append(result.cpu_ms)
             future.resolve(result.proposal)
 
-        self._machine.at(self._machine.now() + self.duration_s(request) * self.pace(), answer)
+        took_s = self.duration_s(request) * self.pace() * (self._machine.speed / NOMINAL_SPEED)
+        self._machine.at(self._machine.now() + took_s + self._delay_s(request), answer)
         self._under_way += 1
         return future
 

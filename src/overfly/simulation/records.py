@@ -53,7 +53,7 @@ class Cluster:
             voters = [s for s in peers if s not in self._restarted]
             if site in peers and (2 * len(voters) > len(sites) or len(peers) == len(sites)):
                 self._restarted.remove(site)
-                self._caught_up_s[site] = self._timeline.now_s + CATCH_UP_S
+                self._caught_up_s[site] = self._timeline.now_s + CATCH_UP_S * self._timeline.scale
 
     def answers(self, site: str) -> bool:
         """Return whether `site` can serve calls: it belongs to a connected majority of sites that have caught up."""
@@ -130,7 +130,8 @@ class SiteRecords:
                 time_out()
 
         def time_out() -> None:
-            machine.at(machine.now() + TIMEOUT_S, lambda: future.fail(Unavailable("no majority")))
+            timeout_s = TIMEOUT_S * self._timeline.scale
+            machine.at(machine.now() + timeout_s, lambda: future.fail(Unavailable("no majority")))
 
         if reaches:
             self._timeline.after(ONE_WAY_S + max(delays_s or [0.0]), apply)

@@ -31,6 +31,7 @@ from overfly.simulation.injector import Injector
 from overfly.simulation.noise import Noise
 from overfly.simulation.partitions import Partitions, ShardLogs, shard_count
 from overfly.simulation.replicas import ForkedReplicas
+from overfly.simulation.timeline import NOMINAL_SPEED
 from overfly.simulation.world import World
 from overfly.workloads.faults import read_faults, read_variation
 from overfly.workloads.scenario import RunStatus, Scenario
@@ -108,11 +109,17 @@ def _plan_contacts(contacts: ContactPlan, until_s: float) -> None:
 class Simulation:
     """One simulated run, which the caller advances step by step.
 
-    Simulations of the same fleet can share one `contacts` plan, to avoid computing it again.
+    Simulations of the same fleet can share one `contacts` plan, to avoid computing it again. `speed` is what the nodes
+    take the clock's speed to be, and so decides how much mission time their wall-time limits are.
     """
 
     def __init__(
-        self, scenario: Scenario, seed: int, noise: Noise | None = None, contacts: ContactPlan | None = None
+        self,
+        scenario: Scenario,
+        seed: int,
+        noise: Noise | None = None,
+        contacts: ContactPlan | None = None,
+        speed: float = NOMINAL_SPEED,
     ) -> None:
         self._began_s, self._began_cpu_s = time.monotonic(), _cpu_s()
         self._seed = seed
@@ -125,7 +132,9 @@ class Simulation:
             scenario.out, scenario.fleet_path, scenario.workload_path, scenario.faults_path, buffered=True
         )
         events = ShardLogs(fleet, record)
-        self.world = world = World(fleet, contacts or ContactPlan(fleet), events, seed, noise, variation)
+        self.world = world = World(
+            fleet, contacts or ContactPlan(fleet), events, seed, noise, variation, speed
+        )
         self.injector = Injector(world, faults)
         self.analysts = Analysts(
             world.timeline, world.call, fleet.sites, workload, record, seed, scenario.products

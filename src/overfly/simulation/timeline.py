@@ -6,7 +6,7 @@ from collections.abc import Callable
 from itertools import count
 
 NOMINAL_SPEED = 120
-"""The speed that a simulation reports to its nodes, in mission seconds per wall second.
+"""The speed that a simulation usually reports to its nodes, in mission seconds per wall second.
 
 Nodes use it to convert their wall-time timeouts to mission time, just as in a real run at this speed.
 """
@@ -22,9 +22,10 @@ class Timeline:
     A large fleet has so many timers that a single heap would be slow.
     """
 
-    speed = NOMINAL_SPEED
-
-    def __init__(self) -> None:
+    def __init__(self, speed: float = NOMINAL_SPEED) -> None:
+        self.speed = speed
+        self.scale = speed / NOMINAL_SPEED
+        """The factor on a modelled time that is really wall time, and is given as at the nominal speed."""
         self.now_s = 0.0
         self._events: list[_Event] = []
         self._page_end_s = 0.0

@@ -10,6 +10,7 @@ from overfly.imaging.computer import OnBoardComputer
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future, spawn
 from overfly.model.job import Answer
+from overfly.model.plan import PlanRequest
 from overfly.model.principal import FIRST_OPERATOR, Principal
 from overfly.model.variation import EXACT, Variation
 from overfly.runs.calls import Call
@@ -24,7 +25,7 @@ from overfly.simulation.radios import Radios
 from overfly.simulation.records import Cluster, SiteRecords
 from overfly.simulation.replicas import InlineReplicas, Replicas
 from overfly.simulation.terrestrial import MAX_DELAY_S, Terrestrial
-from overfly.simulation.timeline import Timeline
+from overfly.simulation.timeline import NOMINAL_SPEED, Timeline
 
 CLIENT_TIMEOUT_S = 600
 
@@ -38,18 +39,21 @@ class World:
         seed: int,
         noise: Noise | None = None,
         variation: Variation = EXACT,
+        speed: float = NOMINAL_SPEED,
     ) -> None:
         self.fleet = fleet
         self.contacts = contacts
         self.events = events
         self.variation = variation
-        self.timeline = Timeline()
+        self.timeline = Timeline(speed)
         self.randomness = Randomness(self.timeline, seed, noise)
         self.nodes: Sequence[str] = fleet.names
         """The nodes that this process runs. The stations must all be in one process."""
         self.machines: dict[str, Machine] = {}
         self._gauges = {satellite.name: MemoryGauge() for satellite in fleet.satellites}
         self.plan_ms: list[float] = []
+        self.planning_delay_s: Callable[[PlanRequest], float] = lambda _: 0
+        """How much longer than its modelled time a plan takes. Set it before the start."""
         self.replicas: Replicas = InlineReplicas(fleet, contacts)
         self.plug_ins = SimulatedPlugIns(fleet, self.timeline)
         self.radios = Radios(fleet, contacts, self.timeline, self.machines, self.randomness, variation)
@@ -99,7 +103,8 @@ class World:
             )
 
         machine.at(self.timeline.now_s + MAX_DELAY_S, serve)
-        self.timeline.after(CLIENT_TIMEOUT_S if machine.alive else MAX_DELAY_S, partial(answer.resolve, None))
+        timeout_s = CLIENT_TIMEOUT_S * self.timeline.scale
+        self.timeline.after(timeout_s if machine.alive else MAX_DELAY_S, partial(answer.resolve, None))
         return answer
 
     def _build(self, name: str, disk: MemoryDisk) -> Machine:
@@ -113,7 +118,9 @@ class World:
         machine.computer = OnBoardComputer(machine, self.fleet, self.variation)
         if name in self.fleet.sites:
             machine.records = SiteRecords(self.cluster, machine, self.timeline, self.randomness)
-            machine.planners = SimulatedPlanners(machine, self.fleet, self.replicas, self.plan_ms)
+            machine.planners = SimulatedPlanners(
+                machine, self.fleet, self.replicas, self.plan_ms, self.planning_delay_s
+            )
             machine.core = site_core(machine, self.fleet, self.contacts)
         elif self.fleet.is_station(name):
             machine.core = station_core(machine, self.fleet, self.contacts)

@@ -1,5 +1,7 @@
 """A change of leader must settle, however long the winner needs to read the live jobs, and whatever befalls it."""
 
+import gc
+import weakref
 from collections import defaultdict
 from pathlib import Path
 
@@ -204,3 +206,15 @@ def test_a_backlog_of_products_is_forwarded_and_confirmed_a_few_jobs_at_a_time(
     assert 0 < sum(map(len, asked)) <= 400 / (0.1 * WALL_S) + 1
     stage.run(600)
     assert len({event["job"] for event in stage.all("delivered")}) == 30
+
+
+def test_a_site_keeps_nothing_of_a_term_that_has_ended(tmp_path: Path) -> None:
+    """The timer of a job that starts tomorrow used to keep its leader in memory, with the ledger and all other jobs."""
+    stage = Stage(tmp_path, chain(not_before_s=30_000))
+    stage.until("booked")
+    site, leader = stage.leader(), weakref.ref(stage.ground_control)
+    stage.isolate(site, for_s=600)
+    stage.run(1800)
+    gc.collect()
+    assert leader() is None
+    assert stage.world.machines[site].core.terms_ended == 1

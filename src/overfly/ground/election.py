@@ -66,6 +66,8 @@ class Election:
         self._leader: Leader | None = None
         self.recovering_term = 0
         """The term that this site has won while it is still loading its jobs from the records, and otherwise 0."""
+        self.terms_ended = 0
+        """How many terms this site has won and lost again."""
         self._claims: dict[str, _Claim] = {}
         """The latest claim of each site."""
         self._firsthand: tuple[str, _Claim] | None = None
@@ -107,6 +109,8 @@ class Election:
         """
         host, first_tries = self._host, self._membership.first_tries
         while True:
+            if self._leader is not self.leader:
+                self._leader, self.terms_ended = None, self.terms_ended + 1
             self._compare_reach()
             try:
                 if self.leader is not None:
@@ -156,7 +160,7 @@ class Election:
         try:
             await leader.recover()
         except Unavailable:
-            self.recovering_term = 0
+            self.recovering_term, self.terms_ended = 0, self.terms_ended + 1
             self._outreach_wall_s = min(2 * self._outreach_wall_s, LONGEST_OUTREACH_WALL_S)
             await sleep(self._host, STAND_ASIDE_WALL_S * self._host.speed)
             raise

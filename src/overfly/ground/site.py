@@ -86,6 +86,10 @@ class SiteCore(StationCore):
         return self.leader is not None
 
     @property
+    def terms_ended(self) -> int:
+        return self._election.terms_ended
+
+    @property
     def serving(self) -> bool:
         return self.membership.leader is not None
 

@@ -2,11 +2,13 @@
 
 import math
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from functools import partial
 
 from overfly.ground.records.writer import Deposed
 from overfly.model.errors import Unavailable
 from overfly.model.future import spawn
+from overfly.model.ports import Clock
 
 
 @dataclass
@@ -23,6 +25,7 @@ class Term:
     """When they last did so after a long gap, in which the leader was paused or cut off and may have missed news."""
     hearings_s: tuple[float, ...] = ()
     """When this leader and earlier ones began to listen while a job was overdue: see `leader/hearings.py`."""
+    _timers: dict[object, Callable[[], None]] = field(default_factory=dict)
 
     @property
     def listening_s(self) -> float:
@@ -31,6 +34,17 @@ class Term:
 
     def resign(self) -> None:
         self.is_open = False
+        self._timers.clear()
+
+    def at(self, clock: Clock, time_s: float, callback: Callable[[], None]) -> None:
+        """Set a timer that ends with the term. One of the clock's own would keep the whole leader in memory till then."""
+        if self.is_open and time_s < math.inf:
+            self._timers[timer := object()] = callback
+            clock.at(time_s, partial(self._fire, timer))
+
+    def _fire(self, timer: object) -> None:
+        if callback := self._timers.pop(timer, None):
+            callback()
 
     def spawn(self, work: Callable[[], Awaitable[None]]) -> None:
         """Run the coroutine function `work` in the background. If it raises `Deposed`, resign the leadership."""

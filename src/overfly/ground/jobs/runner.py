@@ -181,7 +181,8 @@ class JobRunner:
         key, spawn = controller.record.key, self._state.term.spawn
         match action:
             case act.SetTimer():
-                self._host.at(action.at_s, partial(self.handle, controller, events.TimerFired(action.serial)))
+                fire = partial(self.handle, controller, events.TimerFired(action.serial))
+                self._state.term.at(self._host, action.at_s, fire)
             case act.SendToSatellite():
                 try:
                     self._uplinks.send(action.satellite, action.telecommand, action.way)

@@ -5,9 +5,10 @@ being killed, and every restart is a crash recovery (Candea and Fox, "Crash-Only
 """
 
 import asyncio
+import gc
 import itertools
 import socket
-from collections.abc import Coroutine, Mapping
+from collections.abc import Callable, Coroutine, Mapping
 from functools import partial
 from typing import Any
 
@@ -159,6 +160,7 @@ class NodeProcess:
             self._beat(host, core),
             self._open_api(host, core, metrics, relay),
             self._watch_backlog(core),
+            free_ended_terms(lambda: core.terms_ended),
             metrics.watch_lag(),
             borrower.run(lenders(self._deployment, self._name), short),
             borrower.stand_by([site for site in self._fleet.sites if site != self._name]),
@@ -221,6 +223,15 @@ class NodeProcess:
 
     def _count(self, stat: Stat, amount: float = 1) -> None:
         self._stats[self._name, stat] += amount
+
+
+async def free_ended_terms(terms_ended: Callable[[], int]) -> None:
+    """Collect the garbage after each term. A leader's parts refer to each other, and a node seldom looks for that."""
+    freed = 0
+    while True:
+        await asyncio.sleep(BEAT_WALL_S)
+        if freed < (freed := terms_ended()):
+            gc.collect()
 
 
 async def _or_crash(host: ProcessHost, *work: Coroutine[Any, Any, None]) -> None:

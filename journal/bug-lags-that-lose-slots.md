@@ -1,25 +1,39 @@
-# Lags of the sites lost slots without slowing the clock
+# Lags of the sites caused a storm of repairs
 
 **How it showed (C21).** With processors on the ground, [a real day](finishing-on-the-ground.md) went from 100 repairs an hour to 800 once the
 sites began to overrun.
 
-**Cause.** One is known. A station's lag slowed the clock only past 30 s, a rule made for a leader that has no slot to miss. With
-`[ground]` a station has slots on its line and its processors, which it loses after 10 s.
+**Causes.**
 
-**Fix.** In such a fleet a station's lag counts from 5 s, and one of over 10 s counts for three of the governor's rounds.
+1. Ground control took a piece or a step that was 10 s behind its slot at a station for lost. The repair booked new slots, which the next
+   lag lost in turn, and each repair made the leader lag more.
+2. A line refused a turn that it had read late, though it was free, and dropped an answer that took a quarter of a second of wall time. With
+   messages that steadily took 14 s, at speed 120, nothing crossed in idle time at all, while both ends kept asking and refusing.
+3. A station's lag slowed the clock only past 30 s, a rule made for a leader that has no slot to miss.
 
-**Test.** `test_a_few_lags_that_lose_a_station_its_slots_slow_the_clock`, in `tests/runtime/test_overrun.py`.
+**Fix.** A line never closes and a late step runs in the first gap, so what has reached the ground needs no repair for being late. A station
+now says in its heartbeats that it lags. While one that a plan relies on does, or the leader, the job's work on the ground may be up to
+`lag_patience_s` late, but by no more than half of the time that the job has to spare. A failed station, a detour, and a piece that never
+landed are repaired as promptly as before. The rule is in the cores, so it holds in a cluster. A line refuses a turn only if it is taken, and takes an answer
+until its sender would count as silent. `up` and `run` also slow the clock from a station's lag of 5 s.
 
-**Cost.** Such a fleet's clock is slowed sooner, so a busy host reaches a lower speed.
+Slowing the clock sooner was tried first, alone, and did not help: it comes after the harm, and a cluster cannot do it.
 
-**Still open.** The lags themselves do as much harm as before; only the rule for which of them slow the clock has changed. The case that showed
-the bug takes its lags from that rule, and passes only because they have shrunk with it, from 28 s to under 5. With lags of up to 28 s
-it still has 148 repairs for 268 jobs, where it allows 13.
+**Measured.** Simulated, with 40 satellites, Kestrel's stations and 268 jobs, and each site busy half of the time:
 
-On four overloaded cores, 3e71279 and this version played that fleet side by side for 160 s. They had 145 repairs for 97 jobs and 126 for 93,
-and neither changed its leader.
+| lags of up to | repairs | p50 / p95, s |
+|---|---|---|
+| none | 0 | 632 / 1,221 |
+| 28 s, before | 159 | 734 / 1,454 |
+| 28 s | 1 | 689 / 1,335 |
+| 60 s | 10 | 779 / 1,620 |
 
-No whole real day has been played since. A fleet of 54 nodes at speed 100, on four cores that it shared with a test
-suite, still had 296 repairs for 180 jobs. The clock is slowed only after lags have done harm, a cluster's not at all, and a station that
-is silent for a second of wall time loses its steps at any speed. `test_sites_that_lag_again_and_again_cause_no_repair`, in
-`tests/simulation/test_ground_processing.py`, is expected to fail.
+The repairs that are left are of steps in orbit, whose commands a lagging site had held up.
+
+**Tests.** `test_sites_that_lag_again_and_again_cause_no_repair` and the two after it, in `tests/simulation/test_ground_processing.py`;
+`test_a_line_whose_ends_are_slow_to_answer_loses_only_that_time`; `test_a_few_lags_that_lose_a_station_its_slots_slow_the_clock`.
+The first used to stage its lags as pauses. A pause also breaks the site's passes, after which a repair is right, so it now holds up the sites'
+work for the same times without a fault.
+
+**Cost.** Heartbeats have a new field. While stations lag, a piece that finds no idle time on a full line waits up to half an hour for its
+repair. A station with work has one more timer, every 5 s. Such a fleet's clock is slowed sooner, so a busy host reaches a lower speed.

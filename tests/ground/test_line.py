@@ -27,6 +27,8 @@ class Network:
         self._rng = Random(1)
         self.cut_off: set[str] = set()
         self.arrived_s: dict[str, float] = {}
+        self.lag_s = 0.0
+        """How long each message waits for its station."""
 
     def send(
         self,
@@ -51,7 +53,8 @@ class Network:
     def _tell(self, station: str, message: msg.Message) -> None:
         if station not in self.cut_off:
             self.machines[station].at(
-                self.timeline.now_s + self._rng.uniform(0.05, 0.2), partial(self._hear, station, message)
+                self.timeline.now_s + self.lag_s + self._rng.uniform(0.05, 0.2),
+                partial(self._hear, station, message),
             )
 
     def _hear(self, station: str, message: msg.Message) -> None:
@@ -107,6 +110,20 @@ def test_a_silent_station_holds_up_no_other_and_gets_its_data_once_it_is_back() 
     arrived_s = network.played()
     assert arrived_s["passes"] == pytest.approx(40)
     assert 320 <= arrived_s["waits"] < 400
+
+
+@pytest.mark.parametrize("lag_s", [1, 14, 40])
+@pytest.mark.parametrize("slot", [None, msg.Slot(0, 20, 0)])
+def test_a_line_whose_ends_are_slow_to_answer_loses_only_that_time(
+    lag_s: float, slot: msg.Slot | None
+) -> None:
+    network = Network()
+    network.lag_s = lag_s
+    network.send("first", A, B, slot)
+    network.send("second", C, B)
+    arrived_s = network.played()
+    assert len(arrived_s) == 2
+    assert max(arrived_s.values()) < 45 + 10 * lag_s
 
 
 def test_time_for_which_the_sender_is_frozen_does_not_count() -> None:

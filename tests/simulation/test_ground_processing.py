@@ -1,6 +1,7 @@
 """Jobs that finish on the ground, and what a station's faults cost them."""
 
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 
@@ -165,14 +166,43 @@ def test_a_new_leader_leaves_a_plan_alone_whose_product_lands_at_one_of_its_two_
     assert stage.all("failure", kind="plan_broken") == []
 
 
-@pytest.mark.xfail(
-    reason="a line's slots are lost after a lag of 10 s, and only a repair gets new ones", strict=True
-)
+def lag_again_and_again(stage: Stage, times: int) -> None:
+    """Keep the sites busy for 25 s of every 30. Unlike a pause, that is no fault and breaks no pass."""
+    for _ in range(times):
+        sites = [machine for site in stage.world.fleet.sites if (machine := stage.world.machines[site]).alive]
+        for site in sites:
+            site.pause()
+        stage.run(25)
+        for site in sites:
+            site.pause()  # The time until now then does not count as frozen.
+            site.resume()
+        stage.run(5)
+
+
 def test_sites_that_lag_again_and_again_cause_no_repair(tmp_path: Path) -> None:
     """A cluster cannot slow its clock, and `run` slows it only once such lags have gone on for a while."""
     stage = Stage(tmp_path, *(two_tiles(f"j{number}") for number in range(6)), shape="ground", gap_s=30)
     stage.until("booked", job="j5")
-    for _ in range(120):
-        stage.strike("pause", *stage.world.fleet.sites, for_s=25)
-        stage.run(30)
+    lag_again_and_again(stage, 120)
     assert not stage.all("replanned", cause="plan_broken")
+    assert len(stage.all("delivered")) == 6
+
+
+@pytest.mark.parametrize("kind", ["reboot", "dropout"])
+def test_a_station_that_fails_while_the_sites_lag_is_not_waited_for(tmp_path: Path, kind: Kind) -> None:
+    stage, join = merging_on_the_ground(tmp_path)
+    stage.inject(Fault(join.start_s + 5, kind, join.node, for_s=4 * 3600))
+    lag_again_and_again(stage, int(join.start_s + 900 - stage.now_s) // 30)
+    assert stage.all("replanned", cause="plan_broken")
+
+
+def test_a_line_that_has_no_idle_time_while_the_sites_lag_gets_its_repair_before_the_deadline(
+    tmp_path: Path,
+) -> None:
+    stage, _ = merging_on_the_ground(tmp_path)
+    plan, due_s = stage.plan("a"), stage.record("a").due_s
+    with patch.object(Line, "carry"):
+        lag_again_and_again(stage, int(plan.delivery_s - stage.now_s) // 30 + 80)
+    assert stage.all("replanned", cause="plan_broken")
+    stage.run(due_s - stage.now_s)
+    assert stage.all("delivered")

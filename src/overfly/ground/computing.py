@@ -16,12 +16,13 @@ from msgspec.structs import replace
 from overfly.contacts.plan import ContactPlan
 from overfly.dtn.store import Held
 from overfly.ground.network import messages as msg
+from overfly.ground.network.lag import LagWatch
 from overfly.ground.network.line import Crossing, Line
 from overfly.ground.products.sender import ProductSender
 from overfly.ground.station import StationCore
 from overfly.model.bundles import Bundle, CustodySignal, DataBundle, SourceRoute
 from overfly.model.fleet import Fleet
-from overfly.model.messages import BELIEVE_S, REPORT_PIECES_S, Holding, Telemetry
+from overfly.model.messages import BELIEVE_S, REPORT_PIECES_S, SKEW_S, Holding, Telemetry
 from overfly.model.plan import Hop, Output, Task
 from overfly.model.ports import StationHost
 from overfly.satellite.assignment import Assignment
@@ -44,6 +45,17 @@ class ComputingStation(StationCore, Worker):
         # A line has no contacts, so a signal may outlast a restart. It must not then match another piece's number.
         self.custody.sequence = round(1000 * self.boot_s) << 20
         self._unreported: set[str] = set()
+        self._lag = LagWatch(host, fleet.policy.stations.lag_memory_s, self._has_work)
+
+    def start(self) -> None:
+        super().start()
+        self._lag.start()
+
+    def _has_work(self) -> bool:
+        return bool(self._assignments or self.store.jobs)
+
+    def heartbeat(self) -> msg.Heartbeat:
+        return replace(super().heartbeat(), lags=self._lag.lags)
 
     def awaits(self, sender: str, message: msg.Message) -> bool:
         if isinstance(message, msg.TurnAnswer):
@@ -56,6 +68,7 @@ class ComputingStation(StationCore, Worker):
                 self.obey(message.telecommand)
             case msg.Heartbeat():
                 self.custody.suspect({message.station: message.boot_s})
+                self._lag.note(message.sent_s + SKEW_S)
                 super().handle(message)
             case msg.AskTurn():
                 self._answer_turn(message)

@@ -19,6 +19,7 @@ from overfly.ground.term import Term
 from overfly.model.fleet import Fleet
 from overfly.model.messages import ON_TIME_S
 from overfly.model.performance import Performance
+from overfly.model.plan import Plan
 from overfly.model.ports import Host
 
 RESEND_GAP_WALL_S = 0.01
@@ -63,6 +64,13 @@ class FleetState:
         policy = self.fleet.policy.repair
         allowance_s = round(policy.allowance_s * self.performance.spread)
         return min(allowance_s, policy.max_allowance_s) if allowance_s > ON_TIME_S else 0
+
+    def patience_s(self, plan: Plan, due_s: float) -> float:
+        """Return how far the plan's work on the ground may be behind its slots. It is 0 unless a station lags."""
+        if not (lagging := self.membership.lagging) or lagging.isdisjoint((self.site, *plan.nodes())):
+            return 0
+        most_s, spare_s = self.fleet.policy.stations.lag_patience_s, due_s - plan.delivery_s
+        return most_s if spare_s < 0 else min(most_s, spare_s / 2)
 
     @property
     def is_in_touch(self) -> bool:

@@ -6,6 +6,10 @@ A repair that is built on it sends commands, the satellites answer with telemetr
 
 Lateness is no loss. A step is *behind* if its satellite says so, or if its inputs are. That is carried forward through
 the later steps and transfers, and breaks the plan only where a piece would not get across before its contact closes.
+
+Nor is lag a loss. A line never closes, and a station runs a late step in the first gap, so what has reached the ground
+goes on without its slots. While stations lag, a repair would only book slots that are lost in turn, and add to the lag.
+So a *patient* estimate takes such work to be on time, unless a station fails or the patience runs out.
 """
 
 import math
@@ -36,12 +40,14 @@ class JobEstimate:
         leaving: dict[str, float] | None = None,
         *,
         is_hopeful: bool = False,
+        patience_s: float = 0,
     ) -> None:
         """Estimate the job's state as of now, assuming that the nodes in `leaving` go down at the times given.
 
         A hopeful estimate counts on the detours of pieces that were merely late. It can spare the job a repair, but no
-        repair is built on it.
+        repair is built on it. The same holds for one that lets work on the ground be late by `patience_s`.
         """
+        self._patience_s = patience_s
         self._is_hopeful = is_hopeful and state.allowance_s > 0
         self._fleet, self._plan, self._telemetry, self._now_s = state.fleet, plan, telemetry, state.now_s
         self._unreachable = state.unreachable_stations()
@@ -233,6 +239,10 @@ class JobEstimate:
         output, node = task.output, task.node
         end_s = self._telemetry.ends_s.get(output, task.end_s)
         report = self._telemetry.satellites.get(node)
+        if self._is_awaited(task, end_s):
+            self._sound.add(output.step)
+            self._place(output, node, dict.fromkeys(range(self._counts[output]), task.end_s))
+            return
         if report and output in report.behind:
             self._behind.add(output)
         if output not in self._telemetry.ends_s and (output in self._behind or self._has_late_inputs(task)):
@@ -267,6 +277,19 @@ class JobEstimate:
         self._sound.add(output.step)
         ready_s = task.end_s if abs(end_s - task.end_s) <= ON_TIME_S else end_s
         self._expect(output, range(self._counts[output]), node, ready_s, end_s + 1)
+
+    def _is_awaited(self, task: Task, end_s: float) -> bool:
+        """Return whether a step that ends at `end_s`, or has not begun, is at a sound station and within patience."""
+        if not self._patience_s or not self._fleet.is_station(task.node):
+            return False
+        output, node, by_s = task.output, task.node, task.end_s + self._patience_s
+        if output in self._telemetry.dropped or self._detector.was_out(node, task.issued_s, by_s):
+            return False
+        if output in self._telemetry.made:
+            report = self._telemetry.satellites.get(node)
+            is_whole = report is not None and len(report.held.get(output, ())) == self._counts[output]
+            return is_whole and task.end_s < end_s <= by_s
+        return max(self._now_s, end_s, self._inputs_s(task)) <= by_s
 
     def _has_late_inputs(self, task: Task) -> bool:
         """Return whether the task's inputs will come after its start only because they are behind, and note that."""
@@ -369,11 +392,29 @@ class JobEstimate:
         for address, kept_s in transfer.arrivals_s(self._fleet).items():
             if address != destination:  # A station keeps what it passes on.
                 self._expect(output, on_route, address, kept_s, due_s)
-        if not self._expect(output, on_route, destination, arrival_s, due_s):
+        awaited = self._awaited_pieces(transfer, on_route) if self._patience_s else ()
+        self._place(output, destination, dict.fromkeys(awaited, transfer.arrival_s))
+        if not self._expect(output, [i for i in on_route if i not in awaited], destination, arrival_s, due_s):
             self._blame_route(transfer)
             self._blame_unconfirmed(output)
         elif len(on_route) == len(transfer.pieces):
             self._transfers.append(transfer)
+
+    def _awaited_pieces(self, transfer: Transfer, pieces: list[int]) -> Collection[int]:
+        """Return those of a transfer's `pieces` that are within patience, and lack only their way over a line.
+
+        A piece that the station where it lands has had time to report, and has not, was lost in orbit.
+        """
+        is_station = self._fleet.is_station
+        if not is_station(transfer.destination) or self._now_s > transfer.arrival_s + self._patience_s:
+            return ()
+        if is_station(transfer.source):
+            return pieces
+        landing = next(hop for hop in transfer.route if is_station(hop.to))
+        if self._reported_by_s <= landing.end_s + ON_TIME_S:
+            return pieces
+        report = self._telemetry.satellites.get(landing.to)
+        return set(report.held.get(transfer.output, ()) if report else ()).intersection(pieces)
 
     def _slowest_s(self, transfer: Transfer, arrival_s: float) -> float:
         """Return until when pieces that were to come at `arrival_s` are taken to be slow, and not lost.

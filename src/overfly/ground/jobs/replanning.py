@@ -220,7 +220,10 @@ class Replanner:
 
         Give up instead if the job is late and has used up its reruns.
         """
-        estimate = JobEstimate(self._state, live.plan, self._telemetry, is_hopeful=True)
+        patience_s = self._state.patience_s(live.plan, record.due_s - live.unseen_s)
+        estimate = JobEstimate(
+            self._state, live.plan, self._telemetry, is_hopeful=True, patience_s=patience_s
+        )
         if not (is_delayed := estimate.is_delayed) and not self._copies.wants_backup(live.plan, estimate):
             self._stall.since_s = None
             self._setbacks.notice_slip(estimate, live)

@@ -9,6 +9,9 @@ that one of those cannot make a piece miss its slot. In idle time, the jobs that
 delivered products. A piece may still be on its way when a repair gives its slot to another job, so of two slots that
 overlap, the one that was booked later goes first. A turn that is refused, or that has no answer, is asked for again.
 
+Lag at either end costs only the time that it takes. A turn is refused only if the line is taken, never for having been
+asked late, and an answer counts for as long as its station does not count as silent.
+
 Messages other than job data are small, and do not come this way.
 """
 
@@ -35,7 +38,7 @@ CATCH_UP_S, CATCH_UP_WALL_S = 2.0, 0.1
 HOLD_S, HOLD_WALL_S = 1.0, 0.03
 """After a turn, the line inwards is kept this long from anything less urgent, since the next may be asked for late."""
 ANSWER_S, ANSWER_WALL_S = 2.0, 0.25
-"""How long a station waits for an answer. Here and above, the longer of the two times applies."""
+"""A peer that is this slow to answer is asked for no idle time. Here and above, the longer of the two times applies."""
 
 _BUSY_S = AHEAD_S / 2
 """A line is said to be busy for no longer than this, and is then asked again. A far later time is not believed."""
@@ -82,6 +85,7 @@ class _Turn:
     start_s: float
     duration_s: float
     frozen_s: float
+    is_overdue: bool = False
 
 
 class Line:
@@ -120,6 +124,9 @@ class Line:
         if (turn := self._turns.pop(answer.turn_id, None)) is None:
             return None
         queued = turn.queued
+        if turn.is_overdue:
+            self._busy_until_s.pop(queued.crossing.peer, None)
+            self._host.at(self._host.now(), self._advance)
         if answer.verdict == "granted":
             self._out_s = max(self._out_s, answer.until_s)
             self._host.at(answer.until_s, partial(self._end_turn, turn))
@@ -198,12 +205,18 @@ class Line:
         )
         times = start_s, duration_s, queued.slot, sum(other.unasked_s for other in same)
         self._tell(crossing.peer, msg.AskTurn(host.name, turn_id, *times, crossing.is_under_way, piece))
-        host.at(host.now() + self._answer_s(), partial(self._give_up, turn_id))
+        host.at(host.now() + self._answer_s(), partial(self._note_overdue, turn_id))
+
+    def _note_overdue(self, turn_id: str) -> None:
+        if turn := self._turns.get(turn_id):
+            silent_s = self._host.now() + SILENT_WALL_S * self._host.speed
+            turn.is_overdue, turn.queued.slot = True, None
+            self._busy_until_s[turn.queued.crossing.peer] = silent_s
+            self._host.at(silent_s, partial(self._give_up, turn_id))
 
     def _give_up(self, turn_id: str) -> None:
         if turn := self._turns.pop(turn_id, None):
-            turn.queued.slot = None
-            self._ask_again(turn, self._host.now() + SILENT_WALL_S * self._host.speed)
+            self._ask_again(turn, self._host.now())
 
     def _ask_again(self, turn: _Turn, at_s: float) -> None:
         queued = turn.queued
@@ -232,7 +245,8 @@ class Line:
 
     def grant(self, asked: msg.AskTurn) -> msg.TurnAnswer:
         """Give another station a turn on this line inwards, if it is free soon enough."""
-        start_s = max(self._in_s, asked.start_s, self._host.now() - self._catch_up_s())
+        earliest_s = max(asked.start_s, self._host.now() - self._catch_up_s())
+        start_s = max(self._in_s, earliest_s)
         hold_s = max(HOLD_S, HOLD_WALL_S * self._host.speed)
         # Idle time may follow a slot at once, unless that has run over. So it cannot make a row of slots ever later.
         kept_s = [
@@ -241,7 +255,7 @@ class Line:
             if slot.displaces(asked.slot)
         ]
         free_s = max(start_s, *kept_s, -math.inf if asked.is_under_way else self._wanted_s + hold_s)
-        if free_s > start_s + _ROUNDING_S or start_s > asked.start_s + (
+        if free_s > start_s + _ROUNDING_S or start_s > earliest_s + (
             ON_TIME_S if asked.slot else IDLE_WAIT_S
         ):
             answer = msg.TurnAnswer(asked.turn_id, "busy", min(free_s, self._host.now() + _BUSY_S))

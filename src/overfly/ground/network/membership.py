@@ -33,6 +33,8 @@ class Membership:
         """When each station was last heard, oldest first."""
         self._boot_s: dict[str, float] = {}
         self._behind: set[str] = set()
+        self.lagging: set[str] = set()
+        """The stations whose last heartbeats said that they lag."""
         self._arrived_s = dict.fromkeys(self._heard_s, -math.inf)
         """When each station's last heartbeat arrived, whether or not it counted."""
         self._deaf_since_s: dict[str, float] = {}
@@ -65,6 +67,7 @@ class Membership:
             self.first_tries.trouble(beat.station, now_s if beat.station in self._boot_s else beat.boot_s)
         self._heard_s.pop(beat.station, None)
         self._heard_s[beat.station], self._boot_s[beat.station] = now_s, beat.boot_s
+        (self.lagging.add if beat.lags else self.lagging.discard)(beat.station)
         (self._behind.add if beat.is_repair_behind else self._behind.discard)(beat.station)
         if beat.term and (self.lead is None or beat.term >= self.lead.term or self.leader is None):
             if self.lead is None and self.is_founding and not self._host.frozen_s:

@@ -37,7 +37,7 @@ class Term:
         self._timers.clear()
 
     def at(self, clock: Clock, time_s: float, callback: Callable[[], None]) -> None:
-        """Set a timer that ends with the term. One of the clock's own would keep the whole leader in memory till then."""
+        """Set a timer that ends with the term. One on the clock itself would keep the whole leader in memory."""
         if self.is_open and time_s < math.inf:
             self._timers[timer := object()] = callback
             clock.at(time_s, partial(self._fire, timer))

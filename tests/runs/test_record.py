@@ -103,3 +103,21 @@ def test_an_event_that_a_full_disk_cut_short_is_an_error_and_spoils_no_later_one
     child.start()
     child.join()
     assert [json.loads(line)["t"] for line in path.read_text().splitlines()] == [1, 3]
+
+
+def test_events_that_belong_together_leave_none_behind_on_a_full_disk(tmp_path):
+    path = tmp_path / "a-000.jsonl"
+
+    def write():
+        log, usual = EventLog(path), resource.getrlimit(resource.RLIMIT_FSIZE)
+        log.write(1, "a-000", "started", {})
+        resource.setrlimit(resource.RLIMIT_FSIZE, (3 * path.stat().st_size, usual[1]))
+        with pytest.raises(OSError):
+            log.write_together([(2, "a-000", event, {}) for event in ("started", "kept", "kept")])
+        resource.setrlimit(resource.RLIMIT_FSIZE, usual)
+        log.write_together([(3, "a-000", event, {}) for event in ("started", "kept")])
+
+    child = multiprocessing.get_context("fork").Process(target=write)
+    child.start()
+    child.join()
+    assert [json.loads(line)["t"] for line in path.read_text().splitlines()] == [1, 3, 3]

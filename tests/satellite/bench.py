@@ -6,6 +6,7 @@ The satellite, B, is in permanent contact with its neighbours A and C and with o
 import heapq
 import math
 from collections.abc import Callable
+from contextlib import AbstractContextManager, nullcontext
 from itertools import count
 from types import SimpleNamespace
 from typing import Any
@@ -131,6 +132,9 @@ class Bench:
         self.events.append((self._now_s, event, fields))
         what = fields.get("kind") or fields.get("step") or fields.get("job")
         self._transcript.append(f"{event} {what}" if what else event)
+
+    def logging_together(self) -> AbstractContextManager[None]:
+        return nullcontext()
 
     def transmit(self, peer: str, bundle: Bundle) -> None:
         if isinstance(bundle, DataBundle):

@@ -9,9 +9,6 @@ from overfly.dtn.store import Store
 from tests.simulation.stage import Stage, chain
 
 
-@pytest.mark.xfail(
-    reason="`started` and its `kept` events are written one by one", raises=AssertionError, strict=True
-)
 def test_a_start_is_not_logged_without_the_pieces_that_it_found(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -43,12 +43,18 @@ class Agent(CustodyOwner):
 
     def start(self) -> None:
         """Load the store, and report any damage that the driver found on the disk."""
-        self.host.log("started")
-        self.store.load()
+        # A start without its `kept` events would say that those pieces are lost.
+        with self.host.logging_together():
+            self.host.log("started")
+            self.load()
         if (reason := self.host.disk.label(DAMAGE, DAMAGE)) is not None:
             self.report_damage(reason.decode())
             self.host.disk.delete(DAMAGE, DAMAGE)
             self.host.disk.sync()
+
+    def load(self) -> None:
+        """Find the job data that is on the disk, and log it as `kept`."""
+        self.store.load()
 
     def report_damage(self, reason: str) -> None:
         """Log damage to this node's disk. Subclasses also tell ground control, so that operators see it."""

@@ -65,8 +65,11 @@ class StationCore(Agent):
 
     def start(self) -> None:
         super().start()
-        self.products.shelf.load()
         self._tick()
+
+    def load(self) -> None:
+        super().load()
+        self.products.shelf.load()
 
     def tell(self, station: str, message: msg.Message) -> None:
         self.host.tell(station, msg.encode(message))

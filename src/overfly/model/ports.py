@@ -4,7 +4,7 @@ A core is single-threaded. The driver never calls into it from inside one of the
 """
 
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import suppress
+from contextlib import AbstractContextManager, suppress
 from typing import Protocol
 
 from msgspec import Struct
@@ -163,6 +163,9 @@ class Host(NodeClock, Protocol):
         A caller that has just checked the clock against a deadline passes that reading as `t`, so that the logged time
         is the one that was checked.
         """
+
+    def logging_together(self) -> AbstractContextManager[None]:
+        """Hold back the events of a block, and log either all of them at its end or, after any error, none."""
 
     @property
     def signing_key(self) -> bytes | None:

@@ -3,7 +3,7 @@
 import os
 import re
 import time
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -20,6 +20,10 @@ def _plain_number(value: Any) -> object:
 
 
 encode_event = msgspec.json.Encoder(enc_hook=_plain_number).encode
+
+
+def _line(t: float, node: str, event: str, fields: Mapping[str, object]) -> bytes:
+    return encode_event({"t": round(t, 3), "node": node, "event": event, **fields}) + b"\n"
 
 
 class EventLog:
@@ -41,17 +45,25 @@ class EventLog:
         self._open()
 
     def write(self, t: float, node: str, event: str, fields: Mapping[str, object]) -> None:
-        line = encode_event({"t": round(t, 3), "node": node, "event": event, **fields}) + b"\n"
+        self._append(_line(t, node, event, fields))
+
+    def write_together(self, events: Iterable[tuple[float, str, str, Mapping[str, object]]]) -> None:
+        """Write several events, each with the arguments of `write`. If that fails, none of them is left."""
+        self._append(b"".join(_line(*event) for event in events))
+
+    def _append(self, lines: bytes) -> None:
         if self._file.closed:
             self._open()
+        start = self._bytes
         try:
-            while (
-                line
-            ):  # A disk that is filling up may take a part of the line, and report no error until the rest.
-                written = self._file.write(line)
-                self._bytes, line = self._bytes + written, line[written:]
+            # A disk that is filling up may take a part, and report no error until the rest.
+            while lines:
+                written = self._file.write(lines)
+                self._bytes, lines = self._bytes + written, lines[written:]
         except OSError:
             self.close()
+            if self.path.stat().st_size > start:
+                os.truncate(self.path, start)
             raise
         if self._archive is not None and self._bytes > ROLL_BYTES:
             self._archive.mkdir(parents=True, exist_ok=True)

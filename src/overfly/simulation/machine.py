@@ -1,7 +1,8 @@
 """The simulated computer that a node's logic runs on. Each restart of the node gets a new `Machine`."""
 
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
 from functools import partial
 from typing import Protocol
 
@@ -24,6 +25,13 @@ class _NoWitness:
 
 class Events(Protocol):
     def write(self, t: float, node: str, event: str, fields: Mapping[str, object]) -> None: ...
+
+
+class _HeldBack(list[tuple[float, str, str, Mapping[str, object]]]):
+    """Events that are not in the log yet."""
+
+    def write(self, t: float, node: str, event: str, fields: Mapping[str, object]) -> None:
+        self.append((t, node, event, fields))
 
 
 class Machine:
@@ -71,6 +79,17 @@ class Machine:
 
     def log(self, event: str, **fields: object) -> None:
         self._events.write(self._timeline.now_s, self.name, event, fields)
+
+    @contextmanager
+    def logging_together(self) -> Iterator[None]:
+        log, held_back = self._events, _HeldBack()
+        self._events = held_back
+        try:
+            yield
+        finally:
+            self._events = log
+        for event in held_back:
+            log.write(*event)
 
     def reject(self, service: str, caller: str, why: str) -> None:
         self.log("rejected", service=service, caller=caller, why=why)

@@ -5,7 +5,8 @@ import ctypes
 import os
 import sys
 import traceback
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
 from typing import Any, NoReturn
 
 from overfly.contacts.plan import ContactPlan
@@ -51,6 +52,7 @@ class ProcessHost:
         self.link_faults = LinkFaults(folders.link_faults, fleet)
         self.disk = SqliteDisk(folders.node(name), self._stop_for_damage)
         self._events = folders.open_events(name)
+        self._held_back: list[tuple[float, str, str, Mapping[str, object]]] | None = None
         self.listeners: list[Callable[[str, Mapping[str, Any]], None]] = []
         """Each of these is called with every event that the node logs."""
         if folders.record is not None:
@@ -88,9 +90,24 @@ class ProcessHost:
         self.clock.at(time_s, callback)
 
     def log(self, event: str, **fields: object) -> None:
+        if self._held_back is not None:
+            self._held_back.append((self.clock.now(), self.name, event, fields))
+            return
         self._events.write(self.clock.now(), self.name, event, fields)
         for listener in self.listeners:
             listener(event, fields)
+
+    @contextmanager
+    def logging_together(self) -> Iterator[None]:
+        self._held_back = events = []
+        try:
+            yield
+        finally:
+            self._held_back = None
+        self._events.write_together(events)
+        for _, _, event, fields in events:
+            for listener in self.listeners:
+                listener(event, fields)
 
     def store_deadline_s(self, closes_s: float) -> float:
         return store_deadline_s(self, closes_s)

@@ -13,7 +13,7 @@ again in every round. The other places that delete:
 - A *piece* was deleted for a read error too. It is now kept and read again. After half an hour of errors and two minutes of wall
   time it counts as lost, since a bad sector must not hold up its job for ever. The first fix then deleted it, so errors that long at both
   holders still lost a capture that could not be taken again. It is now only set aside: it keeps its room, is read every two seconds, and is
-  stored and reported again if it turns out whole. One whose bytes are wrong still goes at once, as promise 2 allows.
+  used and reported again if it turns out whole. One whose bytes are wrong still goes at once, as promise 2 allows.
 - A *segment of the archive* was never deleted, but read errors at every site were reported as its loss. Such a site now answers that it is unsure.
 - A *salvage* copies the database before it drops a row, and a read error there stops it with nothing changed. But SQLite reports
   a read error in that copy as damage, and five of them dropped rows that were good. The rows are now gathered until no more turn up, which
@@ -26,5 +26,9 @@ again in every round. The other places that delete:
 `stored` and `released` events are for single parts, so `test_every_site_serves_it_and_a_lost_or_damaged_copy_is_made_again` waits for
 the site to be ready, where it waited for one such event. `Fetch` has another field, so all hosts must be upgraded together.
 
-**Open in the event log.** A piece that is back is logged as `stored` with no `from`, which means that it was made there. `kept` is only for a start, so
-no event fits (`test_a_piece_that_can_be_read_again_is_not_logged_as_made_by_its_holder`, expected to fail).
+**Found later, in the event log.** A piece that was back was logged as `stored` with no `from`, which means that it was made there. The mistake lay before that:
+it had been logged as `released`, which means that it is deleted. It is now logged as `set_aside` and `read_again`, and as `released` only when its bytes go
+(`test_a_piece_that_can_be_read_again_is_not_logged_as_made_by_its_holder`). The tests that waited for that `released` wait for `set_aside`.
+
+A part of a product whose bytes had been read wrongly, and then rightly, was logged as made there too. Its `released` stays, since the check times the repair
+of a corrupt product from it. When it is back it is logged as `kept`, with `why` set to `read_again`. That is the only `kept` that follows no start.

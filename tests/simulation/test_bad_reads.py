@@ -103,6 +103,7 @@ def test_reads_that_give_wrong_bytes_for_a_while_lose_no_product(stage: Stage) -
         flip(stage.world.machines[site].disk, *place)
     stage.run(sweep.SWEEP_S + 600)
     assert keepers(stage) == holders and downloads(stage) == product
+    assert not {event["node"] for event in stage.all("stored", **{"from": None})} & set(holders)
 
 
 @pytest.mark.parametrize("stage", ["large"], indirect=True)
@@ -145,7 +146,7 @@ def test_read_errors_in_orbit_delete_no_piece(tmp_path: Path, failing: list) -> 
     stage.run(HOUR_S)
     failing.clear()
     stage.until("delivered")
-    assert not stage.all("released", why="corrupt")
+    assert not stage.all("released", why="corrupt") and not stage.all("set_aside")
 
 
 def test_a_piece_that_stays_unreadable_is_given_up_in_the_end(tmp_path: Path, failing: list) -> None:
@@ -155,8 +156,15 @@ def test_a_piece_that_stays_unreadable_is_given_up_in_the_end(tmp_path: Path, fa
     failing.append(lambda *read: read in bad)
     first_s = stage.until("failure", kind="corrupt")["t"]
     stage.run(UNREADABLE_WALL_S * camera.speed + 600)
-    assert all(e["t"] > first_s + HOUR_S for e in stage.all("released", why="corrupt"))
+    assert all(
+        e["t"] > first_s + HOUR_S for e in stage.all("released", why="corrupt") + stage.all("set_aside")
+    )
     assert stage.all("delivered") or stage.until("delivered")
+    stage.run(HOUR_S)
+    released = stage.all("released", node=camera.name, step="cap", attempt=1)
+    assert (
+        sum(event["size_mb"] for event in released) == pytest.approx(1200) and camera.core.store.used_mb == 0
+    )
 
 
 def test_a_capture_that_cannot_be_taken_again_outlasts_hours_of_read_errors_at_every_holder(
@@ -166,7 +174,7 @@ def test_a_capture_that_cannot_be_taken_again_outlasts_hours_of_read_errors_at_e
     attempt = stage.until("saved", step="cap")["attempt"]
     stage.run(600)
     failing.append(lambda _, bucket, key: bucket == PIECES)
-    stage.until("released", step="cap", why="corrupt")
+    stage.until("set_aside", step="cap")
     stage.run(HOUR_S)
     assert not stage.holders("a", "cap")
     failing.clear()
@@ -174,9 +182,6 @@ def test_a_capture_that_cannot_be_taken_again_outlasts_hours_of_read_errors_at_e
     assert [event["attempts"]["cap"] for event in stage.all("delivered")] == [attempt]
 
 
-@pytest.mark.xfail(
-    reason="the event log has no word for a piece that is back", raises=AssertionError, strict=True
-)
 def test_a_piece_that_can_be_read_again_is_not_logged_as_made_by_its_holder(
     tmp_path: Path, failing: list
 ) -> None:
@@ -185,11 +190,15 @@ def test_a_piece_that_can_be_read_again_is_not_logged_as_made_by_its_holder(
     stage.until("saved", step="cap")
     stage.run(600)
     failing.append(lambda _, bucket, key: bucket == PIECES)
-    stage.until("released", step="cap", why="corrupt")
+    stage.until("set_aside", step="cap")
     stage.run(HOUR_S)
     failing.clear()
     stage.run(HOUR_S)
     assert {event["node"] for event in stage.all("stored", step="cap", **{"from": None})} == {camera}
+    assert len(stage.all("read_again")) == len(stage.all("set_aside"))
+    assert not stage.all("released", why="corrupt")
+    # The record has no fault for read errors, so only the rules about what was held can be judged.
+    assert not [problem for problem in stage.judge().problems if problem.startswith(("world", "promise-2"))]
 
 
 @pytest.mark.parametrize("expires_s", [9e4, 600])
@@ -203,7 +212,7 @@ def test_a_piece_of_a_failed_product_that_cannot_be_read_just_then_is_kept_too(
     held = machine.core.store.take(piece, data, "s-000")
     failing.append(lambda _, bucket, key: bucket == PIECES)
     machine.core.store.read(held)
-    stage.until("released", why="corrupt")
+    stage.until("set_aside")
     stage.run(2 * HOUR_S)
     machine.core.handle(Ended("a", None, has_failed=True))
     failing.clear()

@@ -6,6 +6,7 @@ delete. Deletes are not synced, because a piece that comes back after a crash is
 A piece is deleted if its bytes are wrong, but not for an error in reading them, which may pass. It is then read again
 and again. Once the errors have gone on for a long time it is *set aside*: it counts as lost, so that its job goes on
 without it, but its bytes stay until the job ends or another copy comes. If they can be read after all, it is back.
+It is on the disk all that time, so it is logged as `set_aside` and as `read_again`, and as `released` only if it goes.
 
 A piece must be transferred within one contact. If a slow host finishes writing a received piece only after the
 driver's deadline, the store discards the piece as if it had never arrived. One reading of the clock serves both for
@@ -225,7 +226,9 @@ class Store:
         """
         host = self._host
         by_s = host.store_deadline_s(closes_s)
-        is_new = piece.index not in self.pieces(piece.output)
+        is_new = (
+            piece.index not in self.pieces(piece.output) and (piece.output, piece.index) not in self._aside
+        )
         held = self._put(piece, data, source_route, source, relayed_from)
         self._disk.sync()
         if (now_s := host.now()) <= by_s:
@@ -263,6 +266,7 @@ class Store:
         """Return the piece's bytes, or None if they cannot be read. If they fail their checksum, release it too."""
         if (data := self.read_unchecked(held)) is None or is_intact(held.piece, data):
             return data
+        self._log_runs("released", [held], why="corrupt")
         self._give_up(held, self._delete)
         return None
 
@@ -291,10 +295,10 @@ class Store:
         else:
             self._unreadable.remove(held)
             if self.holds(held):
+                self._log_runs("set_aside", [held])
                 self._give_up(held, self._set_aside)
 
     def _give_up(self, held: Held, dispose: Callable[[Held], None]) -> None:
-        self._log_runs("released", [held], why="corrupt")
         self._unindex(held)
         dispose(held)
         self._host.log("failure", kind="corrupt", about=[self._host.name], jobs=[held.job])
@@ -312,20 +316,24 @@ class Store:
         del self._aside[piece.output, piece.index]
         # A station keeps a product until its job has ended, however late that is.
         if self._host.now() > piece.expires_s and not (self._on_ground and piece.is_product):
-            return self._delete(held)
+            return self._release_aside(held)
         try:
             data = self._disk.get(PIECES, held.key) or b""
         except Unreadable:
             return self._set_aside(held)
         if not is_intact(piece, data):
-            return self._delete(held)
+            return self._release_aside(held)
         self.used_mb -= piece.size_mb
         self._index(back := Held(held.key, piece, True, []))
         back.seen_alone()
         self.relabel(back)
         self._disk.sync()
-        self._log_runs("stored", [back], **{"from": None})
+        self._log_runs("read_again", [back])
         self._on_back(back)
+
+    def _release_aside(self, held: Held) -> None:
+        self._log_runs("released", [held], why="corrupt")
+        self._delete(held)
 
     def read_whole(self, output: Output) -> bytes | None:
         """Return the output's bytes, or None if a piece is missing or corrupt."""
@@ -361,6 +369,7 @@ class Store:
         leaving = [held for held in self.of_job(job) if held.piece.is_product]
         self._log_runs("released", leaving)
         aside = [held for held in self._aside.values() if held.job == job and held.piece.is_product]
+        self._log_runs("released", aside)
         for held in (*aside, *leaving):  # A good copy takes the place of one that could not be read.
             key = f"{job}/{held.piece.output.attempt}/{held.piece.index}"
             self._disk.move(PIECES, held.key, UNCLAIMED, key, _encode(held.piece))
@@ -372,7 +381,7 @@ class Store:
         """Release all the pieces of a job that has ended, and delete those that were set aside."""
         self.release(self.of_job(job))
         for place in [place for place, held in self._aside.items() if held.job == job]:
-            self._delete(self._aside.pop(place))
+            self._release_aside(self._aside.pop(place))
 
     def _unindex(self, held: Held) -> None:
         output = held.piece.output

@@ -112,8 +112,9 @@ class Shelf:
             return None
         self._unreadable.discard((key, index))
         if _crc(data) == label[:_CRC_BYTES] if delivery.parts else matches(data, delivery):
-            if (key, index) in self._corrupt:
-                self._note_stored(key, delivery, index, None)  # It was only the read that went wrong.
+            if (key, index) in self._corrupt:  # Only the read went wrong. The part is found, as at a start.
+                self._corrupt.remove((key, index))
+                self._log("kept", key, delivery, [index], why="read_again")
             return data
         if (key, index) not in self._corrupt:
             self._log("released", key, self.entry(key) or delivery, [index], why="corrupt")
@@ -207,7 +208,7 @@ class Shelf:
             for index in parts_of(entry):
                 self._host.disk.delete(PARTS, f"{index}/{key}")
 
-    def _note_stored(self, key: str, delivery: Delivery, index: int, source: str | None) -> None:
+    def _note_stored(self, key: str, delivery: Delivery, index: int, source: str) -> None:
         self._corrupt.discard((key, index))
         self._unreadable.discard((key, index))
         self._log("stored", key, delivery, [index], **{"from": source})

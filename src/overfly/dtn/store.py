@@ -134,7 +134,9 @@ class Store:
 
     def load(self) -> None:
         """Rebuild the index from the disk, and log each piece as `kept`."""
-        for held in [_decode(label) for _, label in self._disk.labels(PIECES)]:
+        for key, label in list(self._disk.labels(PIECES)):
+            held = _decode(label)
+            held.key = key  # A piece that a salvage has brought back has a new one.
             if held.piece.index in self.pieces(held.piece.output):
                 self._disk.delete(PIECES, held.key)  # Salvaging the disk has brought back an earlier copy.
             else:

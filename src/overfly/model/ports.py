@@ -133,6 +133,8 @@ PARTS = "parts"
 """Two more buckets hold large outputs: a capture that is being written, and the parts of a product."""
 UNCLAIMED = "unclaimed"
 """What a station had of the products of failed jobs. Each piece has its `Piece` as its label, and is kept for good."""
+SEGMENTS = "segments"
+"""A control site's segments of the archive."""
 DAMAGE = "damage"
 """After a salvage this bucket has one blob, whose key is the bucket's name and whose label says what was wrong."""
 

@@ -1,5 +1,6 @@
 """Writes files so that they survive a power cut, and keeps spare copies of small ones against damage."""
 
+import errno
 import hashlib
 import os
 import shutil
@@ -73,7 +74,8 @@ def mend_from_spare(path: Path) -> bool:
     They can differ through damage, or through a crash between the two writes. If the spare matches its checksum, it is
     taken as correct. Otherwise the file is.
     """
-    data, spare = read_if_there(path), read_if_there(path.with_name(path.name + _SPARE))
+    data = read_if_readable(path)
+    spare = (read_if_there if data is None else read_if_readable)(path.with_name(path.name + _SPARE))
     digest, _, spared = (spare or b"").partition(b"\n")
     is_sound = digest == _digest(spared)
     if is_sound and data == spared:
@@ -87,6 +89,16 @@ def read_if_there(path: Path) -> bytes | None:
     try:
         return path.read_bytes()
     except FileNotFoundError:
+        return None
+
+
+def read_if_readable(path: Path) -> bytes | None:
+    """Return a file's bytes, or None if it is missing or its device cannot read them."""
+    try:
+        return read_if_there(path)
+    except OSError as error:
+        if error.errno != errno.EIO:
+            raise
         return None
 
 

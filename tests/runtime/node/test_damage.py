@@ -139,7 +139,6 @@ def test_read_errors_during_a_salvage_lose_no_row(
         assert labels_of(disk) == killed[1]
 
 
-@pytest.mark.xfail(reason="a salvage must copy the whole database first", raises=OSError, strict=True)
 def test_a_sector_that_stays_unreadable_does_not_keep_a_disk_from_opening(
     killed: tuple[Path, Written], tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

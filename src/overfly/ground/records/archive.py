@@ -28,11 +28,10 @@ from overfly.model.fleet import Fleet
 from overfly.model.future import Future
 from overfly.model.job import JobRecord
 from overfly.model.listing import Change, place_of
-from overfly.model.ports import DAMAGE, Disk, SiteHost, next_turn
+from overfly.model.ports import DAMAGE, SEGMENTS, Disk, SiteHost, next_turn
 
 FETCH_WALL_S = 2.0
 
-_SEGMENTS = "segments"
 _COUNT = "count of segments"
 _BY_KEY = "archived by key"
 _BY_PLACE = "archived by place"
@@ -120,7 +119,7 @@ class Archive:
                         self._disk.delete(_BY_KEY, entry.record.key)
                         for bucket in (_bucket_of(None), _bucket_of(entry.record.owner)):
                             self._disk.delete(bucket, place_of(entry.record))
-                self._disk.delete(_SEGMENTS, _name(number))
+                self._disk.delete(SEGMENTS, _name(number))
                 self.count = min(self.count, number - 1)
         self._disk.put(_COUNT, _COUNT, str(self.count).encode(), b"")
         self._disk.sync()
@@ -187,7 +186,7 @@ class Archive:
 
     def read(self, number: int) -> bytes | None:
         """Return a segment's bytes as they are on the disk, unchecked. Raise `Unreadable` if the disk fails."""
-        return self._disk.get(_SEGMENTS, _name(number))
+        return self._disk.get(SEGMENTS, _name(number))
 
     def _intact(self, number: int) -> Segment | None:
         try:
@@ -222,7 +221,7 @@ class Archive:
         return changes
 
     def _summary(self, number: int) -> Summary:
-        label = self._disk.label(_SEGMENTS, _name(number))
+        label = self._disk.label(SEGMENTS, _name(number))
         if label is None:
             raise Unavailable(f"segment {number} of the archive is being replaced here")
         return _decode_summary(label)
@@ -273,10 +272,10 @@ def _write_segment(disk: Disk, segment: Segment) -> None:
     if segment.jobs:
         last_revision = segment.jobs[-1].revision
     else:
-        before = disk.label(_SEGMENTS, _name(segment.number - 1))
+        before = disk.label(SEGMENTS, _name(segment.number - 1))
         last_revision = _decode_summary(before).last_revision if before else 0
     summary = Summary(last_revision, tuple(job.record.key for job in segment.jobs), segment.era)
-    disk.put(_SEGMENTS, _name(segment.number), encode(summary), segment.encoded())
+    disk.put(SEGMENTS, _name(segment.number), encode(summary), segment.encoded())
     disk.sync()
 
 
@@ -289,7 +288,7 @@ def record_in(label_of: Callable[[str, str], bytes | None], key: str, head: Head
 
 def summaries_in(labels: Callable[[str], Iterable[tuple[str, bytes]]]) -> dict[int, Summary]:
     """Return the summary of each segment on a disk, by number. `labels` lists a bucket, as `Disk.labels` does."""
-    return {int(name): _decode_summary(label) for name, label in labels(_SEGMENTS)}
+    return {int(name): _decode_summary(label) for name, label in labels(SEGMENTS)}
 
 
 def keys_in(encoded: bytes) -> list[str]:

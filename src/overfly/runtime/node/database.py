@@ -17,6 +17,8 @@ DAMAGE_FOUND = "damage-found"
 """A file that says what damage was found. It exists until the disk has been salvaged."""
 SET_ASIDE = "damaged"
 """The folder in which the damaged files are kept after the disk has been salvaged (rebuilt from its intact rows)."""
+UNREADABLE = "unreadable"
+"""The folder in which databases with unreadable sectors are kept: see `bad_sectors.py`."""
 
 PAGE_BYTES = 1024
 """SQLite's page size. It is small because even the smallest commit writes about six pages."""
@@ -47,13 +49,15 @@ _NO_DAMAGE = (
     sqlite3.SQLITE_IOERR,
     sqlite3.SQLITE_PERM,
 )
+_IOERR_CORRUPTFS = sqlite3.SQLITE_IOERR | 33 << 8
+"""How SQLite reports a device's `EIO` while it opens a database. Not every build of Python names this code."""
+_READ_ERRORS = (sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_SHORT_READ, _IOERR_CORRUPTFS)
 
 
 def is_damage(error: BaseException) -> bool:
     """Return whether `error` means that the database is damaged, as opposed to full, busy or inaccessible."""
     code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT)
-    is_unreadable = code in (sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_SHORT_READ)
-    return isinstance(error, ERRORS) and (is_unreadable or code & 0xFF not in _NO_DAMAGE)
+    return isinstance(error, ERRORS) and (code in _READ_ERRORS or code & 0xFF not in _NO_DAMAGE)
 
 
 def connect(path: Path) -> sqlite3.Connection:

@@ -28,7 +28,8 @@ from typing import NoReturn
 
 from overfly.model.errors import Unavailable, Unreadable
 from overfly.model.inventory import Damaged, Inventory, KeyRange, Row
-from overfly.runtime.durable import read_if_there, sync_folder, write_durably
+from overfly.runtime.durable import read_if_readable, sync_folder, write_durably
+from overfly.runtime.node.bad_sectors import READ_AGAIN, read_again
 from overfly.runtime.node.database import (
     BLOBS,
     COMMITS,
@@ -61,6 +62,8 @@ _PAGES_PER_SCRUB = 4096
 
 A database with N times this many pages is checked once in N steps, so larger ones are checked less often.
 """
+_CHECKS_PER_READ_AGAIN = 8
+"""Unreadable sectors are tried again with one integrity check in this many, since a device may labour over each."""
 _ONE = "FROM blobs WHERE bucket = ? AND key = ?"
 
 
@@ -74,6 +77,7 @@ class SqliteDisk:
         self._folder, self._files, self._stop = folder, folder / BLOBS, stop
         self._files.mkdir(parents=True, exist_ok=True)
         sync_folder(folder.parent)
+        read_again(folder)
         try:
             self._inventory, self._commits, named = _verify_all(folder)
         except (Damaged, *ERRORS) as error:
@@ -268,6 +272,7 @@ class _StructureCheck:
         self._folder, self._thread = folder, ThreadPoolExecutor(1)
         self._running: Future[int] | None = None
         self._steps_to_wait = 0
+        self._checks = 0
 
     def step(self) -> None:
         """Raise the error of a check that has finished and failed, if any. Start the next check if it is due."""
@@ -276,7 +281,13 @@ class _StructureCheck:
             self._steps_to_wait = ended.result() // _PAGES_PER_SCRUB
         self._steps_to_wait -= 1
         if self._running is None and self._steps_to_wait < 0:
-            self._running = self._thread.submit(_check_structure, self._folder)
+            self._running = self._thread.submit(self._check)
+
+    def _check(self) -> int:
+        self._checks += 1
+        if self._checks % _CHECKS_PER_READ_AGAIN == 0 and read_again(self._folder):
+            raise Damaged(READ_AGAIN)
+        return _check_structure(self._folder)
 
     def close(self) -> None:
         self._thread.shutdown()
@@ -298,10 +309,11 @@ def _verify_all(folder: Path) -> tuple[Inventory, int, set[str]]:
 
     Return the inventory of rows, the number of commits, and the names of the blob files that rows refer to.
     """
-    if (finding := read_if_there(folder / DAMAGE_FOUND)) is not None:
-        raise Damaged(finding.decode(errors="replace") or "it failed a check")
-    counter = read_if_there(folder / COMMITS) or b""
-    if counter[:8] != counter[8:]:
+    if (folder / DAMAGE_FOUND).exists():
+        finding = read_if_readable(folder / DAMAGE_FOUND) or b"it failed a check"
+        raise Damaged(finding.decode(errors="replace"))
+    counter = read_if_readable(folder / COMMITS) if (folder / COMMITS).exists() else b""
+    if counter is None or counter[:8] != counter[8:]:
         raise Damaged("its count of commits is garbled")
     files = {path.name for path in (folder / BLOBS).iterdir()}
     if not (folder / DATABASE).exists() or not (folder / DATABASE).stat().st_size:

@@ -11,6 +11,7 @@ from msgspec import DecodeError, msgpack
 from msgspec.structs import replace
 
 from overfly.model.ports import GaugeReading
+from overfly.runtime.durable import read_if_readable
 
 
 class FileGauge:
@@ -21,8 +22,8 @@ class FileGauge:
 
     def read(self) -> GaugeReading | None:
         try:
-            return msgpack.decode(self._path.read_bytes(), type=GaugeReading)
-        except (FileNotFoundError, DecodeError):
+            return msgpack.decode(read_if_readable(self._path) or b"", type=GaugeReading)
+        except DecodeError:
             return None
 
     def doubt(self) -> None:

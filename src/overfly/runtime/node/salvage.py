@@ -5,19 +5,34 @@ salvage set aside. Nothing is removed until the new database is durable, so an i
 
 SQLite reports a device's read error as it does damage, but such an error may pass. So the rows are gathered again until
 no more turn up, and the salvage is interrupted if the files then cannot be read.
+
+A database whose sectors stay unreadable is salvaged without them, and is kept: see `bad_sectors.py`. If they can be
+read after all, a later salvage brings back the job data and the segments that they had hidden. It brings back nothing
+else: a node works out all its other rows again, and old ones could mislead it.
 """
 
 import os
+import secrets
 import shutil
 import sqlite3
+import zlib
 from collections.abc import Iterable, Iterator
 from contextlib import closing, contextmanager
-from itertools import islice
+from itertools import count, islice
 from pathlib import Path
 
 from overfly.model.inventory import Row, damage_row
-from overfly.model.ports import DAMAGE
+from overfly.model.ports import DAMAGE, PARTS, PIECES, PRODUCTS, SEGMENTS, UNCLAIMED
 from overfly.runtime.durable import sync_folder
+from overfly.runtime.node.bad_sectors import (
+    Notes,
+    Remains,
+    all_remains,
+    copy_database,
+    drop_unfinished_remains,
+    forget_failed_starts,
+    keep_remains,
+)
 from overfly.runtime.node.database import (
     BLOBS,
     COMMITS,
@@ -35,6 +50,7 @@ from overfly.runtime.node.database import (
 )
 
 _DRAFT = "draft"
+_FINISHED = "salvaged.sqlite"
 _PAGE_COUNT = slice(28, 32)
 """The bytes of SQLite's file header that hold the page count (sqlite.org/fileformat.html).
 
@@ -42,6 +58,9 @@ If the count is 0, SQLite uses the size of the file instead.
 """
 _FILES = (DATABASE, WAL, WAL_INDEX)
 _READ_BYTES = 1 << 20
+_IRREPLACEABLE = (PIECES, PRODUCTS, PARTS, UNCLAIMED, SEGMENTS)
+
+_Blob = tuple[Row, bytes | None]
 
 
 def salvage(folder: Path, finding: str) -> None:
@@ -52,24 +71,79 @@ def salvage(folder: Path, finding: str) -> None:
     aside = folder / SET_ASIDE
     shutil.rmtree(aside, ignore_errors=True)
     (aside / BLOBS).mkdir(mode=0o700, parents=True)
-    for name in (DATABASE, WAL):
-        if (folder / name).exists():
-            shutil.copy(folder / name, aside / name)
+    _take_over(folder)
+    drop_unfinished_remains(folder)
+    holes = copy_database(folder, aside)
     files = {path.name for path in (folder / BLOBS).iterdir()}
     with _replacement(folder) as new:
-        _mend_first_page(aside / DATABASE)
-        kept, kept_before = -1, -2
-        while kept > kept_before:
-            with closing(open_from_outside(aside)) as old:
-                _fill(new, (b for b in _intact_blobs(old, aside) if b[0].file is None or b[0].file in files))
-            _read_through(aside)
-            kept_before = kept
-            (kept,) = new.execute("SELECT count(*) FROM blobs WHERE bucket != ?", (DAMAGE,)).fetchone()
+        taken: set[int] = set()
+        _fill(new, (b for b in _gather(aside, taken) if b[0].file is None or b[0].file in files))
+        gone_through = [remains for remains in all_remains(folder) if _bring_back(remains, folder, new)]
+        (kept,) = new.execute("SELECT count(*) FROM blobs WHERE bucket != ?", (DAMAGE,)).fetchone()
         _fill(new, [(damage_row(finding, kept), b"")])
         unnamed = files - {file for (file,) in new.execute("SELECT file FROM blobs")}
+        if holes:
+            keep_remains(folder, aside, Notes(holes, taken))
     for name in unnamed:
         (folder / BLOBS / name).replace(aside / BLOBS / name)
+    for remains in gone_through:
+        if remains.notes.holes:
+            remains.save()
+        else:
+            shutil.rmtree(remains.folder)
+    forget_failed_starts(folder)
     (folder / DAMAGE_FOUND).unlink(missing_ok=True)
+
+
+def _gather(folder: Path, taken: set[int]) -> Iterator[_Blob]:
+    """Yield the intact blobs of the copy in `folder` whose digests are not in `taken`, and add theirs to it."""
+    _mend_first_page(folder / DATABASE)
+    for round_ in count():
+        before = len(taken)
+        with closing(open_from_outside(folder)) as old:
+            for blob in _intact_blobs(old, folder):
+                if (digest := _digest(*blob)) not in taken:
+                    taken.add(digest)
+                    yield blob
+        _read_through(folder)
+        if round_ and len(taken) == before:
+            return
+
+
+def _digest(row: Row, data: bytes | None) -> int:
+    return row.checksum ^ zlib.crc32(data or b"")
+
+
+def _bring_back(remains: Remains, folder: Path, db: sqlite3.Connection) -> bool:
+    """Add to `db` what `remains` have gained since the last salvage, and return whether all of it could be read.
+
+    Nothing that the node has written since is replaced, but a blob that it got with zeros in its data is.
+    """
+    query = f"SELECT {ROW}, data FROM blobs WHERE bucket = ? AND key = ?"
+    had = remains.notes.taken.copy()
+    (serial,) = db.execute("SELECT max(0 + key) FROM blobs WHERE bucket = ?", (PIECES,)).fetchone()
+    serial = serial or 0
+    try:
+        for row, data in _gather(remains.folder, remains.notes.taken):
+            if row.bucket not in _IRREPLACEABLE or (
+                row.file and not (remains.folder / BLOBS / row.file).exists()
+            ):
+                continue
+            key, found = row.key, db.execute(query, row[:2]).fetchone()
+            if found and (Row._make(found[:-1]) != row or _digest(row, found[-1]) not in had):
+                if row.bucket != PIECES:
+                    continue
+                key = str(serial + 1)  # Its number has gone to another piece.
+            if row.bucket == PIECES:
+                serial = max(serial, int(key))
+            if file := row.file and secrets.token_hex(16):
+                os.link(remains.folder / BLOBS / str(row.file), folder / BLOBS / file)
+            _fill(db, [(Row.of(row.bucket, key, row.label, file), data)])
+    except OSError:
+        return False
+    finally:
+        sync_folder(folder / BLOBS)
+    return True
 
 
 @contextmanager
@@ -83,15 +157,23 @@ def _replacement(folder: Path) -> Iterator[sqlite3.Connection]:
         db.execute("UPDATE totals SET checksum = ?", (str(total),))
         db.commit()
         db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
-    for name in (COMMITS, WAL, WAL_INDEX):
-        (folder / name).unlink(missing_ok=True)
+    (draft / DATABASE).replace(folder / _FINISHED)
     sync_folder(folder)
-    (draft / DATABASE).replace(folder / DATABASE)
-    sync_folder(folder)
+    _take_over(folder)
     shutil.rmtree(draft)
 
 
-def _fill(db: sqlite3.Connection, blobs: Iterable[tuple[Row, bytes | None]]) -> None:
+def _take_over(folder: Path) -> None:
+    """Put a finished database in the place of the old one, which is of no use once its log has gone."""
+    if (folder / _FINISHED).exists():
+        for name in (COMMITS, WAL, WAL_INDEX):
+            (folder / name).unlink(missing_ok=True)
+        sync_folder(folder)
+        (folder / _FINISHED).replace(folder / DATABASE)
+        sync_folder(folder)
+
+
+def _fill(db: sqlite3.Connection, blobs: Iterable[_Blob]) -> None:
     rows = ((*row, data) for row, data in blobs)
     db.executemany("INSERT OR REPLACE INTO blobs VALUES (?, ?, ?, ?, ?, ?)", rows)
 
@@ -120,7 +202,7 @@ def _mend_first_page(path: Path) -> None:
         file.write(page)
 
 
-def _intact_blobs(db: sqlite3.Connection, folder: Path) -> Iterator[tuple[Row, bytes | None]]:
+def _intact_blobs(db: sqlite3.Connection, folder: Path) -> Iterator[_Blob]:
     """Yield every intact row. A scan ends at a bad page, so the table and its index are scanned from both ends."""
     most = sum((folder / name).stat().st_size for name in _FILES if (folder / name).exists())
     # Without this setting, SQLite refuses to read a truncated file.

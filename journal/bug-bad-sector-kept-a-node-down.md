@@ -1,0 +1,25 @@
+# A bad sector kept a node down for ever
+
+**How it showed.** A node whose database had a sector that stayed unreadable failed at every start, until its disk was replaced.
+
+**Causes.** A salvage began with a copy of the whole database, and gave up at a read error, since that might pass. And a bad sector in the database's header
+or log never led to a salvage at all: while it opens a database, SQLite reports `EIO` with a code of its own, `SQLITE_IOERR_CORRUPTFS`.
+
+**Fix.** That code counts as damage. After eight failed starts the salvage copies the sectors that can be read, and goes on with zeros for the others, as
+`ddrescue` does. Nothing is destroyed for that. The old files stay in `unreadable/`, and the node tries their sectors again at each start and while it runs.
+If one yields, the node restarts, and the salvage brings back the pieces, products and segments that it had hidden. It replaces nothing that was written since,
+and takes no row twice, so what the node has deleted stays deleted.
+
+**Found on the way.**
+
+- A bad sector in the count of commits, in a gauge, or in a small file that has a spare, stopped a start too.
+- A salvage deleted the old log before the new database was in its place. A kill between the two lost the commits of that log. The new database now gets a
+  name of its own first, and the next salvage finishes the move.
+
+**Tests.** `test_a_sector_that_stays_unreadable_does_not_keep_a_disk_from_opening`, and `tests/runtime/node/test_bad_sectors.py`. Those cannot make SQLite's own
+reads fail, so we also failed chosen sectors in the C library. Without the new code for SQLite's error, 18 of 40 such disks still stayed down. With it, all of 60
+opened, and each had all its bytes back once the sectors could be read.
+
+**Cost.** About 25 s before the node goes on. `unreadable/` takes the room of two databases, and holds on to the files that the node had, until the last sector
+has been read or an operator deletes it. The node's file system must have hard links. A satellite whose pieces come back after it has filled their room holds more
+than its store, until their jobs have ended or their surplus is deleted.

@@ -92,6 +92,7 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [a saved capture that was never used](bug-saved-capture-never-used.md) | an attempt that was back was revived only to win time |
 | [check missed lost copies](bug-check-missed-lost-copies.md) | four holes and two excuses in the check of promise 2 |
 | [no spare beside a station](bug-no-spare-beside-a-station.md) | no spare was made without a leader if one holder was a station |
+| [spares crowded out spares](bug-spares-crowded-out-spares.md) | without a leader the copies doubled every 75 minutes, until a lone piece found no room |
 | [relays were not told](bug-relays-were-not-told.md) | a piece stayed alone on a relay though its origin's loss was known |
 | [saved counted a lost copy](bug-saved-counted-a-lost-copy.md) | `saved` counted a copy on a node that had failed |
 | [old disks raised no alarm](bug-old-disks-raised-no-alarm.md) | sites on old disks forgot jobs with no alarm; who can tell, and when nobody can |

@@ -60,6 +60,7 @@ class FixedContacts:
 class Bench:
     name, speed, signing_key, frozen_s = B, 1.0, None, 0.0
     witness = SimpleNamespace(sealed=b"")
+    seals = SimpleNamespace(seal=lambda body: body, open=lambda _, sealed: sealed)
 
     def __init__(
         self,
@@ -140,6 +141,8 @@ class Bench:
         if isinstance(bundle, DataBundle):
             self._unanswered.append((peer, bundle.sequence))
             self._transcript.append(f"sent {bundle.piece.output.step} to {peer}")
+        elif isinstance(bundle, ControlBundle) and bundle.destination in (A, C):
+            self._transcript.append(f"asked {bundle.destination}")
         elif isinstance(bundle, ControlBundle):
             assert (peer, bundle.destination) == (STATION, GROUND)
             telemetry = decode_telemetry(bundle.body)

@@ -396,6 +396,6 @@ def test_a_job_whose_end_is_never_heard_is_reported_again_and_at_last_expires() 
     b.is_confirmed_by(C)
     reminder = "reported port at revision 1: on plan, ran cap mask, holds mask, saved mask"
     assert b.until(140 + REMIND_S + SWEEP_S) == [reminder]
-    # With no word of the other copy, it also offers spares.
-    assert set(b.until(EXPIRES_S)) == {reminder, f"sent mask to {A}", "sent mask to troll"}
+    # With no word of the other copy, it also asks for that, and offers spares.
+    assert set(b.until(EXPIRES_S)) == {reminder, f"asked {C}", f"sent mask to {A}", "sent mask to troll"}
     assert b.until(EXPIRES_S + SWEEP_S) == ["released mask"]

@@ -214,9 +214,6 @@ def test_a_piece_that_is_deleted_while_it_waits_for_the_radio_is_not_sent(tmp_pa
     assert len(stage.all("stored", attempt=1, **{"from": maker})) == 1
 
 
-@pytest.mark.xfail(
-    reason="Surplus spares fill the neighbours' spare storage while no site leads.", strict=True
-)
 def test_a_lone_piece_gets_a_spare_though_surplus_spares_have_come_first(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain(not_before_s=20_000), shape="tight")
     stage.until("booked")

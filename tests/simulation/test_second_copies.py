@@ -18,6 +18,7 @@ from overfly.model.messages import Holding, Telecommand, decode_telecommand, enc
 from overfly.model.plan import Hop, Proposal, Refusal
 from overfly.satellite import copies
 from overfly.satellite.core import SatelliteCore
+from overfly.satellite.other_holders import OtherHolders
 from overfly.simulation.planners import SimulatedPlanners
 from tests.simulation.stage import Stage, chain, early_and_late_capture, job, slow_join
 from tests.swarm.fleets import ALL_SHAPES, SHAPES
@@ -148,6 +149,7 @@ def test_at_once_if_the_other_holder_is_silent_and_the_ground_is_far(tmp_path: P
 def test_no_spare_is_sent_while_ground_control_passes_on_word_of_the_other_holder(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_told: bool
 ) -> None:
+    monkeypatch.setattr(OtherHolders, "ask", lambda _: None)
     if not is_told:
         monkeypatch.setattr(Copies, "sightings", lambda *_: {})
     stage = Stage(tmp_path, long_wait(size_mb=100), policy="transfers.trail_s = 0")

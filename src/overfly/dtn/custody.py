@@ -55,6 +55,10 @@ class CustodyOwner(Protocol):
         """Evict data if possible, and return whether the store then has `size_mb` free for `job`."""
         return False
 
+    def give_up_surplus_spare(self) -> bool:
+        """Release one spare that is known to have enough other holders, and return whether there was one."""
+        return False
+
     @abstractmethod
     def arrived(self, held: Held) -> None:
         """Handle a piece that now stays at this node, because its route ends here or this node must keep a copy."""
@@ -198,6 +202,11 @@ class Custody:
         if copy is None or copy.at_s < held.other_holder_s:
             copy = _Copy((held.other_holder,), held.other_holder_s)
         return any(self._is_blamed(node, copy.at_s) for node in copy.nodes)
+
+    def counts_on(self, held: Held) -> set[str]:
+        """Return the nodes at which this one expects a copy of `held`. There are none once it is known to be alone."""
+        copy = self._copied.get(held.piece.output, {}).get(held.piece.index)
+        return {held.other_holder, *(copy.nodes[-1:] if copy else ())} if held.other_holder else set()
 
     def _is_blamed(self, node: str, since_s: float) -> bool:
         return since_s < self._blamed_s.get(node, -math.inf)
@@ -356,7 +365,10 @@ class Custody:
         if self._on_ground or piece.index in self._store.pieces(piece.output):
             return True
         if not self._is_reserved(data_bundle.source_route):
-            return self.spare_storage.make_room(piece.size_mb)
+            while not (has_room := self.spare_storage.make_room(piece.size_mb)):
+                if not self._owner.give_up_surplus_spare():
+                    break
+            return has_room
         self.spare_storage.give_way(piece.size_mb)
         if self._store.used_mb + piece.size_mb <= self._storage_mb:
             return True

@@ -44,6 +44,11 @@ class SpareStorage:
         """Note that a piece has come by a reserved route, and so takes no spare storage any more."""
         self._pieces.pop(held.key, None)
 
+    def spares(self) -> list[Held]:
+        """Return the pieces that take spare storage, and that are kept here and are bound for nowhere else."""
+        kept = (held for held in self._pieces.values() if held.resting and self._store.holds(held))
+        return [held for held in kept if all(route.spare for route in held.source_routes)]
+
     def add_to_trail(self, held: Held, source_route: SourceRoute) -> None:
         """Keep for a while a piece that has just been passed on by `source_route`."""
         self._store.relabel(held)

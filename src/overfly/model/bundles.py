@@ -81,7 +81,7 @@ class DataBundle(Struct, frozen=True):
 
 
 class ControlBundle(Struct, frozen=True, array_like=True):
-    """A message between a satellite and ground control. Relays hold it in memory only, and never act on it."""
+    """A message between a satellite and ground control, or another satellite. Relays hold it only in memory."""
 
     source: str
     destination: str

@@ -397,7 +397,19 @@ class WorkerHost(Host, Protocol):
     def computer(self) -> Computer: ...
 
 
+class Seals(Protocol):
+    """Signs what one satellite tells another, so that the relays between them need not be trusted."""
+
+    def seal(self, body: bytes, /) -> bytes: ...
+
+    def open(self, sender: str, sealed: bytes, /) -> bytes | None:
+        """Return the body, or None unless it is as `sender` sealed it."""
+
+
 class SatelliteHost(WorkerHost, Protocol):
+    @property
+    def seals(self) -> Seals: ...
+
     @property
     def gauge(self) -> Gauge: ...
 

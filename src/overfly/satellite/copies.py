@@ -3,7 +3,7 @@
 A holder cannot count on being told that the other copy of a piece is lost, since it may be out of touch for hours. So
 it works the other way round: it believes in that copy only for a while after it last had word of it. Such word is the
 piece's arrival, a custody signal, or a *sighting* that ground control passes on from the other holder's report: see
-`ground/jobs/copies.py`. A piece gets a spare copy when:
+`ground/jobs/copies.py`. Failing that, it asks the other holder: see `other_holders.py`. A piece gets a spare copy when:
 
 - there has been no word for `BELIEVE_S`;
 - ground control has said that the other holder may be lost: see `ground/jobs/losses.py`;

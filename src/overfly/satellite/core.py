@@ -6,7 +6,7 @@ from overfly.contacts.plan import ContactPlan
 from overfly.dtn.signatures import Signer
 from overfly.dtn.store import Held
 from overfly.imaging.imager import Imager
-from overfly.model.bundles import Piece
+from overfly.model.bundles import Bundle, ControlBundle, Piece
 from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND, Fleet
 from overfly.model.messages import (
@@ -23,6 +23,7 @@ from overfly.model.ports import SatelliteHost
 from overfly.satellite.assignment import Assignment
 from overfly.satellite.battery import Battery
 from overfly.satellite.copies import CopyKeeper
+from overfly.satellite.other_holders import OtherHolders
 from overfly.satellite.payload import Camera, TaskOutput
 from overfly.satellite.spool import Spool, clear_spools
 from overfly.satellite.unit import Unit
@@ -41,6 +42,7 @@ class SatelliteCore(Worker):
         self._copies = CopyKeeper(
             host, fleet, self.links, self.store, self.custody, self._has_never_left, self._is_look
         )
+        self._others = OtherHolders(host, fleet, self.store, self.custody, self.forwarder.send)
         self._signer = Signer(host, on_ground=False)
         self._camera = Unit(host, Camera(host, fleet, Imager(fleet), self._supply, self))
         self._damaged_s = float(host.disk.label(_ALARMS, "damaged") or "-inf")
@@ -62,6 +64,16 @@ class SatelliteCore(Worker):
             self._show_marks_after(2 * wait_s)
 
         self.host.at(self.host.now() + wait_s, show)
+
+    def receive(self, peer: str, bundle: Bundle) -> None:
+        if (
+            isinstance(bundle, ControlBundle)
+            and bundle.destination == self.host.name
+            and self._others.is_other_satellite(bundle.source)
+        ):
+            self._others.hear(bundle.source, bundle.body)
+        else:
+            super().receive(peer, bundle)
 
     def read_control_bundle(self, body: bytes) -> None:
         if (telecommand := self._signer.open_telecommand(body)) is None:
@@ -105,7 +117,16 @@ class SatelliteCore(Worker):
         self._copies.note_alone(holdings)
 
     def send_spares_unasked(self) -> None:
+        self._others.ask()
         self._copies.review()
+
+    def give_up_surplus_spare(self) -> bool:
+        for held in self.custody.spare_storage.spares():
+            if self._others.is_surplus(held) and not self.needs(held.piece):
+                self.store.release([held])
+                self._report_soon(held.job)
+                return True
+        return False
 
     def link_up(self, contact: Contact) -> None:
         super().link_up(contact)

@@ -23,6 +23,16 @@ class _NoWitness:
         pass
 
 
+class _NoSeals:
+    """A simulation has no keys."""
+
+    def seal(self, body: bytes) -> bytes:
+        return body
+
+    def open(self, sender: str, sealed: bytes) -> bytes:
+        return sealed
+
+
 class Events(Protocol):
     def write(self, t: float, node: str, event: str, fields: Mapping[str, object]) -> None: ...
 
@@ -43,6 +53,7 @@ class Machine:
     gauge: Gauge
     signing_key: bytes | None = None
     witness = _NoWitness()
+    seals = _NoSeals()
 
     def __init__(
         self,

@@ -158,7 +158,8 @@ def test_a_piece_comes_back_though_its_number_has_gone_to_another(tmp_path: Path
         Node(disk).store().add(cut(first, b"first", 3, 30, {}, 9e4))
     spoil(tmp_path, bad, sectors_of(tmp_path / DATABASE))
     with closing(start(tmp_path)) as disk:
-        assert not (store := Node(disk).store()).jobs
+        store = Node(disk).store()
+        assert not store.jobs
         store.add(cut(second, b"second", 2, 20, {}, 9e4))
     bad.clear()
     with closing(SqliteDisk(tmp_path)) as disk:
@@ -175,7 +176,7 @@ def test_a_salvage_that_is_cut_off_at_any_rename_loses_nothing(
 
     def replace_or_die(path: Path, target: Path) -> Path:
         nonlocal renames_left
-        if (renames_left := renames_left - (UNREADABLE != path.parent.name)) == 0:
+        if (renames_left := renames_left - (path.parent.name != UNREADABLE)) == 0:
             renames_left = -1
             raise OSError("killed")
         return replace(path, target)

@@ -26,6 +26,7 @@ from overfly.runtime.radio.link_faults import LinkFaults
 from overfly.runtime.radio.radio import Radio
 from overfly.security.identity import Identity
 from overfly.security.rejections import Rejections
+from overfly.security.seals import CertifiedSeals
 
 _STORE_S, _STORE_WALL_S = 10.0, 0.25
 """The mission time and the wall time allowed for making a received piece durable. The longer of the two applies."""
@@ -99,7 +100,8 @@ class ProcessHost:
 
     @contextmanager
     def logging_together(self) -> Iterator[None]:
-        self._held_back = events = []
+        events: list[tuple[float, str, str, Mapping[str, object]]] = []
+        self._held_back = events
         try:
             yield
         finally:
@@ -141,6 +143,7 @@ class SatelliteProcessHost(ProcessHost):
     def __init__(self, deployment: Deployment, name: str, contacts: ContactPlan) -> None:
         super().__init__(deployment, name, contacts)
         self.witness = SatelliteWitness(deployment.folders.node(name))
+        self.seals = CertifiedSeals(deployment.credentials, name)
         self.gauge = FileGauge(deployment.folders.gauges / name)
         self.plug_ins = ForkedPlugIns(deployment.fleet)
         self.computer = OnBoardComputer(self, deployment.fleet, deployment.variation)

@@ -1,0 +1,148 @@
+"""Asks the other holders of this satellite's pieces whether they still have them, when ground control does not say.
+
+Without such word each holder would send a spare whenever its belief ran out (see `copies.py`). The copies would
+double every time, until a piece that is truly alone found no room. So a holder that has had no word for
+`ASK_AFTER_S` asks, through relays, and only one that gets no answer sends a spare. The word of a node renews belief
+only if this one counted on it already, so no stranger can keep a piece from its spare.
+
+An answer also names further holders, which are then asked too. A satellite that so learns of `max_copies` keepers,
+three at least, whose names all come before its own, has a *surplus* spare. It gives that up if another spare needs the
+room. As with the orders of `ground/jobs/copies.py`, and whatever crosses with those, the first two of all holders never
+delete theirs. That holds even if one of the keepers lies.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+
+from msgspec import Struct, msgpack
+
+from overfly.dtn.custody import Custody
+from overfly.dtn.store import Held, Store
+from overfly.model.decoding import UNDECODABLE
+from overfly.model.fleet import Fleet
+from overfly.model.messages import BELIEVE_S, Holding
+from overfly.model.plan import Output
+from overfly.model.ports import SatelliteHost
+from overfly.model.vetting import Implausible, check_past, require
+
+ASK_AFTER_S = 3000
+"""While a site leads, its word of the other holder mostly comes sooner than this."""
+ASK_AGAIN_S = 450
+_FEWEST_KEEPERS = 3
+
+
+class Word(Struct, frozen=True):
+    """A question from one holder to another, or the answer."""
+
+    at_s: float
+    kept: tuple[Holding, ...]
+    """The pieces in question that the sender kept at that time."""
+    asked: tuple[Holding, ...] = ()
+    others: tuple[str, ...] = ()
+    """In an answer, further satellites that the sender has lately heard to keep some of them."""
+
+
+_decode = msgpack.Decoder(Word).decode
+
+
+@dataclass(slots=True)
+class _Known:
+    """What is known of the other holders of one piece."""
+
+    kept_s: dict[str, float] = field(default_factory=dict)
+    """When each last kept it, by its own word."""
+    to_ask: set[str] = field(default_factory=set)
+    asked_s: float = -math.inf
+
+
+class OtherHolders:
+    """The part of a satellite that exchanges word of copies with other satellites."""
+
+    def __init__(
+        self,
+        host: SatelliteHost,
+        fleet: Fleet,
+        store: Store,
+        custody: Custody,
+        send: Callable[[str, bytes], object],
+    ) -> None:
+        self._host, self._fleet, self._store, self._custody, self._send = host, fleet, store, custody, send
+        self._enough = max(_FEWEST_KEEPERS, fleet.policy.repair.max_copies)
+        self._known: dict[Held, _Known] = {}
+
+    def ask(self) -> None:
+        """Ask about each piece of which there has been no word for long, or of which further holders were named."""
+        now_s = self._host.now()
+        self._known = {held: known for held, known in self._known.items() if self._store.holds(held)}
+        questions: dict[str, list[Held]] = defaultdict(list)
+        for held in self._store.everything():
+            is_stale = held.other_holder_s < now_s - ASK_AFTER_S and not held.is_in_trail
+            if not is_stale and held not in self._known:
+                continue
+            known = self._known.setdefault(held, _Known())
+            if known.asked_s < now_s - ASK_AGAIN_S and (is_stale or known.to_ask):
+                peers = known.to_ask.union(self._custody.counts_on(held) if is_stale else ())
+                for peer in filter(self.is_other_satellite, sorted(peers)):
+                    questions[peer].append(held)
+                known.to_ask, known.asked_s = set(), now_s
+        for peer, pieces in questions.items():
+            self._tell(peer, Word(now_s, _holdings(h for h in pieces if h.resting), _holdings(pieces)))
+
+    def hear(self, sender: str, sealed: bytes) -> None:
+        """Take in another satellite's question or answer."""
+        now_s = self._host.now()
+        try:
+            require((body := self._host.seals.open(sender, sealed)) is not None, "the signature is invalid")
+            word = _decode(body or b"")
+            check_past(now_s, word.at_s)
+        except (Implausible, *UNDECODABLE) as error:
+            self._host.reject("control_bundle", "a relay", str(error))
+            return
+        if self._custody.doubts(sender, word.at_s):
+            return
+        for held in self._among(word.kept):
+            self._note(held, sender, min(word.at_s, now_s), word.others)
+        if kept := [held for held in self._among(word.asked) if held.resting]:
+            others = {other for held in kept for other in self._keepers(held) if other != sender}
+            self._tell(sender, Word(now_s, _holdings(kept), others=tuple(sorted(others)[: self._enough])))
+
+    def is_surplus(self, held: Held) -> bool:
+        return sum(keeper < self._host.name for keeper in self._keepers(held)) >= self._enough
+
+    def is_other_satellite(self, name: str) -> bool:
+        return name != self._host.name and name in self._fleet.index and not self._fleet.is_station(name)
+
+    def _note(self, held: Held, sender: str, at_s: float, others: tuple[str, ...]) -> None:
+        known = self._known.setdefault(held, _Known())
+        known.kept_s[sender] = max(at_s, known.kept_s.get(sender, at_s))
+        if sender in self._custody.counts_on(held):
+            held.seen(sender, at_s)
+        earlier = {other for other in others[: self._enough] if other < self._host.name}
+        if held.resting and len(earlier) + (sender < self._host.name) >= self._enough:
+            known.to_ask |= {
+                other for other in earlier if known.kept_s.get(other, -math.inf) < at_s - ASK_AFTER_S
+            }
+
+    def _keepers(self, held: Held) -> list[str]:
+        """Return the satellites that have lately said that they keep a piece, and are in no doubt since."""
+        kept_s = self._known[held].kept_s if held in self._known else {}
+        since_s = self._host.now() - BELIEVE_S
+        return [
+            name for name, at_s in kept_s.items() if at_s >= since_s and not self._custody.doubts(name, at_s)
+        ]
+
+    def _among(self, holdings: Iterable[Holding]) -> list[Held]:
+        found = (self._store.pieces(holding.output).get(i) for holding in holdings for i in holding.pieces)
+        return [held for held in dict.fromkeys(found) if held is not None]
+
+    def _tell(self, peer: str, word: Word) -> None:
+        self._send(peer, self._host.seals.seal(msgpack.encode(word)))
+
+
+def _holdings(pieces: Iterable[Held]) -> tuple[Holding, ...]:
+    indices: dict[Output, list[int]] = defaultdict(list)
+    for held in pieces:
+        indices[held.piece.output].append(held.piece.index)
+    return tuple(Holding(output, tuple(numbers)) for output, numbers in indices.items())

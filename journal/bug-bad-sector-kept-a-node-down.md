@@ -8,7 +8,7 @@ or log never led to a salvage at all: while it opens a database, SQLite reports 
 **Fix.** That code counts as damage. After eight failed starts the salvage copies the sectors that can be read, and goes on with zeros for the others, as
 `ddrescue` does. Nothing is destroyed for that. The old files stay in `unreadable/`, and the node tries their sectors again at each start and while it runs.
 If one yields, the node restarts, and the salvage brings back the pieces, products and segments that it had hidden. It replaces nothing that was written since,
-and takes no row twice, so what the node has deleted stays deleted.
+and takes no row twice, so what the node has deleted stays deleted. If a loss was accepted meanwhile, a product that is back gets a record again.
 
 **Found on the way.**
 

@@ -11,3 +11,7 @@ way and tokens are not touched. Accepting a loss of the records gives up such se
 **Test.** `test_a_lost_archive_can_be_given_up_and_nothing_else_is`.
 
 **Cost.** A new field in the head, and a new message between sites. Where nothing is lost, `accept-loss` now needs a leader to say so.
+
+**Found later.** The rows of the lists' index outlived a segment that was given up, since only the segment says which they are. A job that got a record again was
+then listed twice, and one that did not was listed though its key answered 404. After a loss, a list now holds each row against the index by key, which costs one more
+read for each job (`test_a_list_has_no_job_of_a_segment_that_was_given_up`).

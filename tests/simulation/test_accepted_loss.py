@@ -10,7 +10,7 @@ from overfly.ground.records.archive import Summary
 from overfly.ground.records.loss import Remains, records_after_loss, remains_in
 from overfly.ground.records.schema import HEAD, JOB, LEADER, Era, Head, encode, head_of
 from overfly.model.listing import Query
-from overfly.model.ports import Entry
+from overfly.model.ports import DAMAGE, PRODUCTS, Entry
 from overfly.model.principal import FIRST_OPERATOR
 from overfly.simulation.disk import MemoryDisk
 from tests.fleets import small
@@ -166,6 +166,49 @@ def test_a_lost_archive_can_be_given_up_and_nothing_else_is(tmp_path: Path) -> N
     assert stage.ask(sites[0], "product", "a").body == product
     assert stage.until("archived")["segment"] > 1
     assert {change.job.key for change in at_desk(stage, sites[0], "changes", 0).changes} >= {"a"}
+
+
+def test_a_list_has_no_job_of_a_segment_that_was_given_up(tmp_path: Path) -> None:
+    """Damage has taken the segment at every site, and has left its rows in the index of the lists."""
+    stage = Stage(tmp_path, chain(), shape="dense")
+    world, sites = stage.world, stage.world.fleet.sites
+    until_archived(stage)
+    for site in sites:
+        disk = world.machines[site].disk.after_crash()
+        disk.delete("segments", f"{1:010d}")
+        disk.put(DAMAGE, DAMAGE, b"rows are missing", b"")
+        disk.sync()
+        world.machines[site].kill()
+        world.restart(site, disk)
+    world.cluster.settle()
+    stage.until("failure", kind="archive_lost")
+    stage.run(1800)
+    assert give_up_archive(stage)
+    stage.run(600)
+    for site in sites:
+        assert at_desk(stage, site, "list_jobs", Query()).jobs == (stage.ask(site, "status", "a").record,)
+
+
+def test_a_product_that_a_salvage_brings_back_after_an_accepted_loss_gets_a_record(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(), shape="dense")
+    world, sites = stage.world, stage.world.fleet.sites
+    empty = {site: world.machines[site].disk.after_crash() for site in sites}
+    stage.until("delivered")
+    site = world.machines[sites[0]].core.membership.product_sites("a")[0]
+    stage.run(600)
+    old = world.machines[site].disk.after_crash()
+    lose_the_records(stage, disks=empty)
+    stage.run(1800)
+    assert stage.ask(site, "status", "a").code == 404
+    disk = world.machines[site].disk.after_crash()
+    disk.put(PRODUCTS, "a", old.label(PRODUCTS, "a"), old.get(PRODUCTS, "a"))
+    disk.put(DAMAGE, DAMAGE, b"sectors can be read again", b"")
+    disk.sync()
+    world.machines[site].kill()
+    world.restart(site, disk)
+    world.cluster.settle()
+    stage.run(1800)
+    assert stage.ask(site, "product", "a").body == old.get(PRODUCTS, "a")
 
 
 def test_of_disks_from_both_sides_of_an_earlier_loss_the_later_archive_counts() -> None:

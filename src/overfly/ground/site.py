@@ -18,6 +18,7 @@ from overfly.ground.records.archiver import Archiver
 from overfly.ground.records.catalogue import Catalogue
 from overfly.ground.records.registry import Registry
 from overfly.ground.records.schema import HEAD, head_of
+from overfly.ground.records.strays import expect_products_back
 from overfly.ground.service.jobs import JobService
 from overfly.ground.service.operators import OperatorService
 from overfly.ground.station import StationCore
@@ -106,6 +107,7 @@ class SiteCore(StationCore):
         return None
 
     def start(self) -> None:
+        expect_products_back(self.host.disk)
         super().start()
         spawn(self._election.run())
         spawn(

@@ -203,7 +203,10 @@ class Archive:
         If `owner` is given, yield only that analyst's jobs.
         """
         for place, label in self._disk.labels(_bucket_of(owner), after):
-            yield place, decode_record(label)
+            record = decode_record(label)
+            # A segment that was lost, and has been given up, may have left its rows here.
+            if self.head.lost_s is None or self.record(record.key) == record:
+                yield place, record
 
     async def ended_after(self, revision: int, count: int) -> list[Change]:
         """Return the next jobs in the first `count` segments that ended after the cursor `revision`.

@@ -31,7 +31,7 @@ from overfly.model.errors import Unavailable
 from overfly.model.job import Delivery
 from overfly.model.messages import Report
 from overfly.model.plan import Output, Plan
-from overfly.model.ports import PRODUCTS, Host, SiteHost
+from overfly.model.ports import DAMAGE, PRODUCTS, Disk, Host, SiteHost
 
 PRODUCTS_PER_READ = 100
 _TAKEN_IN = "products taken in"
@@ -84,6 +84,12 @@ async def take_in_products(host: SiteHost, archive: Archive) -> None:
         after = max(labels)
     await host.records.commit({}, {TAKEN_IN + host.name: encode(lost_s)})
     host.disk.put(_TAKEN_IN, _TAKEN_IN, encode(lost_s), b"")
+
+
+def expect_products_back(disk: Disk) -> None:
+    """Have a site's products taken in again if its disk has just been salvaged, which may have brought some back."""
+    if disk.label(DAMAGE, DAMAGE) is not None:
+        disk.delete(_TAKEN_IN, _TAKEN_IN)
 
 
 async def _write_again(host: SiteHost, archive: Archive, jobs: Mapping[str, Delivery | None]) -> None:

@@ -183,7 +183,6 @@ def test_a_step_that_runs_long_is_given_up_before_it_reaches_the_reserve(factor:
     assert "computed mask" not in b.until(SUNRISE_S)
 
 
-@pytest.mark.xfail(reason="a slow step may take all that its battery can bear", strict=True)
 def test_a_slow_step_leaves_the_energy_to_a_later_job() -> None:
     enough_for_two = replace(POWERED, power=replace(POWER, battery_wh=120))
     b = Bench(fleet=enough_for_two, variation=Variation(1, step_time=(1.9, 1.9)))
@@ -191,6 +190,25 @@ def test_a_slow_step_leaves_the_energy_to_a_later_job() -> None:
     b.is_told(processing("later", 200, 2000))
     b.until(2005)
     assert not [f for *_, f in b.events if f.get("kind") == "battery_low" and f["jobs"] == ["later"]]
+
+
+def test_many_steps_that_are_each_a_little_slow_leave_the_energy_to_a_later_job() -> None:
+    brief = {"cloud_mask": OpCost(mb_per_s=2.5, output_ratio=0.5)}
+    enough_for_all = replace(POWERED, ops=brief, power=replace(POWER, battery_wh=120))
+    b = Bench(fleet=enough_for_all, variation=Variation(1, step_time=(1.7, 1.7)))
+    for number in range(10):
+        cap, step = processing(f"j{number}", 100 + 20 * number, 1000 + 100 * number).tasks
+        b.is_told(command(replace(cap, size_mb=50), replace(step, end_s=step.start_s + 20, size_mb=25)))
+    b.is_told(processing("later", 400, 2200))
+    b.until(SUNRISE_S)
+    assert not [f for *_, f in b.events if f.get("kind") == "battery_low" and f["jobs"] == ["later"]]
+
+
+def test_a_slow_step_that_is_cut_short_is_named_and_reported_with_how_long_it_ran() -> None:
+    b = Bench(fleet=POWERED, variation=Variation(1, step_time=(2, 2)))
+    b.is_told(processing("a", 100, 1000))
+    assert b.until(1300).count("failure slow_step") == 1
+    assert 200 < b.reports[-1].cut_short_s["mask"] < 260
 
 
 @pytest.mark.parametrize(("frozen_s", "is_finished"), [(50, True), (500, False)])

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from overfly.model.variation import EXACT, Variation
 from overfly.orbits.sky import Sky
 from overfly.runtime.node.gauge import FileGauge
 from overfly.workloads.faults import Fault
@@ -47,9 +48,16 @@ class Timed(Stage):
     """A stage on which each job has its own time, and the faults are given at the start."""
 
     def __init__(
-        self, folder: Path, shape: str, jobs: Sequence[tuple[float, Json]], faults: Sequence[Fault] = ()
+        self,
+        folder: Path,
+        shape: str,
+        jobs: Sequence[tuple[float, Json]],
+        faults: Sequence[Fault] = (),
+        variation: Variation = EXACT,
     ) -> None:
-        Trial.__init__(self, folder, shape, [Submission(at_s, asked) for at_s, asked in jobs])
+        Trial.__init__(
+            self, folder, shape, [Submission(at_s, asked) for at_s, asked in jobs], variation=variation
+        )
         for fault in faults:
             self.inject(fault)
 
@@ -173,3 +181,18 @@ def test_a_job_that_comes_after_a_host_has_restarted_finds_its_energy(tmp_path: 
 def test_a_job_finds_its_energy_though_a_host_was_down_while_its_satellite_had_work(tmp_path: Path) -> None:
     earlier = 200, long_step("b", 100, below("hungry-passes-only", "s-009", 7450), not_before_s=7000)
     after_a_restart_of_its_host(tmp_path, 600, earlier).keeps_every_promise()
+
+
+def test_a_slow_step_in_the_shadow_is_booked_again_for_longer_and_costs_a_later_job_nothing(
+    tmp_path: Path,
+) -> None:
+    shape, varied = "hungry-passes-only", Variation(79, step_time=(0.9, 4))
+    assert varied.time_factor("a", "diff") > 3.5 and varied.time_factor("b", "diff") < 1
+    jobs = [
+        (200, long_step("a", 3000, below(shape, "s-006", 4400), not_before_s=4000)),
+        (4531, long_step("b", 3000, below(shape, "s-006", 5590))),
+    ]
+    stage = Timed(tmp_path, shape, jobs, variation=varied)
+    assert stage.keeps_every_promise().figures["delivered"] == 2
+    named = [failure["jobs"] for failure in stage.all("failure", kind="battery_low")]
+    assert 1 <= named.count(["a"]) == len(named) <= 3

@@ -185,6 +185,8 @@ class Report(Struct, frozen=True, array_like=True, omit_defaults=True):
     """The pieces that it will not delete yet, since they left by an earlier plan's route and relays count on them."""
     seal: bytes = b""
     """As in `Command.seal`."""
+    cut_short_s: dict[str, float] = {}
+    """For each slow step that the battery has cut short here, how long it had run, at a processor's usual speed."""
 
 
 class MissedContact(Struct, frozen=True, array_like=True):

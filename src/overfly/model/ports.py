@@ -88,6 +88,11 @@ class Countdown:
         return self.start_s + self._duration_s + (self._clock.frozen_s - self._frozen_s)
 
     @property
+    def worked_s(self) -> float:
+        """The time since the start for which the node was not frozen."""
+        return self._duration_s + self._clock.now() - self.end_s
+
+    @property
     def stalled(self) -> bool:
         return self._clock.frozen_s > self._frozen_s
 

@@ -138,7 +138,7 @@ def _check_report(fleet: Fleet, report: Report, now_s: float) -> None:
     check_times(*(run.end_s for run in report.runs))
     check_times(*(run.end_s for run in report.behind), *(s.arrival_s for s in report.sending), or_never=True)
     check_counts(*(sending.piece for sending in report.sending))
-    _check_amounts(*report.oversize_mb.values())
+    _check_amounts(*report.oversize_mb.values(), *report.cut_short_s.values())
     require(all(0 <= percent <= 100 for _, percent in report.cloudy), "a share of cloud is out of range")
 
 

@@ -24,6 +24,8 @@ class Assignment:
     """The outputs that were made here, and when."""
     oversize_mb: dict[str, float] = field(default_factory=dict)
     """As in `Report.oversize_mb`."""
+    cut_short_s: dict[str, float] = field(default_factory=dict)
+    """As in `Report.cut_short_s`."""
     saved: set[Output] = field(default_factory=set)
     dropped: set[Output] = field(default_factory=set)
     """The attempts that this satellite will never run."""

@@ -9,7 +9,8 @@ what ground control booked without knowing of it still fits. If the gauge may be
 has worked flat out whenever it could have had work. If it is lost, it assumes the lowest charge that these rules allow.
 
 Ground control may book a battery to its limit before it hears of any energy that was drawn outside a slot. So a step
-that is out of its slot, or that a pause has drawn out, takes no more of that than the margin which no plan books.
+that is out of its slot, is slow, or has been drawn out by a pause, takes no more of that than the margin which no plan
+books. A slow step that needs more is cut short, and a repair books it a longer slot.
 """
 
 import math
@@ -49,8 +50,10 @@ _FULL_BINS = REFILL_BINS + _GRACE_BINS + 2
 """The battery is full at some time in any span of this many bins."""
 _GRANT_S = 15
 """A task is granted this much more than its expected time, and then this much at a time."""
-_UNBOOKED_SHARE = 0.75
-"""Work outside its slot may take this share of the margin that no plan books. The rest is for the grants."""
+_LEAST_GRANT_S = 4
+"""A task in its slot starts with only this much more, if the battery cannot bear the usual grant."""
+_UNBOOKED_SHARE = 1 - (_LEAST_GRANT_S + 1) / BIN_S
+"""Work outside its slot may take this share of the margin that no plan books. The rest is for that grant."""
 _RECORD_S = BIN_S / 2
 """The gauge is written at least this often, so that a restart of the host leaves less than that margin in doubt."""
 
@@ -85,6 +88,7 @@ class Battery:
             StandingDrain(fleet, range(node, node + 1)),
         )
         self._power, self._limits = power, limits_of(fleet, host.name)
+        self._margin_wh = _UNBOOKED_SHARE * (self._limits.on_plan_wh - self._limits.booked_wh)
         self._chunks: LruCache[int, Floats] = LruCache(8)
         now_s = host.now()
         pass_s = fleet.pointing_s + contacts.longest_s
@@ -119,15 +123,18 @@ class Battery:
 
     def load_of(self, task: Task, start_s: float, end_s: float) -> Load:
         watts = self._power.capture_w if task.target else self._power.compute_w
-        return Load(start_s, end_s, watts, slot_s=(task.start_s, task.end_s + _GRANT_S))
+        # A task that starts a little late may end as late, but has no more time for that.
+        late_s = min(max(start_s - task.start_s, 0), _GRANT_S)
+        return Load(start_s, end_s, watts, slot_s=(task.start_s + late_s, task.end_s + late_s))
 
     def fits_the_margin(self, load: Load) -> bool:
-        """Return whether, after `load`, all that was drawn outside slots would leave any plan its energy."""
+        """Return whether, throughout `load`, all that was drawn outside slots would leave any plan its energy."""
         self._settle()
-        until = int(load.end_s // BIN_S) + 1
-        depth_wh = depth_after(self._drain_wh(until, [*self._loads, load]), self._depth_wh)
-        unbooked_wh = depth_wh - self._booked_after_wh(until, [*self._loads, load])
-        return unbooked_wh <= _UNBOOKED_SHARE * (self._limits.on_plan_wh - self._limits.booked_wh)
+        until, loads = int(load.end_s // BIN_S) + 1, [*self._loads, load]
+        depths_wh = _depths_wh(self._drain_wh(until, loads), self._depth_wh)
+        booked_wh = _depths_wh(self._drain_wh(until, map(Load.within_slot, loads)), self._booked_wh)
+        first = max(int(load.start_s // BIN_S) - self._bin, 0)
+        return bool((depths_wh - booked_wh)[first:].max() <= self._margin_wh)
 
     def can_bear(self, load: Load, booked: Iterable[Load] | None = None) -> bool:
         """Return whether the battery can bear `load`. For one that is off plan, give the loads that are `booked`."""
@@ -256,12 +263,28 @@ class Battery:
         return np.asarray(self._standing.with_contacts(tables, chunk * _CHUNK_BINS, _CHUNK_BINS)[0][0])
 
 
+def _depths_wh(drain_wh: Floats, depth_wh: float) -> Floats:
+    """Return the depth at the end of each bin, if it is `depth_wh` when the first begins."""
+    sums_wh = depth_wh + np.cumsum(drain_wh)
+    return np.asarray(sums_wh - np.minimum(np.minimum.accumulate(sums_wh), 0))
+
+
 def _energy_wh(load: Load) -> float:
     return max(load.end_s - load.start_s, 0) * load.watts / HOUR_S
 
 
 def _is_in_slot(execution: Execution) -> bool:
     return 0 <= execution.start_s - execution.task.start_s <= ON_TIME_S
+
+
+def _first_load(battery: Battery, execution: Execution) -> Load:
+    """Return what a task may draw before it must ask again. That is no more for being known to exceed its slot."""
+    task, start_s = execution.task, execution.start_s
+    end_s = min(execution.end_s, start_s + task.end_s - task.start_s)
+    load = battery.load_of(task, start_s, end_s + _GRANT_S)
+    if _is_in_slot(execution) and not battery.can_bear(load):
+        load.end_s = end_s + _LEAST_GRANT_S
+    return load
 
 
 class Consumer(Protocol):
@@ -274,6 +297,9 @@ class Consumer(Protocol):
 
     def give_up(self, execution: Execution, kind: str) -> None:
         """Stop a task, for good, and log a `failure` event of the given `kind`."""
+
+    def note_slowness(self, execution: Execution) -> None:
+        """Note that a step is to be cut short after more than its booked time, so that a repair books it longer."""
 
 
 class Supply:
@@ -289,7 +315,7 @@ class Supply:
         if (battery := self._battery) is None:
             return True
         task, now_s, waiting = execution.task, execution.start_s, self._consumer.waiting_tasks
-        load = battery.load_of(task, now_s, execution.end_s + _GRANT_S)
+        load = _first_load(battery, execution)
         if not _is_in_slot(execution):
             later = (other for other in waiting() if other.start_s > now_s and other is not task)
             booked = [battery.load_of(other, other.start_s, other.end_s) for other in later]
@@ -305,24 +331,33 @@ class Supply:
         """Pay for a task that has just been allowed. Return what to call at its end, in place of `finish`."""
         if (battery := self._battery) is None:
             return finish
-        load = self._loads[execution] = battery.load_of(
-            execution.task, execution.start_s, execution.end_s + _GRANT_S
-        )
+        load = self._loads[execution] = _first_load(battery, execution)
         load.is_open, load.is_booked = True, _is_in_slot(execution)
         battery.take(load)
         if not load.is_booked:
             self._consumer.report_charge()
 
+        def fits_until(until_s: float) -> bool:
+            return battery.fits_the_margin(Load(load.end_s, until_s, load.watts, slot_s=load.slot_s))
+
         def extend(until_s: float) -> bool:
-            more = battery.load_of(execution.task, load.end_s, until_s)
-            is_drawn_out = execution.stalled and until_s > load.end_s
-            return (not is_drawn_out or battery.fits_the_margin(more)) and battery.extend(load, until_s)
+            return (until_s <= load.end_s or fits_until(until_s)) and battery.extend(load, until_s)
+
+        def cut_short() -> None:
+            if execution.step and execution.step.overran.done:
+                self._consumer.note_slowness(execution)
+            self._consumer.give_up(execution, "battery_low")
+
+        def overran() -> None:
+            # Otherwise the grants of many steps that are each a little slow would add up to more than the margin.
+            if load.is_open and not fits_until(load.end_s):
+                cut_short()
 
         def ask_again() -> None:
             if load.is_open and extend(self._host.now() + _GRANT_S):
                 self._host.at(load.end_s, ask_again)
             elif load.is_open:
-                self._consumer.give_up(execution, "battery_low")
+                cut_short()
 
         def finish_if_borne() -> None:
             is_borne = extend(self._host.now())
@@ -330,8 +365,10 @@ class Supply:
             if is_borne:
                 finish()
             else:
-                self._consumer.give_up(execution, "battery_low")
+                cut_short()
 
+        if execution.step:
+            execution.step.overran.when_done(overran)
         self._host.at(load.end_s, ask_again)
         return finish_if_borne
 

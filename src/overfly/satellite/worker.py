@@ -284,6 +284,13 @@ class Worker(Agent):
         for unit in self._units():
             unit.advance()
 
+    def note_slowness(self, execution: Execution) -> None:
+        output, speedup = execution.task.output, self.fleet.capabilities[self.host.name].speedup
+        self._assignments[output.job].cut_short_s[output.step] = execution.worked_s * speedup
+        if output.job not in execution.held_up:
+            about = [self.host.name]
+            log_hold_up(self.host.log, "slow_step", about, [output.job], output, start=execution.start_s)
+
     def report_charge(self) -> None:
         self._send_telemetry_soon()
 
@@ -509,6 +516,7 @@ class Worker(Agent):
             errors=tuple(assignment.errors),
             cloudy=tuple(assignment.cloudy.items()),
             oversize_mb=assignment.oversize_mb.copy(),
+            cut_short_s=assignment.cut_short_s.copy(),
             backing=assignment.backing(self.host.now()),
             seal=assignment.command.seal if assignment.command else self.store.seal(job),
             behind=tuple(self._processors.behind(job, runs)),

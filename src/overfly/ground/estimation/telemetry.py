@@ -47,6 +47,8 @@ class JobTelemetry:
     """Until this time, a satellite's reports may list pieces only because the order to delete them has not come yet."""
     oversize_mb: dict[str, float] = field(default_factory=dict)
     """The size of each step's output that has turned out larger than declared."""
+    cut_short_s: dict[str, float] = field(default_factory=dict)
+    """The longest that each slow step had run when a battery cut it short."""
     dropped: set[Output] = field(default_factory=set)
     """The attempts that will never run."""
     detours: dict[DetourKey, Detour] = field(default_factory=dict)
@@ -100,6 +102,8 @@ class JobTelemetry:
         self.saved.update(report.saved)
         self.dropped.update(report.dropped)
         self.oversize_mb.update(report.oversize_mb)
+        for step, ran_s in report.cut_short_s.items():
+            self.cut_short_s[step] = max(ran_s, self.cut_short_s.get(step, 0))
         self.cloudy.update(report.cloudy)
         if report.errors:
             self.errors.setdefault(telemetry.node, report.errors[0])

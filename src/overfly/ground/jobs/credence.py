@@ -30,6 +30,9 @@ class Credence:
             task = self._tasks.get(output)
             return task.node == node if task else has_had_work and self._is_of_job(output)
 
+        def of_its_steps(figures: dict[str, float]) -> dict[str, float]:
+            return {step: f for step, f in figures.items() if has_had_work and step in self._sizes_mb}
+
         return replace(
             report,
             held=self._holdings(report.held),
@@ -41,11 +44,8 @@ class Credence:
             behind=tuple(run for run in report.behind if may_run(run.output)),
             sending=tuple(s for s in report.sending if self._is_piece(s.output, s.piece)),
             cloudy=tuple(found for found in report.cloudy if has_had_work and self._has_limit(found[0])),
-            oversize_mb={
-                step: size_mb
-                for step, size_mb in report.oversize_mb.items()
-                if has_had_work and step in self._sizes_mb
-            },
+            oversize_mb=of_its_steps(report.oversize_mb),
+            cut_short_s=of_its_steps(report.cut_short_s),
         )
 
     def of_station_report(self, report: StationReport) -> StationReport:

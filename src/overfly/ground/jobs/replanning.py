@@ -474,7 +474,8 @@ class Replanner:
     def _progress(self, live: LiveJob, estimate: JobEstimate | None = None) -> Progress:
         progress = (estimate or JobEstimate(self._state, live.plan, self._telemetry)).progress()
         stored_mb, oversize_mb = self._state.stores.taken_mb(live), self._telemetry.oversize_mb.copy()
-        return replace(progress, stored_mb=stored_mb, oversize_mb=oversize_mb)
+        cut_short_s = self._telemetry.cut_short_s.copy()
+        return replace(progress, stored_mb=stored_mb, oversize_mb=oversize_mb, cut_short_s=cut_short_s)
 
     def _wait(self, seconds: float, *, then_review: bool = False) -> None:
         self._not_before_s = self._state.now_s + seconds

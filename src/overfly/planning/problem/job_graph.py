@@ -28,6 +28,8 @@ _SHORT_CHAIN = 4
 Each step writes its output to disk after its planned end, which can take longer than one guard, and those delays add
 up along the chain.
 """
+_LONGEST_SLOT_S = 48 * 3600
+"""No plan is this long, so a step that is reported to need more is no harder to place."""
 
 
 class TilePipeline(NamedTuple):
@@ -46,9 +48,16 @@ class TilePipeline(NamedTuple):
 
 class JobGraph:
     def __init__(
-        self, job: Job, fleet: Fleet, performance: Performance, oversize_mb: Mapping[str, float]
+        self,
+        job: Job,
+        fleet: Fleet,
+        performance: Performance,
+        oversize_mb: Mapping[str, float],
+        least_s: Mapping[str, float],
     ) -> None:
-        """`oversize_mb` has the real size of each output that is known to be larger than declared."""
+        """`oversize_mb` has the real size of each output that is known to be larger than declared, and `least_s` the
+        least time to book for each step that is known to be slow.
+        """
         self.job = job
         self.steps = job.steps[:-1]
         """Every step but the downlink."""
@@ -64,6 +73,8 @@ class JobGraph:
             step.id: duration_s(step, expected.sizes_mb, fleet) * expected.time_factor(step.op)
             for step in self.steps
         }
+        for step in (step for step in self.steps if step.inputs and step.id in least_s):
+            self.duration_s[step.id] = max(self.duration_s[step.id], min(least_s[step.id], _LONGEST_SLOT_S))
         self.capture_of: dict[str, str] = {}
         """For each step of a tile pipeline, that pipeline's capture."""
         members: dict[str, list[Step]] = {}

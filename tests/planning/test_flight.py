@@ -136,12 +136,12 @@ def test_a_satellite_still_turns_from_a_capture_whose_job_has_ended() -> None:
     assert then.node != taken.node or then.start_s >= taken.end_s + 200
 
 
-def test_a_satellite_that_has_restarted_is_left_time_for_the_longest_turn() -> None:
+def test_a_satellite_that_may_just_have_restarted_is_left_time_for_the_longest_turn() -> None:
     ground = Ground("slew_deg_per_s = 1")
     (unhindered,) = ground.propose(snapshot("a")).tasks
-    ground.log.restarted(unhindered.node, 0)
+    ground.now_s = 15
     (task,) = ground.propose(snapshot("a")).tasks
-    assert unhindered.start_s < 180 and (task.node != unhindered.node or task.start_s > 180)
+    assert unhindered.start_s < 15 + 180 <= task.start_s
 
 
 def test_a_refusal_names_the_time_to_turn() -> None:
@@ -222,7 +222,7 @@ def test_a_satellite_has_as_many_crosslinks_at_once_as_it_has_terminals() -> Non
     assert [most_at_once(name) for name in ("a-003", "b-013", "b-003")] == [3, 2, 0]
 
 
-def test_a_restart_puts_no_job_in_the_way_of_a_capture_that_a_repair_keeps() -> None:
+def test_a_repair_keeps_a_capture_within_the_longest_turn_and_moves_no_job_for_it() -> None:
     fleet, contacts = world("slew_deg_per_s = 1")
     proposer = Proposer(fleet, contacts)
     log, requests, plans = FlightLog(fleet, contacts, proposer.ledger, lambda: 0), {}, {}
@@ -233,7 +233,8 @@ def test_a_restart_puts_no_job_in_the_way_of_a_capture_that_a_repair_keeps() -> 
         proposer.ledger.apply([plan.reservations])
     (before,), (kept,) = plans["bystander"].tasks, plans["urgent"].tasks
     assert before.node == kept.node
-    log.restarted(before.node, before.start_s + 5)
-    repair = replace(requests["urgent"], in_the_way=(requests["movable"],), flight=log.state())
+    repair = replace(
+        requests["urgent"], now_s=kept.start_s - 100, in_the_way=(requests["movable"],), flight=log.state()
+    )
     proposal = proposer.propose(repair)
     assert proposal.plan.tasks == (kept,) and not proposal.moved

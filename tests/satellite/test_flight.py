@@ -18,7 +18,7 @@ from overfly.orbits.sky import Sky
 from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.gauge import MemoryGauge
 from tests.dtn.samples import B
-from tests.satellite.bench import FLEET, Bench
+from tests.satellite.bench import CONTACTS, FLEET, Bench, FixedContacts
 from tests.satellite.test_core import command
 
 SUNRISE_S = 2696
@@ -275,6 +275,23 @@ def test_a_gauge_that_may_be_old_allows_for_all_that_could_have_run_since() -> N
     b.is_told(processing("after", 1200, 1300, issued_s=1101))
     b.until(4000)
     assert starts_s(b, "computed")["after"] > SUNRISE_S
+
+
+@pytest.mark.parametrize("step_s", [800, 1000, 700])
+def test_an_old_gauge_of_a_satellite_out_of_touch_allows_for_all_that_it_was_commanded(
+    step_s: float, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The step waits or runs when the gauge is read, and is slow enough to take the whole margin."""
+    ample = replace(POWERED, power=replace(POWER, battery_wh=300))
+    b = Bench(fleet=ample, variation=Variation(1, step_time=(2, 2)))
+    b.is_told(processing("before", 100, step_s))
+    b.until(790)
+    old = b.gauge.read()
+    b.until(1600)
+    b.is_told()
+    monkeypatch.setattr(FixedContacts, "of", lambda _, __, from_s, until_s: CONTACTS * (from_s > 1600))
+    b.gauge.record(replace(old, may_be_old=True))
+    assert b.charge_wh - 64 * POWER.compute_w / 3600 < b.restarted().charge_wh <= b.charge_wh
 
 
 def test_a_step_that_the_battery_refuses_outside_its_slot_is_reported_as_needing_a_new_one() -> None:

@@ -76,13 +76,17 @@ def long_step(key: str, size_mb: float, terms: Json, **more: object) -> Json:
 
 def pressed(folder: Path, shape: str, jobs: Sequence[tuple[float, Json]], *faults: Fault) -> Timed:
     """Return a stage on which the last job's first plan meets its deadline with little more than the usual margin."""
-    *others, (at_s, last) = jobs
     rehearsal = Timed(folder / "rehearsal", shape, jobs, faults)
-    rehearsal.run(at_s + 60)
+    rehearsal.run(jobs[-1][0] + 60)
+    return Timed(folder / "run", shape, with_little_margin(rehearsal, jobs), faults)
+
+
+def with_little_margin(rehearsal: Timed, jobs: Sequence[tuple[float, Json]]) -> list[tuple[float, Json]]:
+    *others, (at_s, last) = jobs
     for booked in rehearsal.all("booked", job=last["key"])[:1]:
         latency_s = booked["expected_s"] - rehearsal.record(last["key"]).start_s
         last = last | {"deadline_s": round(latency_s / 0.92 + 65)}
-    return Timed(folder / "run", shape, [*others, (at_s, last)], faults)
+    return [*others, (at_s, last)]
 
 
 def test_pieces_that_are_stranded_on_a_relay_take_no_room_that_another_job_has_booked(tmp_path: Path) -> None:
@@ -156,17 +160,31 @@ def test_a_restart_that_was_over_before_a_job_came_does_not_cost_it_its_capture(
     assert stage.keeps_every_promise().figures["delivered"] == 1
 
 
+def restart_hosts(stage: Stage, folder: Path, down_s: float, *nodes: str) -> None:
+    """Reboot `nodes`, and do to the gauges of the satellites among them what a host does when it starts."""
+    stage.strike("reboot", *nodes, for_s=down_s)
+    stage.run(1)
+    for name in (node for node in nodes if not stage.world.fleet.is_station(node)):
+        gauge, file = stage.world.machines[name].gauge, FileGauge(folder / "gauge")
+        file.record(gauge.read())
+        file.doubt()
+        gauge.record(file.read())
+
+
+def test_a_job_that_comes_after_a_host_has_restarted_has_its_time_to_turn(tmp_path: Path) -> None:
+    jobs = [(800, job("a", ("cap", "capture"), size_mb=100, lon=70))]
+    stage = pressed(tmp_path, "slow-turns-passes-only", jobs)
+    stage.run(700)
+    restart_hosts(stage, tmp_path, 20, "s-002")
+    assert stage.keeps_every_promise().figures["delivered"] == 1
+
+
 def after_a_restart_of_its_host(folder: Path, down_s: float, *others: tuple[float, Json]) -> Timed:
     """A job comes for a satellite in the shadow, whose host has just been down while it was out of touch."""
     shape = "hungry-passes-only"
     stage = pressed(folder, shape, [*others, (8020, long_step("a", 1000, below(shape, "s-009", 8800)))])
     stage.run(8002 - down_s)
-    stage.strike("reboot", "s-009", for_s=down_s)
-    stage.run(1)
-    gauge, file = stage.world.machines["s-009"].gauge, FileGauge(folder / "gauge")
-    file.record(gauge.read())
-    file.doubt()
-    gauge.record(file.read())
+    restart_hosts(stage, folder, down_s, "s-009")
     return stage
 
 
@@ -175,12 +193,43 @@ def test_a_job_that_comes_after_a_host_has_restarted_finds_its_energy(tmp_path: 
     assert after_a_restart_of_its_host(tmp_path, down_s).keeps_every_promise().figures["delivered"] == 1
 
 
-@pytest.mark.xfail(
-    reason="ground control books energy before it hears that a satellite is unsure of it", strict=True
-)
 def test_a_job_finds_its_energy_though_a_host_was_down_while_its_satellite_had_work(tmp_path: Path) -> None:
     earlier = 200, long_step("b", 100, below("hungry-passes-only", "s-009", 7450), not_before_s=7000)
     after_a_restart_of_its_host(tmp_path, 600, earlier).keeps_every_promise()
+
+
+def after_ten_minutes_down(folder: Path, shape: str, from_s: float, asked: Json, *stations: str) -> Timed:
+    """All satellites and the `stations` are down for ten minutes, and a job comes as soon as they are back."""
+    satellites = [satellite.name for satellite in fleet_of(shape).satellites]
+
+    def played(folder: Path, jobs: Sequence[tuple[float, Json]]) -> Timed:
+        stage = Timed(folder, shape, jobs)
+        stage.run(from_s)
+        restart_hosts(stage, folder, 600, *satellites, *stations)
+        return stage
+
+    rehearsal = played(folder / "rehearsal", jobs := [(from_s + 601, asked)])
+    rehearsal.run(1200)
+    return played(folder / "run", with_little_margin(rehearsal, jobs))
+
+
+def test_no_energy_is_booked_of_which_satellites_are_unsure_after_the_whole_fleet_has_restarted(
+    tmp_path: Path,
+) -> None:
+    asked, stations = long_step("a", 1500, below("hungry", "s-004", 4250)), fleet_of("hungry").stations
+    stage = after_ten_minutes_down(tmp_path, "hungry", 3000, asked, *(station.name for station in stations))
+    assert stage.keeps_every_promise().figures["delivered"] == 1
+    assert not stage.all("failure", kind="battery_low")
+
+
+@pytest.mark.xfail(
+    reason="ground control books energy before it hears that a satellite is unsure of it", strict=True
+)
+def test_a_job_finds_its_energy_though_a_host_was_down_while_its_satellite_had_crosslinks(
+    tmp_path: Path,
+) -> None:
+    asked = long_step("a", 1500, below("small-battery", "s-010", 2850))
+    after_ten_minutes_down(tmp_path, "small-battery", 1700, asked).keeps_every_promise()
 
 
 def test_a_slow_step_in_the_shadow_is_booked_again_for_longer_and_costs_a_later_job_nothing(

@@ -47,12 +47,11 @@ def limits_of(fleet: Fleet, satellite: str) -> Limits:
     node = fleet.capabilities[satellite]
     power = node.power
     assert power is not None
-    work_w = power.capture_w + power.compute_w + power.downlink_w
-    peak_w = power.bus_w + node.terminals * power.crosslink_w + work_w
+    peak_w = power.bus_w + node.terminals * power.crosslink_w + power.work_w
     # The depth is known only at the ends of bins. Between them it can swing if the array does not cover every load.
     swing_wh = min(max(peak_w - power.array_w, 0), peak_w / 4) * BIN_S / HOUR_S
     on_plan_wh = power.battery_wh - power.reserve_wh - 2 * swing_wh - peak_w * _CLOCK_S / HOUR_S
-    margin_wh = work_w * BIN_S / HOUR_S
+    margin_wh = power.work_w * BIN_S / HOUR_S
     return Limits(on_plan_wh, on_plan_wh - margin_wh / 2, on_plan_wh - margin_wh)
 
 

@@ -109,6 +109,11 @@ class Power(Table, frozen=True):
                 f"raise it to over {self.bus_w:g}, the `bus_w`"
             )
 
+    @property
+    def work_w(self) -> float:
+        """The most that captures, steps and booked passes can take at once."""
+        return self.capture_w + self.compute_w + self.downlink_w
+
 
 class Variant(Table, frozen=True):
     """Some satellites whose hardware differs from the fleet's. Each key that is given replaces the one of that name."""

@@ -380,6 +380,8 @@ class GaugeReading(Struct, frozen=True):
     """When the battery's part of the reading was made."""
     is_idle: bool = False
     """Whether the satellite had no job then, so that it could take on no load before its next contact."""
+    commanded: tuple[tuple[float, float, float], ...] | None = None
+    """The start, end and watts of each slot that the satellite had yet to use, or None if that is not known."""
     pointing: Pointing | None = None
     may_be_old: bool = False
     """Whether the host has restarted since, so that later readings may have been lost."""

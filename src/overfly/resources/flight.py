@@ -12,7 +12,7 @@ from collections.abc import Callable, Sequence
 import numpy as np
 from msgspec import Struct
 
-from overfly.contacts.energy import REFILL_BINS, depth_after, limits_of
+from overfly.contacts.energy import HOUR_S, REFILL_BINS, depth_after, limits_of
 from overfly.contacts.plan import ContactPlan
 from overfly.model.fleet import Fleet
 from overfly.model.overview import BatteryLevel
@@ -41,7 +41,7 @@ class FlightLimits:
         """Take up what the satellites have done so far. Without a `state`, that is only what the ledger still holds."""
         if self.turns:
             captures = np.frombuffer(state.captures if state else b"", np.int32)
-            self.turns.released = captures.reshape(-1, tl.COLUMNS).copy()
+            self.turns.released, self.turns.now_s = captures.reshape(-1, tl.COLUMNS).copy(), now_s
         if self.batteries and state:
             self.batteries.first_bin, self.batteries.depths_wh = (
                 state.at_s // BIN_S,
@@ -102,6 +102,7 @@ class FlightLog:
     def __init__(self, fleet: Fleet, contacts: ContactPlan, ledger: Ledger, now: Callable[[], float]) -> None:
         self.limits = FlightLimits(fleet, contacts, ledger, Sky(fleet))
         self._fleet, self._ledger, self._now = fleet, ledger, now
+        self._pass_s = (fleet.pointing_s + contacts.longest_s) * any(contacts.bookable_antennas.values())
         self._captures = tl.to_array([])
         # Of the time before the log began, only the standing drain is known.
         self._bin = max(int(now()) // BIN_S - REFILL_BINS, 0)
@@ -110,6 +111,8 @@ class FlightLog:
         """Each satellite's drain in the latest bins, as a ring buffer."""
         self._first_bin = self._bin
         self._reported_s: dict[str, float] = {}
+        self.unsure: set[str] = set()
+        """The satellites whose batteries are taken to be lower than any plan has left them, until they report."""
         self._resources = zlib.crc32(repr((ledger.resources.ids, bool(fleet.power))).encode())
 
     def memory(self) -> FlightMemory | None:
@@ -118,10 +121,11 @@ class FlightLog:
             return None
         return FlightMemory(self._resources, state, self._drains_wh[self._bin % REFILL_BINS].tobytes())
 
-    def recall(self, memory: FlightMemory | None) -> None:
+    def recall(self, memory: FlightMemory | None, sites_boot_s: float = 0) -> None:
         """Go on from the `memory` of an earlier log, now that the ledger has all the plans that were under way then.
 
-        A fleet that is past its first hours and has none may have spent anything, and is taken to have.
+        A fleet that is past its first hours and has none may have spent anything, and is taken to have. If every
+        site has restarted since, the first at `sites_boot_s`, the satellites' hosts may have too.
         """
         fleet, now = self._fleet, int(self._now()) // BIN_S
         self._bin, self._depths_wh = max(now - REFILL_BINS, 0), np.zeros(len(fleet.satellites))
@@ -130,6 +134,7 @@ class FlightLog:
             if fleet.power and self._bin:
                 self._bin = now
                 self._depths_wh = np.array([limits_of(fleet, s.name).on_plan_wh for s in fleet.satellites])
+                self.unsure = {satellite.name for satellite in fleet.satellites}
         elif memory.state.at_s // BIN_S >= self._bin:
             self._bin, self._depths_wh = (
                 memory.state.at_s // BIN_S,
@@ -137,7 +142,20 @@ class FlightLog:
             )
             self._drains_wh[self._bin % REFILL_BINS] = np.frombuffer(memory.drains_wh)
             self._captures = np.frombuffer(memory.state.captures, np.int32).reshape(-1, tl.COLUMNS)
-        self._first_bin = self._bin
+        self._first_bin, known_s = self._bin, memory.state.at_s if memory else 0
+        if fleet.power and known_s < sites_boot_s and sites_boot_s > self._now() - 2 * REFILL_BINS * BIN_S:
+            self._allow_for_old_gauges(sites_boot_s - known_s + BIN_S)
+
+    def _allow_for_old_gauges(self, for_s: float) -> None:
+        """Take each satellite to have worked flat out for this long, as one does whose gauge may be that old."""
+        self._advance()
+        for node, satellite in enumerate(self._fleet.satellites):
+            power = self._fleet.capabilities[satellite.name].power
+            assert power is not None
+            most_wh = power.work_w * for_s / HOUR_S + power.downlink_w * self._pass_s / HOUR_S
+            room_wh = limits_of(self._fleet, satellite.name).on_plan_wh - self._depths_wh[node]
+            self._depths_wh[node] += max(min(most_wh, room_wh), 0)
+            self.unsure.add(satellite.name)
 
     def state(self) -> FlightState | None:
         """Return what a planner must know of the past, or None for a fleet without flight limits."""
@@ -176,17 +194,12 @@ class FlightLog:
         is_followed = since >= max(self._first_bin, self._bin - REFILL_BINS + 1)
         if not (power and is_followed and at_s > self._reported_s.get(satellite, -1)):
             return False
+        self.unsure.discard(satellite)
         self._reported_s[satellite], before_wh = at_s, self._depths_wh.item(node)
         drain_wh = self._drains_wh[np.arange(since, self._bin) % REFILL_BINS, node]
         self._depths_wh[node] = depth_after(drain_wh, power.battery_wh - charge_wh)
         limits = limits_of(self._fleet, satellite)
         return bool(self._depths_wh[node] - before_wh > limits.on_plan_wh - limits.booked_wh)
-
-    def restarted(self, node: str, boot_s: float) -> None:
-        """Note that a node has started. A satellite that is unsure of its gauge then allows for the longest turn."""
-        if self.limits.turns and self._fleet.capabilities[node].camera:
-            row = self.limits.turns.from_anywhere(self._fleet.index[node], boot_s)
-            self._captures = np.concatenate((self._captures, tl.to_array([row])))
 
     def levels(self) -> tuple[BatteryLevel, ...]:
         """Return the level of each satellite's battery, the lowest first."""

@@ -3,6 +3,9 @@
 That time depends on both captures, so it is not reserved. Instead each capture's reservation carries its target, and a
 new one must keep its distance from every other within the longest turn. It is checked against all of them, and not
 only its neighbours, so that the rest still fit when one is given up.
+
+No capture is booked within the longest turn from now. Its satellite may have just restarted, unheard, and be unsure of
+where it points. Only at the epoch has it pointed nowhere.
 """
 
 import math
@@ -29,8 +32,6 @@ _ROUNDING_KM = 0.9
 """A target is rounded to fit beside the flags of its reservation, which moves it by up to this much."""
 _GUARD_S = 0.1
 _LATE_S = int(ON_TIME_S)
-_ANYWHERE = -1 << _FLAG_BITS
-"""The FLAGS of a capture whose target is not known."""
 
 
 def _flags_for(capture: Step) -> int:
@@ -59,6 +60,7 @@ class Turns:
         self._cameras = [fleet.capabilities[satellite.name].camera for satellite in fleet.satellites]
         self.released = tl.to_array([])
         """The latest captures of jobs that have left the ledger. Their satellites may still be turning from them."""
+        self.now_s = 0.0
 
     def reserve(
         self, satellite: int, capture: Step, from_s: int, slot_s: int, until_s: int, step: int
@@ -85,6 +87,8 @@ class Turns:
 
         The camera is free then, and has time to turn before and after.
         """
+        if (camera := self._cameras[satellite]) and self.now_s >= camera.capture_s:
+            from_s = max(from_s, math.ceil(self.now_s + camera.longest_turn_s))
         if from_s + slot_s > until_s:
             return NEVER
         timelines, mount = self._ledger.timelines, self._mount(satellite, from_s, until_s)
@@ -98,8 +102,6 @@ class Turns:
         if not (earlier := [row for row in tl.from_array(rows) if row.start_s < capture.start_s]):
             return None
         last = max(earlier, key=lambda row: row.start_s)
-        if last.flags == _ANYWHERE:
-            return None
         return round(_turn_deg(mount, last.flags, last.start_s, capture.flags, capture.start_s, 0.0), 1)
 
     def in_the_way(self, capture: tl.Row) -> list[tl.Row]:
@@ -112,11 +114,6 @@ class Turns:
             if other != capture
             and _clear_s(mount, capture.flags, capture.start_s, other.flags, other.start_s) > capture.start_s
         ]
-
-    def from_anywhere(self, satellite: int, time_s: float) -> tl.Row:
-        """Return a capture that stands for a camera which may have pointed in any direction until `time_s`."""
-        end_s, slot_s = math.ceil(time_s) + 1, self._ledger.resources.capture_s.item(satellite)
-        return tl.Row(self._camera(satellite), end_s - slot_s, end_s, 0, tl.CAPTURE, -1, _ANYWHERE)
 
     def _others(self, camera: int) -> tuple[Rows, Rows, Rows]:
         """Return rows among which are all captures of `camera`: those that are held, on trial and released."""
@@ -146,8 +143,6 @@ def _look(mount: _Mount, flags: int, time_s: float) -> Vector:
 @njit(cache=True)
 def _turn_deg(mount: _Mount, first: int, first_s: int, second: int, second_s: int, doubt_km: float) -> float:
     """Return the angle between captures of two targets that start at these times."""
-    if min(first, second) == _ANYWHERE:
-        return 180.0
     return angle_deg(_look(mount, first, first_s + mount.capture_s), _look(mount, second, second_s), doubt_km)
 
 

@@ -6,7 +6,8 @@ frozen meanwhile, it must ask again, and is given up if the battery cannot bear 
 
 Every load goes into the battery's gauge before it draws anything. So a restart changes nothing in these books, and
 what ground control booked without knowing of it still fits. If the gauge may be old, the satellite assumes that it
-has worked flat out whenever it could have had work. If it is lost, it assumes the lowest charge that these rules allow.
+has done all that it had been commanded, and worked flat out from when it could have had another command. If it is
+lost, it assumes the lowest charge that these rules allow.
 
 Ground control may book a battery to its limit before it hears of any energy that was drawn outside a slot. So a step
 that is out of its slot, is slow, or has been drawn out by a pause, takes no more of that than the margin which no plan
@@ -19,6 +20,7 @@ from dataclasses import dataclass
 from typing import Protocol
 
 import numpy as np
+from msgspec.structs import replace
 
 from overfly.contacts.energy import (
     BIN_S,
@@ -111,6 +113,7 @@ class Battery:
         """The same, but without what was drawn outside the slots."""
         self.is_idle: Callable[[], bool] = lambda: False
         """Tells whether the satellite has no job, and no data of any."""
+        self.waiting_tasks: Callable[[], Iterable[Task]] = tuple
         self._keep_recording()
 
     def charge_wh(self) -> float:
@@ -188,7 +191,17 @@ class Battery:
         outside_wh = sum(_energy_wh(load) - _energy_wh(load.within_slot()) for load in self._loads)
         unbooked_wh, last = self._depth_wh - self._booked_wh + outside_wh, self._host.gauge.read()
         books = self._bin * BIN_S, float(self._depth_wh), loads, float(unbooked_wh), float(self._host.now())
-        self._host.gauge.record(GaugeReading(*books, self.is_idle(), last.pointing if last else None))
+        pointing = last.pointing if last else None
+        self._host.gauge.record(GaugeReading(*books, self.is_idle(), self._commanded(), pointing))
+
+    def _commanded(self) -> tuple[tuple[float, float, float], ...]:
+        """Return the slots in which the tasks that wait or run may still draw, as far ahead as a reading is of use."""
+        now_s = self._host.now()
+        loads = [self.load_of(task, task.start_s, task.end_s) for task in self.waiting_tasks()]
+        loads += (load for load in self._loads if load.is_open and load.watts > 0)
+        slots = ((max(k.slot_s[0], now_s), k.slot_s[1] + _GRANT_S, k.watts) for k in loads)
+        until_s = now_s + _FULL_BINS * BIN_S
+        return tuple((float(a), float(b), float(watts)) for a, b, watts in slots if a < min(b, until_s))
 
     def _keep_recording(self) -> None:
         self._settle()
@@ -197,16 +210,30 @@ class Battery:
 
     def _brought_up_to_date(self, old: GaugeReading, pass_s: float) -> GaugeReading:
         """Return the worst that the gauge could read now, if it once read `old`. See `_worst_reading` for `pass_s`."""
-        now_s, power, worst = self._host.now(), self._power, self._worst_reading(pass_s)
+        now_s, worst = self._host.now(), self._worst_reading(pass_s)
         if old.written_s is None or not now_s - _FULL_BINS * BIN_S < old.written_s <= now_s:
             return worst
+        contacts = self._contacts.of(self._host.name, old.written_s - ON_TIME_S, now_s)
+        heard_s = max(old.written_s, min((contact.start_s for contact in contacts), default=math.inf))
+        readings = [self._flat_out_from(old, heard_s if old.is_idle else old.written_s, pass_s), worst]
+        # A satellite that has data of a job may point for a booked pass, and be given other commands in it.
+        if old.commanded is not None and not pass_s:
+            slots = [
+                Load(start_s, min(end_s, heard_s, now_s), watts) for start_s, end_s, watts in old.commanded
+            ]
+            readings.append(self._with_the_margin_spent(self._flat_out_from(old, heard_s, 0, slots)))
+        return min(readings, key=lambda reading: reading.depth_wh)
+
+    def _flat_out_from(
+        self, old: GaugeReading, from_s: float, pass_s: float, before: Iterable[Load] = ()
+    ) -> GaugeReading:
+        """Return what follows from `old` if the loads `before` have drawn, and from `from_s` on all that there are."""
+        now_s, power = self._host.now(), self._power
         loads = [
-            Load(start_s, min(end_s, old.written_s) if is_open else end_s, watts)
+            Load(start_s, min(end_s, old.written_s or 0) if is_open else end_s, watts)
             for start_s, end_s, watts, is_open in old.loads
         ]
-        contacts = self._contacts.of(self._host.name, old.written_s, now_s)
-        heard_s = min((contact.start_s for contact in contacts), default=math.inf)
-        from_s = max(old.written_s, heard_s) if old.is_idle else old.written_s
+        loads += (load for load in before if load.start_s < load.end_s)
         watts = power.capture_w + power.compute_w + power.downlink_w * bool(pass_s)
         since = Load(min(from_s, now_s), now_s, watts)
         loads += [since, Load(now_s, now_s + pass_s, power.downlink_w)] if from_s <= now_s else []
@@ -214,10 +241,15 @@ class Battery:
         drain_wh = self._standing_wh(first, now)
         for load in loads:
             add_load(drain_wh, first, float(load.start_s), float(load.end_s), float(load.watts))
-        if (depth_wh := depth_after(drain_wh, old.depth_wh)) > worst.depth_wh:
-            return worst
         spans = tuple((load.start_s, load.end_s, load.watts, False) for load in loads)
+        depth_wh = depth_after(drain_wh, old.depth_wh)
         return GaugeReading(now * BIN_S, depth_wh, spans, old.unbooked_wh + _energy_wh(since))
+
+    def _with_the_margin_spent(self, reading: GaugeReading) -> GaugeReading:
+        """Return `reading` with all that may be drawn outside slots, which the Sun cannot make up for in this bin."""
+        now = int(reading.at_s // BIN_S)
+        depth_wh = max(reading.depth_wh, -self._standing_wh(now, now + 1).item()) + self._margin_wh
+        return replace(reading, depth_wh=depth_wh, unbooked_wh=reading.unbooked_wh + self._margin_wh)
 
     def _worst_reading(self, pass_s: float) -> GaugeReading:
         """Return the worst that a gauge could read now, if a booked pass may last for another `pass_s`.
@@ -229,7 +261,7 @@ class Battery:
         sums_wh = np.cumsum(self._standing_wh(now, now + _FULL_BINS))
         deepest_wh = min(self._limits.on_plan_wh - max(sums_wh.max(), 0), -sums_wh.min())
         since, power = max(now - REFILL_BINS, 0), self._power
-        work_wh = (power.capture_w + power.compute_w + power.downlink_w) * BIN_S / HOUR_S
+        work_wh = power.work_w * BIN_S / HOUR_S
         start_wh = float(self._limits.on_plan_wh if since else 0)
         flat_out_wh = depth_after(self._standing_wh(since, now) + work_wh, start_wh)
         loads = ((now_s, now_s + pass_s, power.downlink_w, False),) if now else ()

@@ -78,6 +78,7 @@ class Worker(Agent):
         self._supply = Supply(host, self._battery, self)
         if self._battery:
             self.bookings.pay, self._battery.is_idle = self._battery.take_pass, lambda: not self.jobs()
+            self._battery.waiting_tasks = self.waiting_tasks
         self._processors = Processors(host, Processor(host, fleet, self.store, self._supply, self), count)
         self._assignments: dict[str, Assignment] = {}
         self._ended_s: dict[str, float] = {}

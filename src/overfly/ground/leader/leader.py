@@ -191,15 +191,12 @@ class Leader:
 
     async def _recover_flight(self) -> None:
         """Take up what the satellites have spent, and where they have pointed, for plans that are gone."""
-        flight, fleet = self.committer.flight, self.state.fleet
+        flight = self.committer.flight
         if not flight.limits.memory_s:
             return
         entry = await self._host.records.get(FLIGHT)
-        flight.recall(msgpack.decode(entry.value, type=FlightMemory) if entry else None)
-        # If every site has restarted, the satellites' hosts may have too, and the cameras may then point anywhere.
         boot_s = min(self.state.membership.live_product_sites().values(), default=0)
-        for satellite in fleet.satellites if entry and boot_s > 0 else ():
-            flight.restarted(satellite.name, boot_s)
+        flight.recall(msgpack.decode(entry.value, type=FlightMemory) if entry else None, boot_s)
 
     def _flight_entry(self) -> dict[str, bytes]:
         memory = self.committer.flight.memory()
@@ -382,7 +379,6 @@ class Leader:
         if has_changed := detector.hear(node, boot_s, at_s):
             self.incidents.review(node, heard_s)
         if has_restarted:
-            self.committer.flight.restarted(node, boot_s)
             self.incidents.node_failure("restarted", node, node, boot_s)
         return has_changed
 
@@ -427,7 +423,10 @@ class Leader:
             self.incidents.tick()
             self._hearings.note(job.record for job in self.jobs.controllers.values())
             # A satellite that plans keep off has no reason to report, so it is asked until it is cleared.
-            avoided = (*state.detector.suspected, *sorted(state.stores.overfull))
+            avoided = (
+                *state.detector.suspected,
+                *sorted(state.stores.overfull | self.committer.flight.unsure),
+            )
             satellites = [node for node in avoided if not state.fleet.is_station(node)]
             probe_due_s = {node: probe_due_s.get(node, -math.inf) for node in satellites}
             for node, due_s in probe_due_s.items():

@@ -143,6 +143,7 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | | |
 |---|---|
 | [lags of the sites caused a storm of repairs](bug-lags-that-lose-slots.md) | what is late on the ground finishes in idle time while stations lag |
+| [a leader behind with its reports fell further behind](bug-unread-reports.md) | it took landed products for lost, and asked for confirmations that it could not read in time |
 | [a site kept the memory of every term](bug-memory-of-ended-terms.md) | timers end with their term, and the garbage is then collected |
 | [one bad message from a member did lasting harm](bug-one-bad-message.md) | what comes in is checked at the border, and against its job |
 | [no loss accepted after months](bug-loss-not-accepted-after-months.md) | a site took too long to list its products |

@@ -30,3 +30,21 @@ def test_a_flood_of_telemetry_delays_neither_heartbeats_nor_confirmations(
         assert box.backlog_s == 0
 
     asyncio.run(scenario())
+
+
+def test_a_report_that_is_repeated_while_it_waits_is_read_once_and_as_it_is_now() -> None:
+    reports = [msg.StationReport("troll", job, at_s, ()) for at_s in range(100) for job in "ab"]
+
+    async def scenario() -> None:
+        handled: list[msg.Message] = []
+        now_s = 0.0
+        box = inbox.Inbox(lambda _, encoded: msg.decode(encoded), handled.append, lambda: now_s)
+        for report in reports:
+            now_s = report.at_s
+            box.hear("troll", msg.encode(report))
+        assert box.unread() == (99, 0)
+        for _ in range(3):
+            await asyncio.sleep(0)
+        assert handled == reports[-2:]
+
+    asyncio.run(scenario())

@@ -3,7 +3,8 @@
 The leader updates it from telemetry and heartbeats. Everything else only reads it.
 
 A leader that was paused or cut off hears nothing, and may have been deposed. So silence counts against a station, and
-missing news against a plan, only while the records confirm that this site leads.
+missing news against a plan, only while the records confirm that this site leads. Nor does news count as missing
+while it may be waiting to be read, or a leader that has fallen behind would repair sound plans, and fall further.
 """
 
 from collections.abc import Iterable
@@ -52,6 +53,12 @@ class FleetState:
     @property
     def now_s(self) -> float:
         return self._host.now()
+
+    @property
+    def read_s(self) -> float:
+        """Up to when the stations' reports have been read. That one is missing means something only until then."""
+        unread = self.membership.unread()
+        return self.now_s - (max(unread) if self.fleet.ground else unread.reports_s)
 
     @property
     def frozen_s(self) -> float:

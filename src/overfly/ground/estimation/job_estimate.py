@@ -56,7 +56,8 @@ class JobEstimate:
             leaving = (leaving or {}) | state.silent_since_s()
         self._detector = state.detector.supposing(leaving) if leaving else state.detector
         self._on_ground = {} if state.fleet.ground else telemetry.on_ground(state)
-        self._reported_by_s = state.now_s - max(REPORT_PIECES_S + ON_TIME_S, state.wall(SILENT_WALL_S))
+        self._read_s = state.read_s
+        self._reported_by_s = self._read_s - max(REPORT_PIECES_S + ON_TIME_S, state.wall(SILENT_WALL_S))
         """A station that takes commands has reported each piece that it had by this time."""
         self._contacts, self._allowance_s = state.contacts, state.allowance_s
         self._counts = {task.output: state.fleet.artifact(task.size_mb).piece_count for task in plan.tasks}
@@ -230,7 +231,7 @@ class JobEstimate:
             is_going_down = detour.output == self._product and self._fleet.is_on_ground(detour.destination)
             if is_going_down and detour.arrival_s is not None and self._can_leave(detour):
                 arrival_s = detour.arrival_s + policy.detour_slack_s
-                if self._now_s <= arrival_s + policy.unreported_s:
+                if self._read_s <= arrival_s + policy.unreported_s:
                     self._detours_s[detour.piece] = min(
                         arrival_s, self._detours_s.get(detour.piece, math.inf)
                     )
@@ -496,7 +497,7 @@ class JobEstimate:
         """
         expected: Collection[int] = pieces
         if node == GROUND:
-            if self._now_s > due_s:
+            if self._read_s > due_s:
                 expected = self._on_ground.get(output, set()).intersection(pieces)
         elif output == self._product and self._fleet.is_station(node) and self._reported_by_s > due_s:
             # A site need have no command, and then says nothing unless the product comes.

@@ -157,8 +157,9 @@ class JobTelemetry:
     def on_ground(self, state: FleetState) -> dict[Output, set[int]]:
         """Return the pieces of each output that stations have reported holding, in reports that have not expired."""
         pieces: dict[Output, set[int]] = {}
+        read_s = state.read_s if self.stations else state.now_s
         for report in self.stations.values():
-            if report.at_s >= state.now_s - state.wall(_REPEATS_MISSED * report.repeat_wall_s):
+            if report.at_s >= read_s - state.wall(_REPEATS_MISSED * report.repeat_wall_s):
                 for held in (*(Holding(a.output, a.pieces) for a in report.arrivals), *report.spares):
                     pieces.setdefault(held.output, set()).update(held.pieces)
         return pieces

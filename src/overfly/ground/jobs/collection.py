@@ -66,16 +66,21 @@ class Collection:
         return None
 
     def pursue(self, plan: Plan) -> None:
-        """Ask the stations to forward the product to its two sites again, if those have not confirmed it in time."""
-        now_s = self._state.now_s
-        if self._is_newly_doubted() or (self.resend_s is not None and now_s >= self.resend_s):
+        """Ask the stations to forward the product to its two sites again, if those have not confirmed it in time.
+
+        Nothing is asked while the answers would be stale by the time that they are read. They would only keep it so.
+        """
+        state, now_s = self._state, self._state.now_s
+        is_due = self.resend_s is not None and now_s >= self.resend_s
+        is_behind = state.membership.unread().reports_s > state.wall(CONFIRMATION_WALL_S / 2)
+        if not is_behind and (self._is_newly_doubted() or is_due):
             is_at_sites = bool(
                 self._confirmed_by(r for r in self._reports.values() if r.at_s >= self._asked_s - SKEW_S)
             )
             resend, self._asked_s = Resend(self._key, self._sites_to_send_to(plan), is_at_sites), now_s
             self._actions += (SendToStation(station, resend) for station in self._reports)
-        if self.resend_s is None or now_s >= self.resend_s:
-            self.resend_s = self._state.book_resend(now_s + self._state.wall(CONFIRMATION_WALL_S))
+        if self.resend_s is None or is_due:
+            self.resend_s = state.book_resend(now_s + state.wall(CONFIRMATION_WALL_S))
 
     def _is_newly_doubted(self) -> bool:
         """Return, once for each doubted report, whether only a doubt holds the delivery up.

@@ -10,8 +10,9 @@ that hears no other counts as silent everywhere.
 
 import hashlib
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from itertools import takewhile
+from typing import NamedTuple
 
 from overfly.ground.network.first_try import FirstTries
 from overfly.ground.network.messages import Heartbeat
@@ -23,6 +24,13 @@ BEAT_WALL_S = 0.25
 SILENT_WALL_S = 1.0
 FAR_BEHIND_WALL_S = 20.0
 """A heartbeat that seems this old when it comes shows that two clocks differ, unless it has waited out a pause."""
+
+
+class Unread(NamedTuple):
+    """For how long the oldest station's report and the oldest telemetry have waited here to be read."""
+
+    reports_s: float = 0
+    telemetry_s: float = 0
 
 
 class Membership:
@@ -51,6 +59,8 @@ class Membership:
         self.first_tries = FirstTries(host, fleet, self.hears)
         self.is_founding = False
         """Whether this is the first start of a new fleet, which only the driver can know."""
+        self.unread: Callable[[], Unread] = Unread
+        """A driver that queues reports tells through this how far behind it is."""
 
     def hear(self, beat: Heartbeat) -> None:
         now_s = self._host.now()

@@ -190,6 +190,7 @@ class NodeProcess:
         OverrunWatch(host.clock, settings, core.jobs, report, count, on_ground=on_ground, has_slots=has_slots)
         if isinstance(host, StationProcessHost) and isinstance(core, StationCore):
             self._inbox = Inbox(core.read, core.handle, host.now)
+            core.membership.unread = self._inbox.unread
             host.network.start(self._inbox.hear)
         core.start()
         await host.radio.start(core)

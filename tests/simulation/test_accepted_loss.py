@@ -200,6 +200,7 @@ def test_a_product_that_a_salvage_brings_back_after_an_accepted_loss_gets_a_reco
     lose_the_records(stage, disks=empty)
     stage.run(1800)
     assert stage.ask(site, "status", "a").code == 404
+    world.machines[site].disk.sync()
     disk = world.machines[site].disk.after_crash()
     disk.put(PRODUCTS, "a", old.label(PRODUCTS, "a"), old.get(PRODUCTS, "a"))
     disk.put(DAMAGE, DAMAGE, b"sectors can be read again", b"")

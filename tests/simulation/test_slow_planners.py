@@ -17,6 +17,7 @@ from overfly.model.principal import FIRST_OPERATOR
 from overfly.planning import refusals
 from overfly.simulation import planners, records
 from overfly.simulation.planners import SimulatedPlanners
+from overfly.workloads.faults import Fault
 from overfly.workloads.workload import Submission
 from tests.planning.bench import tiled
 from tests.simulation.stage import SUBMITTED_S, Stage, chain
@@ -232,3 +233,13 @@ def test_a_repair_whose_planner_was_held_up_once_begins_at_once(tmp_path: Path, 
     stage.until("replanned")
     leaves_s = min(way.route[0].start_s for way in stage.plan("a").command_routes.values())
     assert leaves_s < stage.now_s + held_s
+
+
+def test_a_slow_plan_does_not_make_the_leader_forget_the_outage_that_its_job_waited_out(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage = Stage(tmp_path, chain(deadline_s=4 * 3600))
+    monkeypatch.setattr(planners, "PLANNING_S", 1500)
+    for site in stage.world.fleet.sites:
+        stage.inject(Fault(SUBMITTED_S - 1, "reboot", site, for_s=4 * 3600))
+    assert stage.keeps_every_promise().figures["late"] == 1

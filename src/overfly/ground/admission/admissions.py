@@ -148,7 +148,7 @@ class Admissions:
             submitted_s=first_s,
             likely_by_s=self._state.slips.likely_by_s(revision, start_s),
         )
-        unseen_s, held_up_by = self._state.membership.first_tries.unseen()
+        unseen_s, held_up_by = self._state.membership.first_tries.unseen(first_s)
         live = LiveJob(
             job,
             plan,
@@ -165,10 +165,10 @@ class Admissions:
 
     async def _put_off_s(self, job: Job, first_s: float, start_s: float) -> float:
         """Return how much sooner than `start_s` the job might have started, but for trouble among the sites."""
-        unseen_s, held_up_by = self._state.membership.first_tries.unseen()
+        unseen_s, held_up_by = self._state.membership.first_tries.unseen(first_s)
         if not held_up_by:
             return 0.0
-        tried_s = max(0.0, min(first_s, self._host.now() - unseen_s))
+        tried_s = max(0.0, first_s - unseen_s)
         return max(0.0, start_s - await start_in_turns(job, self._state.fleet.epoch, tried_s, self._host))
 
     def _check_open(self) -> None:

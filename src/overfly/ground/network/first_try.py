@@ -60,15 +60,15 @@ class FirstTries:
     def retry_s(self) -> float:
         return CLIENT_RETRY_WALL_S * self.top_speed
 
-    def unseen(self) -> tuple[float, tuple[str, ...]]:
-        """Return how long the client of a job admitted now may have been retrying, and the sites to blame.
+    def unseen(self, seen_s: float = math.inf) -> tuple[float, tuple[str, ...]]:
+        """Return how long a client may have been retrying before its first try that was seen, and the sites to blame.
 
-        The time is 0 if no site had a fault.
+        That try came at `seen_s`, or else just now. The time is 0 if no site had a fault.
         """
-        now_s = self._host.now()
-        first_try_s = self._earliest_s(now_s)
+        seen_s = min(seen_s, self._host.now())
+        first_try_s = self._earliest_s(seen_s)
         sites = tuple(sorted(self.troubled_since(frozenset(), first_try_s)))
-        return now_s - first_try_s if sites else 0.0, sites
+        return seen_s - first_try_s if sites else 0.0, sites
 
     def troubled_since(self, nodes: frozenset[str], time_s: float) -> set[str]:
         """Return the stations that have had a fault since `time_s`, among `nodes` and the product sites.

@@ -243,3 +243,26 @@ def test_a_slow_plan_does_not_make_the_leader_forget_the_outage_that_its_job_wai
     for site in stage.world.fleet.sites:
         stage.inject(Fault(SUBMITTED_S - 1, "reboot", site, for_s=4 * 3600))
     assert stage.keeps_every_promise().figures["late"] == 1
+
+
+def stop_the_leader_as_it_plans(stage: Stage, patch: pytest.MonkeyPatch, after_s: float) -> None:
+    hold_up_the_next_plan(patch, 6 * 3600)
+    stage.run(SUBMITTED_S + after_s)
+    stage.strike("reboot", stage.leader(), for_s=600)
+
+
+def test_a_new_leader_knows_how_long_a_job_had_waited_for_the_old_one_s_planner(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage = Stage(tmp_path, chain(deadline_s=4 * 3600))
+    stop_the_leader_as_it_plans(stage, monkeypatch, 4 * 3600 - 300)
+    assert stage.keeps_every_promise().figures["late"] == 1
+
+
+def test_a_job_that_is_still_being_planned_at_its_deadline_is_refused(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage = Stage(tmp_path, chain(deadline_s=2 * 3600))
+    stop_the_leader_as_it_plans(stage, monkeypatch, 3 * 3600)
+    stage.keeps_every_promise()
+    assert "its deadline has passed while it waited" in stage.all("refused")[0]["reason"]

@@ -146,7 +146,11 @@ class SiteCore(StationCore):
                 beat, claim=self._election.recovering_term, heard_claim=self._election.heard_claim()
             )
         term, detector = self.leader.writer.term, self.leader.state.detector
-        beat = replace(beat, jobs=len(self.leader.jobs.controllers))
+        beat = replace(
+            beat,
+            jobs=len(self.leader.jobs.controllers),
+            undecided_s=self.leader.admissions.submissions.undecided_s,
+        )
         return replace(beat, term=term, down=detector.down, claim=term, suspicions=detector.suspicions())
 
     def _raise_alarm(self, alarm: msg.Alarm) -> None:

@@ -48,6 +48,7 @@ OVERCOMMITTED = "the fleet has more work than its crosslinks can carry in time"
 NOT_RESERVED = "the plan that was to be repaired no longer holds its reservations"
 NO_SITES = "too few of the sites that could keep its product are up"
 OVERTAKEN = "it takes so long to plan that other jobs have each time taken what its plan needed; split it"
+PLANNED_TOO_LATE = "its deadline has passed while it waited for ground control to plan it; submit it again"
 TOO_SLOW_TO_PLAN = (
     "it has taken longer to plan than Overfly allows one job; "
     "split it into smaller jobs, or submit it again if ground control's computer was overloaded"

@@ -29,6 +29,7 @@ from overfly.ground.records.strays import seal_of
 from overfly.ground.records.writer import Deposed, FencedWriter
 from overfly.ground.repeats import answer_repeat
 from overfly.model.errors import Unavailable
+from overfly.model.future import Future, spawn
 from overfly.model.history import Revision
 from overfly.model.job import CAPTURE, Answer, Job, JobRecord, Quote
 from overfly.model.job_format import fingerprint
@@ -124,7 +125,7 @@ class Admissions:
         start_s = start_s if start_s > received_s else first_s
         put_off_s = await self._put_off_s(job, first_s, start_s) if waits_for_captures else 0.0
         priority = Priority.URGENT if job.priority == "urgent" else Priority.ROUTINE
-        change = await self._plan(priority, job, start_s, due_s)
+        change = await self._plan_by_deadline(priority, job, first_s, start_s, due_s)
         if isinstance(change, Refusal):
             return await self._refuse(job, change)
         times = _Times(first_s, start_s, due_s, waits_for_captures, put_off_s)
@@ -162,6 +163,33 @@ class Admissions:
             seal=seal_of(self._host, job.key),
         )
         return record, live
+
+    def _plan_by_deadline(
+        self, priority: Priority, job: Job, first_s: float, start_s: float, due_s: float
+    ) -> Future[PlanChange | Refusal]:
+        """Plan a new job, or refuse it as soon as it has waited past its deadline, when no plan can be committed.
+
+        If this leader stopped meanwhile, the next would not know of the wait, and would admit a job that is late.
+        """
+        host, fleet = self._host, self._state.fleet
+        outcome: Future[PlanChange | Refusal] = Future()
+
+        async def plan() -> None:
+            try:
+                change = await self._plan(priority, job, start_s, due_s)
+            except Exception as error:
+                return outcome.fail(error)
+            outcome.resolve(change)
+
+        def set_timer() -> None:
+            if not outcome.done:
+                refusal = Refusal(refusals.PLANNED_TOO_LATE)
+                host.at(due_s + fleet.settings.command_guard_s, partial(outcome.resolve, refusal))
+
+        spawn(plan())
+        # The planner has a better reason for a deadline that was hopeless from the start, and is usually quick.
+        host.at(first_s + self._state.wall(fleet.policy.queue.refuse_backlog_wall_s), set_timer)
+        return outcome
 
     async def _put_off_s(self, job: Job, first_s: float, start_s: float) -> float:
         """Return how much sooner than `start_s` the job might have started, but for trouble among the sites."""

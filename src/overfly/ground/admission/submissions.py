@@ -11,6 +11,7 @@
   sends it again, and the time for which it had waited here shows no trouble.
 """
 
+import math
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
@@ -95,6 +96,11 @@ class Submissions:
             forget_s = now_s + first_tries.retry_s if may_come_again and knows_first_try else now_s
             self._clock.at(now_s, lambda: submission.decided.resolve(None))
             self._clock.at(forget_s, lambda: self._forget(submission))
+
+    @property
+    def undecided_s(self) -> float:
+        """When the earliest of the open submissions was first seen."""
+        return min((submission.first_s for submission in self.open.values()), default=math.inf)
 
     async def settled(self) -> None:
         """Wait until every submission that is being decided now has been."""

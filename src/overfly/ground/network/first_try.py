@@ -6,6 +6,7 @@ assumes the earliest time that is possible:
 
 - A client that gets no answer tries again, at a site that works, within `CLIENT_RETRY_WALL_S`.
 - No try can succeed while there is no leader. So a span that reaches into such a period extends to before it.
+- A leader's end loses the tries that it had not decided. So such a period counts from the earliest of those.
 - If no control site or product site had a fault in that span, no try was lost.
 - A fleet opens when it first has a leader. Its first start is no fault.
 

@@ -82,8 +82,9 @@ class Membership:
         if beat.term and (self.lead is None or beat.term >= self.lead.term or self.leader is None):
             if self.lead is None and self.is_founding and not self._host.frozen_s:
                 self.first_tries.opened()
-            elif self.leader is None:
-                self.first_tries.leaderless(max(0.0, self._led_s))
+            elif self.leader is None or (self.lead and self.lead.term != beat.term):
+                undecided_s = self.lead.undecided_s if self.lead else math.inf
+                self.first_tries.leaderless(max(0.0, min(self._led_s, undecided_s)))
             self.lead, self._led_s = beat, now_s
 
     def _is_one_way(self, beat: Heartbeat) -> bool:

@@ -77,6 +77,8 @@ class Heartbeat(_Message, frozen=True):
     sent_s: float = 0.0
     jobs: int = 0
     """How many jobs the leader has open."""
+    undecided_s: float = math.inf
+    """When the earliest submission began whose client may still be trying, so that the leader's successor knows."""
     lags: bool = False
     """Whether the sender has lately run so late that it may have lost slots on its line or its processors."""
 

@@ -30,3 +30,27 @@ Letting clients send a condition or a key of their own was the other way. It wou
 **Cost.** Each change takes one more exchange between a site and its API process. One whose subject was decided on since the site's last
 ticket takes a second trip to the leader. Five messages between sites have a new last field.
 A change that a busy site has not begun within 8 s gets 503, and must be sent again.
+
+## When the goodbye is lost
+
+The second step above took silence for a sign that the client was waiting. If the close was lost, only the limits on time were left, and those did not cover a client
+that waits 2 s, as the analysts of `overfly run` do, a request that was long on its way, or a STAPI order.
+
+Now that step needs a sign of life that was given after the note, so the rule rests on no timer. A limit on time can only turn a yes into a 503.
+
+- **Any client.** Every answer begins with `HTTP/1.1 `. The site sends two of those bytes ahead, and waits until the client's kernel acknowledges them. A closed
+  socket answers new bytes with a reset, or not at all. After four questions the bytes run out and are completed to `100 Continue`, which HTTP/1.1 obliges a client to skip.
+- **Overfly's own clients** send `Overfly-Confirm`, and answer each question themselves in a further request. That also holds through a proxy. The console changes nothing.
+- Accepting a loss of the records had no note at all. It now notes the sites' labels, which differ from one loss to the next.
+- A client can draw out its sign of life, so its token is read again afterwards.
+
+**What cannot be mended.** Take two runs with a plain client behind a proxy. In one, the request is delayed and the client waits on. In the other, the client has given up,
+and its close never reaches the proxy. The site receives the same bytes and the same acknowledgements at the same times in both, since the proxy speaks for the client, and
+nothing in a plain request ties a repeat to its first try. It must serve the first run, so it serves the second. The same goes for a client that gives up without closing,
+for a fifth question over HTTP/1.0, and for a kernel that does not count acknowledged bytes. Requiring the header would end it, but the documented calls have none.
+The limits of 1, 4 and 8 s stay for those cases, and one expected failure shows what they miss.
+
+**Tests.** `tests/api/test_signs_of_life.py`. It has the kernel drop the close, and sets every limit on time out of reach.
+
+**Cost.** One more round trip to the client for each question, and one more read of the tokens. Overfly's own clients send a change's body again with it.
+A client that expects a whole status line in its first read of a change's answer gets two bytes.

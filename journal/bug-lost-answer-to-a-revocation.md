@@ -9,3 +9,7 @@
 **Test.** `test_a_revocation_whose_answer_was_lost_has_worked`.
 
 **Cost.** One read of the trail, and only in that case.
+
+**Found later.** The trail does not say whose deletion an entry is. So after any try without an answer, a name that had been revoked long ago counted as revoked now.
+The client no longer reads the trail. A 404 is a success only if the thing was there during the call. For a token, the site's question whether the client is still waiting shows
+that, and for an outage one read of the list beforehand. The same test now ends with that case.

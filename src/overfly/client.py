@@ -6,7 +6,8 @@
 
 Any control site can answer any call, and every call is safe to repeat. So the client stays with a site that
 answers, and moves to the next after a timeout or a 503. It gives up after `retry_for_s`, but waits longer for a
-product that a site must first fetch from another.
+product that a site must first fetch from another. A site makes a change only once the client has confirmed that it is
+still waiting, so a try that it has given up undoes nothing.
 """
 
 import hashlib
@@ -15,7 +16,7 @@ import math
 import random
 import ssl
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
 from contextlib import closing
 from datetime import UTC, datetime
 from os import PathLike
@@ -29,6 +30,7 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from overfly.model.backup import BackupTaken, SavedJob, Snapshot
+from overfly.model.confirming import HEADER, MAX_QUESTIONS, QUESTION, confirming
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.endpoints import ENDPOINTS, Endpoints
 from overfly.model.errors import InputError, NoAnswer, NotFound, OverflyError, Refused
@@ -43,7 +45,7 @@ from overfly.model.own_files import PRODUCT_SIGNS, is_foreign
 from overfly.model.pause import AdmissionStatus
 from overfly.model.performance import Comparison
 from overfly.model.principal import Principal, QuotaChange
-from overfly.model.trail import MAX_PER_PAGE, Action, TrailEntry, TrailPage, TrailQuery
+from overfly.model.trail import MAX_PER_PAGE, TrailEntry, TrailPage, TrailQuery
 from overfly.orders.recipes import DEFAULT_TERMS, TILE_MB, Terms, write_job
 
 T = TypeVar("T")
@@ -105,6 +107,22 @@ def files_for(key: str, to: AnyPath, media_type: str = GEOTIFF) -> Files:
     return files
 
 
+class _Confirming(httpx.Auth):
+    """Confirms to a site that the client is still waiting for a change, for as long as it is."""
+
+    was_asked = False
+    """Whether a site has asked. About a token, it asks only once it has found that the change can be made."""
+
+    def auth_flow(self, request: httpx.Request) -> Generator[httpx.Request, httpx.Response, None]:
+        questions: list[str] = []
+        while len(questions) < MAX_QUESTIONS:
+            request.headers.update(confirming(questions))
+            if (response := (yield request)).status_code != QUESTION:
+                return
+            self.was_asked = True
+            questions.append(response.headers.get(HEADER, ""))
+
+
 class Client:
     """A connection to a fleet's control sites, which fails over between them."""
 
@@ -129,7 +147,6 @@ class Client:
             raise InputError("the token is missing or garbled; copy it from endpoints.json")
         self._urls = [url.rstrip("/") for url in urls]
         self._retry_for_s, self._timeout_s = retry_for_s, timeout_s
-        self._moves = 0
         try:
             trust = ssl.create_default_context(cafile=ca) if ca else True
         except (OSError, ValueError) as error:
@@ -299,7 +316,7 @@ class Client:
 
     def revoke_token(self, name: str) -> None:
         """Revoke a token. Raises `NotFound` if nobody of that name had one."""
-        self._delete(f"/v1/tokens/{_segment(name)}", "token_revoked", name)
+        self._delete(f"/v1/tokens/{_segment(name)}")
 
     def trail(self, query: TrailQuery = _WHOLE_TRAIL) -> Iterator[TrailEntry]:
         """Yield the matching entries of the audit trail, newest first, through all pages. This is for operators."""
@@ -327,8 +344,8 @@ class Client:
 
     def remove_outage(self, node: str, from_s: float | None = None) -> None:
         """Call off the node's outage that starts at `from_s`, or all its outages."""
-        span = "" if from_s is None else f"from {from_s:.15g} s "
-        self._delete(f"/v1/outages?{_query_string(node=node, from_s=from_s)}", "outage_withdrawn", node, span)
+        was_there = any(o.node == node and from_s in (None, o.from_s) for o in self.outages().outages)
+        self._delete(f"/v1/outages?{_query_string(node=node, from_s=from_s)}", was_there=was_there)
 
     def admission(self) -> AdmissionStatus:
         """Return whether admission is paused, and by whom and why. An analyst learns that from a refusal."""
@@ -427,18 +444,16 @@ class Client:
             self.status(key)
             read_s = min(_PATIENCE_GROWTH * read_s, _PRODUCT_WAIT_S)
 
-    def _delete(self, path: str, action: Action, subject: str, detail: str = "") -> None:
-        """Delete something. After a try without an answer, a 404 is a success if the trail has that deletion."""
-        moves = self._moves
+    def _delete(self, path: str, *, was_there: bool = True) -> None:
+        """Delete something. A 404 is a success if it was there during this call, as for a try whose answer was lost."""
+        confirms = _Confirming()
         try:
-            self._call("DELETE", path)
+            self._call("DELETE", path, confirms=confirms)
         except NotFound:
-            entries = self.trail(TrailQuery((action,), subject=subject)) if self._moves > moves else ()
-            if not any(entry.detail.startswith(detail) for entry in entries):
+            if not (was_there and confirms.was_asked):
                 raise
 
     def _move_on(self) -> None:
-        self._moves += 1
         self._urls.append(self._urls.pop(0))
 
     def _ask(self, kind: type[T], method: str, path: str, body: bytes | None = None) -> T:
@@ -460,6 +475,7 @@ class Client:
         stream: bool = False,
         headers: Mapping[str, str] | None = None,
         read_s: float | None = None,
+        confirms: _Confirming | None = None,
     ) -> httpx.Response:
         """Send a request to one site after another until one answers, and return the response.
 
@@ -469,6 +485,7 @@ class Client:
         give_up_s = time.monotonic() + self._retry_for_s
         timeout = httpx.Timeout(self._timeout_s, read=read_s or self._timeout_s)
         headers = {"Content-Type": "application/json"} if body else headers
+        confirms = None if method == "GET" else confirms or _Confirming()
         pause_s = 0.05
         cause: Exception | None
         while True:
@@ -477,7 +494,9 @@ class Client:
                     request = self._http.build_request(
                         method, self._urls[0] + path, content=body, headers=headers, timeout=timeout
                     )
-                    response = self._http.send(request, stream=stream)
+                    response = self._http.send(
+                        request, stream=stream, auth=confirms or httpx.USE_CLIENT_DEFAULT
+                    )
                     if not response.is_success:
                         response.read()
                 except (httpx.InvalidURL, UnicodeError) as error:
@@ -485,7 +504,7 @@ class Client:
                 except httpx.RequestError as error:
                     trouble, cause = f"{self._urls[0]}: {error or type(error).__name__}", error
                 else:
-                    if response.status_code < 500:
+                    if response.status_code < 500 and response.status_code != QUESTION:
                         return _checked(response)
                     trouble, cause = f"{self._urls[0]}: {_complaint(response).reason}", None
                 self._move_on()

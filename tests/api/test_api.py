@@ -50,14 +50,19 @@ class EchoService:
 
 
 @pytest.fixture(autouse=True)
-def _on_any_machine(monkeypatch: pytest.MonkeyPatch) -> None:
+def on_any_machine(monkeypatch: pytest.MonkeyPatch) -> None:
     """A request that lies unread because the test's machine is busy does not count as given up."""
     monkeypatch.setattr("overfly.api.waiting.CLIENT_LISTENS_WALL_S", 3600)
     monkeypatch.setattr("overfly.api.relay.UNREAD_WALL_S", 3600)
     monkeypatch.setattr("overfly.api.waiting.QUIET_WALL_S", 3600)
+    monkeypatch.setattr("overfly.api.waiting.WORD_WALL_S", 3600)
+    monkeypatch.setattr("overfly.api.confirmations.WORD_WALL_S", 3600)
 
 
-def with_api(scenario: Callable[[EchoService, aiohttp.ClientSession, str], Awaitable[None]]) -> None:
+def with_api(
+    scenario: Callable[[EchoService, aiohttp.ClientSession, str], Awaitable[None]],
+    prepare: Callable[[socket.socket], None] = lambda listener: None,
+) -> None:
     async def main(held: ExitStack) -> None:
         service, bugs, records = EchoService(), [], MemoryRecords()
         tokens, path = Tokens(records, "secret"), Path(held.enter_context(TemporaryDirectory())) / "relay"
@@ -65,7 +70,7 @@ def with_api(scenario: Callable[[EchoService, aiohttp.ClientSession, str], Await
         site = await answer_relayed(make_api(service, tokens), relay, bugs.append)
         tokens = Tokens(records, "secret")  # The API process has a view of its own.
         front = make_front(relay_to(path), records, {}.get, tokens, Rejections(lambda *_, **__: None))
-        listener = socket.create_server((LOOPBACK, 0))
+        prepare(listener := socket.create_server((LOOPBACK, 0)))
         front = asyncio.create_task(serve(front, listener, bugs.append))
         async with aiohttp.ClientSession(headers={"Authorization": "Bearer secret"}) as session:
             await scenario(service, session, f"http://{LOOPBACK}:{listener.getsockname()[1]}")
@@ -256,8 +261,8 @@ def test_a_change_that_is_held_up_just_after_it_was_read_counts_as_given_up(
     assert not is_waited_for_after(monkeypatch, "overfly.api.waiting.QUIET_WALL_S")
 
 
-@pytest.mark.xfail(reason="a site cannot know how long a client waits", raises=AssertionError, strict=True)
-def test_a_change_is_given_up_with_an_impatient_client_whose_goodbye_is_lost(
+@pytest.mark.xfail(reason="it looks just like a client that waits", raises=AssertionError, strict=True)
+def test_a_change_is_given_up_with_a_plain_client_whose_proxy_keeps_its_connection_open(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     # A slow machine must not reach either limit by itself.
@@ -317,6 +322,10 @@ def test_a_revocation_whose_answer_was_lost_has_worked(monkeypatch: pytest.Monke
             assert (lost, operator.token_holders()) == ([200], [])
             with pytest.raises(NotFound):
                 operator.revoke_token("ada")
+            lost.clear()
+            with pytest.raises(NotFound):  # The earlier revocation is not this call's.
+                operator.revoke_token("ada")
+            assert lost == [404]
 
     monkeypatch.setattr(httpx.Client, "send", lose_one_answer)
     with_api(lambda service, session, url: asyncio.to_thread(revoke_twice, url))

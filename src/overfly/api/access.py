@@ -11,7 +11,7 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from overfly.aio.bridge import awaited
 from overfly.api.replies import as_http_errors, as_json, in_parts, json_body
-from overfly.api.waiting import IS_WAITING, waiting_for
+from overfly.api.waiting import HAS_LEFT, IS_WAITING, waiting_for
 from overfly.model.errors import Unavailable
 from overfly.model.fields import convert
 from overfly.model.future import spawn
@@ -53,15 +53,18 @@ def guard_again(site: ASGIApp, tokens: Tokens, reject: Rejections) -> ASGIApp:
     """Pass a request to `site` only if its token is still valid, now that its body and its turn have come.
 
     A request that may change something waits for a new read of the tokens, so it misses no revocation or new quota.
-    It goes no further if its client has given up.
+    It goes no further if its client has left. A client can draw out its sign of life, so the token is read after that.
     """
 
     async def guarded(scope: Scope, receive: Receive, send: Send) -> None:
+        async def is_waiting() -> bool:
+            return await scope[IS_WAITING]() and await _is_valid(_token_in(scope), tokens, 0.0)
+
         max_age_wall_s = FRESH_WALL_S if scope["method"] == "GET" else 0.0
         answer = await _authenticate(scope, tokens, reject, max_age_wall_s) or site
-        if answer is site and scope["method"] != "GET" and not await scope[IS_WAITING]():
+        if answer is site and scope["method"] != "GET" and scope[HAS_LEFT]():
             answer = as_json(503, {"reason": _HELD_UP})
-        await answer(scope, receive, send)
+        await answer({**scope, IS_WAITING: is_waiting}, receive, send)
 
     return guarded
 
@@ -115,9 +118,9 @@ def _while_valid(token: bytes, tokens: Tokens, send: Send) -> Send:
     return checked
 
 
-async def _is_valid(token: bytes, tokens: Tokens) -> bool:
+async def _is_valid(token: bytes, tokens: Tokens, max_age_wall_s: float = FRESH_WALL_S) -> bool:
     try:
-        return await tokens.holder(token) is not None
+        return await tokens.holder(token, max_age_wall_s) is not None
     except Unavailable:
         return False
 

@@ -16,6 +16,7 @@ from starlette.types import ASGIApp
 
 from overfly.api.access import guard, guard_again, no_valid_token, token_routes
 from overfly.api.changes import change_routes
+from overfly.api.confirmations import with_confirmations
 from overfly.api.cursors import Cursors
 from overfly.api.description import described_app
 from overfly.api.jobs import job_routes
@@ -41,7 +42,7 @@ def make_front(
     reject: Rejections,
 ) -> ASGIApp:
     """Return the application that the API process serves. `site` relays a request to the application of `make_api`."""
-    limited = with_limits(guard_again(site, tokens, reject))
+    limited = with_confirmations(with_limits(guard_again(site, tokens, reject)))
     return guard(with_statuses(limited, records, archived), public_pages(site), tokens, reject)
 
 

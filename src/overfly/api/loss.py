@@ -10,8 +10,9 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from overfly.aio.bridge import awaited
 from overfly.api.access import OPERATORS_ONLY, holder_of
-from overfly.api.replies import as_json, respond_with_json
-from overfly.api.waiting import waiting_for
+from overfly.api.replies import as_json, respond, respond_with_json
+from overfly.api.waiting import IS_WAITING, waiting_for
+from overfly.ground.network.calls import UNSURE
 from overfly.ground.service.operators import OperatorService
 from overfly.model.errors import Unavailable
 
@@ -48,22 +49,25 @@ def witnessed(front: ASGIApp, tell_witness: Callable[[], Awaitable[None]]) -> AS
     return route
 
 
-def with_acceptance(site: ASGIApp, accept_loss: Callable[[], bool]) -> ASGIApp:
+def with_acceptance(site: ASGIApp, loss: Callable[[], object], accept_loss: Callable[[], bool]) -> ASGIApp:
     """Wrap `site` with the call that accepts a loss. `accept_loss` returns whether the records were lost.
 
-    If they were not, the call goes on to the site, as the archive may be.
+    If they were not, the call goes on to the site, as the archive may be. `loss` tells one loss from another, so
+    that a try which was given up accepts no later one: see `ground/network/tickets.py`.
     """
 
-    def accept(scope: Scope) -> ASGIApp:
+    async def accept(scope: Scope) -> ASGIApp:
         if not scope["holder"].is_operator:
             return as_json(403, {"reason": "only an operator's token may do this"})
+        if (noted := loss()) and not (await scope[IS_WAITING]() and loss() == noted):
+            return respond(UNSURE)
         try:
             return as_json(200, {"accepted": True}) if accept_loss() else site
         except Unavailable as error:
             return as_json(503, {"reason": str(error)})
 
     async def route(scope: Scope, receive: Receive, send: Send) -> None:
-        answer = accept(scope) if (scope["method"], scope["path"]) == ("POST", ACCEPT_LOSS) else site
+        answer = await accept(scope) if (scope["method"], scope["path"]) == ("POST", ACCEPT_LOSS) else site
         await answer(scope, receive, send)
 
     return route

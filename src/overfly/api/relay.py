@@ -19,7 +19,7 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from overfly.aio.rpc import Channel
 from overfly.api.replies import respond
-from overfly.api.waiting import IS_WAITING
+from overfly.api.waiting import HAS_LEFT, IS_WAITING
 from overfly.ground.network.calls import UNSURE
 from overfly.model.future import Future
 from overfly.model.principal import Principal
@@ -70,7 +70,7 @@ def relay_to(path: Path) -> ASGIApp:
             return await respond(UNSURE)(scope, receive, send)
 
         async def pass_request() -> None:
-            message: Message = {key: value for key, value in scope.items() if key != IS_WAITING}
+            message: Message = {key: scope[key] for key in scope.keys() - {IS_WAITING, HAS_LEFT}}
             while await site.send_and_drain(message) and message["type"] != _DISCONNECT:
                 message = await receive()
 

@@ -10,6 +10,7 @@ from collections.abc import Callable
 from email.utils import formatdate
 from functools import partial
 from http import HTTPStatus
+from typing import cast
 
 import msgspec
 import uvicorn
@@ -21,7 +22,7 @@ from uvicorn.server import ServerState
 from overfly.api.access import ON_TOKEN
 from overfly.api.replies import BODY_BYTES, PART_BYTES, TOO_LARGE, in_parts
 from overfly.api.stapi import PREFIX as STAPI_PREFIX
-from overfly.api.waiting import IS_WAITING, watch
+from overfly.api.waiting import HAS_LEFT, IS_WAITING, Line
 from overfly.security.connections import ConnectionLimit, accept_for_ever, within_files
 from overfly.security.identity import HANDSHAKE_WALL_S, Identity
 
@@ -78,8 +79,8 @@ async def serve(
 
         async def answer(scope: Scope, receive: Receive, send: Send) -> None:
             try:
-                is_waiting = watch(sock, may_take_long=scope["path"].startswith(STAPI_PREFIX))
-                more = {ON_TOKEN: on_token, IS_WAITING: is_waiting}
+                line = connection.line_of(sock, scope)
+                more = {ON_TOKEN: on_token, IS_WAITING: line.is_waiting, HAS_LEFT: line.has_left}
                 await api({**scope, **more}, receive, partial(connection.send_in_parts, send))
             except Exception as error:
                 on_bug(error)
@@ -128,6 +129,14 @@ class _Connection(HttpToolsProtocol):
         self._in_body = False
         self._unread = (0, 0.0)
         """The size of the write buffer, and for how long it has had that size."""
+
+    def line_of(self, sock: socket.socket, scope: Scope) -> Line:
+        """Return the `Line` of the request that is being answered, and have uvicorn write that answer through it."""
+        assert self._answering is not None
+        is_stapi = scope["path"].startswith(STAPI_PREFIX)
+        line = Line(sock, self.transport, version=scope["http_version"], may_take_long=is_stapi)
+        self._answering.transport = cast(asyncio.Transport, line)
+        return line
 
     async def send_in_parts(self, send: Send, message: Message) -> None:
         """Send a message in parts. `send` waits while the socket is full, so little is buffered for a slow reader."""

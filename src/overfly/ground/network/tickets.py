@@ -5,7 +5,7 @@ client repeats it elsewhere, gets an answer, and acts on that. No time limit is 
 after it has read its clock. So every change keeps this order:
 
 1. The site takes note of the state that the change is to meet.
-2. It makes sure that the client is still waiting for this very try. So the client has not yet repeated it.
+2. It gets a new sign of life from the client of this very try: see `api/waiting.py`. So that has not yet repeated it.
 3. The change is made only if nothing about its subject has been decided since the first step.
 
 For the leader's decisions, the note is a `Ticket`. Any old one is safe, so a site uses the last that it has. If that is

@@ -154,6 +154,10 @@ class Member:
         """Return whether the records are lost, and the sites wait for an operator (rule 9)."""
         return rules.awaits_operator(self._statuses, len(self._sites))
 
+    def loss(self) -> frozenset[str]:
+        """Return the labels that tell the loss which `accept_loss` would accept from any other. They may be none."""
+        return frozenset() if self._status.quorate else rules.labels_of(self._statuses)
+
     def accept_loss(self) -> bool:
         """Let the sites go on from the newest records that are left. Return False if none are lost.
 

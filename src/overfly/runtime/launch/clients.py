@@ -17,6 +17,7 @@ import msgspec
 import uvloop
 from yarl import URL
 
+from overfly.model.confirming import HEADER, MAX_QUESTIONS, QUESTION, confirming
 from overfly.model.future import Future
 from overfly.model.job import Answer, JobRecord
 from overfly.model.job_format import GEOJSON, GEOTIFF
@@ -68,10 +69,10 @@ class HttpTransport:
             url += "/" + quote(call.key, safe="", errors="surrogatepass")
             url += "/product" if call.kind == "product" else ""
         try:
-            async with self._session.request(method, URL(url, encoded=True), data=body) as response:
-                code, content = response.status, await response.read()
+            response, content = await self._confirmed(method, URL(url, encoded=True), body)
         except (aiohttp.ClientError, OSError):
             return None
+        code = 503 if response.status == QUESTION else response.status
         if response.content_type in (GEOTIFF, GEOJSON):
             return Answer(code, body=content)
         if code < 300:
@@ -80,6 +81,20 @@ class HttpTransport:
             return Answer(code, reason=content.decode(errors="replace"))
         said = msgspec.json.decode(content, type=_Explanation)
         return Answer(code, said.job, said.reason, said.earliest_deadline_s)
+
+    async def _confirmed(
+        self, method: str, url: URL, body: bytes | None
+    ) -> tuple[aiohttp.ClientResponse, bytes]:
+        """Make one try, and confirm it as often as the site asks."""
+        questions: list[str] = []
+        while True:
+            async with self._session.request(
+                method, url, data=body, headers=confirming(questions)
+            ) as response:
+                content = await response.read()
+            if response.status != QUESTION or len(questions) == MAX_QUESTIONS:
+                return response, content
+            questions.append(response.headers[HEADER])
 
 
 class Clients:

@@ -79,7 +79,7 @@ async def run_api_process(
         replica = member.replica
         return record_in(disk.label, key, head_of(replica.state.get(HEAD))) if replica else None
 
-    behind = with_acceptance(relay_to(relay), member.accept_loss)
+    behind = with_acceptance(relay_to(relay), member.loss, member.accept_loss)
     front = make_front(behind, records, archived, Tokens(records, deployment.token), reject)
     front = witnessed(front, member.tell_witness)
     api = serve(

@@ -1,0 +1,179 @@
+"""A change is made only after a new sign of life from its client. No limit on time is within reach of these tests."""
+
+import asyncio
+import ctypes
+import socket
+import struct
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+from unittest.mock import AsyncMock
+
+import aiohttp
+import httpx
+import pytest
+
+from overfly.aio.bridge import awaited
+from overfly.api.loss import ACCEPT_LOSS, with_acceptance
+from overfly.api.waiting import IS_WAITING
+from overfly.client import Client
+from overfly.ground.network.tickets import IsWaiting
+from overfly.model.confirming import HEADER, QUESTION, confirming
+from overfly.model.errors import NoAnswer
+from overfly.model.future import Future, spawn
+from overfly.model.job import Answer
+from overfly.model.principal import FIRST_OPERATOR
+from overfly.runs.calls import Call
+from overfly.runtime.launch.clients import HttpTransport
+from overfly.runtime.layout import LOOPBACK
+from tests.api.test_api import RECORD, EchoService, on_any_machine, with_api
+
+__all__ = ["on_any_machine"]
+
+CANCEL = b"DELETE /v1/jobs/k HTTP/1.1\r\nHost: site\r\nAuthorization: Bearer secret\r\n\r\n"
+FIN, RESET = 1, 4
+SO_ATTACH_FILTER = 26
+
+
+def drop(flags: int, listener: socket.socket) -> None:
+    """Have the kernel drop every segment with one of these TCP flags, on all connections to `listener`."""
+    load_flags, if_any_is_set, take_bytes = 0x30, 0x45, 0x06
+    rules = (
+        (load_flags, 0, 0, 13),
+        (if_any_is_set, 0, 1, flags),
+        (take_bytes, 0, 0, 0),
+        (take_bytes, 0, 0, 1 << 30),
+    )
+    program = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *rule) for rule in rules))
+    listener.setsockopt(
+        socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", len(rules), ctypes.addressof(program))
+    )
+
+
+class HeldUp:
+    """A service that holds each cancellation until the test has asked about its client."""
+
+    def __init__(self, service: EchoService) -> None:
+        self.tries = asyncio.Queue[tuple[IsWaiting, Future[Answer]]]()
+        service.cancel = self._cancel
+
+    def _cancel(self, key: str, who: object, is_waiting: IsWaiting) -> Future[Answer]:
+        self.tries.put_nowait((is_waiting, answer := Future[Answer]()))
+        return answer
+
+    async def ask(self, times: int = 1, meanwhile: Callable[[], object] = lambda: None) -> list[bool]:
+        is_waiting, answer = await self.tries.get()
+        meanwhile()
+        said = [await awaited(spawn(is_waiting())) for _ in range(times)]
+        answer.resolve(Answer(200, RECORD) if all(said) else Answer(503))
+        return said
+
+
+def port_of(url: str) -> int:
+    return int(url.rpartition(":")[2])
+
+
+@pytest.mark.parametrize("lost", [FIN, FIN | RESET])
+def test_a_change_is_given_up_with_an_impatient_client_whose_goodbye_is_lost(
+    monkeypatch: pytest.MonkeyPatch, lost: int
+) -> None:
+    if lost & RESET:
+        monkeypatch.setattr("overfly.api.waiting.WORD_WALL_S", 0.2)
+
+    async def scenario(service: EchoService, _: aiohttp.ClientSession, url: str) -> None:
+        site = HeldUp(service)
+        with socket.create_connection((LOOPBACK, port_of(url))) as client:
+            client.sendall(CANCEL)
+            assert await site.ask(meanwhile=client.close) == [False]
+
+    with_api(scenario, partial(drop, lost))
+
+
+@pytest.mark.parametrize("times", [1, 4, 5, 15])
+def test_a_client_that_waits_gets_its_answer_whole_however_often_it_is_asked(times: int) -> None:
+    def with_httpx(url: str) -> list[str]:
+        with httpx.Client(headers={"Authorization": "Bearer secret"}, timeout=None) as plain:
+            return [plain.delete(f"{url}/v1/jobs/k").json()["key"] for _ in range(2)]
+
+    def with_own(url: str) -> list[str]:
+        with Client([url], "secret", timeout_s=3600) as own:
+            return [own.cancel("k").key for _ in range(2)]
+
+    async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
+        site = HeldUp(service)
+        for client in (with_httpx, with_own):
+            keys = asyncio.create_task(asyncio.to_thread(client, url))
+            assert all([*await site.ask(times), *await site.ask(times)]) and await keys == ["k", "k"]
+        async with asyncio.TaskGroup() as tasks:
+            answer = HttpTransport(session, {"site": url}, tasks)("site", Call("cancel", "k"))
+            assert all(await site.ask(times)) and await awaited(answer) == Answer(200, RECORD)
+
+    with_api(scenario)
+
+
+@pytest.mark.parametrize("who", ["client", "analyst"])
+def test_a_proxy_that_hides_the_goodbye_does_not_keep_a_try_of_our_own_clients_alive(
+    monkeypatch: pytest.MonkeyPatch, who: str
+) -> None:
+    """The proxy passes the request on only after its client has left, and acknowledges all that the site sends."""
+    monkeypatch.setattr("overfly.api.confirmations.WORD_WALL_S", 0.2)
+
+    def give_up(url: str) -> None:
+        with Client([url], "secret", timeout_s=3600, retry_for_s=0) as own, suppress(NoAnswer):
+            own.cancel("k")
+
+    async def scenario(service: EchoService, _: aiohttp.ClientSession, url: str) -> None:
+        site, requests = HeldUp(service), asyncio.Queue[bytes]()
+
+        async def take(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            requests.put_nowait(await reader.readuntil(b"\r\n\r\n"))
+            writer.close()
+
+        async with await asyncio.start_server(take, LOOPBACK, 0) as proxy:
+            proxy_url = f"http://{LOOPBACK}:{proxy.sockets[0].getsockname()[1]}"
+            if who == "client":
+                await asyncio.to_thread(give_up, proxy_url)
+            else:
+                token = {"Authorization": "Bearer secret"}
+                async with aiohttp.ClientSession(headers=token) as session, asyncio.TaskGroup() as tasks:
+                    HttpTransport(session, {"site": proxy_url}, tasks)("site", Call("cancel", "k"))
+            with socket.create_connection((LOOPBACK, port_of(url))) as onward:
+                onward.sendall(await requests.get())
+                assert await site.ask() == [False]
+
+    with_api(scenario)
+
+
+def test_a_question_is_confirmed_only_with_its_token_and_not_after_that_was_revoked() -> None:
+    async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
+        async with session.post(f"{url}/v1/tokens", json={"name": "eve", "role": "operator"}) as response:
+            eve = {"Authorization": f"Bearer {(await response.json())['token']}"}
+        site = HeldUp(service)
+        said = asyncio.create_task(site.ask())
+        async with session.delete(f"{url}/v1/jobs/k", headers=eve | confirming()) as response:
+            assert response.status == QUESTION
+            confirmed = confirming([response.headers[HEADER]])
+        async with session.delete(f"{url}/v1/tokens/nobody", headers=confirmed) as response:
+            assert response.status == 404 and not said.done()
+        async with session.delete(f"{url}/v1/tokens/eve") as response:
+            assert response.status == 200
+        async with session.delete(f"{url}/v1/jobs/k", headers=eve | confirmed) as response:
+            assert response.status in (401, 503)
+        assert response.status == 401 or await said == [False]
+        said.cancel()
+
+    with_api(scenario)
+
+
+def test_a_try_that_was_given_up_accepts_no_later_loss_of_the_records() -> None:
+    losses, accepted = ["first"], []
+
+    async def is_waiting() -> bool:
+        """The site is held up after the sign of life, while that loss is accepted and another follows."""
+        losses.append("second")
+        return True
+
+    app = with_acceptance(AsyncMock(), lambda: losses[-1], lambda: not accepted.append(losses[-1]))
+    scope = {"type": "http", "method": "POST", "path": ACCEPT_LOSS, "holder": FIRST_OPERATOR}
+    asyncio.run(app(scope | {IS_WAITING: is_waiting}, AsyncMock(), send := AsyncMock()))
+    assert (send.call_args_list[0].args[0]["status"], accepted) == (503, [])

@@ -21,3 +21,9 @@ take about a gigabyte.
 - A mask of 400 captures, 22 MB in all, drew each at the size of all, and took 9.9 s. Each is now enlarged at most 32 times. A mask
   that enlarged an input more than that has other bytes than before, so `overfly check` cannot recompute it for an older record.
 - The count held up the leader for up to 0.28 s, for a job of 500 steps. It now lets other work run after every 64 steps.
+
+**`change` went over its whole output for each input.** For 400 tiles, 22 MB in all, that took 3.9 s of processor time. It now goes over only what each
+input has painted, takes 0.5 s, and yields the same bytes. The test is `test_a_change_of_many_tiles_does_not_go_over_all_of_them_for_each`.
+
+400 captures of one place are each drawn over the whole output, by nature. With an output of 22 MB, that took about 20 s for `change` and 10 s for `mosaic`.
+Nothing kills a node for that: a satellite logs an `overrun`, and a station's watch counts a process that computes as alive.

@@ -4,13 +4,15 @@ from collections.abc import Callable
 from pathlib import Path
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from overfly.ground.admission.unservable import refusal_unplanned
 from overfly.imaging import operations
 from overfly.imaging.camera import photograph
 from overfly.imaging.grid import MIN_PIXELS, Grid
-from overfly.imaging.raster import Raster, Shot, Words
+from overfly.imaging.raster import Raster, Shot, Words, blank
 from overfly.imaging.terrain import Terrain
 from overfly.imaging.warp import resample
 from overfly.model.job_format import parse_job
@@ -75,3 +77,20 @@ def test_the_leader_does_other_work_while_it_counts_for_a_large_job() -> None:
             counting.send(None)
             turns[-1]()
     assert len(turns) > 5 and "empty pixels" in ended.value.value.reason
+
+
+def test_a_change_of_many_tiles_does_not_go_over_all_of_them_for_each(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    shots = [Shot("a-000", 10 + tile // 20 * 0.18, 20 + tile % 20 * 0.18, 0, 30, 50) for tile in range(100)]
+    captures = [replace(photograph(Terrain(), shot, MIN_PIXELS), shots=(shot,)) for shot in shots]
+    compared: list[int] = []
+
+    class Counted(np.ndarray):
+        def __ne__(self, other: object) -> np.ndarray:
+            compared.append(self.size)
+            return np.asarray(self) != other
+
+    monkeypatch.setattr(operations, "blank", lambda grid: blank(grid).view(Counted))
+    operations.change(captures, operations.Context(pixels := len(captures) * MIN_PIXELS, Terrain()))
+    assert pixels < sum(compared) < 10 * pixels

@@ -103,9 +103,8 @@ def change(inputs: Sequence[Raster], context: Context) -> Raster:
     area = union([raster.area for raster in inputs])
     grid = context.grid_over(area)
     shots = [shot for raster in inputs for shot in raster.shots]
-    before, after = _baseline(grid, shots, context.earth), blank(grid)
+    before, after, layer = _baseline(grid, shots, context.earth), blank(grid), blank(grid)
     for raster in inputs:
-        layer = blank(grid)
         borrowed = paint(layer, grid, raster)
         if len(borrowed.pixels[0]):
             # These pixels do not show the ground at their centres, so the past is looked up where they do.
@@ -114,8 +113,14 @@ def change(inputs: Sequence[Raster], context: Context) -> Raster:
         for shot in context.unlit.intersection(raster.shots):
             for window in _covered_by(shot, grid):
                 layer[window] = 0
-        np.copyto(before, after, where=(layer != 0) & (after != 0))
-        np.copyto(after, layer, where=layer != 0)
+        # Only what was painted is gone over, or each of many tiles would cost as much as all of them.
+        boxes = (
+            np.s_[top:bottom, left:right] for _, (top, bottom, left, right) in windows(grid, raster.area)
+        )
+        for part in (*boxes, borrowed.pixels):
+            new, last = layer[part], after[part]
+            before[part] = np.where((new != 0) & (last != 0), last, before[part])
+            after[part], layer[part] = np.where(new != 0, new, last), 0
     rim = np.zeros(after.shape, np.bool_)
     rim[rim_of(grid, shots).pixels] = True
     return Raster(

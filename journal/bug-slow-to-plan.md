@@ -20,3 +20,6 @@ The refusal after 60 s also names an overloaded computer, since that can be its 
 
 **Cost.** A slow job is planned twice, and starts one and a half times its planning time later. Admission stops while a slow
 repair that has had three conflicts is planned. A spare worker takes a process's memory.
+
+**Found later.** The new jobs that waited for a slow repair kept their turns at the planners, so every other repair waited as well, for up to ten minutes.
+Repairs now borrow those turns. The test is `test_new_jobs_that_wait_for_a_slow_repair_keep_no_other_repair_waiting`.

@@ -194,6 +194,36 @@ def test_new_jobs_wait_for_a_slow_repair_that_they_keep_overtaking(
     assert not stage.all("admitted", job="j59"), "it had to wait until no more jobs came"
 
 
+def test_new_jobs_that_wait_for_a_slow_repair_keep_no_other_repair_waiting(
+    tmp_path: Path, monkeypatch: Patch
+) -> None:
+    jobs = (chain(f"j{i}", lon=i * 37 % 360 - 180, size_mb=50, deadline_s=43_200) for i in range(60))
+    later = (
+        chain(not_before_s=1800, deadline_s=43_200),
+        chain("b", lon=20, not_before_s=9000, deadline_s=43_200),
+    )
+    stage = Stage(tmp_path, *later, *jobs, gap_s=200)
+    stage.until("booked", job="b")
+    commit, conflicts = Committer.commit, []
+
+    def duration_s(_: SimulatedPlanners, request: PlanRequest) -> float:
+        slow_s = 7 * stage.world.timeline.speed if len(conflicts) < POLICY.slow_conflicts else 20_000
+        return slow_s if request.job.key == "a" else planners.PLANNING_S
+
+    def conflict(committer: Committer, change: PlanChange) -> bool:
+        conflicts.extend([change] * (change.plan.job == "a"))
+        return change.plan.job != "a" and commit(committer, change)
+
+    monkeypatch.setattr(SimulatedPlanners, "duration_s", duration_s)
+    monkeypatch.setattr(Committer, "commit", conflict)
+    stage.strike("dropout", stage.plan("a").tasks[0].node)
+    while not (conflicts and stage.ground_control.planners.backlog_s > 200):
+        stage.run(100)
+    stage.strike("dropout", stage.plan("b").tasks[0].node)
+    stage.run(10_000)
+    assert stage.all("replanned", job="b") and len(conflicts) == POLICY.slow_conflicts
+
+
 @pytest.mark.parametrize("pause_wall_s", [0.2, 5])
 def test_a_dry_run_that_is_slow_to_plan_is_answered_on_a_later_try(
     tmp_path: Path, monkeypatch: Patch, pause_wall_s: float

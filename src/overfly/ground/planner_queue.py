@@ -58,6 +58,7 @@ class _Waiting(NamedTuple):
     serial: int
     turn: Future[None]
     came_s: float
+    is_repair: bool
 
 
 class _Unsent(NamedTuple):
@@ -89,6 +90,8 @@ class PlannerQueue:
         self._lead = LeadTime(state)
         self._right_of_way: list[Future[None]] = []
         """For each slow repair that new jobs must wait for, when it is over."""
+        self._giving_way = 0
+        """How many new jobs have a turn, but wait for such a repair. Other repairs may use those turns meanwhile."""
 
     @property
     def is_behind(self) -> bool:
@@ -174,7 +177,7 @@ class PlannerQueue:
         is_repair, conflicts, was_held_up = kind[0] == Priority.REPAIR, 0, False
         for tries in range(self._policy.max_tries):
             while self._right_of_way and commit and not is_repair:
-                await self._right_of_way[0]
+                await self._give_way()
             if not self._state.term.is_open:
                 break
             asked_s, others = host.now(), others if tries < _TRIES_WITH_MOVES or survey.refusal else None
@@ -263,14 +266,36 @@ class PlannerQueue:
             turn.fail(Unavailable("too many jobs are waiting to be planned"))
         else:
             place_s = self._host.now() + self._state.wall(self._policy.delays_wall_s[priority])
-            heapq.heappush(self._waiting, _Waiting(place_s, next(self._serial), turn, self._host.now()))
+            waiting = _Waiting(
+                place_s, next(self._serial), turn, self._host.now(), priority == Priority.REPAIR
+            )
+            heapq.heappush(self._waiting, waiting)
+            self._lend_turns()
         return turn
 
     def _end_turn(self) -> None:
         self._planning -= 1
         while self._waiting and self._planning < self._at_once:
-            self._planning += 1
-            self._host.at(self._host.now(), partial(heapq.heappop(self._waiting).turn.resolve, None))
+            self._begin_turn(heapq.heappop(self._waiting))
+        self._lend_turns()
+
+    def _begin_turn(self, waiting: _Waiting) -> None:
+        self._planning += 1
+        self._host.at(self._host.now(), partial(waiting.turn.resolve, None))
+
+    async def _give_way(self) -> None:
+        self._giving_way += 1
+        self._lend_turns()
+        await self._right_of_way[0]
+        self._giving_way -= 1
+
+    def _lend_turns(self) -> None:
+        """Give waiting repairs the turns of the new jobs that are giving way."""
+        if self._giving_way and (idle := self._at_once + self._giving_way - self._planning) > 0:
+            for waiting in sorted(waiting for waiting in self._waiting if waiting.is_repair)[:idle]:
+                self._waiting.remove(waiting)
+                self._begin_turn(waiting)
+            heapq.heapify(self._waiting)
 
     @property
     def _at_once(self) -> int:

@@ -16,3 +16,8 @@ counts as waiting for access.
 
 **Cost.** A repaired job's entry in the records is larger, by one new field with a default. The routes of a replaced plan are not
 kept.
+
+**Found later.** In a record, any command of a new plan made the wait before it a repair, even if it changed nothing there. Now `ordered` lists the steps
+that have new `tasks` and `transfers`, and only those count. Time in which all of a node's processors were busy is a queue in any case, which also mends most
+of it for older records. The tests are in `tests/audit/test_critical_path.py`, from
+`test_a_step_that_waits_for_a_busy_processor_is_not_under_repair_though_a_new_command_comes` on. The cost is those two fields.

@@ -1,7 +1,5 @@
 from itertools import pairwise
 
-import pytest
-
 from overfly.audit.critical_path import critical_path, time_spent_s
 from overfly.audit.job_log import gather_job_logs
 from overfly.audit.record import read_record
@@ -74,17 +72,29 @@ def test_data_that_waits_for_new_commands_is_under_repair(draft):
     assert spent(draft) == PLAIN | {"repair": 66, "downlink": 24}
 
 
-@pytest.mark.xfail(
-    reason="a record does not say whether a new plan changed a waiting step",
-    raises=AssertionError,
-    strict=True,
-)
 def test_a_step_that_waits_for_a_busy_processor_is_not_under_repair_though_a_new_command_comes(draft):
     draft.output(210, WORKER, "computed", "mask", job="other", start=190, inputs={"cap": 1})
     replan(draft, 190, WORKER, 209)
     record = read_record(draft.write())
     log = next(log for log in gather_job_logs(record) if log.job)
     assert time_spent_s(critical_path(log, record.fleet)) == PLAIN
+
+
+def test_only_the_part_of_a_wait_in_which_the_processor_was_free_is_under_repair(draft):
+    draft.output(207, WORKER, "computed", "mask", job="other", start=190, inputs={"cap": 1})
+    replan(draft, 190, WORKER, 209)
+    record = read_record(draft.write())
+    log = next(log for log in gather_job_logs(record) if log.job)
+    assert time_spent_s(critical_path(log, record.fleet)) == PLAIN | {"repair": 2, "queue": 3}
+
+
+def test_a_new_command_is_a_repair_only_of_the_wait_that_it_changes(draft):
+    replan(draft, 190, WORKER, 209)
+    draft.log(301, WORKER, "ordered", job="j", revision=3, tasks=["mask"], transfers=[])
+    draft.event("ordered", revision=2).update(tasks=[], transfers=["mask"])
+    assert spent(draft) == PLAIN
+    draft.event("ordered", revision=3)["transfers"] = ["mask"]
+    assert spent(draft) == PLAIN | {"repair": 66, "downlink": 24}
 
 
 def test_a_first_plan_s_slow_command_is_no_repair_whatever_its_revision(draft):

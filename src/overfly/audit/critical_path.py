@@ -4,8 +4,9 @@ The path is followed backward from the delivery: from the product's last piece t
 step to the input that arrived last, and so on to a capture and its command. Its legs cover the latency exactly,
 without gap or overlap.
 
-Time spent waiting at a node counts as *repair* until that node restarted, or received the commands of a new plan. A
-holder's own detour leaves no such event, so it counts as gathering or downlink.
+Time spent waiting at a node counts as *repair* until that node restarted, or received a new plan that changed what
+the step was waiting for. A holder's own detour leaves no such event, so it counts as gathering or downlink. Time in
+which all of a node's processors were busy is always a *queue*.
 """
 
 from bisect import bisect_right
@@ -43,7 +44,7 @@ def critical_path(log: JobLog, fleet: Fleet) -> list[Leg]:
     deliveries = log.all(Delivered)
     if log.job is None or log.ending != "delivered" or not deliveries:
         return []
-    walk, product = _Walk(log), log.job.product
+    walk, product = _Walk(log, fleet), log.job.product
     output = Output(product, deliveries[0].attempts.get(product, 0))
     walk.carry("downlink", walk.last_piece([output], {s.name for s in fleet.stations}, log.ended_s))
     while isinstance(made := log.made.get(output), Computed):
@@ -52,7 +53,7 @@ def critical_path(log: JobLog, fleet: Fleet) -> list[Leg]:
         piece = walk.last_piece(inputs, {made.node}, made.start)
         if piece is None:
             return []
-        walk.wait("queue", made.step, made.node, piece.t)
+        walk.queue(made.step, made.node, piece.t)
         walk.carry("gathering", piece)
         output = piece.output
     if made is None:
@@ -75,9 +76,9 @@ class _Walk:
     The walk never steps forward, even if clock skew puts two events out of order.
     """
 
-    def __init__(self, log: JobLog) -> None:
+    def __init__(self, log: JobLog, fleet: Fleet) -> None:
         self.legs: list[Leg] = []
-        self._log = log
+        self._log, self._fleet = log, fleet
         self._now_s = log.ended_s
         self._plans = log.all(Booked)
         replanned_s = self._plans[1].t if len(self._plans) > 1 else log.ended_s
@@ -92,17 +93,39 @@ class _Walk:
         """Add a leg from `to_s` to the walk's current time, and move the walk to `to_s`, if that is earlier."""
         to_s = max(to_s, self._log.start_s)
         if to_s < self._now_s:
-            self.legs.append(Leg(part, step, node, to_s, self._now_s))
+            goes_on = bool(self.legs) and part == "queue" and self.legs[-1][:3] == (part, step, node)
+            self.legs.append(Leg(part, step, node, to_s, self.legs.pop().until_s if goes_on else self._now_s))
             self._now_s = to_s
 
     def wait(self, part: Part, step: str, node: str, since_s: float) -> None:
         """Add the legs for the time that `step` waited at `node` since `since_s`.
 
-        The time before the node last restarted or got a replanned command counts as `repair`, and the rest as `part`.
+        The time before the node last restarted or got new orders for it counts as `repair`, and the rest as `part`.
         """
-        resumed_s = (e.t for e in self._resumptions if e.node == node and since_s < e.t <= self._now_s)
-        self.back(part, step, node, max(resumed_s, default=since_s))
+        self.back(part, step, node, self._resumed_s(part, step, node, since_s))
         self.back("repair", step, node, since_s)
+
+    def queue(self, step: str, node: str, since_s: float) -> None:
+        """Add the legs for the wait for a processor as `wait` does, but with no repair while none was free."""
+        self.back("queue", step, node, self._resumed_s("queue", step, node, since_s))
+        runs = (
+            run for run in self._log.steps_at.get(node, ()) if run.t > since_s and run.start < self._now_s
+        )
+        changes = [change for run in runs for change in ((run.t, 1), (run.start, -1))]
+        busy, processors = 0, self._fleet.capabilities[node].processors
+        for time_s, change in (*sorted(changes, reverse=True), (since_s, 0)):
+            self.back("queue" if busy >= processors else "repair", step, node, max(time_s, since_s))
+            busy += change
+
+    def _resumed_s(self, part: Part, step: str, node: str, since_s: float) -> float:
+        """Return when the node last restarted, or got a new slot for the step or for its output, or else `since_s`."""
+        resumed_s = since_s
+        for event in (e for e in self._resumptions if e.node == node and since_s < e.t <= self._now_s):
+            changed = (
+                (event.tasks if part == "queue" else event.transfers) if isinstance(event, Ordered) else None
+            )
+            resumed_s = max(resumed_s, event.t) if changed is None or step in changed else resumed_s
+        return resumed_s
 
     def last_piece(self, outputs: Collection[Output], nodes: Collection[str], by_s: float) -> Stored | None:
         """Return the `stored` event of the last piece of `outputs` to reach any of `nodes` by `by_s`, or None.

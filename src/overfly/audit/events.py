@@ -108,6 +108,10 @@ class Booked(JobEvent):
 
 class Ordered(JobEvent):
     revision: int | None = None
+    tasks: tuple[str, ...] | None = None
+    """The steps that have a new task in it. This and `transfers` are None unless it replaces an earlier command."""
+    transfers: tuple[str, ...] | None = None
+    """The steps whose outputs have a new transfer in it."""
 
 
 class Replanned(JobEvent):

@@ -2,6 +2,7 @@
 
 import math
 from collections import defaultdict
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 from typing import NamedTuple, TypeVar
@@ -54,6 +55,8 @@ class JobLog:
     lines: list[Line] = field(default_factory=list)
     calls: list[Call] = field(default_factory=list)
     events: list[JobEvent] = field(default_factory=list)
+    steps_at: Mapping[str, Sequence[Computed]] = field(default_factory=dict, repr=False)
+    """The steps that each node has run, for this job or any other."""
 
     def all(self, kind: type[E]) -> list[E]:
         return self._by_kind.get(kind, [])  # type: ignore[return-value]
@@ -173,9 +176,10 @@ class JobLog:
 
 def gather_job_logs(record: Record) -> list[JobLog]:
     logs: dict[str, JobLog] = {}
+    steps_at: dict[str, list[Computed]] = {}
 
     def log(key: str) -> JobLog:
-        return logs.get(key) or logs.setdefault(key, JobLog(key))
+        return logs.get(key) or logs.setdefault(key, JobLog(key, steps_at=steps_at))
 
     for number, line in enumerate(record.workload):
         key = line.job.get("key") if isinstance(line.job, dict) else None
@@ -189,4 +193,6 @@ def gather_job_logs(record: Record) -> list[JobLog]:
         log(call.key or "").calls.append(call)
     for key, events in record.job_events.items():
         log(key).events = events
+        for step in (event for event in events if isinstance(event, Computed)):
+            steps_at.setdefault(step.node, []).append(step)
     return list(logs.values())

@@ -51,6 +51,15 @@ class Assignment:
         """Whether this satellite knows that the job has deviated from its plan, here or at another node."""
         return self.set_back or (self.command is not None and self.command.is_repaired)
 
+    def news_in(self, command: Command) -> dict[str, list[str]]:
+        """Return the steps that have new tasks and new transfers in `command`, if it replaces another, for the log."""
+        if (old := self.command) is None:
+            return {}
+        return {
+            "tasks": sorted({task.output.step for task in set(command.tasks).difference(old.tasks)}),
+            "transfers": sorted({t.output.step for t in set(command.transfers).difference(old.transfers)}),
+        }
+
     def follow(self, command: Command) -> None:
         self.command = command
         slots_s = [task.start_s for task in command.tasks] + [t.route[0].start_s for t in command.transfers]

@@ -131,7 +131,7 @@ class Worker(Agent):
         self._report_soon(command.job)
         if assignment.command is not None and assignment.command.revision >= command.revision:
             return
-        self.host.log("ordered", job=command.job, revision=command.revision)
+        self.host.log("ordered", job=command.job, revision=command.revision, **assignment.news_in(command))
         assignment.follow(command)
         self.custody.suspect(command.blamed)
         assignment.dropped.update(task.output for task in command.tasks if task.issued_s < self.boot_s)

@@ -123,6 +123,7 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [stapi more time refused](bug-stapi-more-time-refused.md) | an order was put off until a dawn that left it no time |
 | [stapi repeat refused](bug-stapi-repeat-refused.md) | a repeat during planning differed from its own first try |
 | [stapi other dates](bug-stapi-other-dates.md) | the same key a week later got 201 and the old order |
+| [refusals known by their words](bug-refusals-known-by-their-words.md) | a short search blamed storage, and its suggestion was refused |
 | [explained wrongly](bug-explained-wrongly.md) | a reboot as a queue, daylight as uplink, and the steps of an unused plan |
 | [analyst s cursor was refused](bug-analyst-s-cursor-was-refused.md) | an analyst's cursor got 422 after a restore |
 | [cursors fell at a restore](bug-cursors-fell-at-a-restore.md) | cursors fell after a restore, an accepted loss and another restore |

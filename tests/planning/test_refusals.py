@@ -59,7 +59,6 @@ def test_a_search_that_the_policy_ends_early_does_not_blame_the_deadline() -> No
     assert reason.startswith("the fleet's `search.horizons_s` allows") and "30 hours" not in reason
 
 
-@pytest.mark.xfail(reason="A refusal for storage does not say where the search ended.", strict=True)
 def test_a_search_that_the_policy_ends_early_does_not_blame_storage_alone() -> None:
     job = tiled("a", 4, size_mb=30_000, hours=31)
     assert isinstance(Bench().submit(job), Plan)
@@ -67,7 +66,6 @@ def test_a_search_that_the_policy_ends_early_does_not_blame_storage_alone() -> N
     assert isinstance(answer, Plan) or "`search.horizons_s`" in answer.reason
 
 
-@pytest.mark.xfail(reason="With one tier, the longer deadline leads to a slower plan.", strict=True)
 def test_a_suggested_deadline_is_accepted_by_a_search_with_one_tier() -> None:
     job = tiled("j", 6, lat=14.738300781932722, lon=-18.275893023907372, size_mb=3000)
 
@@ -76,3 +74,11 @@ def test_a_suggested_deadline_is_accepted_by_a_search_with_one_tier() -> None:
         return with_one_short_tier().ask(request)
 
     assert isinstance(ask(ask(1080).earliest_deadline_s), Plan)
+
+
+def test_a_search_that_the_policy_ends_early_does_not_blame_kept_capacity_alone() -> None:
+    job = tiled("a", 2, size_mb=30_000, hours=31, lat=-5, lon=-160)
+    assert isinstance(Bench().submit(job), Plan)
+    refusal = with_one_short_tier().submit(job)
+    assert refusals.RESERVED in refusal.reason and "`search.horizons_s`" in refusal.reason
+    assert refusal.lack == "room"

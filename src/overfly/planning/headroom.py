@@ -80,7 +80,8 @@ def refusal_for_reserve(fleet: Fleet, request: PlanRequest, refusal: Refusal) ->
     """
     fits_s = refusal.earliest_deadline_s
     reason = refusals.RESERVED_WITH_LINES if fleet.ground else refusals.RESERVED
-    return Refusal(reason, fits_s, None if fits_s is None else fits_s - request.job.deadline_s)
+    retry_after_s = None if fits_s is None else fits_s - request.job.deadline_s
+    return Refusal(reason, fits_s, retry_after_s, "room", refusal.searched_s)
 
 
 def refusal_for_backlog(problem: Problem, plan: Plan) -> Refusal | None:
@@ -102,8 +103,8 @@ def refusal_for_backlog(problem: Problem, plan: Plan) -> Refusal | None:
         return None
     wait_s = problem.backlog.falls_after_s(limit_s)
     if request.progress is None:
-        return Refusal(refusals.CONGESTED, retry_after_s=wait_s)
+        return Refusal(refusals.CONGESTED, retry_after_s=wait_s, lack="backlog")
     tolerated_s = request.progress.plan.delivery_s + problem.policy.repair.tolerated_delay_s
     if plan.delivery_s <= max(request.start_s + request.job.deadline_s, tolerated_s):
         return None
-    return Refusal(refusals.OVERCOMMITTED, plan.delivery_s + wait_s - request.start_s, wait_s)
+    return Refusal(refusals.OVERCOMMITTED, plan.delivery_s + wait_s - request.start_s, wait_s, "backlog")

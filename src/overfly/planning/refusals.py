@@ -97,6 +97,11 @@ def breakdown(fleet: Fleet, job: Job, plan: Plan, start_s: float) -> Breakdown:
     return Breakdown(task.end_s - start_s, queue_s, compute_s, gather_s, downlink_s, lines_s)
 
 
+def of(shortage: str) -> Refusal:
+    """Return the refusal for one of this module's reasons why a search has found no plan in time."""
+    return Refusal(shortage, lack="room" if shortage == NO_STORAGE else None)
+
+
 def no_access(capture: Step) -> str:
     light, view = capture.min_sun_elevation_deg, capture.max_off_nadir_deg
     terms = "" if light is None else f" in daylight (the sun {light:g} degrees high)"
@@ -109,13 +114,13 @@ def for_outages(refusal: Refusal, nodes: Collection[str]) -> str:
     """Return the reason for a job that had a plan, but has this `refusal` once it keeps clear of planned outages."""
     named = ", ".join(sorted(nodes)[:_MAX_NAMED]) + (" and others" if len(nodes) > _MAX_NAMED else "")
     reason = f"it would need nodes that have a planned outage before it is done ({named})"
-    is_for_load = refusal.retry_after_s is not None or refusal.reason == NO_MARGIN
+    is_for_load = refusal.retry_after_s is not None or refusal.lack in ("room", "margin")
     return f"{reason}, and without those {refusal.reason}" if is_for_load else reason
 
 
 def with_slow_commands(refusal: Refusal) -> str:
     """Return the reason for a job that has this `refusal` once it allows for the time that its commands take."""
-    if refusal.reason in (NO_MARGIN, CONGESTED, OVERCOMMITTED, NO_STORAGE, NO_UPLINK):
+    if refusal.lack:
         return refusal.reason
     return f"{refusal.reason}, given the time that its commands take on slow links"
 

@@ -38,7 +38,6 @@ from overfly.model.plan import Plan, PlanChange, PlanRequest, Refusal
 from overfly.model.ports import Host
 from overfly.model.principal import Principal
 from overfly.orbits.light import start_in_turns
-from overfly.planning import refusals
 from overfly.planning.headroom import Admission
 from overfly.resources.ledger import Ledger
 
@@ -285,10 +284,8 @@ class Admissions:
             return Answer(409, reason=f"refused: {why}", limit=why.limit)
         answer = Answer(409, reason=f"refused: {why.reason}", earliest_deadline_s=why.earliest_deadline_s)
         wait_s = why.retry_after_s
-        is_for_room = why.reason in (refusals.NO_STORAGE, refusals.RESERVED, refusals.RESERVED_WITH_LINES)
-        if (
-            wait_s is None and is_for_room and self._ledger.held
-        ):  # An idle fleet will have no more room later.
+        # An idle fleet will have no more room later.
+        if wait_s is None and why.lack == "room" and self._ledger.held:
             wait_s = self._storage_wait_s()
         if wait_s is None:
             return answer

@@ -22,3 +22,8 @@ seven of eleven trials. Nothing is sent up from a station. The look counted as s
 cloudier one. Now its satellite goes on offering a spare on crosslinks until another satellite has it, and ground control does not count a station among a
 look's holders. That costs link time for one more copy. The tests are `test_a_look_whose_spare_has_reached_only_a_station_still_outlasts_its_satellite` and
 `test_a_look_whose_only_other_copy_is_at_a_station_gets_a_spare_in_orbit`. A fleet without crosslinks has no second place in orbit for a look.
+
+**Two leaders cannot free each other's looks.** A new leader does not know which looks its predecessor has superseded, and may free another in favour of one that is
+about to be deleted. That loses nothing. All leaders rank a tile's looks alike, and each frees a look only for a clearer one that has two holders. So the chain
+from any freed look leads to a clearer one that was saved and that nobody frees. `test_no_run_of_leaders_supersedes_the_clearest_look_that_is_saved` plays that
+with three changes of leader. It needed no fix.

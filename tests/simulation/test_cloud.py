@@ -265,3 +265,20 @@ def test_a_look_whose_spare_has_reached_only_a_station_still_outlasts_its_satell
     stage.strike("dropout", camera, for_s=600)
     stage.keeps_every_promise()
     assert stage.all("delivered")[0]["attempts"]["cap"] == 1 == min(looks(stage), key=looks(stage).get)
+
+
+def test_no_run_of_leaders_supersedes_the_clearest_look_that_is_saved(tmp_path: Path) -> None:
+    """Each leader dies as it frees a look, and the next does not hear of the clearest, whose holders are paused."""
+    stage = impatient(tmp_path, {0: 100, 8: 45, 12: 45}, order(if_cloudy="deliver_best"))
+    for _ in range(3):
+        freed = stage.until("superseded", step="cap")["attempt"]
+        saved = {event["attempt"] for event in stage.all("saved", step="cap")} & looks(stage).keys()
+        best = min(saved, key=lambda attempt: (looks(stage)[attempt], attempt))
+        assert freed != best and not stage.all("superseded", step="cap", attempt=best)
+        stage.run(5)
+        stage.strike("reboot", stage.leader(), for_s=20)
+        stage.strike("pause", *holders_of(stage, best), for_s=1200)
+        stage.run(1300)
+        assert holders_of(stage, best)
+    stage.keeps_every_promise()
+    assert stage.all("delivered")

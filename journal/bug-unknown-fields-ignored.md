@@ -10,3 +10,7 @@
 **Tests.** `test_a_token_with_an_unknown_field_is_not_made`, `test_a_stapi_body_with_an_unknown_field_is_refused`.
 
 **Cost.** A STAPI client that sends fields of its own must leave them out.
+
+**Found later.** A call that takes no body ignored one. So `from_s` in the body of `DELETE /v1/outages` still withdrew all of the node's outages, and
+`accept-loss` went ahead whatever it was sent. A misspelt filter of `/v1/changes` or `/v1/incidents` matched everything. Each now gets 422, but for an empty
+object. The cases are in `test_a_bad_request_is_explained_and_never_reaches_the_service`.

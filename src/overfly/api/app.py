@@ -12,7 +12,7 @@ from collections.abc import Callable
 from fastapi import APIRouter, Request, Response
 from fastapi.exceptions import RequestValidationError
 from starlette.exceptions import HTTPException
-from starlette.types import ASGIApp
+from starlette.types import ASGIApp, Receive, Scope, Send
 
 from overfly.api.access import guard, guard_again, no_valid_token, token_routes
 from overfly.api.changes import change_routes
@@ -20,8 +20,9 @@ from overfly.api.confirmations import with_confirmations
 from overfly.api.cursors import Cursors
 from overfly.api.description import described_app
 from overfly.api.jobs import job_routes
-from overfly.api.limits import with_limits
+from overfly.api.limits import replaying, with_limits
 from overfly.api.lists import list_routes
+from overfly.api.loss import ACCEPT_LOSS
 from overfly.api.products import product_routes
 from overfly.api.public import public_pages
 from overfly.api.replies import as_json
@@ -42,8 +43,24 @@ def make_front(
     reject: Rejections,
 ) -> ASGIApp:
     """Return the application that the API process serves. `site` relays a request to the application of `make_api`."""
-    limited = with_confirmations(with_limits(guard_again(site, tokens, reject)))
+    limited = with_confirmations(with_limits(guard_again(_without_stray_bodies(site), tokens, reject)))
     return guard(with_statuses(limited, records, archived), public_pages(site), tokens, reject)
+
+
+def _without_stray_bodies(site: ASGIApp) -> ASGIApp:
+    """Refuse a body on a change that takes none. It may be meant to narrow the change down, and would be ignored."""
+
+    async def route(scope: Scope, receive: Receive, send: Send) -> None:
+        if scope["method"] != "DELETE" and scope["path"] != ACCEPT_LOSS:
+            return await site(scope, receive, send)
+        body = (await receive())["body"]  # It is whole by now.
+        is_empty = b"".join(body.split()) in (b"", b"{}", b"null")
+        refusal = as_json(
+            422, {"reason": "this call takes no body; send it without one, and see /docs for its parameters"}
+        )
+        await (site if is_empty else refusal)(scope, replaying(body, receive), send)
+
+    return route
 
 
 def make_api(service: JobService, tokens: Tokens, *more: APIRouter) -> ASGIApp:

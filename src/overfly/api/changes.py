@@ -27,7 +27,7 @@ from starlette.responses import StreamingResponse
 from overfly.aio.bridge import awaited
 from overfly.api.access import holder_of
 from overfly.api.cursors import Cursors, UnreadableCursor
-from overfly.api.replies import respond
+from overfly.api.replies import refuse_other_parameters, respond
 from overfly.ground.service.jobs import JobService
 from overfly.model.job import Answer
 from overfly.model.listing import Change, Changes
@@ -121,6 +121,7 @@ def change_routes(service: JobService, cursors: Cursors) -> APIRouter:
         last_event_id: Annotated[str | None, Header()] = None,
     ) -> Response:
         """Stream each job's record whenever it changes, as server-sent events. An analyst gets only their own jobs."""
+        refuse_other_parameters(request, ("after", "key"))
         cursor, who = after if last_event_id is None else last_event_id, holder_of(request)
         try:
             revision = None if cursor is None else cursors.read(cursor, who)

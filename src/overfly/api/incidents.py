@@ -2,11 +2,11 @@
 
 from typing import Annotated
 
-from fastapi import APIRouter, Query, Response
+from fastapi import APIRouter, Query, Request, Response
 
 from overfly.aio.bridge import awaited
 from overfly.api.access import OBSERVERS_TOO
-from overfly.api.replies import respond_with_json
+from overfly.api.replies import refuse_other_parameters, respond_with_json
 from overfly.ground.service.operators import OperatorService
 from overfly.model.incident import MAX_LISTED
 
@@ -16,6 +16,7 @@ def incident_routes(service: OperatorService) -> APIRouter:
 
     @routes.get("/v1/incidents")
     async def list_incidents(
+        request: Request,
         node: Annotated[str | None, Query(description="Only those about this node.")] = None,
         job: Annotated[
             str | None, Query(description="Only those that set back the job with this key.")
@@ -23,6 +24,7 @@ def incident_routes(service: OperatorService) -> APIRouter:
         limit: Annotated[int, Query(ge=1, le=MAX_LISTED)] = 50,
     ) -> Response:
         """List incidents, one for each fault, with their evidence and the jobs that they set back."""
+        refuse_other_parameters(request, ("node", "job", "limit"))
         answer = await awaited(service.incidents(limit, node, job))
         return respond_with_json(answer)
 

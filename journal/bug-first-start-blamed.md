@@ -19,5 +19,7 @@ with three sites, where it never failed.
 1,057 s late and logged nothing. A site that has been paused now forgets nothing, and neither does any of `run` or `up`, whose clock waits for them:
 `test_a_site_that_is_paused_before_the_first_leader_is_named`.
 
-**Still open.** A cluster forgets a partition before its first leader: `test_sites_that_are_cut_off_before_the_first_leader_are_named`.
-A site that restarts then is still marked as new, so it forgets its own restart too, which matters if it goes on to lead.
+**So were a partition, and a site's own restart.** A fleet's first start is now forgotten only if nothing has disturbed it. A site that falls silent and
+comes back disturbs it, and so does one that is first heard when both have been up for three seconds of wall time. A site notes its first start in its
+marker, so that it knows a second one. Whoever knows of a disturbance says so in its heartbeats, which have one more field for that, since another site may lead:
+`test_sites_that_are_cut_off_before_the_first_leader_are_named`, and the three tests after it. After a disturbance, sites that only started late may be named too.

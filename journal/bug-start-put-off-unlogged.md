@@ -16,3 +16,6 @@ The swarm now plays on until the start of a job that has been named so. Both see
 **The run ended before such a job began.** `run`, `simulate` and `cluster play` stopped 12 hours after the start that the workload implies, which
 left the job under way in the record. They now count from the start that its client was told, if that is later:
 `test_a_simulation_waits_for_a_job_whose_start_an_outage_has_put_off`.
+
+**Each new leader logged it again,** as the setback reached the job's record only with its next status, which may be a night away. It is now saved at once,
+which costs such a job one more write: `test_a_new_leader_does_not_log_again_that_a_start_was_put_off`. A leader that dies between the two still leaves a repeat.

@@ -12,5 +12,5 @@ towards the wait between repairs.
 
 **Cost.** The numbers of a job's revisions may have gaps.
 
-**Still open.** A new leader logs `booked` for the revision that it finds, even if that only extended storage:
-`test_a_new_leader_does_not_log_the_storage_of_a_stalled_job_as_a_plan`.
+**A new leader logged it after all.** It logs `booked` for the plan that it finds, as the last leader may have died before it could. A revision
+that only extends storage shows that its plan was logged, and is now passed over: `test_a_new_leader_does_not_log_the_storage_of_a_stalled_job_as_a_plan`.

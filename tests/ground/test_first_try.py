@@ -1,9 +1,12 @@
 """Which sites are named for holding up a submission."""
 
+from pathlib import Path
+
 import pytest
 
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Heartbeat
+from overfly.runtime.etcd.copies import Copies, mark_new, note_first_start
 from tests.ground.one_job import FLEET, LEADER, SITE, HandClock
 
 
@@ -59,9 +62,6 @@ def test_a_site_that_is_paused_before_the_first_leader_is_named() -> None:
     assert unseen_s >= 1000 and named == (LEADER,)
 
 
-@pytest.mark.xfail(
-    reason="a cluster forgets what came before its first leader", raises=AssertionError, strict=True
-)
 def test_sites_that_are_cut_off_before_the_first_leader_are_named() -> None:
     clock = HandClock(now_s=500)
     membership = Membership(clock, FLEET)
@@ -74,3 +74,39 @@ def test_sites_that_are_cut_off_before_the_first_leader_are_named() -> None:
     membership.hear(Heartbeat(LEADER, 500, clock.now_s, term=1))
     unseen_s, named = membership.first_tries.unseen()
     assert unseen_s >= 999 and SITE in named
+
+
+def test_sites_that_are_cut_off_from_their_very_start_are_named() -> None:
+    clock = HandClock(now_s=500)
+    membership = Membership(clock, FLEET)
+    membership.is_founding = True
+    for second in range(1001):
+        clock.now_s = 500 + second
+        membership.tick()
+        for site in FLEET.sites if second == 1000 else (LEADER,):
+            membership.hear(Heartbeat(site, 500, clock.now_s))
+    membership.hear(Heartbeat(LEADER, 500, clock.now_s, term=1))
+    unseen_s, named = membership.first_tries.unseen()
+    assert unseen_s >= 999 and SITE in named
+
+
+@pytest.mark.parametrize("has_restarted", [False, True])
+def test_a_site_that_is_first_heard_late_is_named_only_if_it_had_started_before(has_restarted: bool) -> None:
+    clock = HandClock(now_s=500)
+    membership = Membership(clock, FLEET)
+    membership.is_founding = True
+    for second in range(1001):
+        clock.now_s = 500 + second
+        membership.tick()
+        for site in set(FLEET.sites) - {SITE}:
+            membership.hear(Heartbeat(site, 500, clock.now_s))
+    membership.hear(Heartbeat(SITE, clock.now_s, 0, is_past_founding=has_restarted))
+    membership.hear(Heartbeat(LEADER, 500, clock.now_s, term=1))
+    assert (SITE in membership.first_tries.unseen()[1]) == has_restarted
+
+
+def test_a_site_of_a_new_fleet_has_only_one_first_start(tmp_path: Path) -> None:
+    assert not note_first_start(tmp_path)
+    mark_new(tmp_path)
+    assert [note_first_start(tmp_path), note_first_start(tmp_path)] == [True, False]
+    assert Copies(tmp_path, print).is_new

@@ -75,11 +75,6 @@ def test_an_outage_is_logged_if_it_has_put_a_start_off_until_the_next_morning(
     assert stage.keeps_every_promise().figures["delivered"] == 1
 
 
-@pytest.mark.xfail(
-    reason="a waiting job's setback is not saved until its record next changes",
-    raises=AssertionError,
-    strict=True,
-)
 def test_a_new_leader_does_not_log_again_that_a_start_was_put_off(tmp_path: Path) -> None:
     stage = Stage(tmp_path, asking(chain(lon=-126, start="when_possible"), min_sun_elevation_deg=10))
     stage.run(SUBMITTED_S - 1)

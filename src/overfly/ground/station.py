@@ -145,6 +145,7 @@ class StationCore(Agent):
             is_repair_behind=self.products.fetcher.is_behind,
             unheard=self.membership.unheard(),
             sent_s=self.host.now(),
+            is_past_founding=not self.membership.is_founding,
         )
 
     def _is_booked(self, booked: BookedPass) -> bool:

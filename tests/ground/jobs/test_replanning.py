@@ -115,9 +115,6 @@ def test_a_job_without_a_repair_keeps_its_storage_and_tries_again_until_well_pas
     assert "no new plan could be found (the stores are full)" in job.write.history.record.reason
 
 
-@pytest.mark.xfail(
-    reason="a new leader logs `booked` for whatever revision it finds", raises=AssertionError, strict=True
-)
 def test_a_new_leader_does_not_log_the_storage_of_a_stalled_job_as_a_plan() -> None:
     stalled = Transcript().start()
     stalled.at(150)

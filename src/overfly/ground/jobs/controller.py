@@ -453,7 +453,9 @@ class JobController:
             fields["about"] = (
                 about  # The leader that saved this repair may have stopped before it logged `replanned`.
             )
-        self._actions.append(act.Log("booked", fields))
+        # A later revision has only extended storage, and its plan was logged before that.
+        if plan.revision == self.live.revisions[-1].revision:
+            self._actions.append(act.Log("booked", fields))
         # Commands that are held back are sent by whichever site leads by then.
         senders = fleet.sites if plan.uplink_s else (self.live.planned_by,)
         self.telemetry.command_paths[plan.revision] = {
@@ -478,7 +480,10 @@ class JobController:
         for node, word in self._losses.notices(plan, self._copies.unneeded(plan)).items():
             self._commands.send(node, word)
         status = self._reported_status()
-        if UNDER_WAY.index(status) > UNDER_WAY.index(self.record.status):
+        has_moved_on = UNDER_WAY.index(status) > UNDER_WAY.index(self.record.status)
+        # A new leader logs a late admission unless the record has a setback, and the status may stand for hours.
+        if has_moved_on or (self._setbacks.was_admitted_late and self.record.setback is None):
+            status = status if has_moved_on else self.record.status
             self._enter(
                 State.SAVING_STATUS,
                 act.Save(replace(self.record, status=status, setback=self._setbacks.latest)),

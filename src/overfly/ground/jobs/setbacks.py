@@ -34,6 +34,8 @@ class Setbacks:
         self._state, self._telemetry, self._key, self._actions = state, telemetry, record.key, actions
         self.latest = record.setback
         """A description of the latest failure that names the job, or None. It is stored in the job's record."""
+        self.was_admitted_late = False
+        """Whether this leader has logged that the job's admission was held up."""
         self._logged: set[tuple[int, str, frozenset[str]]] = set()
         self._frozen_s, self._woke_s = self._state.frozen_s, 0.0
         self._down_since_s: float | None = None
@@ -92,6 +94,7 @@ class Setbacks:
         lost_s = live.put_off_s if live.waits_for_captures else live.unseen_s
         is_at_risk = lost_s > SKEW_S and live.plan.delivery_s + SAFE_MARGIN_S > record.due_s - lost_s
         if live.held_up_by and is_at_risk:
+            self.was_admitted_late = True
             self.log("admission_held_up", live.held_up_by, live)
 
     def notice_wait_on_ground(self, live: LiveJob, *, is_on_ground: bool) -> bool:

@@ -8,7 +8,8 @@ assumes the earliest time that is possible:
 - No try can succeed while there is no leader. So a span that reaches into such a period extends to before it.
 - A leader's end loses the tries that it had not decided. So such a period counts from the earliest of those.
 - If no control site or product site had a fault in that span, no try was lost.
-- A fleet opens when it first has a leader. Its first start is no fault.
+- A fleet opens when it first has a leader. Its first start is no fault, unless a site restarts, is paused or is cut
+  off meanwhile. A site that knows of that tells the others.
 
 The estimate changes no deadline. If the first plan's margin before the deadline does not cover the estimated time, the
 job is logged as held up at admission.

@@ -22,6 +22,8 @@ from overfly.model.ports import Host
 # The heartbeat interval and timeout depend on computers and networks, so they are in seconds of wall time.
 BEAT_WALL_S = 0.25
 SILENT_WALL_S = 1.0
+FIRST_BEAT_WALL_S = 3.0
+"""Two sites that have both been up for this long, and have yet to hear each other, are cut off."""
 FAR_BEHIND_WALL_S = 20.0
 """A heartbeat that seems this old when it comes shows that two clocks differ, unless it has waited out a pause."""
 
@@ -58,7 +60,7 @@ class Membership:
         """When this station last woke from a pause."""
         self.first_tries = FirstTries(host, fleet, self.hears)
         self.is_founding = False
-        """Whether this is the first start of a new fleet, which only the driver can know."""
+        """Whether this is the first start of a new fleet, and nothing has disturbed it. Only the driver can set it."""
         self.unread: Callable[[], Unread] = Unread
         """A driver that queues reports tells through this how far behind it is."""
 
@@ -71,8 +73,9 @@ class Membership:
         is_known_site = beat.station in self._boot_s and beat.station in self._sites
         if is_known_site and not self.hears(beat.station):
             self.missed(beat.station)
-        if is_known_site and beat.boot_s > self._boot_s[beat.station]:
+        if self.is_founding and beat.station in self._sites and self._shows_a_fault(beat):
             self.is_founding = False
+            self.first_tries.trouble(beat.station)
         if beat.boot_s > self._boot_s.get(beat.station, math.inf if self.is_founding else 0):
             self.first_tries.trouble(beat.station, now_s if beat.station in self._boot_s else beat.boot_s)
         self._heard_s.pop(beat.station, None)
@@ -86,6 +89,15 @@ class Membership:
                 undecided_s = self.lead.undecided_s if self.lead else math.inf
                 self.first_tries.leaderless(max(0.0, min(self._led_s, undecided_s)))
             self.lead, self._led_s = beat, now_s
+
+    def _shows_a_fault(self, beat: Heartbeat) -> bool:
+        """Return whether a site's heartbeat shows more than a first start: a restart, a pause or a partition."""
+        if beat.is_past_founding:
+            return True
+        if beat.station in self._boot_s:
+            return beat.boot_s > self._boot_s[beat.station] or not self.hears(beat.station)
+        unheard_s = self._host.now() - self._host.frozen_s - max(beat.boot_s, self._started_s)
+        return unheard_s > FIRST_BEAT_WALL_S * self._host.speed
 
     def _is_one_way(self, beat: Heartbeat) -> bool:
         """Note a heartbeat's arrival, and return whether its sender has for a while not heard this station.

@@ -81,6 +81,8 @@ class Heartbeat(_Message, frozen=True):
     """When the earliest submission began whose client may still be trying, so that the leader's successor knows."""
     lags: bool = False
     """Whether the sender has lately run so late that it may have lost slots on its line or its processors."""
+    is_past_founding: bool = False
+    """Whether the sender knows that this is no undisturbed first start of a new fleet: see `first_try.py`."""
 
 
 class BookedPasses(_Message, frozen=True):

@@ -29,7 +29,10 @@ _JOINING = "joining"
 _OUTDATED = "outdated"
 """The name of an empty marker file in a copy that was kept in place of a damaged one, which may have been newer."""
 _NEW = "new"
-"""The name of an empty marker file beside the copies, from a new host's first start until its site first serves."""
+"""The name of a marker file beside the copies, from a new host's first start until its site first serves.
+
+It is empty until the site itself has started.
+"""
 
 
 class Copy:
@@ -146,7 +149,7 @@ class Copies:
 
     @property
     def is_new(self) -> bool:
-        return is_marked_new(self._folder)
+        return (self._folder / _NEW).exists()
 
     def note_serving(self) -> None:
         """Note that this site has served, so that it never again takes the fleet for a new one."""
@@ -248,9 +251,15 @@ def mark_new(folder: Path) -> None:
     write_durably(folder / _NEW, b"")
 
 
-def is_marked_new(folder: Path) -> bool:
-    """Return whether the site whose copies go into `folder` is of a new fleet, and has yet to serve."""
-    return (folder / _NEW).exists()
+def note_first_start(folder: Path) -> bool:
+    """Return whether the site whose copies go into `folder` is of a new fleet and has never started. Now it has."""
+    try:
+        if (folder / _NEW).read_bytes():
+            return False
+        write_durably(folder / _NEW, b"started")
+    except OSError:
+        return False
+    return True
 
 
 def unmark_new(folder: Path) -> None:

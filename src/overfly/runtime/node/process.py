@@ -27,7 +27,7 @@ from overfly.model.errors import Unavailable
 from overfly.planning.moves import Proposer
 from overfly.processes.forks import fork
 from overfly.runtime.clock import hold_sigcont
-from overfly.runtime.etcd.copies import RECORDS_FOLDER, is_marked_new
+from overfly.runtime.etcd.copies import RECORDS_FOLDER, note_first_start
 from overfly.runtime.etcd.links import make_socket_folder
 from overfly.runtime.layout import Deployment
 from overfly.runtime.node.inbox import Inbox
@@ -78,7 +78,7 @@ class NodeProcess:
             raise_priority()
             fork_server = start_fork_server(planner)
             # Only a cluster marks its sites as new. On one host the clock waits for them, so any delay is a fault.
-            is_new = is_marked_new(self._deployment.folders.node(self._name) / RECORDS_FOLDER)
+            is_new = note_first_start(self._deployment.folders.node(self._name) / RECORDS_FOLDER)
             uvloop.run(self._as_site(fork_server, *self._fork_api_process(founding), is_new=is_new))
         elif self._fleet.is_station(self._name):
             uvloop.run(self._as_station())

@@ -57,7 +57,8 @@ class _Case:
     id: str = field(init=False)
     failures: Counter[str] = field(default_factory=Counter)
     signs: list[_Sign] = field(default_factory=list)
-    jobs: dict[str, None] = field(default_factory=dict)
+    jobs: dict[str, _Sign] = field(default_factory=dict)
+    """The jobs that it has set back, each with the latest sign of that."""
     logged_jobs: int = 0
     """How many of `jobs` earlier events have named. Each event names only the jobs that are new."""
     is_new: bool = True
@@ -83,7 +84,7 @@ class _Case:
         self.failures[sign.failure.kind] += 1
         if self.failures[sign.failure.kind] <= EVIDENCE_PER_KIND:
             self.signs.append(sign)
-        self.jobs.update(dict.fromkeys(sign.jobs))
+        self.jobs.update(dict.fromkeys(sign.jobs, sign))
 
     def take_over(self, other: "_Case") -> None:
         failures = self.failures + other.failures
@@ -134,7 +135,9 @@ class IncidentLog:
         `heard_s` is when it was last heard from, before the news that has changed that belief.
         """
         state = self._state
-        case = next((case for case in reversed(self._of.get(node, ())) if case.kind == OUTAGE), None)
+        # Outages are not always found in the order in which they happened.
+        outages = (case for case in reversed(self._of.get(node, ())) if case.kind == OUTAGE)
+        case = max(outages, key=lambda case: case.until_s, default=None)
         outage, is_station = state.detector.latest_outage(node), state.fleet.is_station(node)
         if (since_s := state.down().get(node)) is not None:
             if case is None or not case.spans(since_s, math.inf):
@@ -151,6 +154,9 @@ class IncidentLog:
             self._set(case, "restarted" if has_restarted else "over", outage.until_s)
         elif case and case.state == "open":
             self._set(case, "over" if is_station else "withdrawn", self._host.now())
+            if case.state == "withdrawn":  # Its evidence must have had another cause.
+                signs = dict.fromkeys((*case.signs, *case.jobs.values()))
+                self._unexplained += (sign for sign in signs if not any(self._explaining(sign)))
 
     def alarm(
         self, kind: str, about: Iterable[str], jobs: Iterable[str], witness: str, noticed_s: float
@@ -271,6 +277,7 @@ class IncidentLog:
         for case in list(self._of[outage.about[0]]):
             if case.kind in (LOST_CONTACT, UNEXPLAINED) and outage.explains(case.signs[0]):
                 outage.take_over(case)
+                self._unlogged[outage] = None
                 self._set(case, "withdrawn", case.until_s)
         waiting, self._unexplained = self._unexplained, []
         for sign in waiting:

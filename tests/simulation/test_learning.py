@@ -4,6 +4,9 @@ from pathlib import Path
 
 import pytest
 
+from overfly.ground.leader.learning import Learning
+from overfly.ground.records.schema import LEARNED
+from overfly.model.fleet_file import load_fleet
 from overfly.model.performance import Comparison
 from overfly.model.variation import Variation
 from tests.simulation.stage import SUBMITTED_S, Stage, chain
@@ -53,3 +56,21 @@ def test_the_nine_in_ten_time_closes_in_on_the_plan_where_nothing_goes_wrong(tmp
     first, last = stage.record("a"), stage.record("z")
     assert first.likely_by_s > first.expected_s + 120
     assert last.expected_s < last.likely_by_s < last.expected_s + 30
+
+
+@pytest.mark.parametrize("is_corrected", [False, True])
+def test_what_was_learned_is_not_applied_to_a_figure_that_has_since_been_corrected(
+    tmp_path: Path, is_corrected: bool
+) -> None:
+    stage = Stage(tmp_path, chain(), variation=SLOW)
+    stage.until("delivered")
+    stage.run(stage.ground_control.state.fleet.policy.learning.save_gap_s + 5)
+    leader, path = stage.ground_control, tmp_path / "fleet.toml"
+    path.write_text(
+        path.read_text().replace("mb_per_s = 12", "mb_per_s = 8" if is_corrected else "mb_per_s = 12")
+    )
+    leader.state.fleet = load_fleet(path)
+    successor = Learning(stage.world.machines[stage.leader()], leader.state, leader.writer)
+    successor.recover(stage.world.cluster.get(LEARNED))
+    cost, time = leader.state.fleet.ops["cloud_mask"], leader.state.performance.step_time["cloud_mask"]
+    assert cost.mb_per_s / time.booked == pytest.approx(8)

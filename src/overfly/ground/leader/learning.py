@@ -26,6 +26,8 @@ class _Saved(Struct):
     estimator: PerformanceEstimator
     slips: Slips
     drifted: list[str]
+    declared: dict[str, float] = {}
+    """The figures of the fleet file to which the estimator's factors apply."""
 
 
 class Learning:
@@ -40,10 +42,12 @@ class Learning:
         """The keys of the figures whose alarm is raised."""
 
     def recover(self, entry: Entry | None) -> None:
-        """Begin with what the last leader had learned, which is in `entry`."""
+        """Begin with what the last leader had learned, which is in `entry`, unless a figure has been changed since."""
         if entry:
             saved = msgpack.decode(entry.value, type=_Saved)
             self._estimator, self._state.slips, self._drifted = saved.estimator, saved.slips, saved.drifted
+            if any(saved.declared.get(key, figure) != figure for key, figure in self._declared().items()):
+                self._estimator = PerformanceEstimator()
         if not self._estimator.is_within(2 * MOST_FACTOR):  # An earlier version took any number.
             self._estimator = PerformanceEstimator()
         self._state.performance = self._estimator.performance(self._state.fleet)
@@ -82,11 +86,14 @@ class Learning:
         )
 
     def _encoded(self) -> bytes:
-        return encode(_Saved(self._estimator, self._state.slips, self._drifted))
+        return encode(_Saved(self._estimator, self._state.slips, self._drifted, self._declared()))
+
+    def _declared(self) -> dict[str, float]:
+        return {key: declared for key, declared, *_ in self._figures()}
 
     def _figures(self) -> Iterator[tuple[str, float, float, Factor]]:
         """Yield each figure's key, its declared and its observed value, and the factor that relates them."""
-        fleet, performance = self._state.fleet, self._state.performance
+        fleet, performance = self._state.fleet, self._estimator.performance(self._state.fleet)
         for op, cost in fleet.ops.items():
             time, size = performance.step_time[op], performance.output_size[op]
             yield f"op.{op}.mb_per_s", cost.mb_per_s, cost.mb_per_s / time.mean, time

@@ -1,0 +1,13 @@
+# What had been learned was applied to a corrected figure
+
+**How it showed.** By reading `leader/learning.py`, and then in a test. Steps ran at 8 MB/s where the fleet file said 12. With the file corrected to 8,
+as `overfly cluster update` allows, the next leader booked them at 5.3 MB/s, and showed that as observed. It would refuse jobs that fit, until some
+hundreds of measurements had outweighed the old ones.
+
+**Cause.** The estimates are ratios to the declared figures, and were saved without those.
+
+**Fix.** The figures are saved with them. A leader that finds any changed learns everything again, since an op with few measurements borrows the others'.
+
+**Test.** `test_what_was_learned_is_not_applied_to_a_figure_that_has_since_been_corrected`.
+
+**Cost.** One more field in that record, with a default. After such a change, the first jobs have no margins.

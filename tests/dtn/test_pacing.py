@@ -197,17 +197,33 @@ def test_a_data_bundle_that_is_a_little_late_does_not_make_another_job_miss_its_
     assert [sequence for _, sequence in command(link)] == order
 
 
-@pytest.mark.xfail(
-    reason="a piece that was pushed back gives way in its turn, and nothing names it", strict=True
-)
+def held_up(bundle: DataBundle) -> DataBundle:
+    return replace(bundle, source_route=replace(bundle.source_route, is_held_up=True))
+
+
 def test_a_data_bundle_that_is_a_little_late_costs_no_contact_to_jobs_whose_pieces_come_one_by_one() -> None:
     link = pacer(end_s=134)
-    link.offer_data_bundle(data_bundle(1, slot=(100, 110)), 107)
+    link.offer_data_bundle(held_up(data_bundle(1, slot=(100, 110))), 107)
     link.offer_data_bundle(of_another_job(data_bundle(2, slot=(110, 120))), 108)
     drain(link, 119)
     link.offer_data_bundle(of_another_job(data_bundle(3, slot=(120, 130)), "third"), 119)
     drain(link)
     assert {bundle.sequence for bundle in link.unsent()} <= {1}
+
+
+@pytest.mark.parametrize(("offered_s", "is_held_up"), [(99, False), (103, True)])
+def test_a_piece_is_held_up_until_it_is_back_in_its_slots(offered_s: float, is_held_up: bool) -> None:
+    link = pacer()
+    link.offer_data_bundle(held_up(data_bundle(slot=(100, 110))), offered_s)
+    assert [bundle.source_route.is_held_up for _, bundle in drain(link)] == [is_held_up]
+
+
+def test_a_slow_contact_or_a_pause_holds_a_piece_up_and_jitter_does_not() -> None:
+    links = slow_pacer()[0], pacer(), pacer()
+    for link in links:
+        link.offer_data_bundle(data_bundle(slot=(100, 110)), 103)
+    links[1].delay(2, now_s=106)
+    assert [drain(link)[0][1].source_route.is_held_up for link in links] == [True, True, False]
 
 
 def test_a_slow_contact_reads_nothing_into_a_control_bundle_that_is_no_command() -> None:

@@ -22,7 +22,7 @@ def job(key: str, masked_s: float, *, sent_s: float = 900, allowance_s: float = 
     return replace(told, transfers=(send,), allowance_s=allowance_s)
 
 
-def with_late_input(b: Bench, told: Command, at_s: float) -> list[str]:
+def with_late_input(b: Bench, told: Command, at_s: float, *, is_held_up: bool = False) -> list[str]:
     """Give the satellite only the mask of `told`, and bring its input at `at_s`."""
     b.is_told(replace(told, tasks=told.tasks[1:]))
     transcript = b.until(at_s)
@@ -30,7 +30,7 @@ def with_late_input(b: Bench, told: Command, at_s: float) -> list[str]:
     maker.is_told(replace(told, tasks=told.tasks[:1]))
     maker.until(at_s)
     for held in maker.core.store.of_job(told.job):
-        route = SourceRoute(A, B, (TO_B,), at_s, 1)
+        route = SourceRoute(A, B, (TO_B,), at_s, 1, is_held_up=is_held_up)
         b.core.receive(A, DataBundle(held.piece, route, maker.core.store.read(held), 1))
     return transcript
 
@@ -76,6 +76,43 @@ def test_a_step_whose_input_is_late_pushes_another_jobs_step_only_if_that_can_wa
     b.is_told(other)
     with_late_input(b, job("late", 200, allowance_s=allowance_s), 225)
     assert masks_end_s(b) == ends_s
+
+
+@pytest.mark.parametrize(
+    ("is_held_up", "late_s", "ends_s"),
+    [
+        (False, 7, {"late": 237, "other": 267}),
+        (True, 7, {"other": 261, "late": 291}),
+        (True, 0.5, {"late": 230.5, "other": 261}),
+    ],
+    ids=["jitter", "held up", "held up but harmless"],
+)
+def test_a_step_that_is_a_little_late_for_a_cause_pushes_no_other_job_back(
+    is_held_up: bool, late_s: float, ends_s: dict[str, float]
+) -> None:
+    b = Bench()
+    b.is_told(job("other", 231, sent_s=262))
+    with_late_input(b, job("late", 200), 200 + late_s, is_held_up=is_held_up)
+    assert masks_end_s(b) == ends_s
+
+
+def test_a_step_that_is_out_of_turn_does_not_push_another_job_back_by_a_few_seconds() -> None:
+    b = Bench()
+    b.is_told(job("other", 245, sent_s=276))
+    with_late_input(b, job("late", 200), 222)
+    assert masks_end_s(b) == {"other": 275, "late": 305}
+
+
+@pytest.mark.parametrize(("sent_s", "is_held_up"), [(231, True), (900, False)])
+def test_the_output_of_a_slow_step_is_held_up_if_it_is_late_for_its_slot(
+    sent_s: float, is_held_up: bool
+) -> None:
+    b = Bench(variation=SLOW)
+    b.is_told(job("a", 200, sent_s=sent_s))
+    routes = []
+    b.core.custody.send = lambda pieces: routes.extend(route for _, route in pieces)
+    b.until(250)
+    assert [route.is_held_up for route in routes] == [is_held_up]
 
 
 def test_a_step_that_lacks_its_input_is_reported_as_behind_until_its_allowance_has_run_out() -> None:

@@ -63,6 +63,10 @@ class CustodyOwner(Protocol):
     def arrived(self, held: Held) -> None:
         """Handle a piece that now stays at this node, because its route ends here or this node must keep a copy."""
 
+    def held_up(self, job: str) -> None:
+        """Handle a job whose piece is just arriving late, for a cause."""
+        return
+
     def needs(self, piece: Piece) -> bool:
         """Return whether a command has this node read or send `piece`, so that it keeps it even as a relay."""
         return False
@@ -291,6 +295,8 @@ class Custody:
         elif is_new:
             self.spare_storage.add(held)
         if onward is None:
+            if source_route.is_held_up or (source_route.detours and not source_route.spare):
+                self._owner.held_up(piece.output.job)
             self._owner.arrived(held)
         else:
             self.keep_if_needed(held)

@@ -43,6 +43,9 @@ class ContactWatch:
         """Whether the contact is below its rate or carries an oversize piece, so that its slots may be too short."""
         return self._is_slow or self._oversize is not None
 
+    def has_named(self, job: str) -> bool:
+        return job in self._named
+
     def offered(self, bundle: DataBundle) -> None:
         if bundle.piece.is_oversize:
             self._oversize = bundle.piece.output

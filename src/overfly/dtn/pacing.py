@@ -8,6 +8,8 @@ has had its airtime.
 - A data bundle that has no slot, or has missed it, gets only idle time. If it would delay one that has a slot, it is
   preempted and starts again later.
 - One that is only a little late keeps its slot, unless it would make another job's piece miss a contact of its route.
+  That absorbs jitter. A piece that something has *held up* may not even make another job's late, since that one could
+  lose a contact for it later, and nothing would name its job.
 - But if the contact is below its rate, or a piece is oversize, slots are too short. Bundles then keep the booked order
   however late they are, and one that is nearly across is not preempted.
 - Of two data bundles in one slot, the one that was booked later has it. Ground control never books a slot twice, so it
@@ -21,6 +23,8 @@ import math
 from collections import deque
 from collections.abc import Callable
 from itertools import pairwise
+
+from msgspec.structs import replace
 
 from overfly.dtn.hold_ups import ContactWatch, Log
 from overfly.model.bundles import Bundle, ControlBundle, CustodySignal, DataBundle
@@ -66,6 +70,7 @@ class Pacer:
         """The sequence numbers of the data bundles whose slots have gone to later bookings, or that have given way."""
         self._on_air: _Queued | None = None
         self._ends_s = math.inf
+        self._woke_s = -math.inf
 
     def offer_control(self, bundle: ControlBundle | CustodySignal, size_bytes: int, now_s: float) -> None:
         airtime_s = size_bytes / self._control_bytes_per_s
@@ -104,6 +109,7 @@ class Pacer:
 
         The data bundle being sent resumes, unless it has now missed its slot and one with a slot is waiting.
         """
+        self._woke_s = now_s
         self._control_free_s += frozen_s
         later = ((leaves_s + frozen_s, bundle) for leaves_s, bundle in self._control)
         self._control = deque((s if s <= self._closes_s else math.inf, bundle) for s, bundle in later)
@@ -137,8 +143,8 @@ class Pacer:
             done.append(self._control.popleft()[1])
         while self._on_air is not None and self._ends_s <= now_s:
             if not (data_bundle := self._on_air[-1]).is_deleted:
-                done.append(data_bundle)
                 self._watch.ends(data_bundle, self._on_air[2], self._ends_s)
+                done.append(self._as_it_crosses(data_bundle))
             self._start_next(self._ends_s)
         return done
 
@@ -152,6 +158,20 @@ class Pacer:
     def unsent(self) -> list[ControlBundle | DataBundle]:
         control_bundles = [bundle for _, bundle in self._control if isinstance(bundle, ControlBundle)]
         return [*control_bundles, *(data_bundle for *_, data_bundle in self._queued()), *self._too_long]
+
+    def _is_held_up(self, data_bundle: DataBundle) -> bool:
+        """Return whether the piece is late for a cause, if it is late: one before this contact, its rate, or a pause."""
+        route = data_bundle.source_route
+        is_named = self._watch.has_named(data_bundle.piece.output.job)
+        return route.is_held_up or is_named or self._woke_s > route.route[0].start_s
+
+    def _as_it_crosses(self, data_bundle: DataBundle) -> DataBundle:
+        """Return the data bundle that has just had its airtime, with word of whether it is now held up."""
+        route = data_bundle.source_route
+        is_held_up = self._ends_s > route.route[0].end_s and self._is_held_up(data_bundle)
+        if is_held_up == route.is_held_up:
+            return data_bundle
+        return replace(data_bundle, source_route=replace(route, is_held_up=is_held_up))
 
     def _slot_s(self, data_bundle: DataBundle, ends_s: float) -> float:
         """Return the start of the bundle's reserved slot, which is its priority in the queue.
@@ -207,7 +227,7 @@ class Pacer:
                 return
 
     def _giving_way(self, queued: _Queued, ends_s: float) -> _Queued:
-        """Return `queued`, or the same without its slot if ending so late would cost another job's piece a contact.
+        """Return `queued`, or the same without its slot if ending so late would harm another job's piece.
 
         Nothing would name that job, unless this contact is itself to blame.
         """
@@ -221,7 +241,9 @@ class Pacer:
             is_pushed_out = self._misses_a_contact(other, ends_s) and not self._misses_a_contact(
                 other, ends_s - self._airtime_s(late)
             )
-            if is_pushed_out and other.piece.output.job != late.piece.output.job:
+            is_made_late = ends_s > other.source_route.route[0].end_s and not self._is_held_up(other)
+            is_harmed = is_pushed_out or (is_made_late and self._is_held_up(late))
+            if is_harmed and other.piece.output.job != late.piece.output.job:
                 self._withdrawn.add(sequence)
                 return math.inf, *queued[1:]
         return queued

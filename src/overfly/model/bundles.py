@@ -50,6 +50,8 @@ class SourceRoute(Struct, frozen=True, array_like=True):
     avoid: tuple[str, ...] = ()
     spare: bool = False
     """Whether the piece is a spare copy. Spares are not planned, so their destination has no storage reserved."""
+    is_held_up: bool = False
+    """Whether the piece is behind its slots for a cause, and not merely by the jitter of its hosts."""
 
 
 class DataBundle(Struct, frozen=True):

@@ -39,6 +39,11 @@ class Assignment:
     errors: list[StepError] = field(default_factory=list)
     set_back: bool = False
     """Whether any of the job's work on this satellite has ever deviated from the plan."""
+    held_up_s: float = -math.inf
+    """When a command last came, or a piece or a step's output that was late for a cause.
+
+    A slot that began before then was missed for a cause, and not merely by the jitter of a host.
+    """
     cloudy: dict[Output, float] = field(default_factory=dict)
     """The captures that the mask has found too cloudy here, and their cloud in per cent."""
 

@@ -4,6 +4,9 @@ A task is *in turn* if it starts in its slot, or if it was due in time and has o
 step that takes longer than was booked is not cut short. It pushes the later steps back, and their jobs are logged.
 A step that a pause has suspended is no longer in turn, since the later steps may have been booked after that pause.
 
+A slot may be begun a few seconds late, which absorbs jitter. But a task that is late for a cause, such as a late input,
+may not pass even those seconds on, since they could cost another job a contact, and nothing would name that job.
+
 Any other task runs only where it harms no other job, and is interrupted if a new command shows that it would. So a job
 in trouble takes nothing from a job that is on plan. In an exact world that leaves it the gaps between slots, and no
 task starts early unless a repair has postponed it. Where steps and links vary, a command has an *allowance*. Its steps
@@ -31,10 +34,17 @@ class Execution(Countdown):
         self.step: StepRun | None = None
         """The computer's side of a processing step, which may end before or after `end_s`. A capture has none."""
         self.is_in_turn = False
+        self.is_held_up = False
+        """Whether it began late for a cause that has named no other job here, such as an input that came late."""
         self.needs_a_slot = False
         """Whether it could not start, as the battery has no energy for it outside a slot."""
         self.held_up: set[str] = set()
         """The jobs that this step has been reported to hold up, by taking longer than was booked."""
+
+    @property
+    def may_push(self) -> bool:
+        """Whether the tasks of other jobs must wait for this one, whatever that costs them."""
+        return self.is_in_turn and not self.is_held_up
 
 
 class BookedOrder:
@@ -78,7 +88,7 @@ class BookedOrder:
         if running is None or running.task.output.job == task.output.job or not self.is_in_turn(task):
             return False
         is_ahead = running.start_s < running.task.start_s <= task.start_s and self.allowance_s(running.task)
-        if (running.is_in_turn or is_ahead) and not running.stalled and self._has_slot(running.task):
+        if (running.may_push or is_ahead) and not running.stalled and self._has_slot(running.task):
             return False
         return self.harms(running.task, running.end_s)
 
@@ -95,11 +105,11 @@ class BookedOrder:
                 break
             if is_early:
                 if now_s <= other.start_s + ON_TIME_S + self.allowance_s(other):
-                    return free_s > other.start_s + ON_TIME_S
+                    return free_s > other.start_s
             elif other.output.job != task.output.job and self._keeps_its_place(other):
                 slot_s = other.end_s - other.start_s
                 latest_s = min(other.start_s + self.allowance_s(other), self.needed_s(other) - slot_s)
-                if free_s > max(latest_s, other.start_s + ON_TIME_S):
+                if free_s > max(latest_s, other.start_s):
                     return True
                 free_s, unharmed_s = free_s + slot_s, max(unharmed_s, other.start_s) + slot_s
         return False

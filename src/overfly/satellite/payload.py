@@ -64,6 +64,12 @@ class Owner(Protocol):
     def report_lateness(self, job: str) -> None:
         """Tell ground control that the job is behind its plan here, although nothing has failed."""
 
+    def held_up(self, job: str) -> None:
+        """Note that one of the job's tasks is just ending late, for a cause."""
+
+    def is_held_up(self, job: str, slot_s: float) -> bool:
+        """Return whether the job has missed the start of its slot at `slot_s` for a cause, and not merely by jitter."""
+
     def has_spare_room(self, size_mb: float) -> bool:
         """Return whether the share of the store that no plan reserves has `size_mb` free."""
 
@@ -158,6 +164,12 @@ class Camera:
 
     def behind(self, job: str) -> None:
         """Do nothing. A capture is never behind: it is in its slot, or overdue."""
+
+    def held_up(self, task: Task) -> None:
+        self._owner.held_up(task.output.job)
+
+    def is_held_up(self, task: Task) -> bool:
+        return self._owner.is_held_up(task.output.job, task.start_s)
 
     def overdue(self, task: Task) -> None:
         self._owner.drop(task, "missed_access_window")
@@ -274,6 +286,12 @@ class Processor:
 
     def behind(self, job: str) -> None:
         self._owner.report_lateness(job)
+
+    def held_up(self, task: Task) -> None:
+        self._owner.held_up(task.output.job)
+
+    def is_held_up(self, task: Task) -> bool:
+        return self._owner.is_held_up(task.output.job, task.start_s)
 
     def overdue(self, task: Task) -> None:
         self._owner.report_setback(task.output.job)

@@ -40,6 +40,12 @@ class Work(Protocol):
     def behind(self, job: str) -> None:
         """Handle a job whose step has lost its turn or will miss a transfer, although nothing here has failed."""
 
+    def held_up(self, task: Task) -> None:
+        """Handle a task that is just ending late, for a cause."""
+
+    def is_held_up(self, task: Task) -> bool:
+        """Return whether the task has missed its start for a cause, and not merely by the jitter of a host."""
+
     def overdue(self, task: Task) -> None:
         """Handle a task that has missed its reserved slot, or that runs outside it."""
 
@@ -158,7 +164,9 @@ class Unit:
         execution.is_in_turn = self._order.is_in_turn(task)
         self._order.queued.discard(output)
         is_early = now_s < task.start_s and output not in self._postponed
-        if not execution.is_in_turn and self._order.harms(task, execution.end_s, is_early=is_early):
+        # The jobs that wait behind a slow step are named, and so may be pushed back.
+        execution.is_held_up = now_s > task.start_s and self._slow is None and self._work.is_held_up(task)
+        if not execution.may_push and self._order.harms(task, execution.end_s, is_early=is_early):
             return False
         if (is_early and not self._work.may_start_early(task)) or not (
             finish := self._work.prepare(execution)
@@ -271,6 +279,8 @@ class Unit:
             if self.running is not execution:
                 return
             self._order.running = None
+            if self._slow or execution.stalled or not execution.may_push:
+                self._work.held_up(execution.task)
             if step is None or step.plug_in is None or step.plug_in.done:
                 finish()
             else:

@@ -133,6 +133,7 @@ class Worker(Agent):
             return
         self.host.log("ordered", job=command.job, revision=command.revision, **assignment.news_in(command))
         assignment.follow(command)
+        self.held_up(command.job)
         self.custody.suspect(command.blamed)
         assignment.dropped.update(task.output for task in command.tasks if task.issued_s < self.boot_s)
         assignment.expect(s for s in command.transfers if s.issued_s >= self.boot_s)
@@ -395,7 +396,15 @@ class Worker(Agent):
 
     def _source_route(self, transfer: Transfer) -> SourceRoute:
         destination = self.fleet.address(transfer.destination)
-        return SourceRoute(self.host.name, destination, transfer.route, transfer.needed_s, transfer.issued_s)
+        times_s = transfer.needed_s, transfer.issued_s
+        is_held_up = self.is_held_up(transfer.output.job, transfer.route[0].start_s)
+        return SourceRoute(self.host.name, destination, transfer.route, *times_s, is_held_up=is_held_up)
+
+    def held_up(self, job: str) -> None:
+        self._assignment(job).held_up_s = self.host.now()
+
+    def is_held_up(self, job: str, slot_s: float) -> bool:
+        return job in self._assignments and self._assignments[job].held_up_s > slot_s
 
     def wants(self, job: str) -> bool:
         return job not in self._ended_s

@@ -47,7 +47,6 @@ def test_a_slow_contact_names_no_job_for_the_second_copy_of_a_command(tmp_path: 
     stage.keeps_every_promise()
 
 
-@pytest.mark.xfail(reason="a sender cannot know that the second copy has come", strict=False)
 def test_a_slow_contact_names_no_job_whose_command_has_come_another_way(tmp_path: Path) -> None:
     rng = Random(34)
     slowest, jobs = rng.choice((0.02, 0.1, 0.3, 0.8)), []

@@ -4,10 +4,12 @@ A command is a whole state and not a change, so sending it twice does no harm. A
 nothing but another copy of the command.
 
 The commands of a plan that begins hours ahead are held back until its `uplink_s`.
+
+A command with relays is sent twice. The second copy does not arrive before the first can have left the ground, so a
+station whose slow uplink delays the first knows that the job is still waiting for it.
 """
 
 import math
-from collections.abc import Iterable
 
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.jobs.actions import Action, SendToSatellite
@@ -26,6 +28,8 @@ class Commands:
         self._held: dict[str, CommandRoute | None] = {}
         """The satellites whose commands are held back until `_uplink_s`, each with the route that is reserved then."""
         self._uplink_s = 0.0
+        self._to_copy: dict[str, CommandRoute] = {}
+        """The satellites whose second copies wait for the pass that is to take the first, each with the first's route."""
 
     def issue(self, live: LiveJob, expires_s: float, *, use_reserved_routes: bool) -> None:
         """Send a command to each satellite whose part of the plan has changed.
@@ -48,6 +52,7 @@ class Commands:
             ):
                 continue
             self.latest[node], way = new, plan.command_routes.get(node)
+            self._to_copy.pop(node, None)
             if self._state.now_s < plan.uplink_s:
                 self._held[node], self._uplink_s = way or self._held.get(node), plan.uplink_s
             else:
@@ -58,6 +63,7 @@ class Commands:
         """Note that a satellite has reported having the command of this revision."""
         if satellite in self.latest and revision >= self.latest[satellite].revision:
             self._awaited.pop(satellite, None)
+            self._to_copy.pop(satellite, None)
 
     def node_changed(self, node: str) -> None:
         """Mark for immediate resending the unconfirmed commands that are for `node`, or that were routed through it."""
@@ -67,6 +73,7 @@ class Commands:
 
     def next_due_s(self) -> float:
         due_s = min((awaited.answer_due_s for awaited in self._awaited.values()), default=math.inf)
+        due_s = min([due_s, *(first.route[0].opens_s for first in self._to_copy.values())])
         return min(due_s, self._uplink_s) if self._held else due_s
 
     def send_due(self) -> None:
@@ -79,27 +86,33 @@ class Commands:
                     way and not is_late and avoid.isdisjoint((way.station, *(hop.to for hop in way.route)))
                 )
                 self._send_first(satellite, way if is_open else self._router.route(satellite))
+        for satellite, first in list(self._to_copy.items()):
+            if first.route[0].opens_s <= self._state.now_s:
+                self._send_second(satellite, self._to_copy.pop(satellite))
         for satellite, awaited in self._awaited.items():
             if awaited.answer_due_s <= self._state.now_s:
                 self._send_command(satellite, None)
 
     def send(
-        self,
-        satellite: str,
-        telecommand: Telecommand,
-        way: CommandRoute | None = None,
-        avoid: Iterable[str] = (),
+        self, satellite: str, telecommand: Telecommand, way: CommandRoute | None = None
     ) -> CommandRoute | None:
         """Send a telecommand once, by the route `way` or else by the quickest. Return the route used, or None."""
-        if way := way or self._router.route(satellite, avoid):
+        if way := way or self._router.route(satellite):
             self._actions.append(SendToSatellite(satellite, telecommand, way))
         return way
 
     def _send_first(self, satellite: str, way: CommandRoute | None) -> None:
         if self._send_command(satellite, way) and way and len(way.route) > 1:
-            # Send a second copy by other relays. A lost command would be noticed too late for its capture.
-            copy = Telecommand(self.latest[satellite], is_unbooked=True)
-            self.send(satellite, copy, avoid=[hop.to for hop in way.route])
+            self._send_second(satellite, way)
+
+    def _send_second(self, satellite: str, first: CommandRoute) -> None:
+        """Send a second copy by other relays. A lost command would be noticed too late for its capture."""
+        if (way := self._router.route(satellite, [hop.to for hop in first.route])) is None:
+            return
+        if max(self._state.now_s, *(hop.opens_s for hop in way.route)) < first.route[0].opens_s:
+            self._to_copy[satellite] = first
+        else:
+            self.send(satellite, Telecommand(self.latest[satellite], is_unbooked=True), way)
 
     def _send_command(self, satellite: str, way: CommandRoute | None) -> bool:
         """Send a satellite its latest command, and expect a confirmation.

@@ -15,10 +15,6 @@ unverified and within a bound. The check takes that as an excuse only while that
 **Tests.** Those of pieces that are a little late in `tests/dtn/test_pacing.py`, `test_a_slow_contact_names_the_job_whose_command_it_has_delayed`, and
 `test_a_slow_contact_excuses_a_job_only_for_a_command_that_it_was_waiting_for`.
 
-**Still open.** A push that does no harm when it is made can do some later: the pushed piece is then the late one, and gives way to a third job's.
-A step that starts up to 10 s late pushes the next in the same way. Giving no grace at all would end this, but on real processes every piece is a little late.
-Pieces would have to say whether their job has been named.
-
 **Cost.** The late piece may now miss the contact itself. Relays look into a control bundle, if only for the log.
 
 **The check was too easy at first.** It took a command for awaited even if a new plan did without that satellite, if it was still held back, or if it was
@@ -27,4 +23,25 @@ for a station, which never logs `ordered`. None of those excuses a job now: `tes
 **A second copy named its job too.** It goes by a route that no plan has reserved, so its delay sets nothing back, and the check rightly rejected the event:
 in most of 60 runs with slow uplinks that varied, and no fault. Such a copy now says what it is, in three more bytes, and is not logged:
 `test_a_slow_contact_names_no_job_for_the_second_copy_of_a_command`.
-In one of 58 such runs the second copy had come before the first was held up, which its sender cannot know. That is still open.
+In one of 58 such runs the second copy had come before the first was held up, which its sender cannot know. That copy had jumped the queue of a
+booked-up uplink, by 275 s. A second copy that would arrive before the first can leave the ground now waits for the first's pass:
+`test_a_slow_contact_names_no_job_whose_command_has_come_another_way`. In those cases it is a later reserve than it was.
+
+## A chain of small pushes
+
+A push that did no harm when it was made could do some later: the pushed piece was then the late one, and gave way to a third job's.
+A step that started up to 10 s late pushed the next in the same way.
+
+Giving no grace at all would end this, but on real processes every piece is a little late. So the grace is now for jitter only. A piece says whether it is
+*held up*: late for a slow step or contact, a pause, a detour or a late command. That passes from a piece to the step that reads it, and on to its output, and ends
+once they are back in their slots. What is held up makes no other job's piece late, and pushes no other job's step beyond its allowance or its transfer's slot.
+Nor does a step that is early or out of turn, which used to be allowed 10 s. The jobs behind a slow step still wait for it, since they are named.
+
+**Tests.** `test_a_data_bundle_that_is_a_little_late_costs_no_contact_to_jobs_whose_pieces_come_one_by_one`, whose first piece now says that it is held up,
+and the two after it. `test_a_step_that_is_a_little_late_for_a_cause_pushes_no_other_job_back`, and the two after it.
+
+In 60 busy runs of small fleets whose steps vary, with about 2,600 jobs, nine jobs had a piece pushed over 1.5 s out of its slot before any event named them.
+With the fix none had.
+
+**Cost.** One more field in a data bundle's source route. In those runs there were 165 repairs in place of 160, the mean wait stayed at 29.7 minutes, and four
+jobs were late either way.

@@ -10,4 +10,9 @@ present plan, and the repair had replaced that attempt.
 
 **Test.** `test_a_plug_in_that_is_heard_to_have_failed_during_a_repair_still_fails_the_job`.
 
-**Cost.** None. If the word comes only after the repair, the step still runs again, and the job fails by that attempt.
+**If the word came only after the repair,** the step still ran again, for two reasons. `Credence` left out the errors of replaced attempts. It now
+believes one from the node that `LiveJob.replaced` names for that attempt. And the node ran the new attempt as it was told. It now reports the
+same error for it, and runs nothing. The test is `test_a_plug_in_runs_once_though_its_failure_is_heard_only_after_a_repair`.
+
+**Cost.** None. A step still runs twice if the repair gives it to another node, and that starts it before the first one's word has come.
+No node can know better then.

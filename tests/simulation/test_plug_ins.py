@@ -5,6 +5,7 @@ from importlib.metadata import EntryPoint, EntryPoints
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from overfly.imaging import imager, registry
 from overfly.imaging.operations import Operation, mosaic
@@ -14,6 +15,7 @@ from overfly.model.future import Future
 from overfly.model.messages import ON_TIME_S
 from overfly.model.ports import PlugInCall
 from overfly.model.variation import Variation
+from overfly.satellite.worker import Worker
 from overfly.workloads.faults import Kind
 from tests.simulation.stage import Stage, chain, job
 
@@ -153,3 +155,23 @@ def test_a_job_whose_plug_in_hangs_is_seldom_planned_again_and_fails_for_that_re
     assert stage.record("a").reason.startswith("step own: the plug-in for change")
     hung_s = stage.record("a").ended_s - stage.all("failure", kind="overrun")[0]["t"]
     assert len(stage.all("replanned", job="a")) <= math.log2(hung_s / ON_TIME_S)  # Once for each doubling.
+
+
+@pytest.mark.parametrize("is_heard_at_once", [True, False], ids=["right after it", "much later"])
+def test_a_plug_in_runs_once_though_its_failure_is_heard_only_after_a_repair(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_heard_at_once: bool
+) -> None:
+    stage, plug_ins = beside_a_slow_plug_in(tmp_path, monkeypatch, lambda *_: 1 / 0, 0)
+    node = stage.until("failure", kind="operation_failed")["node"]
+    failed = next(task.output for task in stage.plan("a").tasks if task.output.step == "own")
+    report = Worker._report
+    with monkeypatch.context() as unheard:
+        unheard.setattr(Worker, "_report", lambda *a, **more: replace(report(*a, **more), errors=()))
+        stage.until("replanned", job="a")
+        [again] = [task for task in stage.plan("a").tasks if task.output.step == "own"]
+        assert (again.node, again.output == failed) == (node, False)
+        if not is_heard_at_once:
+            stage.run(again.end_s + 60 - stage.now_s)
+    stage.world.machines[node].core.report_setback("a")
+    assert stage.until("failed", job="a")["reason"].startswith("step own: the plug-in for change failed")
+    assert (plug_ins.runs, len(stage.all("failure", kind="operation_failed"))) == (1, 1)

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 from overfly.model.job import unneeded_steps
 from overfly.model.messages import Command, Detour, DetourKey, Holding, StepError
-from overfly.model.plan import Output, Task, Transfer
+from overfly.model.plan import REVISIONS_PER_JOB, Output, Task, Transfer
 
 UNDER_WAY_S = 1200
 """A piece may still be on a detour this long after it was due, with relays that count on its origin's copy."""
@@ -69,6 +69,15 @@ class Assignment:
         self.command = command
         slots_s = [task.start_s for task in command.tasks] + [t.route[0].start_s for t in command.transfers]
         self.begins_s = min(slots_s, default=-math.inf)
+        self._fail_again()
+
+    def _fail_again(self) -> None:
+        """Fail each new attempt at a step that has failed here, without running it. Its plan had no word of that."""
+        why = {(e.output.step, e.output.attempt // REVISIONS_PER_JOB): e.why for e in self.errors}
+        for task in self.to_run() if why else ():
+            if (step := (task.output.step, task.output.attempt // REVISIONS_PER_JOB)) in why:
+                self.errors.append(StepError(task.output, why[step]))
+                self.dropped.add(task.output)
 
     def to_run(self) -> list[Task]:
         return [

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.ground.jobs.controller import State, UnexpectedEvent
+from overfly.ground.jobs.credence import Credence
 from overfly.ground.jobs.events import CancelRequested, NodeChanged, Started, TimerFired
 from overfly.ground.jobs.setbacks import Setbacks
 from overfly.model.messages import Run, StepError
@@ -179,3 +180,14 @@ def test_a_leader_that_has_resigned_does_nothing_more() -> None:
     job = Transcript().start()
     job.state.term.resign()
     assert job.timer_fires() == []
+
+
+def test_a_replaced_attempts_failure_is_believed_only_from_the_node_that_had_it() -> None:
+    job = Transcript().start()
+    job.at(60)
+    job.loses(CAMERA)
+    job.planned(recapture(2, 600))
+    job.saved()
+    credence, errors = Credence(job.state.fleet, job.controller.live), (StepError(PRODUCT, "it raised"),)
+    for node, believed in ((MERGER, errors), (CAMERA, ())):
+        assert credence.of_report(node, job.report(node, errors=errors)[1]).errors == believed

@@ -40,7 +40,7 @@ class Credence:
             saved=tuple(filter(self._is_of_job, report.saved)),
             dropped=tuple(filter(may_run, report.dropped)),
             detours=tuple(d for d in report.detours if self._is_piece(d.output, d.piece)),
-            errors=tuple(e for e in report.errors if e.output in self._tasks and may_run(e.output)),
+            errors=tuple(error for error in report.errors if self._was_given(node, error.output)),
             behind=tuple(run for run in report.behind if may_run(run.output)),
             sending=tuple(s for s in report.sending if self._is_piece(s.output, s.piece)),
             cloudy=tuple(found for found in report.cloudy if has_had_work and self._has_limit(found[0])),
@@ -56,6 +56,15 @@ class Credence:
             and self._is_piece(arrival.output, max((*arrival.pieces, arrival.count - 1)))
         )
         return replace(report, arrivals=tuple(arrivals), spares=self._holdings(report.spares))
+
+    def _was_given(self, node: str, output: Output) -> bool:
+        """Return whether `node` was to run that attempt, by this plan or by one that a repair has replaced."""
+        if task := self._tasks.get(output):
+            return task.node == node
+        return self._is_of_job(output) and any(
+            (old.step, old.attempt, old.node) == (output.step, output.attempt, node)
+            for old in self._live.replaced
+        )
 
     def _holdings(self, holdings: tuple[Holding, ...]) -> tuple[Holding, ...]:
         return tuple(h for h in holdings if self._is_piece(h.output, max(h.pieces, default=0)))

@@ -48,3 +48,20 @@ def test_a_report_that_is_repeated_while_it_waits_is_read_once_and_as_it_is_now(
         assert handled == reports[-2:]
 
     asyncio.run(scenario())
+
+
+def test_one_senders_flood_waits_only_up_to_a_limit(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(inbox, "WAITING_BYTES", 30_000)
+    flood, other = msg.Downlinked(bytes(10_000)), msg.Downlinked(b"")
+
+    async def scenario() -> None:
+        handled: list[msg.Message] = []
+        box = inbox.Inbox(lambda _, encoded: msg.decode(encoded), handled.append, lambda: 0)
+        for _ in range(2):
+            for sender, message in [("troll", flood)] * 10 + [("oregon", other)]:
+                box.hear(sender, msg.encode(message))
+            for _ in range(12):
+                await asyncio.sleep(0)
+        assert handled == [flood, flood, flood, other] * 2
+
+    asyncio.run(scenario())

@@ -36,6 +36,7 @@ class Agent(CustodyOwner):
             self.readable_again,
             self._piece_is_back,
             on_ground=fleet.is_station(host.name),
+            settings=fleet.settings,
         )
         self.custody = Custody(host, fleet, self.links, self.store, self)
         address = GROUND if fleet.is_station(host.name) else host.name

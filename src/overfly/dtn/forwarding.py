@@ -12,6 +12,7 @@ from overfly.dtn.links import Links
 from overfly.model.bundles import ControlBundle
 from overfly.model.plan import Route
 from overfly.model.ports import Host
+from overfly.model.real_sizes import WAITING_BYTES
 
 MAX_DELAY_S = 1200
 """How far past the arrival time of its first route a control bundle expires. It is then no longer rerouted."""
@@ -33,6 +34,7 @@ class Forwarder:
         self._my_address = my_address
         self._deliver = deliver
         self.waiting: list[ControlBundle] = []
+        self._waiting_bytes = 0
 
     def send(self, destination: str, body: bytes) -> bool:
         """Send a message by the earliest route. Return False if the contact plan has none."""
@@ -52,12 +54,13 @@ class Forwarder:
             self._host.transmit(bundle.route[0].to, bundle)
         elif not bundle.route or self._links.is_gone(bundle.route[0]):
             self._reroute(bundle)
-        elif len(self.waiting) < MAX_WAITING:
+        elif len(self.waiting) < MAX_WAITING and self._waiting_bytes < WAITING_BYTES:
             self.waiting.append(bundle)
+            self._waiting_bytes += len(bundle.body)
 
     def review(self, returned: Iterable[ControlBundle] = ()) -> None:
         """Try again to forward the waiting bundles, and those that the radio has returned unsent."""
-        waiting, self.waiting = self.waiting, []
+        waiting, self.waiting, self._waiting_bytes = self.waiting, [], 0
         for bundle in (*waiting, *returned):
             self.forward(bundle)
 

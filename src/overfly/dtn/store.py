@@ -19,11 +19,14 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 import google_crc32c
 from msgspec import Struct, msgpack
 
+from overfly.dtn.rations import Charge, Rations, label_bytes
 from overfly.model.bundles import Piece, SourceRoute
 from overfly.model.errors import Unreadable
+from overfly.model.fleet import Settings
 from overfly.model.messages import Holding, Sighting
 from overfly.model.plan import Output
 from overfly.model.ports import PIECES, SPOOLS, UNCLAIMED, Host, call_next_turn
+from overfly.model.real_sizes import WHOLE_BYTES
 
 
 class Held(Struct, array_like=True, eq=False):
@@ -43,6 +46,8 @@ class Held(Struct, array_like=True, eq=False):
 
     That shows only that the origin had the piece then. It may have been lost while the piece was on its way.
     """
+    charge: Charge | None = None
+    """What the piece really takes, if another node has sent it."""
 
     def seen(self, holder: str, at_s: float) -> None:
         """Note that another node had the piece at `at_s`."""
@@ -69,6 +74,7 @@ _SCRUB_BYTES = 8_000_000
 UNREADABLE_S, UNREADABLE_WALL_S = 1800, 120
 """How long a piece must have been unreadable to be set aside. The longer of the two times applies."""
 _READ_AGAIN_WALL_S, _READ_ASIDE_WALL_S = 0.25, 2.0
+_USUAL = Settings()
 _NO_PIECES: dict[int, Held] = {}
 
 
@@ -120,10 +126,12 @@ class Store:
         on_back: Callable[[Held], None] = lambda _: None,
         *,
         on_ground: bool = False,
+        settings: Settings = _USUAL,
     ) -> None:
         """`on_readable` is called when a piece that could not be read can be again, `on_back` if it was set aside."""
         self._host, self._on_ground = host, on_ground
-        self._disk = host.disk
+        self._disk, self._settings = host.disk, settings
+        self.rations = Rations(host, on_ground=on_ground)
         self._on_corrupt, self._on_readable, self._on_back = on_corrupt, on_readable, on_back
         self._unreadable: set[Held] = set()
         self._aside: dict[tuple[Output, int], Held] = {}
@@ -141,8 +149,10 @@ class Store:
                 self._disk.delete(PIECES, held.key)  # Salvaging the disk has brought back an earlier copy.
             else:
                 self._index(held)
+                self.rations.add(held.charge)
                 self._found.append(held)
             self._serial = max(self._serial, int(held.key))
+        self.rations.load()
         self._log_runs("kept", self._found)
 
     def pieces(self, output: Output) -> dict[int, Held]:
@@ -225,13 +235,17 @@ class Store:
         The piece is kept here unless it has a `source_route` to be forwarded on. `closes_s` is the end of the contact
         that brought it, and sets a deadline for the write. If a new piece misses that deadline, it is discarded and
         None is returned. `relayed_from` is as in `Held`, and is written too, so that it outlasts a restart.
+
+        None is also returned, and nothing is written, if the piece is over its ration: see `rations.py`.
         """
-        host = self._host
+        host, charge = self._host, self._charge_for(piece, len(data), source, source_route)
+        if not self.rations.allows(source, charge):
+            return None
         by_s = host.store_deadline_s(closes_s)
         is_new = (
             piece.index not in self.pieces(piece.output) and (piece.output, piece.index) not in self._aside
         )
-        held = self._put(piece, data, source_route, source, relayed_from)
+        held = self._put(piece, data, source_route, source, relayed_from, charge)
         self._disk.sync()
         if (now_s := host.now()) <= by_s:
             self._log_runs("stored", [held], t=round(now_s, 3), **{"from": source})
@@ -241,6 +255,20 @@ class Store:
             host.log("failure", kind="overrun", about=[host.name], jobs=[piece.output.job])
             return None
         return held
+
+    def _charge_for(self, piece: Piece, size_bytes: int, source: str, onward: SourceRoute | None) -> Charge:
+        """A piece that comes again is queued for the radio again, with its bytes unless its output is large."""
+        held = self.pieces(piece.output).get(piece.index)
+        label, routes = (held.piece, held.source_routes) if held else (piece, [])
+        entry_bytes = label_bytes(label, [*routes, onward] if onward else routes)
+        account = self.rations.account_for(source, piece.output.job, size_bytes + entry_bytes)
+        queued_bytes = (
+            held.charge.queued_bytes if held and held.charge and held.charge.account == account else 0
+        )
+        if onward is not None:
+            queued_bytes += label_bytes(label, [onward]) if held else 0
+            queued_bytes += 0 if self._settings.is_large(label.output_mb) else size_bytes
+        return Charge(account, size_bytes, entry_bytes, queued_bytes)
 
     def add_spools(self, spools: Mapping[str, Piece]) -> None:
         """Store an output that was made here, and whose pieces have been spooled to the disk under these keys."""
@@ -326,7 +354,7 @@ class Store:
         if not is_intact(piece, data):
             return self._release_aside(held)
         self.used_mb -= piece.size_mb
-        self._index(back := Held(held.key, piece, True, []))
+        self._index(back := Held(held.key, piece, True, [], charge=held.charge))
         back.seen_alone()
         self.relabel(back)
         self._disk.sync()
@@ -337,9 +365,13 @@ class Store:
         self._log_runs("released", [held], why="corrupt")
         self._delete(held)
 
-    def read_whole(self, output: Output) -> bytes | None:
-        """Return the output's bytes, or None if a piece is missing or corrupt."""
-        if self.label(output) is None:
+    def received_bytes(self, output: Output) -> int:
+        """Return the real size of the pieces of `output` that other nodes have sent."""
+        return sum(held.charge.data_bytes for held in self.pieces(output).values() if held.charge)
+
+    def read_whole(self, output: Output, most_bytes: float = WHOLE_BYTES) -> bytes | None:
+        """Return the output's bytes, or None if a piece is missing or corrupt, or they are over `most_bytes`."""
+        if self.label(output) is None or self.received_bytes(output) > most_bytes:
             return None
         parts = [self.read(held) for _, held in sorted(self.pieces(output).items())]
         return None if None in parts else b"".join(filter(None, parts))
@@ -374,10 +406,21 @@ class Store:
         self._log_runs("released", aside)
         for held in (*aside, *leaving):  # A good copy takes the place of one that could not be read.
             key = f"{job}/{held.piece.output.attempt}/{held.piece.index}"
-            self._disk.move(PIECES, held.key, UNCLAIMED, key, _encode(held.piece))
+            if not self._is_put_by(key):
+                self._disk.move(PIECES, held.key, UNCLAIMED, key, _encode(held.piece))
+                self.rations.put_by(held.charge)
         self.remove(leaving)
         for held in aside:
             self._delete(self._aside.pop((held.piece.output, held.piece.index)))
+
+    def _is_put_by(self, key: str) -> bool:
+        """Return whether a good piece has been put by under `key`. One that comes later may be made up."""
+        if (label := self._disk.label(UNCLAIMED, key)) is None:
+            return False
+        try:
+            return is_intact(msgpack.decode(label, type=Piece), self._disk.get(UNCLAIMED, key) or b"")
+        except Unreadable:
+            return False
 
     def release_job(self, job: str) -> None:
         """Release all the pieces of a job that has ended, and delete those that were set aside."""
@@ -396,6 +439,7 @@ class Store:
 
     def _delete(self, held: Held) -> None:
         self.used_mb -= held.piece.size_mb
+        self.rations.remove(held.charge)
         self._disk.delete(PIECES, held.key)
 
     def _put(
@@ -405,6 +449,7 @@ class Store:
         source_route: SourceRoute | None,
         source: str = "",
         relayed_from: tuple[str, float] | None = None,
+        charge: Charge | None = None,
     ) -> Held:
         held = self.pieces(piece.output).get(piece.index)
         if held is None:
@@ -412,7 +457,9 @@ class Store:
             held = Held(str(self._serial), piece, False, [])
             self._index(held)
         held.seen(source, self._host.now())
-        held.relayed_from = relayed_from
+        self.rations.remove(held.charge)
+        self.rations.add(charge)
+        held.relayed_from, held.charge = relayed_from, charge
         if source_route is None:
             held.resting = True
         else:

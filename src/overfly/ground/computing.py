@@ -32,6 +32,8 @@ LEADERLESS_S = 600
 """A station that has heard no leader for this long no longer counts on being told of a lost copy."""
 OFFER_S = 900
 """How long a spare is offered to a station that may be down, before it is offered to the next one too."""
+MAX_ROUTES = 100
+"""A piece is passed on by no more routes at once. No plan has nearly so many, but a liar could send any number."""
 
 
 class ComputingStation(StationCore, Worker):
@@ -177,7 +179,7 @@ class ComputingStation(StationCore, Worker):
         if len(route.route) == 1:
             self._spread([held], [route.destination])
         elif (onward := replace(route, route=route.route[1:])) not in held.source_routes:
-            self.custody.send([(held, onward)])
+            self.custody.send([(held, onward)] if len(held.source_routes) < MAX_ROUTES else [])
 
     def send_spares(self, holdings: tuple[Holding, ...]) -> None:
         for holding in holdings:

@@ -6,6 +6,7 @@ from collections import deque
 from functools import partial
 from itertools import groupby
 
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from overfly.contacts.plan import ContactPlan
@@ -25,6 +26,7 @@ from overfly.model.job import Answer, Delivery
 from overfly.model.messages import Holding, MissedContact
 from overfly.model.plan import BookedPass, Output
 from overfly.model.ports import StationHost
+from overfly.model.real_sizes import WAITING_BYTES
 from overfly.model.vetting import Implausible
 
 REPEATS_PER_WALL_S = 20
@@ -50,7 +52,10 @@ class StationCore(Agent):
             host, self.store, self.calls, self.products.has, self._take_fetched
         )
         self._schedule = msg.BookedPasses((0, 0), ())
-        self._unsent: deque[msg.Message] = deque(maxlen=MAX_UNSENT)
+        self._unsent: deque[bytes] = deque()
+        """The latest messages for a leader that have come while there was none, encoded."""
+        self._unsent_bytes = 0
+        self._is_asking_for_budgets = False
         self._repeat_s: dict[str, float] = {}
         """When to report on each job again."""
         self._live_sites: dict[str, float] = {}
@@ -157,8 +162,10 @@ class StationCore(Agent):
             # A plain station's heartbeats go only to the leader, so none would show that its clock was put right.
             self._ahead &= set(self.fleet.sites)
         self.send_heartbeat()
-        for _ in range(len(self._unsent)):
-            self._tell_leader(self._unsent.popleft())
+        if (leader := self.membership.leader) is not None:
+            while self._unsent:
+                self.host.tell(leader, self._unsent.popleft())
+            self._unsent_bytes = 0
         self._to_report_holdings.add(self.store.jobs)
 
     async def _release_job(self, ended: msg.Ended) -> None:
@@ -211,7 +218,10 @@ class StationCore(Agent):
         if (leader := self.membership.leader) is not None:
             self.tell(leader, message)
         else:
-            self._unsent.append(message)
+            self._unsent.append(encoded := msg.encode(message))
+            self._unsent_bytes += len(encoded)
+            while len(self._unsent) > MAX_UNSENT or self._unsent_bytes > WAITING_BYTES:
+                self._unsent_bytes -= len(self._unsent.popleft())
 
     def _forward(self, pieces: list[Held]) -> None:
         """Send pieces to their job's two product sites."""
@@ -328,9 +338,18 @@ class StationCore(Agent):
         for job in self._repeat_s.keys() - self.store.jobs.keys():
             del self._repeat_s[job]  # The product store has taken over a large product's pieces.
         self._notice_wait_for_leader()
+        if not self._is_asking_for_budgets and self.store.rations.wants_budgets:
+            spawn(self._ask_for_budgets())
         self._to_report_holdings.add(
             job for job in self.store.jobs if self._repeat_s.get(job, -math.inf) < now_s
         )
+
+    async def _ask_for_budgets(self) -> None:
+        self._is_asking_for_budgets = True
+        answer = await self.calls.ask_leader(SILENT_WALL_S, msg.AskBudgets)
+        self._is_asking_for_budgets = False
+        if answer.body is not None:
+            self.store.rations.budgets = msgpack.decode(answer.body, type=dict[str, float])
 
     @property
     def _repeat_wall_s(self) -> float:

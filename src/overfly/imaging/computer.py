@@ -13,6 +13,7 @@ from overfly.model.fleet import Fleet
 from overfly.model.future import Future
 from overfly.model.job_format import limited_mb
 from overfly.model.ports import Countdown, Host, PlugInCall, PlugIns, StepCall, start_early
+from overfly.model.real_sizes import step_bytes
 from overfly.model.variation import Variation
 
 
@@ -33,7 +34,10 @@ class OnBoardComputer:
         self._host, self._apart = host, apart
         self._ops = fleet.capabilities[host.name].operations
         self._imager = Imager(fleet)
-        self._variation = variation
+        self._variation, self._settings = variation, fleet.settings
+
+    def most_bytes(self, planned_mb: float) -> float:
+        return step_bytes(self._settings, planned_mb) * max(1, self._variation.output_size[1])
 
     def start(self, call: StepCall) -> "_Step":
         host, cost, name = self._host, self._ops[call.op], (call.output.job, call.output.step)

@@ -38,6 +38,13 @@ from overfly.model.fleet import Fleet, Yield
 from overfly.model.future import Future
 from overfly.model.ports import PlugInCall
 from overfly.processes.limited import LimitedProcess, Limits, Misbehaved
+from overfly.processes.memory import growing_by_at_most
+
+MEMORY_BYTES, MEMORY_PER_BYTE = 4e9, 12
+"""The address space that a built-in operation may take, and the increase in that for each byte that it reads or writes.
+
+Most of the first is for the empty pixels that a job may have, and few of those are ever touched.
+"""
 
 _Work = Callable[[list[Any], Context], Result]
 
@@ -99,8 +106,14 @@ class Imager:
         if self.is_plug_in(op):
             return self.start_plug_in(PlugInCall(op, inputs, size_mb, product)).result()
         work = partial(_stand_in, self._ops[op].yields) if op in self._stand_ins else partial(_built_in, op)
+        planned_bytes = self._pixels(size_mb) * BANDS
+        input_bytes = max(
+            sum(map(len, inputs)), planned_bytes / self._ops[op].output_ratio if op in self._ops else 0
+        )
         try:
-            return self._apply(work, op, inputs, size_mb, product)
+            # A few bytes of a header can describe an image of any size.
+            with growing_by_at_most(round(MEMORY_BYTES + MEMORY_PER_BYTE * (input_bytes + planned_bytes))):
+                return self._apply(work, op, inputs, size_mb, product)
         except (OverflyError, MemoryError, OSError):
             raise
         except (

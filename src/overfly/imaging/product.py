@@ -1,6 +1,7 @@
 """Reads a finished product's metadata, and the smallest version of its image."""
 
 import io
+import math
 import struct
 from typing import Any
 
@@ -18,6 +19,7 @@ HEAD_BYTES = 4 << 20
 
 The TIFF directories and the smallest overview come first in the file.
 """
+_MOST_BYTES = 4 * HEAD_BYTES
 
 
 def describe(product: bytes) -> Provenance:
@@ -35,7 +37,12 @@ def smallest_image(product: bytes) -> NDArray[Any]:
     """Return a GeoTIFF product's smallest overview, or its image if it has none, by row, column and band."""
     try:
         with tifffile.TiffFile(io.BytesIO(product)) as tiff:
-            values = tiff.pages[-1].asarray(squeeze=False)
+            page = tiff.pages[-1].aspage()
+            tiles_bytes = math.prod(page.chunks) * math.prod(page.chunked) * page.bitspersample // 8
+            # Its maker may have been taken over, and a few bytes can describe an image of any size.
+            if page.compression != 1 or max(page.nbytes, tiles_bytes, sum(page.databytecounts)) > _MOST_BYTES:
+                raise ValueError("its smallest image is compressed, or is not small")
+            values = page.asarray(squeeze=False)
             return values.reshape(values.shape[-3:])
     except (ValueError, IndexError, struct.error) as error:
         raise _not_a_product(error) from error

@@ -155,6 +155,13 @@ class Witnessing(Protocol):
         """Take in what came with a control bundle to or from that satellite."""
 
 
+class Room(Struct, frozen=True):
+    """How many real bytes are free on a node's disk, and in its computer's memory."""
+
+    disk_bytes: float
+    memory_bytes: float
+
+
 class Host(NodeClock, Protocol):
     """The services that a driver gives every node: a clock, a disk, an event log and a radio."""
 
@@ -187,6 +194,9 @@ class Host(NodeClock, Protocol):
 
     def reject(self, service: str, caller: str, why: str, /) -> None:
         """Log that `service` has rejected a request or message from `caller`, for the reason `why`."""
+
+    def room(self) -> Room:
+        """Return what is free just now. A simulated host has no end of either."""
 
     def store_deadline_s(self, closes_s: float) -> float:
         """Return the deadline for writing a just-received piece to disk, if it is to count as received in its contact.
@@ -356,6 +366,9 @@ class Computer(Protocol):
     """A satellite's or a station's computer, which runs the processing steps."""
 
     def start(self, call: StepCall) -> StepRun: ...
+
+    def most_bytes(self, planned_mb: float) -> float:
+        """Return the most real bytes that it reads, or writes, for a step whose plan expects `planned_mb`."""
 
 
 class Pointing(Struct, frozen=True):

@@ -13,7 +13,7 @@ from overfly.model.bundles import SEAL_BYTES, Piece, SourceRoute
 from overfly.model.fields import is_name
 from overfly.model.fleet import GROUND, Fleet
 from overfly.model.job import Delivery
-from overfly.model.job_format import MAX_SIZE_MB
+from overfly.model.job_format import MAX_SIZE_MB, MAX_STEPS
 from overfly.model.messages import Detour, Holding, MissedContact, Report, Telemetry
 from overfly.model.plan import Output, Route
 
@@ -22,6 +22,8 @@ AHEAD_S = 3600
 LONGEST_S = 2.0**31
 """No finite time is further from the epoch than this, which is 68 years."""
 LARGEST_COUNT = 2**31
+MAX_HOPS = 500
+"""No route has more hops, and none avoids more nodes. Honest ones have a few, and relays keep them in memory."""
 
 
 class Implausible(Exception):
@@ -66,7 +68,8 @@ def check_holding(holding: Holding) -> None:
     check_counts(*holding.pieces)
 
 
-def check_route(fleet: Fleet, route: Route) -> None:
+def check_route(fleet: Fleet, route: Route, avoid: tuple[str, ...]) -> None:
+    require(max(len(route), len(avoid)) <= MAX_HOPS, "the route is too long")
     check_nodes(fleet, (hop.to for hop in route))
     for hop in route:
         check_times(hop.opens_s, hop.start_s, hop.end_s, hop.booked_until_s)
@@ -74,7 +77,7 @@ def check_route(fleet: Fleet, route: Route) -> None:
 
 def check_source_route(fleet: Fleet, source_route: SourceRoute) -> None:
     check_nodes(fleet, (source_route.origin, source_route.destination, *source_route.avoid), or_ground=True)
-    check_route(fleet, source_route.route)
+    check_route(fleet, source_route.route, source_route.avoid)
     check_times(source_route.needed_s, or_never=True)
     check_times(source_route.issued_s)
     check_counts(source_route.detours)
@@ -151,6 +154,7 @@ def _check_detour(fleet: Fleet, detour: Detour, now_s: float) -> None:
 
 
 def _check_lineage(lineage: dict[str, int], step: str) -> None:
+    require(len(lineage) <= MAX_STEPS, "the lineage has more steps than any job")
     require(step in lineage, "the lineage lacks the output's own step")
     require(all(0 <= attempt < 2**63 for attempt in lineage.values()), "a number is out of range")
 

@@ -19,6 +19,7 @@ from overfly.model.job_format import limited_mb
 from overfly.model.performance import StepMeasurement
 from overfly.model.plan import Target, Task
 from overfly.model.ports import SatelliteHost, StepCall, WorkerHost, start_early
+from overfly.model.real_sizes import can_travel
 from overfly.orbits.sky import Sky
 from overfly.satellite.attitude import Attitude
 from overfly.satellite.battery import Supply
@@ -216,7 +217,7 @@ class Camera:
 
 class Processor:
     def __init__(self, host: WorkerHost, fleet: Fleet, store: Store, supply: Supply, owner: Owner) -> None:
-        self._host = host
+        self._host, self._fleet = host, fleet
         self._ops = fleet.capabilities[host.name].operations
         self._store = store
         self._supply = supply
@@ -242,12 +243,18 @@ class Processor:
         if lineage is None:
             self._owner.drop(task, "mixed_lineage")
             return None
+        input_mb, booked_s = sum(label.output_mb for label in labels), task.end_s - task.start_s
+        if not self._can_hold(task, input_mb):
+            self._owner.failed(
+                task, f"its inputs are far larger than the fleet's figures for {task.op} foresee"
+            )
+            return None
         if not self._supply.allows(execution):
             return None
-        inputs = [data for source in task.inputs if (data := self._store.read_whole(source)) is not None]
+        read = (self._store.read_whole(source, math.inf) for source in task.inputs)
+        inputs = [data for data in read if data is not None]
         if len(inputs) < len(task.inputs):
             return None
-        input_mb, booked_s = sum(label.output_mb for label in labels), task.end_s - task.start_s
         product = self._owner.is_product(task)
         call = StepCall(task.output, task.op, inputs, input_mb, product, execution.start_s, booked_s)
         execution.step = step = self._host.computer.start(call)
@@ -257,6 +264,10 @@ class Processor:
                 data, size_mb = step.result()
             except OverflyError as error:
                 self._owner.failed(task, str(error))
+                return
+            count = self._fleet.artifact(task.size_mb).piece_count
+            if not can_travel(self._fleet, len(data), size_mb, count, is_product=product):
+                self._owner.failed(task, f"its output has {len(data):,} bytes, far more than was planned")
                 return
             self._owner.measured(
                 StepMeasurement.of(task.op, self._ops[task.op], input_mb, step.took_s(), size_mb)
@@ -274,6 +285,13 @@ class Processor:
                 )
 
         return self._supply.draw(execution, finish)
+
+    def _can_hold(self, task: Task, input_mb: float) -> bool:
+        """Return whether a step's data is within reason, by its inputs' real sizes and by those on their labels."""
+        ratio, most_bytes = self._ops[task.op].output_ratio, self._host.computer.most_bytes
+        output_bytes = 1e6 * input_mb * ratio / self._fleet.settings.byte_scale
+        input_bytes = sum(map(self._store.received_bytes, task.inputs))
+        return input_bytes <= most_bytes(task.size_mb / ratio) and output_bytes <= most_bytes(task.size_mb)
 
     def may_start_early(self, task: Task) -> bool:
         """Return whether the store has room, outside all reservations, for this and the other early outputs."""

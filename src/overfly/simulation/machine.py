@@ -9,7 +9,7 @@ from typing import Protocol
 from overfly.dtn.agent import Agent
 from overfly.model.bundles import Bundle
 from overfly.model.contact import Contact
-from overfly.model.ports import Computer, Gauge, Planners, PlugIns, Records
+from overfly.model.ports import Computer, Gauge, Planners, PlugIns, Records, Room
 from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.timeline import Timeline
 
@@ -104,6 +104,9 @@ class Machine:
 
     def reject(self, service: str, caller: str, why: str) -> None:
         self.log("rejected", service=service, caller=caller, why=why)
+
+    def room(self) -> Room:
+        return Room(math.inf, math.inf)
 
     def store_deadline_s(self, closes_s: float) -> float:
         """Return the deadline for writing a just-received piece to disk, which in a simulation is always infinity.

@@ -1,12 +1,12 @@
 import asyncio
 from contextlib import ExitStack
 
-import pytest
 import uvloop
 
-from overfly.aio.frames import LENGTH_BYTES
+from overfly.aio.frames import LENGTH_BYTES, frame, read_frame
+from overfly.aio.rpc import Streams
 from overfly.runtime.layout import lay_out_locally
-from overfly.runtime.node.terrestrial import Terrestrial
+from overfly.runtime.node.terrestrial import MAX_CONNECTIONS, Terrestrial
 from tests.credentials import identity_of
 from tests.fleets import small
 
@@ -58,7 +58,6 @@ def test_short_messages_and_long_ones_each_arrive_in_order_unless_the_peer_is_do
         uvloop.run(asyncio.wait_for(scenario(held), 60))
 
 
-@pytest.mark.xfail(reason="what a member sends is not rationed", raises=AssertionError, strict=True)
 def test_a_station_does_not_gather_a_message_of_four_gigabytes() -> None:
     async def scenario() -> int:
         addresses = dict.fromkeys(("oregon", "svalbard"), ("", 0))
@@ -70,3 +69,41 @@ def test_a_station_does_not_gather_a_message_of_four_gigabytes() -> None:
         return oregon.long_bytes["svalbard"]
 
     assert uvloop.run(scenario()) == 0
+
+
+def test_a_plain_station_has_few_connections_and_one_long_message_at_a_time() -> None:
+    async def scenario(held: ExitStack) -> None:
+        addresses, heard = lay_out_locally(small(), held).addresses("terrestrial"), asyncio.Queue[int]()
+        oregon = Terrestrial(
+            "oregon", addresses, lambda a, b: False, identity_of("oregon"), ["svalbard"], 10**6
+        )
+        oregon.start(lambda _, message: heard.put_nowait(len(message)))
+        writers = []  # A connection would end with its writer.
+
+        async def sending(sender: str, size_bytes: int, sent_bytes: int) -> Streams:
+            reader, writer = await identity_of(sender).call("terrestrial", "oregon", addresses["oregon"])
+            writers.append(writer)
+            writer.write(size_bytes.to_bytes(LENGTH_BYTES) + bytes(sent_bytes))
+            return reader, writer
+
+        older, _ = await sending("singapore", 10**6, 1000)
+        while not oregon.long_bytes["singapore"]:
+            await asyncio.sleep(0.01)
+        await sending("singapore", 10**6, 10**6)
+        assert (await heard.get(), await read_frame(older)) == (10**6, None)
+
+        too_long, _ = await sending("singapore", 10**6 + 1, 0)
+        assert await read_frame(too_long) is None
+        await sending("svalbard", 10**7, 10**7)
+        assert await heard.get() == 10**7
+
+        lines = []
+        for _ in range(MAX_CONNECTIONS + 1):
+            lines.append(await sending("mingenew", 1, 1))
+            await heard.get()
+        assert await read_frame(lines[0][0]) is None
+        lines[1][1].write(frame(b"still heard"))
+        assert await heard.get() == 11
+
+    with ExitStack() as held:
+        uvloop.run(asyncio.wait_for(scenario(held), 60))

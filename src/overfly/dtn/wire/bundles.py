@@ -115,7 +115,7 @@ class Codec:
         bundle = blocks.read(envelope, ControlBundle, "envelope")
         try:
             check_nodes(self._fleet, (bundle.source, bundle.destination, *bundle.avoid), or_ground=True)
-            check_route(self._fleet, bundle.route)
+            check_route(self._fleet, bundle.route, bundle.avoid)
             check_times(bundle.expires_s, or_never=True)
         except Implausible as error:
             raise WireError(f"envelope: {error}") from None

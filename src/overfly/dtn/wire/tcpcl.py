@@ -26,6 +26,8 @@ from overfly.dtn.wire.messages import END, START, Ack, Init, Reason, Refuse, Rej
 
 _SEGMENT_BYTES = 1 << 18
 _MIN_SEGMENT_MRU = 64
+_MAX_UNSENT = 200_000
+"""How many acknowledgements may wait for a peer that sends and does not read."""
 _TYPE_UNKNOWN, _UNEXPECTED = 1, 3
 """Reasons in MSG_REJECT."""
 
@@ -213,6 +215,8 @@ class Session:
         length = len(self._arrived) + len(segment.data)
         if length > self._ours.transfer_mru:
             raise WireError(f"XFER_SEGMENT: a transfer may have {self._ours.transfer_mru} bytes")
+        if len(self._outbox) > _MAX_UNSENT:
+            raise WireError("XFER_SEGMENT: the peer reads no acknowledgements")
         self._outbox.append(Ack(segment.flags, segment.transfer, length).pack())
         if not segment.flags & END:
             self._arriving = segment.transfer

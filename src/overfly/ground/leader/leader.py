@@ -54,6 +54,7 @@ from overfly.model.job import Answer, JobRecord
 from overfly.model.messages import MissedContact, Report, Telecommand, Telemetry
 from overfly.model.plan import Plan
 from overfly.model.ports import SiteHost, next_turn, sleep
+from overfly.model.real_sizes import job_bytes
 from overfly.model.trail import TOPICS, Act, count_key
 from overfly.model.vetting import Implausible, check_telemetry
 from overfly.resources.flight import FlightMemory
@@ -122,6 +123,7 @@ class Leader:
         )
         self._telemetry_s = -math.inf
         """When any satellite's telemetry last came."""
+        self._budgeted = -math.inf, b""
 
     async def recover(self) -> None:
         """Rebuild the ledger and the job controllers from the records.
@@ -252,10 +254,23 @@ class Leader:
                 | msg.GiveUpArchive()
             ):
                 spawn(self._reply(message))
+            case msg.AskBudgets():
+                self._tell(message.caller, msg.Reply(message.call_id, Answer(200, body=self._budgets())))
             case msg.AskRuns():
                 controller = self.jobs.controllers.get(message.key)
                 body = encode(controller.telemetry.runs() if controller else ())
                 self._tell(message.caller, msg.Reply(message.call_id, Answer(200, body=body)))
+
+    def _budgets(self) -> bytes:
+        """Return how many bytes each open job may have at a station: see `dtn/rations.py`.
+
+        They are worked out at most once in a heartbeat, however often they are asked for.
+        """
+        state = self.state
+        if state.now_s >= self._budgeted[0] + state.wall(BEAT_WALL_S):
+            plans = ((key, controller.live.plan) for key, controller in self.jobs.controllers.items())
+            self._budgeted = state.now_s, encode({key: job_bytes(state.fleet, plan) for key, plan in plans})
+        return self._budgeted[1]
 
     # Clients
 

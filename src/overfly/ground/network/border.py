@@ -26,6 +26,7 @@ _FROM_ANY_STATION = (
     msg.Forward,
     msg.Offer,
     msg.ReplicateProduct,
+    msg.AskBudgets,
     msg.AskTurn,
     msg.TurnAnswer,
     msg.LinePiece,

@@ -311,6 +311,10 @@ class AskRuns(Request, frozen=True):
     key: str
 
 
+class AskBudgets(Request, frozen=True):
+    """Asks the leader how many bytes each job under way may have at a station. They come in the reply's `body`."""
+
+
 class FetchSegment(Request, frozen=True):
     """Asks for a segment of the archive, which comes in the reply's `body` if the site has it."""
 
@@ -406,6 +410,7 @@ Message = (
     | Fetch
     | ReplicateProduct
     | AskRuns
+    | AskBudgets
     | FetchSegment
     | ReplicateSegments
     | GiveUpArchive

@@ -18,6 +18,8 @@ from overfly.model.ports import Host, next_turn
 
 PIECE_WALL_S = 20.0
 """How long the fetch of one piece from another station may stand still."""
+MAX_OFFERED = 400_000
+"""How many of one station's offered pieces are remembered: twice what a job may have. It offers the rest again."""
 
 
 class LargeProductTransfer:
@@ -39,7 +41,7 @@ class LargeProductTransfer:
     def offered(self, offer: Offer) -> None:
         idle = offer.station not in self._offered
         pieces = self._offered.setdefault(offer.station, {})
-        pieces.update(((offer.output, index), None) for index in offer.pieces)
+        pieces.update(((offer.output, index), None) for index in offer.pieces[: MAX_OFFERED - len(pieces)])
         if idle:
             spawn(self._collect(offer.station))
 

@@ -6,20 +6,33 @@ network may delay and reorder any message, so no promise depends on this order.
 
 A station's report on a job says all that its last one did, so it takes that one's place if it is still waiting. And the
 longer the rest of the loop takes, the longer is the reports' turn, since unread reports make for more other work.
+
+The network may also lose a message. So a sender that has very much waiting here loses its further reports, which it will repeat.
 """
 
 import asyncio
 import time
-from collections import OrderedDict, deque
+from collections import Counter, OrderedDict, deque
 from collections.abc import Callable
+from typing import NamedTuple
 
 from overfly.ground.network import messages as msg
 from overfly.ground.network.membership import Unread
+from overfly.model.real_sizes import WAITING_BYTES
 
 TURN_WALL_S = 0.01
 """How long the queued reports may keep the loop in one turn, unless they have had to wait for longer."""
 LONGEST_TURN = 5
 """A turn is at most this many times as long."""
+_ENTRY_BYTES = 500
+"""About how much memory a report takes beyond its bytes."""
+
+
+class _Waiting(NamedTuple):
+    since_s: float
+    message: msg.Message
+    sender: str
+    size_bytes: int
 
 
 class Inbox:
@@ -32,13 +45,14 @@ class Inbox:
         now: Callable[[], float],
     ) -> None:
         self._read, self._handle, self._now = read, handle, now
-        self._from_stations: OrderedDict[tuple[str, str], tuple[float, msg.Message]] = OrderedDict()
-        self._telemetry: deque[tuple[float, msg.Message]] = deque()
+        self._from_stations: OrderedDict[tuple[str, str], _Waiting] = OrderedDict()
+        self._telemetry: deque[_Waiting] = deque()
+        self._waiting_bytes = Counter[str]()
         self._is_due = False
 
     def unread(self) -> Unread:
         oldest = (next(iter(queue), None) for queue in (self._from_stations.values(), self._telemetry))
-        return Unread(*(self._now() - waiting[0] if waiting else 0 for waiting in oldest))
+        return Unread(*(self._now() - waiting.since_s if waiting else 0 for waiting in oldest))
 
     @property
     def backlog_s(self) -> float:
@@ -46,17 +60,23 @@ class Inbox:
         return max(self.unread())
 
     def hear(self, sender: str, encoded: bytes) -> None:
-        match message := self._read(sender, encoded):
-            case None:
-                return None
-            case msg.StationReport():
-                came_s, _ = self._from_stations.get((sender, message.job), (self._now(), None))
-                self._from_stations[sender, message.job] = came_s, message
-            case msg.Downlinked() | msg.StationTelemetry():
-                self._telemetry.append((self._now(), message))
-            case _:
-                return self._handle(message)
-        self._take_turn_soon()
+        message = self._read(sender, encoded)
+        if isinstance(message, msg.StationReport | msg.Downlinked | msg.StationTelemetry):
+            self._queue(_Waiting(self._now(), message, sender, _ENTRY_BYTES + len(encoded)))
+            self._take_turn_soon()
+        elif message is not None:
+            self._handle(message)
+
+    def _queue(self, waiting: _Waiting) -> None:
+        if self._waiting_bytes[waiting.sender] >= WAITING_BYTES:
+            return
+        self._waiting_bytes[waiting.sender] += waiting.size_bytes
+        if not isinstance(waiting.message, msg.StationReport):
+            return self._telemetry.append(waiting)
+        if earlier := self._from_stations.get(key := (waiting.sender, waiting.message.job)):
+            self._waiting_bytes[waiting.sender] -= earlier.size_bytes
+            waiting = waiting._replace(since_s=earlier.since_s)
+        self._from_stations[key] = waiting
 
     def _take_turn_soon(self) -> None:
         if not self._is_due and (self._from_stations or self._telemetry):
@@ -68,8 +88,9 @@ class Inbox:
         until_wall_s = wall_s + min(max(TURN_WALL_S, wall_s - asked_wall_s), LONGEST_TURN * TURN_WALL_S)
         while self._from_stations or self._telemetry:
             reports = self._from_stations
-            _, message = reports.popitem(last=False)[1] if reports else self._telemetry.popleft()
-            self._handle(message)
+            waiting = reports.popitem(last=False)[1] if reports else self._telemetry.popleft()
+            self._waiting_bytes[waiting.sender] -= waiting.size_bytes
+            self._handle(waiting.message)
             if time.monotonic() >= until_wall_s:
                 break
         self._take_turn_soon()

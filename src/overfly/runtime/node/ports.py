@@ -3,17 +3,21 @@
 import asyncio
 import ctypes
 import os
+import shutil
 import sys
 import traceback
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from typing import Any, NoReturn
 
+import psutil
+
 from overfly.contacts.plan import ContactPlan
 from overfly.imaging.computer import OnBoardComputer
 from overfly.model.bundles import Bundle
 from overfly.model.contact import Contact
-from overfly.model.ports import Clock, Planners, PlugIns, Records, Witnessing
+from overfly.model.ports import Clock, Planners, PlugIns, Records, Room, Witnessing
+from overfly.model.real_sizes import message_bytes
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.etcd.witnesses import SatelliteWitness, Witness
 from overfly.runtime.layout import Deployment
@@ -48,7 +52,7 @@ class ProcessHost:
 
     def __init__(self, deployment: Deployment, name: str, contacts: ContactPlan) -> None:
         fleet, folders = deployment.fleet, deployment.folders
-        self.name = name
+        self.name, self._folder = name, folders.node(name)
         self.clock = MissionClock.open(folders.clock)
         self.link_faults = LinkFaults(folders.link_faults, fleet)
         self.disk = SqliteDisk(folders.node(name), self._stop_for_damage)
@@ -111,6 +115,9 @@ class ProcessHost:
             for listener in self.listeners:
                 listener(event, fields)
 
+    def room(self) -> Room:
+        return Room(shutil.disk_usage(self._folder).free, psutil.virtual_memory().available)
+
     def store_deadline_s(self, closes_s: float) -> float:
         return store_deadline_s(self, closes_s)
 
@@ -167,8 +174,9 @@ class StationProcessHost(ProcessHost):
         _give_back_large_blocks()
         self.plug_ins = steps
         self.computer = OnBoardComputer(self, deployment.fleet, deployment.variation, apart=True)
+        fleet, addresses = deployment.fleet, deployment.layout.addresses("terrestrial")
         self.network = Terrestrial(
-            name, deployment.layout.addresses("terrestrial"), self.link_faults.cut, self.identity
+            name, addresses, self.link_faults.cut, self.identity, fleet.sites, message_bytes(fleet)
         )
         self.witness = self.network.witness = Witness(deployment.folders.node(name), deployment.fleet.sites)
 

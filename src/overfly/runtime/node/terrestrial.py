@@ -4,6 +4,8 @@
 - Long messages have a connection of their own. On a slow network, heartbeats would otherwise wait behind job data, and
   its sender would be taken for lost.
 - A connection uses mutual TLS, and the sender is the node that the certificate names.
+- A plain station may have been taken over. So its messages have a largest size, only one long one is gathered at a
+  time, and it has only a few connections. The newest always wins, since an older one may be dead.
 - Both ends drop a connection as soon as they find that a fault has cut them apart.
 - A connection may instead become a two-way stream, which is how a site borrows a planner worker, and how it asks a
   station how far the job records had got.
@@ -12,7 +14,7 @@
 import asyncio
 import socket
 from collections import deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from functools import partial
 
 from overfly.aio.frames import LENGTH_BYTES, frame, read_frame
@@ -25,6 +27,9 @@ BACKLOG_BYTES = 64 * 1024 * 1024
 
 LONG_BYTES = 64 * 1024
 """A message is long if it has more than this."""
+
+MAX_CONNECTIONS = 8
+"""How many connections a plain station may have to this one. It needs two."""
 
 _CONNECT_WALL_S = 2.0
 _USER_TIMEOUT_WALL_MS = 3000
@@ -66,8 +71,15 @@ class Terrestrial:
         addresses: Mapping[str, Address],
         cut: Callable[[str, str], bool],
         identity: Identity,
+        sites: Collection[str] = (),
+        limit_bytes: int = BACKLOG_BYTES,
     ) -> None:
-        self._identity = identity
+        """`limit_bytes` is the largest message from a station that is not among the control `sites`."""
+        self._identity, self._sites, self._limit_bytes = identity, sites, limit_bytes
+        self._callers: dict[str, list[asyncio.StreamReader]] = {station: [] for station in addresses}
+        """The connections from each station, oldest first."""
+        self._gathering: dict[str, asyncio.StreamReader] = {}
+        """The connection on which each plain station is sending a long message."""
         self._name = name
         self._addresses = addresses
         self._cut = cut
@@ -150,6 +162,8 @@ class Terrestrial:
             left = int.from_bytes(await reader.readexactly(LENGTH_BYTES))
             if left <= LONG_BYTES:
                 return await reader.readexactly(left)
+            if not self._may_gather(sender, reader, left):
+                return None
             chunks = []
             while left and (chunk := await reader.read(left)):
                 chunks.append(chunk)
@@ -157,9 +171,37 @@ class Terrestrial:
                 self.long_bytes[sender] += len(chunk)
         except (asyncio.IncompleteReadError, OSError):
             return None
+        finally:
+            if self._gathering.get(sender) is reader:
+                del self._gathering[sender]
         return None if left else b"".join(chunks)
 
+    def _may_gather(self, sender: str, reader: asyncio.StreamReader, size_bytes: int) -> bool:
+        """Return whether a long message may come. If so, give up any other that its sender has begun."""
+        if sender in self._sites:
+            return True
+        if size_bytes > self._limit_bytes:
+            self._identity.reject(_SERVICE, sender, f"a message may have {self._limit_bytes} bytes at most")
+            return False
+        if sender in self._gathering:
+            self._gathering[sender].set_exception(ConnectionAbortedError())
+        self._gathering[sender] = reader
+        return True
+
     async def _listen(self, sender: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        callers = self._callers[sender]
+        callers.append(reader)
+        if len(callers) > MAX_CONNECTIONS and sender not in self._sites:
+            callers.pop(0).set_exception(ConnectionAbortedError())
+        try:
+            await self._take_messages(sender, reader, writer)
+        finally:
+            if reader in callers:
+                callers.remove(reader)
+
+    async def _take_messages(
+        self, sender: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
         while (message := await self._next_message(sender, reader)) is not None and not self._cut(
             sender, self._name
         ):

@@ -10,6 +10,7 @@ from overfly.dtn.wire.errors import Untrusted, WireError
 from overfly.model.fleet import Fleet
 from overfly.model.plan import Hop
 from overfly.model.ports import Clock, Node, NodeClock
+from overfly.model.real_sizes import bundle_bytes
 from overfly.model.variation import Variation
 from overfly.runtime.clock import TICK_WALL_S
 from overfly.runtime.radio.connection import Connection, Owner
@@ -85,9 +86,7 @@ class RadioContext:
 
     def connection(self, owner: Owner, *, to: str | None) -> Connection:
         """Return a new TCPCL connection to the node `to`, or for an incoming connection if `to` is None."""
-        settings = self.fleet.settings
-        # Allow much more than a piece's nominal size: rasters have a minimum size, and products have a header.
-        transfer_mru = int(32e6 + 2e6 * settings.piece_mb / settings.byte_scale)
+        transfer_mru = bundle_bytes(self.fleet.settings)
         return Connection(self.name, transfer_mru, owner, self.proofs or self.identity, to)
 
     def reject(self, connection: Connection, peer: str | None, error: WireError) -> None:

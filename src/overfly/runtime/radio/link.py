@@ -24,6 +24,7 @@ from overfly.dtn.wire.tcpcl import Acknowledged, Greeted, Received, State
 from overfly.model.bundles import Bundle, ControlBundle, CustodySignal, DataBundle
 from overfly.model.contact import Contact
 from overfly.model.messages import SKEW_S
+from overfly.model.real_sizes import WAITING_BYTES
 from overfly.runtime.radio.connection import Connection
 from overfly.runtime.radio.context import RadioContext, tell
 
@@ -55,6 +56,7 @@ class Link:
 
         They are encoded on being queued, because the pacer needs their sizes.
         """
+        self._encoded_bytes = 0
         self._due: deque[Bundle] = deque()
         self._in_flight: dict[int, Bundle] = {}
         self._early: list[bytes] = []
@@ -113,8 +115,11 @@ class Link:
             self._pacer.offer_data_bundle(bundle, now_s)
             if self.phase is Phase.UP and self.may_write() and self._is_missed():
                 self._lose(broken=True)
-        else:
+        elif (
+            self._encoded_bytes < WAITING_BYTES // 2
+        ):  # Each is in memory twice. Its sender repeats one that is lost.
             self._encoded.append(self._radio.codec.encode(bundle, peer, now_s))
+            self._encoded_bytes += len(self._encoded[-1])
             self._pacer.offer_control(bundle, len(self._encoded[-1]), now_s)
         self._send()
 
@@ -216,6 +221,7 @@ class Link:
                 data = self._radio.codec.encode(bundle, self.contact.peer, now_s)
             else:
                 data = self._encoded.popleft()
+                self._encoded_bytes -= len(data)
             try:
                 transfer = connection.session.send_bundle(data)
             except WireError as error:

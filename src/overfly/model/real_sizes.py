@@ -1,0 +1,49 @@
+"""The most real bytes that a message, a piece or a step's data may have.
+
+Plans and stores count modelled megabytes, which are whatever a piece's label says. A member that has been taken over
+can put any bytes under any label, so the real ones have limits of their own. Each is far above what the figures in the
+fleet file lead to, since a raster has a least size, a product has tiles and overviews, and a plug-in may return more.
+"""
+
+from overfly.model.fleet import Fleet, Settings
+from overfly.model.plan import Plan
+
+WHOLE_BYTES = 512_000_000
+"""The most that is read into memory as an output that is said not to be large."""
+WAITING_BYTES = 128_000_000
+"""A queue of messages that may be lost takes no more once it has this much."""
+
+_LABEL_BYTES = 16_000_000
+_STEP_SLACK_BYTES = 64_000_000
+_GROWTH = 8
+"""Data may be this many times its planned size."""
+
+
+def bundle_bytes(settings: Settings) -> int:
+    """Return the size of the largest bundle that a radio takes."""
+    return int(32e6 + 2e6 * settings.piece_mb / settings.byte_scale)
+
+
+def message_bytes(fleet: Fleet) -> int:
+    """Return the size of the largest message that a plain station may send.
+
+    All that it has to send has come through a radio, unless steps run on the ground.
+    """
+    return _LABEL_BYTES + bundle_bytes(fleet.settings) * (_GROWTH if fleet.ground else 1)
+
+
+def step_bytes(settings: Settings, planned_mb: float) -> float:
+    """Return the most that a step reads, or writes, where its plan expects `planned_mb`."""
+    return _STEP_SLACK_BYTES + _GROWTH * 1e6 * planned_mb / settings.byte_scale
+
+
+def job_bytes(fleet: Fleet, plan: Plan) -> float:
+    """Return the most that a station is to keep of a job: every output several times over, for other attempts too."""
+    return step_bytes(fleet.settings, sum(task.size_mb for task in plan.tasks))
+
+
+def can_travel(fleet: Fleet, size_bytes: int, size_mb: float, count: int, *, is_product: bool) -> bool:
+    """Return whether the stations would take an output that has `size_bytes` in `count` pieces."""
+    if is_product and size_bytes > WHOLE_BYTES and not fleet.settings.is_large(size_mb):
+        return False
+    return size_bytes / count <= _GROWTH * bundle_bytes(fleet.settings)

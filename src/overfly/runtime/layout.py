@@ -1,9 +1,11 @@
 """The network addresses of a fleet's nodes, the folders of one host, and the settings that a node starts with."""
 
+import errno
 import ipaddress
 import random
 import socket
 from contextlib import ExitStack
+from functools import cache, partial
 from pathlib import Path
 
 from msgspec import Struct
@@ -20,6 +22,8 @@ LOOPBACK = "127.0.0.1"
 ARCHIVE = "archive"
 _PORTS = range(10_000, 32_768)
 """The ports that nodes may be given. They lie below the range that Linux uses for outgoing connections."""
+_BLOCK = 8
+"""Fleets on one machine divide the ports in blocks of so many."""
 
 
 class Layout(Struct, frozen=True):
@@ -161,14 +165,15 @@ def lay_out_locally(fleet: Fleet, held: ExitStack, earlier: Layout | None = None
     A port is reserved by a socket that is bound and never listens. The node can still listen on it as often as it
     restarts, while another fleet's search skips it. Nodes get their `earlier` ports if those are free.
     """
-    first = random.SystemRandom().randrange(len(_PORTS))
-    free = (port for port in (*_PORTS[first:], *_PORTS[:first]) if _hold(port, held, again=False))
+    first, is_ours = random.SystemRandom().randrange(len(_PORTS)), cache(partial(_claim_block, held))
+    ports_in_turn = (port for port in (*_PORTS[first:], *_PORTS[:first]) if is_ours(port // _BLOCK))
+    free = (port for port in ports_in_turn if _hold(port, held, again=False))
     ports: dict[str, dict[str, int]] = {name: {} for name in fleet.names}
     wanted = [(name, service) for name in fleet.names for service in services_of(fleet, name)]
     if earlier is not None:
         for name, service in wanted:
             port = earlier.ports[name][service]
-            if _hold(port, held, again=True):
+            if is_ours(port // _BLOCK) and _hold(port, held, again=True):
                 ports[name][service] = port
     for name, service in wanted:
         if service not in ports[name]:
@@ -182,6 +187,21 @@ def services_of(fleet: Fleet, node: str) -> tuple[str, ...]:
     if node in fleet.sites:
         return ("api", "radio", "terrestrial", "etcd peer", "etcd status")
     return ("radio", "terrestrial") if fleet.is_station(node) else ("radio",)
+
+
+def _claim_block(held: ExitStack, block: int) -> bool:
+    """Claim a block of ports until `held` closes, by a name in Linux's abstract namespace. Return whether it was free.
+
+    A fleet that starts again binds its earlier ports in the way that a node does, which no reservation prevents.
+    """
+    claim = socket.socket(socket.AF_UNIX)
+    try:
+        claim.bind(f"\0overfly ports {block}")
+    except OSError as error:
+        claim.close()
+        return error.errno != errno.EADDRINUSE  # Other systems have no such names.
+    held.enter_context(claim)
+    return True
 
 
 def _hold(port: int, held: ExitStack, *, again: bool) -> bool:

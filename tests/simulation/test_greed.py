@@ -14,18 +14,20 @@ from overfly.dtn.store import Store, cut
 from overfly.dtn.wire.bundles import Codec, WireError
 from overfly.ground import station
 from overfly.ground.network import messages as msg
+from overfly.ground.turns import LOOKUPS_AT_ONCE
 from overfly.imaging import encoding
 from overfly.imaging.imager import Imager
 from overfly.imaging.product import smallest_image
 from overfly.imaging.raster import Shot
 from overfly.model.bundles import ControlBundle, DataBundle, Piece, SourceRoute
 from overfly.model.errors import InputError, OverflyError
+from overfly.model.future import Future
 from overfly.model.plan import Hop, Output
 from overfly.model.ports import PIECES, UNCLAIMED, Room
 from overfly.simulation.machine import Machine
 from tests.fleets import small
 from tests.simulation.stage import Stage, chain
-from tests.simulation.test_senders import say, under_way
+from tests.simulation.test_senders import PRODUCT, say, under_way
 
 MB = 1_000_000
 
@@ -182,3 +184,28 @@ def test_messages_that_wait_have_a_limit_in_bytes(tmp_path: Path, monkeypatch: p
     monkeypatch.setattr(station.StationCore, "hear", lambda *a: (handled.append(len(a[2])), hear(*a)))
     stage.run(600)
     assert 0 < sum(size for size in handled if size > MB) <= 3 * MB
+
+
+def test_a_station_keeps_only_so_many_made_up_jobs_and_any_real_one(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(rations, "MAX_JOBS", 8)
+    stage, plain = under_way(tmp_path)
+    stations = [stage.world.machines[to.name] for to in stage.world.fleet.stations]
+    for number in range(30):
+        for machine in stations:
+            say(stage, plain, machine.name, msg.Forward(plain, *made_up(f"x{number}", 1, b"")))
+    stage.until("delivered", job="a")
+    assert {len(machine.core.store.jobs.keys() - {"a"}) for machine in stations} == {8}
+
+
+def test_a_flood_of_questions_makes_only_so_many_reads_of_the_records(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage, plain = under_way(tmp_path)
+    core, read = stage.world.machines[stage.leader()].core, []
+    monkeypatch.setattr(core.registry, "record", lambda key: read.append(key) or Future())
+    for number in range(1000):
+        core.hear(plain, msg.encode(msg.StationReport(plain, f"x{number}", stage.now_s, ())))
+        core.hear(plain, msg.encode(msg.ReplicateProduct(plain, str(number), f"y{number}", PRODUCT)))
+    assert len(read) == 2 * LOOKUPS_AT_ONCE

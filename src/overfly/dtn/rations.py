@@ -10,7 +10,7 @@ since a product may be as large as the disks. The sender of a piece that is refu
 """
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 from msgspec import Struct, msgpack
 
@@ -21,6 +21,8 @@ DISK_SHARE, MEMORY_SHARE = 1, 1 / 4
 """An account may have so many times what is free. So it leaves half of the disk, and four fifths of the memory."""
 ALLOWANCE_BYTES = 16_000_000
 """An account may always have this much of both."""
+MAX_JOBS = 5000
+"""A station that has pieces of so many jobs takes those of another only within its budget. Each job takes time, too."""
 ANY_JOB = ""
 """A station's account for all the pieces that no budget covers, and for those that it has put by."""
 
@@ -55,8 +57,9 @@ def label_bytes(piece: Piece, routes: list[SourceRoute]) -> int:
 
 
 class Rations:
-    def __init__(self, host: Host, *, on_ground: bool) -> None:
-        self._host, self._on_ground = host, on_ground
+    def __init__(self, host: Host, jobs: Collection[str], *, on_ground: bool) -> None:
+        """`jobs` are those that have pieces in the store, as that changes."""
+        self._host, self._jobs, self._on_ground = host, jobs, on_ground
         self._disk_bytes, self._memory_bytes = Counter[str](), Counter[str]()
         self._put_by_bytes = 0
         self.budgets: Mapping[str, float] = {}
@@ -70,19 +73,23 @@ class Rations:
     @property
     def wants_budgets(self) -> bool:
         """Whether a station's common account has a quarter of what it may."""
-        return self._lacks(4 * self._disk_bytes[ANY_JOB], 4 * self._memory_bytes[ANY_JOB]) is not None
+        lacking = self._lacks(4 * self._disk_bytes[ANY_JOB], 4 * self._memory_bytes[ANY_JOB])
+        return lacking is not None or 4 * len(self._jobs) > MAX_JOBS
 
     def account_for(self, sender: str, job: str, size_bytes: int) -> str:
         if not self._on_ground:
             return sender
         return job if self._disk_bytes[job] + size_bytes <= self.budgets.get(job, 0) else ANY_JOB
 
-    def allows(self, sender: str, charge: Charge) -> bool:
+    def allows(self, sender: str, job: str, charge: Charge) -> bool:
         """Return whether a piece from `sender` may be stored. If not, log the rejection."""
         if self._on_ground and charge.account != ANY_JOB:
             return True
         on_disk = self._disk_bytes[charge.account] + charge.disk_bytes
-        if lacking := self._lacks(on_disk, self._memory_bytes[charge.account] + charge.memory_bytes):
+        lacking = self._lacks(on_disk, self._memory_bytes[charge.account] + charge.memory_bytes)
+        if self._on_ground and len(self._jobs) >= MAX_JOBS and job not in self._jobs:
+            lacking = "time"
+        if lacking:
             whose = "pieces that no plan foresees" if self._on_ground else "its pieces"
             self._host.reject("store", sender, f"{whose} have their share of this node's {lacking}")
         return not lacking

@@ -131,12 +131,12 @@ class Store:
         """`on_readable` is called when a piece that could not be read can be again, `on_back` if it was set aside."""
         self._host, self._on_ground = host, on_ground
         self._disk, self._settings = host.disk, settings
-        self.rations = Rations(host, on_ground=on_ground)
         self._on_corrupt, self._on_readable, self._on_back = on_corrupt, on_readable, on_back
         self._unreadable: set[Held] = set()
         self._aside: dict[tuple[Output, int], Held] = {}
         self._serial = 0
         self.jobs: dict[str, dict[Output, dict[int, Held]]] = {}
+        self.rations = Rations(host, self.jobs, on_ground=on_ground)
         self.used_mb = 0.0
         self._found: list[Held] = []
 
@@ -239,7 +239,7 @@ class Store:
         None is also returned, and nothing is written, if the piece is over its ration: see `rations.py`.
         """
         host, charge = self._host, self._charge_for(piece, len(data), source, source_route)
-        if not self.rations.allows(source, charge):
+        if not self.rations.allows(source, piece.output.job, charge):
             return None
         by_s = host.store_deadline_s(closes_s)
         is_new = (

@@ -22,6 +22,7 @@ from overfly.ground.records.strays import expect_products_back
 from overfly.ground.service.jobs import JobService
 from overfly.ground.service.operators import OperatorService
 from overfly.ground.station import StationCore
+from overfly.ground.turns import Lookups
 from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
 from overfly.model.future import spawn
@@ -37,6 +38,7 @@ class SiteCore(StationCore):
         super().__init__(host, fleet, contacts)
         self.archive = Archive(host, fleet, self.membership, self.calls, self.report_damage)
         self.registry = Registry(host, self.archive)
+        self._lookups = Lookups()
         catalogue = Catalogue(host.records, self.archive)
         self.service = JobService(
             host, fleet, self.membership, self.calls, self.products, self.registry, catalogue
@@ -161,8 +163,10 @@ class SiteCore(StationCore):
         """Believe a plain station about a product only if the disk here, or else the records, say the same."""
         key, delivery = request.key, request.delivery
         if request.caller not in self.fleet.sites and self.products.shelf.entry(key) != delivery:
+            if not self._lookups.has_room(request.caller):
+                return self.calls.reply(request, UNSURE)
             try:
-                record = await self.registry.record(key)
+                record = await self._lookups.counted(request.caller, partial(self.registry.record, key))
             except Unavailable:
                 return self.calls.reply(request, UNSURE)
             if record is None or record.delivery != delivery:

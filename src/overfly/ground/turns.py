@@ -4,15 +4,19 @@ A site that misses its heartbeats for a second is taken for lost, and that makes
 did it in one go, they would miss their heartbeats too, and the sites would depose each other for ever.
 """
 
-from collections.abc import Callable, Hashable, Iterable
+from collections import Counter
+from collections.abc import Awaitable, Callable, Hashable, Iterable
 from itertools import islice
 from typing import Generic, TypeVar
 
 from overfly.model.ports import Clock, call_next_turn
 
 JOBS_PER_TURN = 4
+LOOKUPS_AT_ONCE = 100
+"""How many reads of the records may be under way because one satellite or plain station has asked."""
 
 Item = TypeVar("Item", bound=Hashable)
+_Found = TypeVar("_Found")
 
 
 class InTurns(Generic[Item]):
@@ -37,3 +41,20 @@ class InTurns(Generic[Item]):
         self._is_busy = bool(self._waiting)
         if self._is_busy:
             call_next_turn(self._clock, self._take_turn)
+
+
+class Lookups:
+    """Keeps a node that names ever more jobs from swamping the records, through which a leader must renew its term."""
+
+    def __init__(self) -> None:
+        self._under_way = Counter[str]()
+
+    def has_room(self, node: str) -> bool:
+        return self._under_way[node] < LOOKUPS_AT_ONCE
+
+    async def counted(self, node: str, look_up: Callable[[], Awaitable[_Found]]) -> _Found:
+        self._under_way[node] += 1
+        try:
+            return await look_up()
+        finally:
+            self._under_way[node] -= 1

@@ -1,11 +1,13 @@
 import asyncio
 from contextlib import ExitStack
 
+import pytest
 import uvloop
 
 from overfly.aio.frames import LENGTH_BYTES, frame, read_frame
 from overfly.aio.rpc import Streams
 from overfly.runtime.layout import lay_out_locally
+from overfly.runtime.node import terrestrial
 from overfly.runtime.node.terrestrial import MAX_CONNECTIONS, Terrestrial
 from tests.credentials import identity_of
 from tests.fleets import small
@@ -104,6 +106,27 @@ def test_a_plain_station_has_few_connections_and_one_long_message_at_a_time() ->
         assert await read_frame(lines[0][0]) is None
         lines[1][1].write(frame(b"still heard"))
         assert await heard.get() == 11
+
+    with ExitStack() as held:
+        uvloop.run(asyncio.wait_for(scenario(held), 60))
+
+
+def test_a_plain_stations_flood_leaves_the_loop_to_others(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(terrestrial, "TURN_WALL_S", -1)  # One message a turn.
+
+    async def scenario(held: ExitStack) -> None:
+        addresses, heard = lay_out_locally(small(), held).addresses("terrestrial"), list[bytes]()
+
+        def hear(_: str, message: bytes) -> None:
+            heard.append(message)
+            asyncio.get_running_loop().call_soon(heard.append, b"other work")
+
+        Terrestrial("oregon", addresses, lambda a, b: False, identity_of("oregon")).start(hear)
+        _, writer = await identity_of("singapore").call("terrestrial", "oregon", addresses["oregon"])
+        writer.write(frame(b"flood") * 100)
+        while len(heard) < 200:
+            await asyncio.sleep(0.01)
+        assert heard == [b"flood", b"other work"] * 100
 
     with ExitStack() as held:
         uvloop.run(asyncio.wait_for(scenario(held), 60))

@@ -1,7 +1,7 @@
 """The leader for one term. It builds the components of ground control, and dispatches each message to one of them."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from functools import partial
 
 from msgspec import json, msgpack
@@ -46,6 +46,7 @@ from overfly.ground.records.strays import Strays, own_station_report
 from overfly.ground.records.writer import Deposed, FencedWriter
 from overfly.ground.repeats import answer_cancel
 from overfly.ground.term import Term
+from overfly.ground.turns import Lookups
 from overfly.ground.uplink import CommandRouter, Uplinks
 from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
@@ -123,6 +124,7 @@ class Leader:
         )
         self._telemetry_s = -math.inf
         """When any satellite's telemetry last came."""
+        self._lookups = Lookups()
         self._budgeted = -math.inf, b""
 
     async def recover(self) -> None:
@@ -240,7 +242,9 @@ class Leader:
                     believed = Credence(self.state.fleet, controller.live).of_station_report(message)
                     self.jobs.handle(controller, own_station_report(believed, controller.live.plan))
                 else:
-                    self.term.spawn(partial(self._tell_station_if_ended, message.station, message))
+                    self._look_up(
+                        message.station, partial(self._tell_station_if_ended, message.station, message)
+                    )
             case (
                 msg.Admit()
                 | msg.DryRun()
@@ -343,16 +347,16 @@ class Leader:
         charge_wh = telemetry.charge_wh
         if charge_wh is not None and self.committer.flight.report(node, telemetry.at_s, charge_wh):
             self.term.spawn(self.writer.save_legacy)
-        unknown = self.jobs.vacating.heard(telemetry, self.jobs.controllers)
+        unknown = dict.fromkeys(self.jobs.vacating.heard(telemetry, self.jobs.controllers))
         for report in telemetry.reports:
             if controller := self.jobs.under_way(report.job):
                 self.jobs.reported(controller, telemetry, report)
-            elif report.job not in unknown:
-                unknown.append(report.job)
+            else:
+                unknown[report.job] = None
         for other in changed:
             self._node_changed(other)
         if unknown:
-            self.term.spawn(partial(self._tell_satellite_if_ended, telemetry, unknown))
+            self._look_up(node, partial(self._tell_satellite_if_ended, telemetry, list(unknown)))
 
     def _take_station_telemetry(self, telemetry: Telemetry) -> None:
         """Take in a station's reports. They do not show that its antennas work, as a satellite's would."""
@@ -363,9 +367,14 @@ class Leader:
             if controller := self.jobs.under_way(report.job):
                 self.jobs.reported(controller, telemetry, report)
             else:
-                self.term.spawn(partial(self._tell_station_if_ended, station, report))
+                self._look_up(station, partial(self._tell_station_if_ended, station, report))
         if has_restarted:
             self._node_changed(station)
+
+    def _look_up(self, node: str, work: Callable[[], Awaitable[None]]) -> None:
+        """Read the records for a node, unless too much is being read for it. It will then report the job again."""
+        if node in self.state.fleet.sites or self._lookups.has_room(node):
+            self.term.spawn(partial(self._lookups.counted, node, work))
 
     async def _tell_satellite_if_ended(self, telemetry: Telemetry, jobs: list[str]) -> None:
         """Tell a satellite which of `jobs` have ended, according to the replicated records.

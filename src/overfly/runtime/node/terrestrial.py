@@ -13,6 +13,7 @@
 
 import asyncio
 import socket
+import time
 from collections import deque
 from collections.abc import Callable, Collection, Mapping
 from functools import partial
@@ -20,6 +21,7 @@ from functools import partial
 from overfly.aio.frames import LENGTH_BYTES, frame, read_frame
 from overfly.aio.rpc import Streams
 from overfly.runtime.etcd.witnesses import Witness
+from overfly.runtime.radio.context import tell
 from overfly.security.identity import Address, Handler, Identity
 
 BACKLOG_BYTES = 64 * 1024 * 1024
@@ -30,6 +32,8 @@ LONG_BYTES = 64 * 1024
 
 MAX_CONNECTIONS = 8
 """How many connections a plain station may have to this one. It needs two."""
+TURN_WALL_S = 0.003
+"""How long the messages on one of them may keep the loop in one turn. The rest wait in the socket."""
 
 _CONNECT_WALL_S = 2.0
 _USER_TIMEOUT_WALL_MS = 3000
@@ -158,18 +162,19 @@ class Terrestrial:
 
     async def _next_message(self, sender: str, reader: asyncio.StreamReader) -> bytes | None:
         """Return the next message, or None if the stream has ended or broken. Count a long one's bytes as they come."""
+        chunks: list[bytes] = []
         try:
             left = int.from_bytes(await reader.readexactly(LENGTH_BYTES))
             if left <= LONG_BYTES:
                 return await reader.readexactly(left)
             if not self._may_gather(sender, reader, left):
                 return None
-            chunks = []
             while left and (chunk := await reader.read(left)):
                 chunks.append(chunk)
                 left -= len(chunk)
                 self.long_bytes[sender] += len(chunk)
         except (asyncio.IncompleteReadError, OSError):
+            chunks.clear()  # The reader keeps its error, and so this frame, until a full collection.
             return None
         finally:
             if self._gathering.get(sender) is reader:
@@ -202,6 +207,7 @@ class Terrestrial:
     async def _take_messages(
         self, sender: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
+        busy_wall_s = 0.0
         while (message := await self._next_message(sender, reader)) is not None and not self._cut(
             sender, self._name
         ):
@@ -215,6 +221,14 @@ class Terrestrial:
                 if self.on_stream is not None:
                     await self.on_stream(sender, reader, writer)
                 return
-            # Deliver in a loop callback, so that an exception in the core crashes the node and not just this task.
-            asyncio.get_running_loop().call_soon(self._hear, sender, message)
+            # An exception in the core must crash the node, and not just this task.
+            if sender in self._sites:
+                asyncio.get_running_loop().call_soon(self._hear, sender, message)
+            else:
+                busy_wall_s -= time.monotonic()
+                tell(self._hear, sender, message)
+                busy_wall_s += time.monotonic()
             del message  # A long one would otherwise stay in memory until the next has come.
+            if busy_wall_s > TURN_WALL_S:
+                busy_wall_s = 0.0
+                await asyncio.sleep(0)

@@ -24,6 +24,8 @@ from overfly.model.ports import Host
 KEPT = 1000
 EVIDENCE_PER_KIND = 4
 JOBS_LISTED = 200
+MAX_UNEXPLAINED = 50_000
+"""No more failures wait for an explanation. A member that has been taken over could report any number."""
 SLACK_S = 60
 """A failure that is noticed this long before or after an incident still belongs to it."""
 MAX_DOUBT_S = 3 * 3600
@@ -243,7 +245,7 @@ class IncidentLog:
         return self._state.fleet.policy.detection.unexplained_s
 
     def _take(self, sign: _Sign) -> None:
-        if not self._attach(sign):
+        if not self._attach(sign) and len(self._unexplained) < MAX_UNEXPLAINED:
             self._unexplained.append(sign)
 
     def _attach(self, sign: _Sign) -> bool:

@@ -160,7 +160,7 @@ class Pacer:
         return [*control_bundles, *(data_bundle for *_, data_bundle in self._queued()), *self._too_long]
 
     def _is_held_up(self, data_bundle: DataBundle) -> bool:
-        """Return whether the piece is late for a cause, if it is late: one before this contact, its rate, or a pause."""
+        """Return whether a late piece would have a cause: one before this contact, its rate, or a pause."""
         route = data_bundle.source_route
         is_named = self._watch.has_named(data_bundle.piece.output.job)
         return route.is_held_up or is_named or self._woke_s > route.route[0].start_s

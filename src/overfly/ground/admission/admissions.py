@@ -38,6 +38,7 @@ from overfly.model.plan import Plan, PlanChange, PlanRequest, Refusal
 from overfly.model.ports import Host
 from overfly.model.principal import Principal
 from overfly.orbits.light import start_in_turns
+from overfly.planning import refusals
 from overfly.planning.headroom import Admission
 from overfly.resources.ledger import Ledger
 

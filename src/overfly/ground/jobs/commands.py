@@ -29,7 +29,7 @@ class Commands:
         """The satellites whose commands are held back until `_uplink_s`, each with the route that is reserved then."""
         self._uplink_s = 0.0
         self._to_copy: dict[str, CommandRoute] = {}
-        """The satellites whose second copies wait for the pass that is to take the first, each with the first's route."""
+        """The satellites whose second copies wait for the first copy's pass, each with the first's route."""
 
     def issue(self, live: LiveJob, expires_s: float, *, use_reserved_routes: bool) -> None:
         """Send a command to each satellite whose part of the plan has changed.

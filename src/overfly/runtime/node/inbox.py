@@ -7,7 +7,8 @@ network may delay and reorder any message, so no promise depends on this order.
 A station's report on a job says all that its last one did, so it takes that one's place if it is still waiting. And the
 longer the rest of the loop takes, the longer is the reports' turn, since unread reports make for more other work.
 
-The network may also lose a message. So a sender that has very much waiting here loses its further reports, which it will repeat.
+The network may also lose a message. So a sender that has very much waiting here loses its further reports, which it
+will repeat.
 """
 
 import asyncio

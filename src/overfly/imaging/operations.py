@@ -6,6 +6,7 @@ check` runs it again, perhaps on another machine, and expects the same bytes.
 
 import math
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import Any
 
 import numpy as np
 from msgspec import Struct
@@ -114,9 +115,9 @@ def change(inputs: Sequence[Raster], context: Context) -> Raster:
             for window in _covered_by(shot, grid):
                 layer[window] = 0
         # Only what was painted is gone over, or each of many tiles would cost as much as all of them.
-        boxes = (
+        boxes: list[Any] = [
             np.s_[top:bottom, left:right] for _, (top, bottom, left, right) in windows(grid, raster.area)
-        )
+        ]
         for part in (*boxes, borrowed.pixels):
             new, last = layer[part], after[part]
             before[part] = np.where((new != 0) & (last != 0), last, before[part])

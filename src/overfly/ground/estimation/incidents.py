@@ -156,7 +156,7 @@ class IncidentLog:
             self._set(case, "restarted" if has_restarted else "over", outage.until_s)
         elif case and case.state == "open":
             self._set(case, "over" if is_station else "withdrawn", self._host.now())
-            if case.state == "withdrawn":  # Its evidence must have had another cause.
+            if not is_station:  # Its evidence must have had another cause.
                 signs = dict.fromkeys((*case.signs, *case.jobs.values()))
                 self._unexplained += (sign for sign in signs if not any(self._explaining(sign)))
 

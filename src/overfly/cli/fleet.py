@@ -21,6 +21,10 @@ Workload = Annotated[Path, typer.Option(help="The jobs and their times: JSON Lin
 Faults = Annotated[Path | None, typer.Option(help="The faults to inject: JSON Lines.")]
 Out = Annotated[Path, typer.Option(help="The folder for the run's record: new, empty, or an earlier record.")]
 Products = Annotated[Path | None, typer.Option(help="A folder to keep the fetched products in.")]
+# TLS encrypts the API and contacts; the gain is in security, and has no figure. It is off since a fleet on one
+# machine talks only over loopback, where every peer proves itself anyway, and it took a small fleet 76.8 s of
+# processor time against 63.9. Turn it on to try what a cluster does, which always has it. Kestrel was not measured
+# with it. See `journal/security.md`.
 Tls = Annotated[bool, typer.Option("--tls", help="Use TLS for the API and contacts, as a cluster does.")]
 
 

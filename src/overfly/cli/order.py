@@ -34,13 +34,19 @@ def order(
         typer.Option(callback=positive, help="Mission seconds from its start to its delivery, at most."),
     ] = DEFAULT_TERMS.deadline_s,
     not_before: Annotated[float, typer.Option(min=0, help="Wait at least this many mission seconds.")] = 0,
+    # Without faults urgent jobs had a p95 of 45.9 min against 52.2 for all. It is off since the gain is at other
+    # jobs' cost. Turn it on for the few that cannot wait. See `journal/moves.md`.
     urgent: Annotated[bool, typer.Option("--urgent", help="Go ahead of routine jobs.")] = False,
     min_sun: Annotated[
         float, typer.Option(min=-90, max=90, help="Capture only with the Sun this many degrees high.")
     ] = DAYLIGHT_DEG,
+    # This saves the wait for daylight, which was not measured apart. It is off since a camera sees nothing by night.
+    # Turn it on where the light does not matter. See `journal/light-and-cloud.md`.
     any_light: Annotated[
         bool, typer.Option("--any-light", help="Capture by night as well as by day.")
     ] = False,
+    # This makes the deadline count from the order; no gain was measured. It is off since an order at dusk would be
+    # refused. Turn it on if a picture is of no use tomorrow. See `journal/light-and-cloud.md`.
     now: Annotated[
         bool, typer.Option("--now", help="Start now, and not at the next daylight or when --window opens.")
     ] = False,
@@ -55,6 +61,8 @@ def order(
         float | None,
         typer.Option(min=0, max=100, help="Capture a tile again if it has more cloud, in per cent."),
     ] = None,
+    # This gives a product where cloud would fail the job; how often was not measured. It is off since that product
+    # may be cloudier than was asked. Turn it on if any picture is better than none. See `journal/light-and-cloud.md`.
     best_effort: Annotated[
         bool,
         typer.Option(

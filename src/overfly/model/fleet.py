@@ -77,6 +77,8 @@ class Hardware(Table, frozen=True):
     storage_mb: Positive
     max_off_nadir_deg: _OffNadir
     capture_s: Positive
+    # With a rate, plans leave time to turn: without, 69% of their captures had none. It is off since only the fleet's
+    # owner knows the figure. Give it for any real camera. See `journal/flight-limits.md`.
     slew_deg_per_s: _SlewRate | None = None
     """How fast the satellite turns between two captures. Without this it turns in no time."""
     settle_s: _Seconds = 0
@@ -189,6 +191,9 @@ FULL_LIGHT_DEG = 5
 class Weather(Table, frozen=True):
     """The light and cloud that captures meet, and how well the cloud is forecast: the optional `[weather]` table."""
 
+    # Darkness makes a product show what a camera would see; that gain was not measured. It is off since the reference
+    # day's jobs capture by night too, and would come out black. Turn it on where jobs ask for daylight. See
+    # `journal/light-and-cloud.md`.
     dark: bool = False
     """Whether a capture that is taken at night comes out dark."""
     seed: Annotated[int, Meta(ge=0, le=2**31)] | None = None
@@ -304,6 +309,8 @@ class Settings(Table, frozen=True):
     """The block type of the custody transfer extension. HDTN uses 13 for something else."""
     archive_after_h: Positive = 3
     """A job that ended this long ago moves from the replicated records to the control sites' archives."""
+    # Imagery gives products real pixels; that gain was not measured. It is off since Overfly ships none. Give it to
+    # try an operation on real scenes. See `journal/imaging.md`.
     imagery: str = ""
     """A GeoTIFF, or a folder of dated ones, to cut captures from in place of synthetic scenes."""
 

@@ -84,11 +84,19 @@ class _FleetFile(Table, frozen=True, kw_only=True):
     variants: tuple[Variant, ...] = field(name="variant", default=())
     crosslink: Crosslink = _NO_CROSSLINKS
     ground_link: GroundLink
+    # Processors on the ground took the simulated reference day's p95 from about 63 min to 51.1. They are off since
+    # they are hardware that a fleet may not have, and the table also limits the lines. Give it if your stations have
+    # them. See `journal/finishing-on-the-ground.md`.
     ground: Ground | None = None
+    # With batteries, plans keep to their reserve: without, they took 195 of 480 under it. They are off since only the
+    # fleet's owner knows the figures. Give them if energy can run short. See `journal/flight-limits.md`.
     power: Power | None = None
     ops: dict[str, OpCost] = field(name="op")
     settings: Settings = field(name="overfly", default=Settings())
     policy: Policy = Policy()
+    # Weather lets cloud spoil a capture, and the planner avoid it: its forecast saved 46% of the captures for each
+    # clear product. It is off since the reference day has none, and a job with a limit on cloud may take days. Give
+    # it to study or order clear pictures. See `journal/light-and-cloud.md`.
     weather: Weather | None = None
 
     def __post_init__(self) -> None:

@@ -50,7 +50,13 @@ class Study(Struct, frozen=True, forbid_unknown_fields=True):
     target_min: Positive | None = None
     """A latency target in minutes. If it is set, the study searches for the most jobs a day that still meet it."""
     percentile: Literal[50, 95, 99] = 95
+    # A quick study runs no nodes, so it is sooner done; the journal has no figure for how much. It is off since it
+    # knows no faults or repairs. Turn it on for a first look: without faults, Kestrel's p95 was 59.1 min on paper and
+    # 59.9 simulated. See `journal/studies.md`.
     quick: bool = False
+    # The check shows whether each run kept the promises. It is off since it adds to each run's time and changes no
+    # figure; neither its gain nor that time was measured. Turn it on for an unusual fleet, or a result that you will
+    # rely on. See `journal/audit.md`.
     check: bool = False
 
     @property

@@ -296,3 +296,20 @@ def test_a_job_that_is_still_being_planned_at_its_deadline_is_refused(
     stop_the_leader_as_it_plans(stage, monkeypatch, 3 * 3600)
     stage.keeps_every_promise()
     assert "its deadline has passed while it waited" in stage.all("refused")[0]["reason"]
+
+
+def test_a_job_that_was_refused_as_it_waited_takes_no_planner_afterwards(
+    tmp_path: Path, monkeypatch: Patch
+) -> None:
+    slow = (chain(f"slow{i}", deadline_s=12 * 3600) for i in range(POLICY.min_workers))
+    stage = Stage(tmp_path, *slow, chain("a", deadline_s=1800), gap_s=10)
+    planned: list[str] = []
+
+    def duration_s(_: SimulatedPlanners, request: PlanRequest) -> float:
+        planned.append(request.job.key)
+        return 3600 if len(planned) <= POLICY.min_workers else planners.PLANNING_S
+
+    monkeypatch.setattr(SimulatedPlanners, "duration_s", duration_s)
+    stage.keeps_every_promise()
+    assert refusals.PLANNED_TOO_LATE in stage.all("refused", job="a")[0]["reason"]
+    assert "a" not in planned

@@ -22,7 +22,7 @@ from overfly.ground.admission.submissions import Submissions
 from overfly.ground.admission.unservable import refusal_unplanned
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.jobs.runner import FRAMES_LOGGED, JobRunner
-from overfly.ground.planner_queue import PlannerQueue, Priority
+from overfly.ground.planner_queue import MakeRequest, PlannerQueue, Priority
 from overfly.ground.records.registry import Registry
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.records.strays import seal_of
@@ -170,13 +170,19 @@ class Admissions:
         """Plan a new job, or refuse it as soon as it has waited past its deadline, when no plan can be committed.
 
         If this leader stopped meanwhile, the next would not know of the wait, and would admit a job that is late.
+        A job that is refused so no longer counts against its analyst's share of the planners, so it is planned no more.
         """
         host, fleet = self._host, self._state.fleet
         outcome: Future[PlanChange | Refusal] = Future()
 
+        def request(from_s: float) -> PlanRequest:
+            if outcome.done:
+                raise Unavailable("the job has been refused")
+            return self._request(job, start_s, due_s, from_s)
+
         async def plan() -> None:
             try:
-                change = await self._plan(priority, job, start_s, due_s)
+                change = await self._plan(priority, job, start_s, request)
             except Exception as error:
                 return outcome.fail(error)
             outcome.resolve(change)
@@ -219,7 +225,9 @@ class Admissions:
             raise Unavailable("other dry runs are being planned")
         self._dry_runs += 1
         try:
-            change = await self._plan(Priority.DRY_RUN, job, start_s, due_s)
+            change = await self._plan(
+                Priority.DRY_RUN, job, start_s, partial(self._request, job, start_s, due_s)
+            )
         finally:
             self._dry_runs -= 1
         if isinstance(change, Refusal):
@@ -242,7 +250,9 @@ class Admissions:
         )
         return Answer(200, quote=quote)
 
-    async def _plan(self, priority: Priority, job: Job, start_s: float, due_s: float) -> PlanChange | Refusal:
+    async def _plan(
+        self, priority: Priority, job: Job, start_s: float, request: MakeRequest
+    ) -> PlanChange | Refusal:
         if refusal := await refusal_unplanned(job, self._state.fleet, start_s, self._host):
             return refusal
         if behind := self._state.membership.behind_with_repairs():
@@ -252,9 +262,7 @@ class Admissions:
                 retry_after_s=self._state.fleet.policy.stations.repair_patience_s,
             )
         others = self._jobs.movable if job.priority == "urgent" else None
-        return await self._planners.plan(
-            priority, job, partial(self._request, job, start_s, due_s), others=others
-        )
+        return await self._planners.plan(priority, job, request, others=others)
 
     def _request(self, job: Job, start_s: float, due_s: float, from_s: float) -> PlanRequest:
         state = self._state

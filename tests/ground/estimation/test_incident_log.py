@@ -1,5 +1,6 @@
 """Incidents whose evidence comes in an awkward order."""
 
+from collections import Counter
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -91,3 +92,33 @@ def test_a_job_keeps_an_incident_though_the_outage_that_explained_its_setback_is
     for peer in FLEET.names[5:8]:
         watch.misses(WITNESS, peer, 1000, linked_s=900, is_alone=True)
     assert [(i.about, i.job_count) for i in watch.incidents.listed(100).incidents] == [((WITNESS,), 6)]
+
+
+def test_a_flood_of_made_up_misses_is_weighed_only_in_part_and_hides_no_other_witness() -> None:
+    watch = Watch()
+    watch.at(1e8)
+    for number in range(60_000):
+        watch.incidents.missed_contact(WITNESS, MissedContact(CAMERA, 1000 * number))
+    watch.incidents.missed_contact(OTHER, MissedContact(RELAY, 1e8))
+    watch.at_tick(1e8 + MAX_DOUBT_S)
+    witnesses = Counter(event["evidence"][0].witness for event in watch.host.events)
+    assert witnesses[WITNESS] <= 500 and witnesses[OTHER] == 1
+
+
+def test_a_setback_is_logged_with_one_unexplained_incident_at_most() -> None:
+    watch, nodes = Watch(), [CAMERA, RELAY, MERGER]
+    watch.at(1000)
+    for node in nodes:
+        watch.incidents.setback("plan_broken", [node], f"on {node}", 900)
+    watch.at_tick(2000)
+    assert len(watch.host.events) == 3
+
+    watch.incidents.setback("plan_broken", nodes, "a", 900)
+    watch.at_tick(2030)
+    watch.incidents.setback("plan_broken", nodes[::-1], "a", 900)
+    for witness in (CAMERA, RELAY):
+        watch.misses(witness, OTHER, 2030)
+    watch.incidents.setback("plan_broken", [*nodes, OTHER], "b", 900)
+    watch.at_tick(2060)
+    logged = [(event["kind"], event["jobs"]) for event in watch.host.events[3:]]
+    assert logged == [("unexplained", ["a"]), ("outage", ["b"])]

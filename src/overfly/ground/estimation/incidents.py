@@ -24,8 +24,8 @@ from overfly.model.ports import Host
 KEPT = 1000
 EVIDENCE_PER_KIND = 4
 JOBS_LISTED = 200
-MAX_UNEXPLAINED = 50_000
-"""No more failures wait for an explanation. A member that has been taken over could report any number."""
+PER_WITNESS = 500
+"""No more of another node's failures wait, or are weighed between two ticks. A liar could report any number."""
 SLACK_S = 60
 """A failure that is noticed this long before or after an incident still belongs to it."""
 MAX_DOUBT_S = 3 * 3600
@@ -118,6 +118,8 @@ class IncidentLog:
         """Oldest first."""
         self._of: dict[str, list[_Case]] = {}
         self._unexplained: list[_Sign] = []
+        self._taken = Counter[str]()
+        """How many failures of each witness the last tick has left waiting, or have come since."""
         self._unlogged: dict[_Case, None] = {}
         self._damaged_s: dict[str, float] = {}
         self.damage_reports = 0
@@ -158,7 +160,11 @@ class IncidentLog:
             self._set(case, "over" if is_station else "withdrawn", self._host.now())
             if not is_station:  # Its evidence must have had another cause.
                 signs = dict.fromkeys((*case.signs, *case.jobs.values()))
-                self._unexplained += (sign for sign in signs if not any(self._explaining(sign)))
+                self._unexplained += (
+                    sign
+                    for sign in signs
+                    if all(other.kind == UNEXPLAINED for other in self._explaining(sign))
+                )
 
     def alarm(
         self, kind: str, about: Iterable[str], jobs: Iterable[str], witness: str, noticed_s: float
@@ -233,6 +239,7 @@ class IncidentLog:
                 self._unexplained.append(sign)
             elif not self._attach(sign) and not self._join_nearby(sign):
                 self._open_unexplained(sign)
+        self._taken = Counter(sign.failure.witness for sign in self._unexplained)
         for case in self._unlogged:
             incident, jobs = case.incident(), list(case.jobs)[case.logged_jobs :]
             fields = {name: getattr(incident, name) for name in Incident.__struct_fields__}
@@ -245,12 +252,18 @@ class IncidentLog:
         return self._state.fleet.policy.detection.unexplained_s
 
     def _take(self, sign: _Sign) -> None:
-        if not self._attach(sign) and len(self._unexplained) < MAX_UNEXPLAINED:
+        self._taken[witness := sign.failure.witness] += 1
+        if (witness == self._host.name or self._taken[witness] <= PER_WITNESS) and not self._attach(sign):
             self._unexplained.append(sign)
 
     def _attach(self, sign: _Sign) -> bool:
-        """Add a setback to all incidents that explain it, or another failure to the first. Return whether any does."""
+        """Add a setback to all incidents that explain it, or another failure to the first. Return whether any does.
+
+        An `unexplained` incident tells no cause, so only one of those gets it, and only if there is no other.
+        """
         cases = list(dict.fromkeys(self._explaining(sign)))
+        cases.sort(key=lambda case: not all(job in case.jobs for job in sign.jobs))
+        cases = [case for case in cases if case.kind != UNEXPLAINED] or cases[:1]
         for case in cases if sign.jobs else cases[:1]:
             self._add(case, sign)
         return bool(cases)

@@ -12,13 +12,15 @@ from msgspec.structs import replace
 from overfly.dtn import forwarding, rations
 from overfly.dtn.store import Store, cut
 from overfly.dtn.wire.bundles import Codec, WireError
-from overfly.ground import station
+from overfly.ground import computing, station
 from overfly.ground.network import messages as msg
+from overfly.ground.products import large_transfer
 from overfly.ground.turns import LOOKUPS_AT_ONCE
 from overfly.imaging import encoding
 from overfly.imaging.imager import Imager
 from overfly.imaging.product import smallest_image
 from overfly.imaging.raster import Shot
+from overfly.model import real_sizes
 from overfly.model.bundles import ControlBundle, DataBundle, Piece, SourceRoute
 from overfly.model.errors import InputError, OverflyError
 from overfly.model.future import Future
@@ -203,9 +205,43 @@ def test_a_flood_of_questions_makes_only_so_many_reads_of_the_records(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     stage, plain = under_way(tmp_path)
+    # The reads are kept, since the garbage collector would end one that nothing can answer.
     core, read = stage.world.machines[stage.leader()].core, []
-    monkeypatch.setattr(core.registry, "record", lambda key: read.append(key) or Future())
+    monkeypatch.setattr(core.registry, "record", lambda _: read.append(Future()) or read[-1])
     for number in range(1000):
         core.hear(plain, msg.encode(msg.StationReport(plain, f"x{number}", stage.now_s, ())))
         core.hear(plain, msg.encode(msg.ReplicateProduct(plain, str(number), f"y{number}", PRODUCT)))
     assert len(read) == 2 * LOOKUPS_AT_ONCE
+
+
+def test_a_product_that_no_station_would_read_fails_its_job_at_once(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(real_sizes, "WHOLE_BYTES", 10)
+    assert "far more than was planned" in Stage(tmp_path, chain()).until("failed")["reason"]
+
+
+def test_a_site_remembers_only_so_many_offered_pieces(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(large_transfer, "MAX_OFFERED", 5)
+    stage, plain = under_way(tmp_path)
+    asked, hear = [], station.StationCore.hear
+    monkeypatch.setattr(station.StationCore, "hear", lambda *a: (asked.append(msg.decode(a[2])), hear(*a)))
+    say(stage, plain, stage.leader(), msg.Offer(plain, Output("x", "ortho", 1), tuple(range(20))))
+    stage.run(100)
+    assert sum(isinstance(message, msg.FetchPiece) for message in asked) == 5
+
+
+def test_a_station_passes_one_piece_on_by_only_so_many_routes(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(computing, "MAX_ROUTES", 5)
+    stage, plain = under_way(tmp_path, "ground")
+    core, site = stage.world.machines[plain].core, stage.leader()
+    piece, data = made_up("x", 1, b"", "cap")
+    held = core.store.take(piece, data, "a-000")
+    for number in range(20):
+        route = Hop(plain, 0, 0, 1), Hop(site, 9000, 9000 + number, 9001 + number)
+        core.receive("a-000", DataBundle(piece, SourceRoute("a-000", site, route, 0, 0), data, number))
+    assert len(held.source_routes) == 5

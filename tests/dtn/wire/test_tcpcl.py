@@ -136,3 +136,11 @@ def test_fuzzed_streams_raise_only_wire_errors(
         if session.state is State.ASKED:
             session.admit()
         say(session)
+
+
+def test_a_peer_that_reads_no_acknowledgements_is_cut_off() -> None:
+    called, empty = opened()[1], Segment(0, 0, b"").pack()
+    hear(called, Segment(START, 0, b"").pack())
+    with pytest.raises(WireError, match="reads no acknowledgements"):
+        for _ in range(250):
+            hear(called, empty * 1000)

@@ -81,6 +81,16 @@ async def test_control_bundles_keep_to_the_rate(bench: Bench) -> None:
 
 
 @on_bench((10, 100))
+async def test_only_so_many_bytes_of_control_bundles_wait_for_a_contact(bench: Bench) -> None:
+    a, _ = await bench.pair()
+    await bench.run_to(99.99)
+    for _ in range(100):
+        a.radio.transmit(B, control_bundle(bytes(1_000_000)))
+    await bench.run_to(110)
+    assert 60 < len(a.unsent) < 70
+
+
+@on_bench((10, 100))
 async def test_large_data_bundles_cross_both_ways_through_full_sockets(bench: Bench) -> None:
     a, b = await bench.pair()
     large = [data_bundle(sequence, 9, data=bytes([sequence]) * 9_000_000) for sequence in range(3)]

@@ -222,6 +222,9 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [plug in grid too large](bug-plug-in-grid-too-large.md) | the smallest grid, with wide pixels, counted as too large |
 | [storage logged as a new plan](bug-storage-logged-as-a-plan.md) | a job that waited for a repair was said to have had one |
 | [incidents out of order](bug-incidents-out-of-order.md) | an outage stayed open for good, and a withdrawn one took its jobs with it |
+| [unexplained incidents were repeated](bug-unexplained-incidents-repeated.md) | each of them took every later setback |
+| [members were not rationed](bug-members-were-not-rationed.md) | limits on the memory, disk and time that one member can take |
+| [a restarted fleet took reserved ports](bug-restarted-fleet-took-reserved-ports.md) | ports are claimed in blocks, by name |
 | [learned for another figure](bug-learned-for-another-figure.md) | an old ratio was applied to a figure that had been corrected |
 | [a sound plan taken for broken](bug-sound-plan-taken-for-broken.md) | the estimate forgot that a station keeps what it passes on |
 | [tracebacks after Ctrl-C](bug-tracebacks-after-ctrl-c.md) | abandoned coroutines were closed twice |

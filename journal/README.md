@@ -225,6 +225,8 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [unexplained incidents were repeated](bug-unexplained-incidents-repeated.md) | each of them took every later setback |
 | [members were not rationed](bug-members-were-not-rationed.md) | limits on the memory, disk and time that one member can take |
 | [a restarted fleet took reserved ports](bug-restarted-fleet-took-reserved-ports.md) | ports are claimed in blocks, by name |
+| [a mask was ignored beside no data](bug-mask-ignored-beside-no-data.md) | GDAL warps by one or the other |
+| [an unreadable scene crashed satellites](bug-unreadable-scene-crashed-satellites.md) | it is refused at the start, or fails its job by name |
 | [learned for another figure](bug-learned-for-another-figure.md) | an old ratio was applied to a figure that had been corrected |
 | [a sound plan taken for broken](bug-sound-plan-taken-for-broken.md) | the estimate forgot that a station keeps what it passes on |
 | [tracebacks after Ctrl-C](bug-tracebacks-after-ctrl-c.md) | abandoned coroutines were closed twice |

@@ -1,5 +1,6 @@
 """The user's own scenes."""
 
+import os
 import shutil
 from pathlib import Path
 
@@ -193,6 +194,32 @@ def test_a_capture_shows_the_earlier_scene_where_the_later_one_is_transparent(tm
         write_scene(later, (*FELLED[:colours], 65535), (*CLOUD[:colours], 0), colorinterp=meanings)
     north, south = sampled(picture(fleet_of(tmp_path)), NORTH, SOUTH)
     assert north[:3] + south == pytest.approx(np.divide(FELLED[:3] + FOREST, 10_000), abs=0.002)
+
+
+@pytest.mark.parametrize("nodata", [None, 7])
+def test_a_mask_holds_beside_pixels_that_have_no_data(tmp_path, nodata):
+    with rasterio.open(write_scene(tmp_path / "a&b.tif", FELLED, CLOUD, nodata=nodata), "r+") as file:
+        file.write_mask(np.tile(np.arange(100)[:, None] < 50, 100))
+        file.write(np.full((4, 30, 100), nodata or 0, np.uint16), window=((0, 30), (0, 100)))
+    collar, north, south = sampled(picture(fleet_of(tmp_path, "a&b.tif")), (4.2, 45.035), NORTH, SOUTH)
+    assert (collar, south) == (None, None) and north == pytest.approx(np.divide(FELLED, 10_000), abs=0.002)
+
+
+def test_a_scene_that_is_cut_short_is_refused_at_the_start(tmp_path):
+    os.truncate(write_scene(tmp_path / "own.tif", FOREST, FOREST), 40_000)
+    with pytest.raises(InputError, match=r"own.tif cannot be read"):
+        check_ops(fleet_of(tmp_path, "own.tif"))
+
+
+@pytest.mark.parametrize(
+    "crs", ['LOCAL_CS["site",UNIT["metre",1]]', "+proj=geos +h=35785831 +lon_0=0 +datum=WGS84"]
+)
+def test_a_scene_that_cannot_be_placed_on_the_earth_is_refused_at_the_start(tmp_path, crs):
+    disk = Affine(112_000, 0, -5.6e6, 0, -112_000, 5.6e6)
+    with rasterio.open(write_scene(tmp_path / "own.tif", FOREST, FOREST), "r+") as file:
+        file.crs, file.transform = crs, disk
+    with pytest.raises(InputError, match=r"own.tif .*rio warp"):
+        check_ops(fleet_of(tmp_path, "own.tif"))
 
 
 def test_change_along_a_narrow_road_is_not_taken_for_a_shifted_edge(tmp_path):

@@ -14,6 +14,7 @@ Built-in operations run in the caller's process. A plug-in is imported and run o
 
 from collections.abc import Callable, Collection, Sequence
 from functools import cache, partial
+from pathlib import Path
 from typing import Any
 
 from msgspec.structs import replace
@@ -206,6 +207,10 @@ def check_ops(fleet: Fleet, *, stand_ins: bool = False) -> None:
                 "Mend or reinstall that package, or raise its limits."
             ) from None
     _earth_of(fleet)
+    for path in fleet.scenes:
+        from overfly.imaging.imagery import Scene  # loads GDAL, which other fleets can do without
+
+        Scene(Path(path)).check_end()
 
 
 @cache

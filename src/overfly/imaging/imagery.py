@@ -13,13 +13,16 @@ import math
 import re
 import warnings
 from collections.abc import Iterator, Sequence
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from datetime import UTC, datetime
 from pathlib import Path
+from xml.sax.saxutils import escape
 
 import numpy as np
 import rasterio
-from rasterio.enums import ColorInterp, Resampling
+from rasterio._err import CPLE_BaseError
+from rasterio.dtypes import dtype_rev, typename_fwd
+from rasterio.enums import ColorInterp, MaskFlags, Resampling
 from rasterio.errors import NotGeoreferencedWarning, RasterioError
 from rasterio.transform import Affine
 from rasterio.warp import reproject, transform_bounds
@@ -28,7 +31,7 @@ from overfly.imaging.clouds import without_clouds
 from overfly.imaging.grid import Bounds, Grid
 from overfly.imaging.operations import VEGETATION_CHANGE
 from overfly.imaging.raster import BANDS, FULL_REFLECTANCE, NEAR_INFRARED, Raster, Words, blank
-from overfly.model.errors import InputError
+from overfly.model.errors import InputError, OverflyError
 from overfly.model.job import beside
 
 _NAMES = ({"red", "b04"}, {"green", "b03"}, {"blue", "b02"}, {NEAR_INFRARED, "nir", "b08"})
@@ -37,6 +40,7 @@ _USUAL_SCALES = {"uint8": 1 / FULL_REFLECTANCE, "uint16": 1e-4, "int16": 1e-4, "
 """The reflectance of one count, in a file that gives no scale or offset."""
 _OVERFLIGHT_S = 3600
 """Scenes that are dated closer together than this are of one overflight, even on either side of midnight."""
+_GDAL_ERRORS = RasterioError, CPLE_BaseError
 _DATE = re.compile(
     r"(?<![0-9a-z])((?:19|20)\d\d)[-:]?(\d\d)[-:]?(\d\d)(?:[T ](\d\d):?(\d\d):?(\d\d))?(?![0-9a-z])"
 )
@@ -59,11 +63,20 @@ class Scene:
                 given = [(file.scales[band - 1], file.offsets[band - 1]) for band in self._bands]
                 self._scaling = [usual if scaling == (1, 0) else scaling for scaling in given]
                 self._nodata = 0 if file.nodata is None else file.nodata
-                west, south, east, north = transform_bounds(file.crs, "EPSG:4326", *file.bounds)
+                west, south, east, north = self._degrees(file)
                 self.bounds = Bounds(west, min(south, north), east + 360 * (east < west), max(south, north))
                 self.date = _date_in(path.stem) or _date_in(file.tags().get("TIFFTAG_DATETIME", ""))
-        except RasterioError as error:
+        except _GDAL_ERRORS as error:
             raise InputError(f"{self.place} cannot be read ({error}). Name a GeoTIFF.") from error
+
+    def check_end(self) -> None:
+        """Raise InputError if the last pixel cannot be read, as after an interrupted copy."""
+        try:
+            with rasterio.open(self.path) as file:
+                corner = (file.height - 1, file.height), (file.width - 1, file.width)
+                file.read(window=corner, masked=True)
+        except _GDAL_ERRORS as error:
+            raise InputError(f"{self.place} cannot be read to its end. Copy it again.") from error
 
     def overlaps(self, grid: Grid) -> bool:
         """Return whether the scene may have data within `grid`."""
@@ -81,8 +94,7 @@ class Scene:
 
     def read(self, grid: Grid) -> Raster:
         planes = np.full((BANDS, grid.height, grid.width), np.nan, np.float32)
-        # Opened each time, because a GDAL handle does not survive a fork.
-        with rasterio.open(self.path) as file:
+        with self._opened() as file:
             reproject(
                 rasterio.band(file, self._bands),
                 planes,
@@ -101,6 +113,29 @@ class Scene:
         pixels = np.dstack(counts)
         pixels[np.isnan(planes).all(axis=0)] = 0
         return Raster(pixels, grid, self.bounds)
+
+    @contextmanager
+    def _opened(self) -> Iterator[rasterio.DatasetReader]:
+        """Open the scene for one read, because a GDAL handle does not survive a fork."""
+        try:
+            with rasterio.open(self.path) as file:
+                if file.mask_flag_enums[0] != [MaskFlags.per_dataset]:
+                    yield file
+                else:
+                    with rasterio.open(_mask_as_nodata(file, self._nodata)) as masked:
+                        yield masked
+        except (*_GDAL_ERRORS, IndexError) as error:  # A file that has taken its place may lack a band.
+            why = f"the scene {self.path.name} cannot be read. An operator must put a whole copy in its place"
+            raise OverflyError(why) from error
+
+    def _degrees(self, file: rasterio.DatasetReader) -> tuple[float, float, float, float]:
+        with suppress(*_GDAL_ERRORS):
+            west, south, east, north = transform_bounds(file.crs, "EPSG:4326", *file.bounds)
+            if math.isfinite(west + south + east + north):
+                return west, south, east, north
+        raise InputError(
+            f"{self.place} has edges that are not on the Earth. Give it another coordinate system with `rio warp`."
+        )
 
     def _check(self, file: rasterio.DatasetReader) -> None:
         if file.crs is None:
@@ -188,6 +223,20 @@ def sidecar_checksum(paths: Sequence[str]) -> str:
 def affine_of(grid: Grid) -> Affine:
     return Affine(
         grid.lon_per_column, grid.lon_per_row, grid.lon, grid.lat_per_column, grid.lat_per_row, grid.lat
+    )
+
+
+def _mask_as_nodata(file: rasterio.DatasetReader, nodata: float) -> str:
+    """Return a VRT of the file with `nodata` where its mask is 0. GDAL warps by that value or by a mask, never both."""
+    bands = "".join(
+        f'<VRTRasterBand band="{band}" dataType="{typename_fwd[dtype_rev[dtype]]}">'
+        f"<NoDataValue>{nodata!r}</NoDataValue><ComplexSource><SourceFilename>{escape(file.name)}</SourceFilename>"
+        f"<SourceBand>{band}</SourceBand><UseMaskBand>true</UseMaskBand></ComplexSource></VRTRasterBand>"
+        for band, dtype in enumerate(file.dtypes, 1)
+    )
+    return (
+        f'<VRTDataset rasterXSize="{file.width}" rasterYSize="{file.height}"><SRS>{escape(file.crs.to_wkt())}</SRS>'
+        f"<GeoTransform>{','.join(map(repr, file.transform.to_gdal()))}</GeoTransform>{bands}</VRTDataset>"
     )
 
 

@@ -182,6 +182,10 @@ class SatelliteCore(Worker):
             if self._assignments.get(output.job) is not assignment:
                 spool.discard()
                 return
+            if spool.error:
+                del assignment.made[output]
+                self.failed(task, str(spool.error))
+                return
             pieces = enumerate(spool.crcs.items())
             self.store.add_spools({key: replace(label, index=i, crc32c=crc) for i, (key, crc) in pieces})
             assignment.made[output] = self.host.now()

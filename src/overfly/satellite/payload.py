@@ -54,7 +54,7 @@ class Owner(Protocol):
         """Record that this attempt of the task will never run, and log a `failure` event of the given `kind`."""
 
     def failed(self, task: Task, why: str) -> None:
-        """Record that the task's plug-in raised, crashed, broke a limit, or returned an invalid raster."""
+        """Record that the task cannot succeed, as when its plug-in fails or a scene cannot be read."""
 
     def measured(self, step: StepMeasurement) -> None: ...
     def passes_cloud_limit(self, task: Task, capture: bytes) -> bool:
@@ -155,7 +155,7 @@ class Camera:
         if not self._fleet.settings.is_large(task.size_mb):
             data = start_early(self._host, partial(self._imager.capture, shot, task.size_mb, product=product))
             return partial(self._finish, execution, shot, data)
-        stream = self._imager.stream(shot, task.size_mb, product=product)
+        stream = partial(self._imager.stream, shot, task.size_mb, product=product)
         count = self._fleet.artifact(task.size_mb).piece_count
         spool = Spool(self._host, task.output, stream, count, lambda: self._owner.is_capturing(task))
         return partial(self._finish, execution, shot, spool)
@@ -190,7 +190,13 @@ class Camera:
             # The capture began in time, so unless the satellite was frozen, the host has fallen behind.
             self._owner.drop(task, "spoiled_capture" if execution.stalled else "overrun")
             return
-        data = begun if isinstance(begun, Spool) else begun()
+        try:
+            data = begun if isinstance(begun, Spool) else begun()
+            if isinstance(data, Spool) and data.error:
+                raise data.error
+        except OverflyError as error:
+            self._owner.failed(task, str(error))
+            return
         angles = {"off_nadir_deg": shot.off_nadir_deg, "azimuth_deg": shot.azimuth_deg} | turn
         self._owner.made(
             task, data, task.size_mb, {}, "captured", t=round(now_s, 3), start=shot.time_s, **angles

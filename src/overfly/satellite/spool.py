@@ -4,35 +4,43 @@ The pieces stay in a bucket of their own until all are written and the capture h
 part of a capture, and whatever is in that bucket when the node starts can be deleted.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 import google_crc32c
 
 from overfly.imaging.streamed import StreamedCapture
+from overfly.model.errors import OverflyError
 from overfly.model.plan import Output
 from overfly.model.ports import SPOOLS, Host, call_next_turn
 
 
 class Spool:
     def __init__(
-        self, host: Host, output: Output, capture: StreamedCapture, count: int, wanted: Callable[[], bool]
+        self,
+        host: Host,
+        output: Output,
+        capture: Callable[[], StreamedCapture],
+        count: int,
+        wanted: Callable[[], bool],
     ) -> None:
         """Start writing. The pieces are discarded if `wanted` returns False before `keep` is called."""
         self._host, self._count = host, count
         self._name = f"{output.attempt}/{output.step}/{output.job}/{host.now()}"
-        self._parts = capture.parts(count)
+        self._parts = _parts_of(capture, count)
         self._wanted = wanted
         self._on_done: Callable[[], None] | None = None
         self.crcs: dict[str, int] = {}
         """The checksum of each piece that has been written, by its key in the bucket."""
+        self.error: OverflyError | None = None
+        """Why the capture could not be rendered. Its pieces have then been discarded."""
         call_next_turn(host, self._work)
 
     @property
     def done(self) -> bool:
-        return len(self.crcs) == self._count
+        return len(self.crcs) == self._count or self.error is not None
 
     def keep(self, on_done: Callable[[], None]) -> None:
-        """Call `on_done` once every piece is written. The callback must move the pieces or discard them."""
+        """Call `on_done` once every piece is written, or on an `error`. It must move or discard the pieces."""
         self._on_done, self._wanted = on_done, lambda: True
         if self.done:
             on_done()
@@ -45,15 +53,27 @@ class Spool:
         if not self._wanted():
             self.discard()
         elif not self.done:
-            key, data = f"{self._name}/{len(self.crcs)}", next(self._parts)
-            self._host.disk.put(SPOOLS, key, b"", data)
-            self.crcs[key] = google_crc32c.value(data)
+            self._write_next()
             if self.done and self._on_done is not None:
                 self._on_done()
             else:
                 call_next_turn(self._host, self._work)
         elif self._on_done is None:
             self._host.at(self._host.now() + 1, self._work)
+
+    def _write_next(self) -> None:
+        try:
+            key, data = f"{self._name}/{len(self.crcs)}", next(self._parts)
+        except OverflyError as error:
+            self.discard()
+            self.error, self.crcs = error, {}
+        else:
+            self._host.disk.put(SPOOLS, key, b"", data)
+            self.crcs[key] = google_crc32c.value(data)
+
+
+def _parts_of(capture: Callable[[], StreamedCapture], count: int) -> Iterator[bytes]:
+    yield from capture().parts(count)
 
 
 def clear_spools(host: Host) -> None:

@@ -1,0 +1,60 @@
+"""One of the user's scenes cannot be read while the fleet runs. That costs the jobs over it, and no node."""
+
+from pathlib import Path
+
+import pytest
+from rasterio.errors import RasterioIOError
+
+from overfly.imaging import imager, imagery
+from overfly.imaging.imagery import Imagery
+from overfly.model import fleet
+from overfly.model.ports import call_next_turn
+from overfly.satellite import spool
+from tests.imaging.scenes import FARMLAND
+from tests.imaging.test_imagery import FOREST, write_scene
+from tests.simulation.stage import Stage, chain, job
+
+
+def over_a_scene(folder: Path, monkeypatch: pytest.MonkeyPatch) -> Stage:
+    scene = write_scene(folder / "own.tif", FOREST, FOREST)
+    monkeypatch.setattr(imager, "_surface_of", lambda fleet: Imagery([str(scene)], fleet.epoch))
+    over = job("a", ("cap", "capture"))
+    over["steps"][0] |= {"lat": FARMLAND[0], "lon": FARMLAND[1]}
+    stage = Stage(folder, over, chain("b"))
+    stage.until("booked", job="a")
+    return stage
+
+
+def fails_alone(stage: Stage) -> None:
+    problems = stage.judge().problems
+    assert stage.record("a").reason.startswith("step cap: the scene own.tif cannot be read")
+    assert stage.record("b").status == "delivered" and not stage.all("replanned", job="a")
+    # The check knows of no fault that could excuse the job.
+    assert [problem for problem in problems if not problem.startswith(("calm:", "promise-5"))] == []
+
+
+@pytest.mark.parametrize("large_mb", [0, 16])
+def test_a_scene_that_has_gone_fails_the_job_over_it_and_is_named(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, large_mb: int
+) -> None:
+    monkeypatch.setattr(fleet, "LARGE_REAL_MB", large_mb)
+    stage = over_a_scene(tmp_path, monkeypatch)
+    gone = (tmp_path / "own.tif").rename(tmp_path / "gone")
+    stage.until("failed", job="a")
+    gone.rename(tmp_path / "own.tif")
+    fails_alone(stage)
+
+
+def test_a_scene_fails_while_a_large_capture_that_has_ended_is_still_being_written(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def cannot_read(*_: object, **__: object) -> None:
+        raise RasterioIOError("Read failed")
+
+    monkeypatch.setattr(fleet, "LARGE_REAL_MB", 0)
+    monkeypatch.setattr(spool, "call_next_turn", lambda host, work: host.at(host.now() + 30, work))
+    stage = over_a_scene(tmp_path, monkeypatch)
+    stage.until("captured", job="a")
+    monkeypatch.setattr(imagery, "reproject", cannot_read)
+    monkeypatch.setattr(spool, "call_next_turn", call_next_turn)
+    fails_alone(stage)

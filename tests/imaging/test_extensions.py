@@ -27,7 +27,9 @@ from overfly.imaging.raster import Shot
 from overfly.imaging.registry import GROUP, find_operation, installed_plug_ins
 from overfly.model.errors import InputError, OverflyError
 from overfly.model.fleet import OpCost
+from overfly.model.job import Delivery, JobRecord
 from overfly.model.job_format import parse_job
+from overfly.orders.stac import stac_item
 from tests.fleets import EXAMPLES, small
 from tests.imaging.scenes import FARMLAND, IMAGER, capture, fleet_with, step
 
@@ -49,6 +51,15 @@ def two_points(inputs, context): return Detections([_at(4.2, 45), _at(4.16, 45.0
 def _at(x, y):
     import shapely
     return {"type": "Feature", "geometry": shapely.Point(x, y), "properties": {"score": np.float32(0.5)}}
+
+def odd_shapes(inputs, context):
+    ring = [[4.2, 45], [4.21, 45], [4.2, 45.01], [4.2, 45]]
+    shapes = ("MultiPolygon", [[ring], []]), ("LineString", [[4.2, 45, 3], [4.21, 45]])
+    return Detections([_at(0, 0) | {"geometry": {"type": t, "coordinates": c}} for t, c in shapes])
+
+def odd_layers(inputs, context):
+    values = np.where(inputs[0].has_data, 1, -np.inf).astype(np.float32)[..., None]
+    return Layers(values, inputs[0].grid, (Band('a<b & "c" &lt;'),), -np.inf)
 
 def wide_pixels(inputs, context):
     grid = context.grid_over(inputs[0].area, bytes_per_pixel=16)
@@ -238,3 +249,26 @@ def test_detections_across_the_antimeridian_are_cut_in_two() -> None:
     water = shapely.union_all([shape(feature["geometry"]) for feature in json.loads(product)["features"]])
     assert water.bounds[::2] == (-180, 180) and 0.01 < water.area < 0.05
     assert quicklook(product)
+
+
+@pytest.mark.usefixtures("plug_ins")
+def test_any_detections_that_are_accepted_have_a_quick_look() -> None:
+    product = run("odd_shapes", capture(*FARMLAND), yields="detections", product=True)
+    assert len(json.loads(product)["features"]) == 2 and quicklook(product)
+
+
+@pytest.mark.usefixtures("plug_ins")
+def test_an_infinite_nodata_is_described_as_it_is() -> None:
+    product = run("odd_layers", step("orthorectify", capture(*FARMLAND)), yields="layers", product=True)
+    record = JobRecord(
+        "k", "delivered", "f", "routine", 0, 9, 5, ended_s=5, delivery=Delivery("s", {}, "", 1)
+    )
+    assert stac_item(small(), record, product, "", "")["assets"]["product"]["nodata"] == "-inf"
+    assert quicklook(product)
+
+
+@pytest.mark.usefixtures("plug_ins")
+def test_a_band_keeps_a_name_that_looks_like_xml() -> None:
+    product = run("odd_layers", step("orthorectify", capture(*FARMLAND)), yields="layers", product=True)
+    with rasterio.MemoryFile(product) as memory, memory.open() as file:
+        assert file.descriptions == ('a<b & "c" &lt;',)

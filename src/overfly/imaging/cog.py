@@ -171,8 +171,9 @@ def _main_fields(layers: Layers, lineage: bytes, epoch: datetime) -> dict[int, _
 
 @lru_cache(maxsize=16)
 def _gdal_metadata(bands: tuple[Band, ...]) -> bytes:
+    """GDAL unescapes each value twice."""
     items = "".join(
-        f'<Item name="{role.upper()}" sample="{i}" role="{role}">{escape(str(value))}</Item>'
+        f'<Item name="{role.upper()}" sample="{i}" role="{role}">{escape(escape(str(value)))}</Item>'
         for i, band in enumerate(bands)
         for role, value in (("description", band.name), ("scale", band.scale), ("offset", band.offset))
     )

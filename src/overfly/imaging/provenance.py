@@ -1,12 +1,15 @@
 """The metadata that every product carries, from which its STAC item and its quick look are made."""
 
 import math
+from typing import Literal
 
 from msgspec import Struct
 
 from overfly.imaging.camera import window_of
 from overfly.imaging.grid import KM_PER_DEG, Bounds, union
 from overfly.imaging.raster import Detections, Layers, Shot
+
+_INFINITIES: dict[float, Literal["inf", "-inf"]] = {math.inf: "inf", -math.inf: "-inf"}
 
 
 class Provenance(Struct, frozen=True):
@@ -20,8 +23,8 @@ class Provenance(Struct, frozen=True):
     lineage: str
     """A digest of every operation and input behind the product."""
     data_type: str = "uint8"
-    nodata: float | None = 0
-    """None stands for NaN, which JSON lacks."""
+    nodata: float | Literal["inf", "-inf"] | None = 0
+    """None stands for NaN, which JSON lacks, as it does the infinities."""
     scales: tuple[float, ...] = (1, 1, 1, 1)
     offsets: tuple[float, ...] = (0, 0, 0, 0)
 
@@ -48,7 +51,7 @@ def provenance_of(product: Layers | Detections, lineage: bytes) -> Provenance:
         product.shots,
         lineage.hex(),
         product.values.dtype.name,
-        None if math.isnan(product.nodata) else product.nodata,
+        None if math.isnan(product.nodata) else _INFINITIES.get(product.nodata, product.nodata),
         tuple(band.scale for band in product.bands),
         tuple(band.offset for band in product.bands),
     )

@@ -1,6 +1,7 @@
 """Draws a product as a PNG for people to look at, with a legend and a scale bar beneath it."""
 
 import io
+import json
 import math
 from collections.abc import Mapping
 from typing import Any, NamedTuple
@@ -81,7 +82,7 @@ def _png(image: Image.Image) -> bytes:
 
 def _image(product: bytes, about: Provenance, size: tuple[int, int]) -> _Drawing:
     values = smallest_image(product)
-    shown = has_data(values, math.nan if about.nodata is None else about.nodata)
+    shown = has_data(values, math.nan if about.nodata is None else float(about.nodata))
     keys: list[tuple[_Colour | None, str]] = []
     if about.bands[:3] != ("red", "green", "blue") or about.data_type != "uint8":
         title, measured = about.bands[0], values[:, :, 0] * about.scales[0] + about.offsets[0]
@@ -117,7 +118,7 @@ def _detections(product: bytes, about: Provenance, size: tuple[int, int]) -> _Dr
     area, picture = about.bounds, Image.new("RGBA", size, (226, 230, 234))
     pen, features = ImageDraw.Draw(picture), read_features(product)
     for feature in features:
-        geometry = shapely.geometry.shape(feature["geometry"])
+        geometry = shapely.from_geojson(json.dumps(feature["geometry"]))
         for part in shapely.get_parts(
             geometry.boundary if geometry.geom_type.endswith("Polygon") else geometry
         ):

@@ -227,6 +227,10 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [a restarted fleet took reserved ports](bug-restarted-fleet-took-reserved-ports.md) | ports are claimed in blocks, by name |
 | [a mask was ignored beside no data](bug-mask-ignored-beside-no-data.md) | GDAL warps by one or the other |
 | [an unreadable scene crashed satellites](bug-unreadable-scene-crashed-satellites.md) | it is refused at the start, or fails its job by name |
+| [download overwrote a stac search](bug-download-overwrote-a-stac-search.md) | only Overfly's own items are replaced |
+| [two downloads shared a file](bug-two-downloads-shared-a-file.md) | the partial file is locked |
+| [environment beat an option](bug-environment-beat-an-option.md) | a command acted on another fleet |
+| [plug in results described wrongly](bug-plug-in-results-described-wrongly.md) | odd geometry, an infinite nodata, and XML in a band's name |
 | [learned for another figure](bug-learned-for-another-figure.md) | an old ratio was applied to a figure that had been corrected |
 | [a sound plan taken for broken](bug-sound-plan-taken-for-broken.md) | the estimate forgot that a station keeps what it passes on |
 | [tracebacks after Ctrl-C](bug-tracebacks-after-ctrl-c.md) | abandoned coroutines were closed twice |

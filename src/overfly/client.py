@@ -10,15 +10,18 @@ product that a site must first fetch from another. A site makes a change only on
 still waiting, so a try that it has given up undoes nothing.
 """
 
+import fcntl
 import hashlib
 import json
 import math
+import os
 import random
 import ssl
 import time
 from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
-from contextlib import closing
+from contextlib import closing, contextmanager, suppress
 from datetime import UTC, datetime
+from itertools import count
 from os import PathLike
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -97,7 +100,7 @@ def files_for(key: str, to: AnyPath, media_type: str = GEOTIFF) -> Files:
             f"{product.parent}: cannot be made a folder ({error.strerror}); name another"
         ) from None
     # An area or a job file is often named after the key, as the STAC item is.
-    if is_foreign(files.stac, b'"stac_version"'):
+    if is_foreign(files.stac, b'"overfly:attempts"'):
         raise InputError(f"{files.stac}: the STAC item would overwrite it; download to another folder")
     is_named = product == to and media_type == GEOTIFF
     if not is_named and is_foreign(product, PRODUCT_SIGNS[media_type]):
@@ -292,10 +295,10 @@ class Client:
 
         `to` is a folder, or the product's file, beside which the other two go. An interrupted download is resumed.
         """
-        fetched = self._fetch(key, files_for(key, to).product)
-        with fetched.open("rb") as product:
-            files = files_for(key, to, product_type(product.read(1)))
-        fetched.replace(files.product)
+        with self._fetched(key, files_for(key, to).product) as fetched:
+            with fetched.open("rb") as product:
+                files = files_for(key, to, product_type(product.read(1)))
+            fetched.replace(files.product)
         files.quicklook.write_bytes(self._read_product(key, "quicklook").content)
         item = self._read_product(key, "stac").json()
         for name, file in (("product", files.product), ("quicklook", files.quicklook)):
@@ -385,31 +388,36 @@ class Client:
 
         The bytes go to a temporary file, which is renamed to `path` only once it matches the product's checksum.
         """
-        return self._fetch(key, Path(path)).replace(path)
+        with self._fetched(key, Path(path)) as fetched:
+            return fetched.replace(path)
 
-    def _fetch(self, key: str, path: Path) -> Path:
-        """Return a file that holds the product of job `key`: `path` if that has it already, or else one beside it."""
+    @contextmanager
+    def _fetched(self, key: str, path: Path) -> Iterator[Path]:
+        """Yield a file that holds the product of job `key`: `path` if that has it already, or else one beside it."""
         job = self.status(key)
         if job.delivery is None:
             raise NotFound(f"job {key!r} has no product: it is {job.status}")
-        sha256 = job.delivery.sha256
-        part = path.with_name(f".{sha256[:16]}.part")
-        tries, max_bytes = 0, 0
-        while _sha256(path) != sha256:
-            if _sha256(part) == sha256:
-                return part
+        if _sha256(path) == (sha256 := job.delivery.sha256):
+            yield path
+        else:
+            with _own_part(path, sha256) as part:
+                self._complete(key, part, sha256)
+                yield part
+
+    def _complete(self, key: str, part: Path, sha256: str) -> None:
+        tries, max_bytes, is_whole = 0, 0, _sha256(part) == sha256
+        while not is_whole:
             if tries > len(self._urls):
                 raise NoAnswer(
                     f"no site sent a product of {key!r} that matches its checksum; try again later"
                 )
             ended = self._extend(key, part)
-            if _sha256(part) != sha256:
+            if not (is_whole := _sha256(part) == sha256):
                 self._move_on()
                 if ended:
-                    part.unlink()
+                    os.truncate(part, 0)
             tries = 0 if _size(part) > max_bytes else tries + 1
             max_bytes = max(max_bytes, _size(part))
-        return path
 
     def _extend(self, key: str, part: Path) -> bool:
         """Download the product's missing bytes into the partial file `part`. Return False if the response broke off."""
@@ -537,6 +545,34 @@ def _query_string(**parameters: object) -> str:
 def _segment(text: str) -> str:
     # Escape dots too, or URL normalisation would remove the segments "." and "..".
     return quote(text, safe="", errors="replace").replace(".", "%2E")
+
+
+@contextmanager
+def _own_part(path: Path, sha256: str) -> Iterator[Path]:
+    """Yield a partial file beside `path` that no other download is using. Only the first is kept to be resumed."""
+    for number in count():
+        part = path.with_name(f".{sha256[:16]}{f'-{number}' * bool(number)}.part")
+        with part.open("ab") as file:
+            try:
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                continue
+            except OSError:
+                pass  # Some network file systems have no locks.
+            if not _is_at(file.fileno(), part):
+                continue  # Its last holder has just given it the product's name.
+            try:
+                yield part
+            finally:
+                if _is_at(file.fileno(), part) and (number or not _size(part)):
+                    part.unlink()
+            return
+
+
+def _is_at(descriptor: int, path: Path) -> bool:
+    with suppress(FileNotFoundError):
+        return os.path.samestat(os.fstat(descriptor), path.stat())
+    return False
 
 
 def _size(file: Path) -> int:

@@ -212,7 +212,12 @@ def test_a_download_replaces_an_earlier_stac_item_but_not_the_area_of_the_same_n
         assert result.exit_code == 2 and "would overwrite" in result.stderr
     assert site.seen == [] and "Point" in area.read_text()
 
-    area.write_text('{"stac_version": "1.1.0"}')
+    area.write_text('{"stac_version": "1.1.0", "id": "found by a search elsewhere"}')
+    site.script += [DELIVERED, (200, b"pixels"), *EXTRAS]
+    assert overfly("download", "k", "--out", tmp_path).exit_code == 2 and "elsewhere" in area.read_text()
+
+    site.script.clear()
+    area.write_text('{"stac_version": "1.1.0", "properties": {"overfly:attempts": {}}}')
     site.script += [DELIVERED, (200, b"pixels"), *EXTRAS]
     assert overfly("download", "k", "--out", tmp_path).exit_code == 0
 
@@ -271,3 +276,16 @@ def test_a_refusal_is_explained_from_the_log_of_a_fleet_that_is_up(site, tmp_pat
     site.script += [(404, {"reason": "never admitted"})] * 2
     assert overfly("explain", "k").stdout.startswith("k was refused: no processor. Nothing was reserved")
     assert overfly("explain", "unheard of").exit_code == 4
+
+
+def test_an_option_names_the_fleet_whatever_the_environment_says(site, tmp_path, monkeypatch):
+    monkeypatch.setenv("OVERFLY_URL", url := f"http://127.0.0.1:{site.server_port}/other")
+    monkeypatch.setenv("OVERFLY_TOKEN", "others")
+    site.script += [(200, record("cancelled"))] * 3
+    assert overfly("cancel", "k", "--data", tmp_path).exit_code == 0
+    assert overfly("cancel", "k").exit_code == 0
+    assert overfly("cancel", "k", "--data", tmp_path, "--url", url).exit_code == 2
+    assert site.seen == [
+        ("DELETE", "/v1/jobs/k", "Bearer secret"),
+        ("DELETE", "/other/v1/jobs/k", "Bearer others"),
+    ]

@@ -1,6 +1,7 @@
 """A site that fetches a product over a limited line may be silent for longer than a client waits for anything else."""
 
 import hashlib
+from collections.abc import Iterator
 from pathlib import Path
 
 import httpx
@@ -58,3 +59,29 @@ def test_a_client_comes_to_wait_for_as_long_as_the_line_needs_in_one_try(
     with Client(["http://site"], "token", retry_for_s=0) as client:
         assert client.fetch_product("a", tmp_path / "a.tif").read_bytes() == PRODUCT
     assert waits_s[0] == 10
+
+
+def test_a_download_that_has_stalled_spoils_no_other_of_the_same_product(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    path, meanwhile = tmp_path / "a.tif", []
+
+    def stalling() -> Iterator[bytes]:
+        meanwhile.append(client.fetch_product("a", path).read_bytes())
+        yield PRODUCT[4:]
+
+    def cut_short() -> Iterator[bytes]:
+        yield PRODUCT[:4]
+        raise httpx.ReadError("cut")
+
+    def send(_: httpx.Client, request: httpx.Request, **how: object) -> httpx.Response:
+        if not request.url.path.endswith("/product"):
+            return httpx.Response(200, content=msgspec.json.encode(RECORD), request=request)
+        start = int(request.headers.get("Range", "bytes=0-")[6:-1])
+        return httpx.Response(206 if start else 200, content=next(bodies, PRODUCT[start:]), request=request)
+
+    bodies = iter([cut_short(), stalling()])
+    monkeypatch.setattr(httpx.Client, "send", send)
+    with Client(["http://site"], "token") as client:
+        assert [client.fetch_product("a", path).read_bytes(), *meanwhile] == [PRODUCT] * 2
+    assert list(tmp_path.iterdir()) == [path]

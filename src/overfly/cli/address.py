@@ -45,6 +45,15 @@ class FleetAddress:
         return Client.from_folder(self.data, token=self.token)
 
 
+def prefer_options(context: Any) -> None:
+    """Drop an OVERFLY_URL, and its OVERFLY_TOKEN, if the command line says --data. They may name another fleet."""
+    given = {name for name in context.params if context.get_parameter_source(name).name == "COMMANDLINE"}
+    if "data" in given and context.params.get("urls"):
+        if "urls" in given:
+            raise typer.BadParameter("give --data or --url, and not both")
+        context.params.update(dict.fromkeys({"urls", "token"} - given))
+
+
 def with_address_options(command: Callable[..., None]) -> Callable[..., None]:
     """Wrap `command` so that its `address` parameter appears as the options --data, --url and --token.
 

@@ -10,6 +10,7 @@ from typing import Any, NoReturn
 import typer
 from typer.core import TyperCommand
 
+from overfly.cli.address import prefer_options
 from overfly.model.errors import InputError, NoAnswer, NotFound, OverflyError, Refused
 
 
@@ -35,7 +36,9 @@ class Command(TyperCommand):
     def parse_args(self, ctx: Any, args: list[str]) -> list[str]:
         as_json = "--json" in args
         try:
-            return super().parse_args(ctx, args)
+            rest = super().parse_args(ctx, args)
+            prefer_options(ctx)
+            return rest
         except typer.TyperException as error:
             if as_json:
                 _print_error(Exit.BAD_INPUT, error.format_message())

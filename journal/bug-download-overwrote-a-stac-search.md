@@ -1,0 +1,13 @@
+# A download overwrote the user's own STAC file
+
+**How it showed.** `overfly order --aoi port.json --key port --download .` replaced `port.json`, a saved STAC search, with the product's item.
+
+**Found by.** A tester of the clients' tools, on real processes.
+
+**Cause.** Any file that had `stac_version` was taken for Overfly's own.
+
+**Fix.** It must have `overfly:attempts`.
+
+**Test.** `test_a_download_replaces_an_earlier_stac_item_but_not_the_area_of_the_same_name`. Its earlier item now has that property, and the one without must be kept.
+
+**Cost.** None.

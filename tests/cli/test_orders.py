@@ -128,7 +128,8 @@ def test_a_submission_outlasts_a_dead_site_and_a_503_and_is_followed_to_its_end(
     ],
 )
 def test_each_outcome_has_its_exit_code_in_words_and_in_json(site, arguments, answer, exit_code, said):
-    site.script += [answer, answer]
+    looks_first = arguments[:2] == ("outage", "remove")
+    site.script += [*[(200, {"now_s": 0, "outages": []})] * looks_first, answer] * 2
     words, data = overfly(*arguments), overfly(*arguments, "--json")
     assert words.exit_code == data.exit_code == exit_code
     assert said in words.output

@@ -139,6 +139,39 @@ def test_read_errors_during_a_salvage_lose_no_row(
         assert labels_of(disk) == killed[1]
 
 
+@pytest.mark.parametrize("share", [0.0002, 0.002, 0.02])
+def test_a_few_reads_in_a_hundred_that_fail_throughout_a_salvage_lose_no_row(
+    killed: tuple[Path, Written], tmp_path: Path, monkeypatch: pytest.MonkeyPatch, share: float
+) -> None:
+    """SQLite reads a page at a time, and each query here needs 100."""
+    folder, pread, chance = shutil.copytree(killed[0], tmp_path / "node"), os.pread, random.Random(1)
+    (folder / DAMAGE_FOUND).write_text("it gave a read error")
+
+    def open_on_a_bad_device(path: Path) -> sqlite3.Connection:
+        db = open_from_outside(path)
+
+        def execute(query: str, values: tuple) -> sqlite3.Cursor:
+            if chance.random() > (1 - share) ** 100:
+                raise sqlite3.DatabaseError("database disk image is malformed")
+            return db.execute(query, values)
+
+        return SimpleNamespace(execute=execute, close=db.close)
+
+    def read_on_a_bad_device(*place: int) -> bytes:
+        if chance.random() < share:
+            raise OSError(errno.EIO, "Input/output error")
+        return pread(*place)
+
+    with monkeypatch.context() as for_now:
+        for_now.setattr(salvage, "open_from_outside", open_on_a_bad_device)
+        for_now.setattr(os, "pread", read_on_a_bad_device)
+        for _ in range(5):
+            with suppress(OSError):
+                SqliteDisk(folder).close()
+    with closing(SqliteDisk(folder)) as disk:
+        assert labels_of(disk) == killed[1]
+
+
 def test_a_sector_that_stays_unreadable_does_not_keep_a_disk_from_opening(
     killed: tuple[Path, Written], tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -3,8 +3,8 @@
 The old database is set aside, with any blob files that no row refers to any more. They replace whatever an earlier
 salvage set aside. Nothing is removed until the new database is durable, so an interrupted salvage is simply done again.
 
-SQLite reports a device's read error as it does damage, but such an error may pass. So the rows are gathered again until
-no more turn up, and the salvage is interrupted if the files then cannot be read.
+SQLite reports a device's read error as it does damage, but such an error may pass. So what fails is asked for
+again in many rounds. After each, the files are read page by page, and any error there interrupts the salvage.
 
 A database whose sectors stay unreadable is salvaged without them, and is kept: see `bad_sectors.py`. If they can be
 read after all, a later salvage brings back the job data and the segments that they had hidden. It brings back nothing
@@ -18,7 +18,7 @@ import sqlite3
 import zlib
 from collections.abc import Iterable, Iterator
 from contextlib import closing, contextmanager
-from itertools import count, islice
+from itertools import islice
 from pathlib import Path
 
 from overfly.model.inventory import Row, damage_row
@@ -57,7 +57,12 @@ _PAGE_COUNT = slice(28, 32)
 If the count is 0, SQLite uses the size of the file instead.
 """
 _FILES = (DATABASE, WAL, WAL_INDEX)
-_READ_BYTES = 1 << 20
+_ROUNDS = 10
+"""A row is given up after so many rounds that gain nothing.
+
+No query needs more reads than the check that follows its round. So whatever share of reads fails at random, the chance
+that the query fails and the check passes is at most a quarter, and under one in a million that they always do.
+"""
 _IRREPLACEABLE = (PIECES, PRODUCTS, PARTS, UNCLAIMED, SEGMENTS)
 
 _Blob = tuple[Row, bytes | None]
@@ -98,16 +103,19 @@ def salvage(folder: Path, finding: str) -> None:
 def _gather(folder: Path, taken: set[int]) -> Iterator[_Blob]:
     """Yield the intact blobs of the copy in `folder` whose digests are not in `taken`, and add theirs to it."""
     _mend_first_page(folder / DATABASE)
-    for round_ in count():
-        before = len(taken)
+    read: set[int] = set()
+    idle_rounds = 0
+    while idle_rounds < _ROUNDS:
+        before, failed = len(read), list[str]()
         with closing(open_from_outside(folder)) as old:
-            for blob in _intact_blobs(old, folder):
+            for blob in _intact_blobs(old, folder, read, failed):
                 if (digest := _digest(*blob)) not in taken:
                     taken.add(digest)
                     yield blob
         _read_through(folder)
-        if round_ and len(taken) == before:
+        if not failed:
             return
+        idle_rounds = idle_rounds + 1 if len(read) == before else 0
 
 
 def _digest(row: Row, data: bytes | None) -> int:
@@ -179,11 +187,11 @@ def _fill(db: sqlite3.Connection, blobs: Iterable[_Blob]) -> None:
 
 
 def _read_through(folder: Path) -> None:
-    """Read all of the database in `folder`, and so raise `OSError` if the device gives errors."""
+    """Read all of the database in `folder` as SQLite would, and so raise `OSError` if the device gives errors."""
     for path in (folder / name for name in (DATABASE, WAL) if (folder / name).exists()):
         with path.open("rb") as file:
-            for offset in range(0, path.stat().st_size, _READ_BYTES):
-                os.pread(file.fileno(), _READ_BYTES, offset)
+            for offset in range(0, path.stat().st_size, PAGE_BYTES):
+                os.pread(file.fileno(), PAGE_BYTES, offset)
 
 
 def _mend_first_page(path: Path) -> None:
@@ -202,25 +210,32 @@ def _mend_first_page(path: Path) -> None:
         file.write(page)
 
 
-def _intact_blobs(db: sqlite3.Connection, folder: Path) -> Iterator[_Blob]:
-    """Yield every intact row. A scan ends at a bad page, so the table and its index are scanned from both ends."""
+def _intact_blobs(db: sqlite3.Connection, folder: Path, read: set[int], failed: list[str]) -> Iterator[_Blob]:
+    """Yield every intact row whose number is not in `read`, and add it. Add each query that fails to `failed`.
+
+    A scan ends at a bad page, so the table and its index are scanned from both ends.
+    """
     most = sum((folder / name).stat().st_size for name in _FILES if (folder / name).exists())
     # Without this setting, SQLite refuses to read a truncated file.
-    list(_until_damage(db, "PRAGMA writable_schema = ON"))
+    list(_until_damage(db, failed, "PRAGMA writable_schema = ON"))
     numbers: set[int] = set()
     for order in ("rowid", "rowid DESC", "bucket, key", "bucket DESC, key DESC"):
-        scan = _until_damage(db, f"SELECT rowid FROM blobs ORDER BY {order}")
+        scan = _until_damage(db, failed, f"SELECT rowid FROM blobs ORDER BY {order}")
         numbers.update(number for (number,) in islice(scan, most) if isinstance(number, int))
-    for number in sorted(numbers):
+    for number in sorted(numbers - read):
         query = f"SELECT {ROW}, CAST(data AS BLOB) FROM blobs WHERE rowid = ?"
-        for *fields, data in _until_damage(db, query, number):
+        for *fields, data in _until_damage(db, failed, query, number):
+            read.add(number)
             if (row := Row._make(fields)).is_intact():
                 yield row, data
 
 
-def _until_damage(db: sqlite3.Connection, query: str, *values: object) -> Iterator[sqlite3.Row]:
+def _until_damage(
+    db: sqlite3.Connection, failed: list[str], query: str, *values: object
+) -> Iterator[sqlite3.Row]:
     try:
         yield from db.execute(query, values)
     except ERRORS as error:
         if not is_damage(error):
             raise
+        failed.append(query)

@@ -16,6 +16,10 @@ and takes no row twice, so what the node has deleted stays deleted. If a loss wa
 - A salvage deleted the old log before the new database was in its place. A kill between the two lost the commits of that log. The new database now gets a
   name of its own first, and the next salvage finishes the move.
 
+**The event log.** A tester of this fix found, on real processes, that a bad sector at the end of a node's event log kept the node down, and with a site the whole fleet.
+One in an older log stopped the rotation. Such a log is now replaced by a copy of its readable lines, and kept in `events-unreadable/`:
+`test_a_bad_sector_in_an_event_log_costs_only_its_own_lines`, `test_a_bad_sector_in_an_old_event_log_does_not_stop_the_rotation`.
+
 **Tests.** `test_a_sector_that_stays_unreadable_does_not_keep_a_disk_from_opening`, and `tests/runtime/node/test_bad_sectors.py`. Those cannot make SQLite's own
 reads fail, so we also failed chosen sectors in the C library. Without the new code for SQLite's error, 18 of 40 such disks still stayed down. With it, all of 60
 opened, and each had all its bytes back once the sectors could be read.

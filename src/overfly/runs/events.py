@@ -1,9 +1,11 @@
 """Writes and reads event logs: JSON Lines files with one line for each event. Each file has a single writer."""
 
+import errno
 import os
 import re
 import time
 from collections.abc import Collection, Iterable, Iterator, Mapping
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -12,6 +14,7 @@ import msgspec
 ROLL_BYTES = 1 << 21
 _BLOCK_BYTES = 1 << 22
 _BUFFER_BYTES = 1 << 16
+_SECTOR_BYTES = 4096
 
 
 def _plain_number(value: Any) -> object:
@@ -75,7 +78,8 @@ class EventLog:
         self._file.close()
 
     def _open(self) -> None:
-        _drop_torn_line(self.path)
+        with mending_bad_sectors(self.path):
+            _drop_torn_line(self.path)
         flags = os.O_WRONLY | os.O_CREAT | os.O_APPEND | (os.O_DSYNC if self._synced else 0)
         self._file = os.fdopen(os.open(self.path, flags, 0o666), "ab", _BUFFER_BYTES if self._buffered else 0)
         self._bytes = self._file.tell()
@@ -101,6 +105,38 @@ def read_event_file(path: Path, events: Collection[str]) -> Iterator[dict[str, A
                     yield msgspec.json.decode(block[block.rfind(b"\n", 0, match.start()) + 1 : end])
 
 
+@contextmanager
+def mending_bad_sectors(path: Path) -> Iterator[None]:
+    """If the block meets a read error in the log at `path`, replace that with a copy of the lines that can be read.
+
+    The old file goes to a folder beside the log's, so that it keeps its bad sectors and what they may yet give back.
+    """
+    try:
+        yield
+    except OSError as error:
+        if error.errno != errno.EIO:
+            raise
+        old = path.parent.with_name(f"{path.parent.name}-unreadable") / f"{path.name}@{time.time_ns()}"
+        old.parent.mkdir(exist_ok=True)
+        path.rename(old)
+        with path.open("wb") as file:
+            file.writelines(_readable_lines(old))
+            file.flush()
+            os.fsync(file.fileno())
+
+
+def _readable_lines(path: Path) -> Iterator[bytes]:
+    rest = b""
+    with path.open("rb") as file:
+        for start in range(0, path.stat().st_size, _SECTOR_BYTES):
+            try:
+                sector = os.pread(file.fileno(), _SECTOR_BYTES, start)
+            except OSError:
+                sector = b"\0"  # No event has this byte.
+            *lines, rest = (rest + sector).split(b"\n")
+            yield from (line + b"\n" for line in lines if b"\0" not in line)
+
+
 def _drop_torn_line(path: Path) -> None:
     """Truncate the file after its last complete line, removing any partial line that a crash left.
 
@@ -109,8 +145,8 @@ def _drop_torn_line(path: Path) -> None:
     with path.open("a+b") as file:
         end = file.seek(0, os.SEEK_END)
         while end > 0:
-            start = file.seek(max(0, end - _BUFFER_BYTES))
-            newline = file.read(end - start).rfind(b"\n")
+            start = max(0, end - _BUFFER_BYTES)
+            newline = os.pread(file.fileno(), end - start, start).rfind(b"\n")
             end = start + newline + 1
             if newline >= 0:
                 break

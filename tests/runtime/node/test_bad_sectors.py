@@ -14,7 +14,10 @@ from overfly.dtn.store import Store, cut
 from overfly.model.inventory import Damaged
 from overfly.model.plan import Output
 from overfly.model.ports import DAMAGE, PRODUCTS
+from overfly.runs.events import EventLog, read_events
 from overfly.runtime.durable import mend_from_spare, write_with_spare
+from overfly.runtime.host.rotation import rotate
+from overfly.runtime.layout import ARCHIVE
 from overfly.runtime.node import disk as disk_module
 from overfly.runtime.node.bad_sectors import FAILED_STARTS, SECTOR_BYTES
 from overfly.runtime.node.database import COMMITS, DAMAGE_FOUND, DATABASE, UNREADABLE, WAL
@@ -223,3 +226,32 @@ def test_a_bad_sector_in_a_small_file_stops_no_start(tmp_path: Path, bad: Sector
         assert products(disk) == written
     assert mend_from_spare(state) and state.read_bytes() == b"{}"
     assert FileGauge(gauge).read() is None
+
+
+@pytest.mark.parametrize("which", [slice(-1, None), slice(2, 3), slice(None)], ids=["last", "inner", "all"])
+def test_a_bad_sector_in_an_event_log_costs_only_its_own_lines(
+    tmp_path: Path, bad: Sectors, which: slice
+) -> None:
+    path = tmp_path / "events" / "site.jsonl"
+    with closing(EventLog(path)) as log:
+        for number in range(400):
+            log.write(number, "site", "started", {})
+    written, spoiled = path.read_bytes(), sectors_of(path)[which]
+    bad.update(spoiled)
+    with closing(EventLog(path)) as log:
+        log.write(400, "site", "started", {})
+    times = [event["t"] for event in read_events(path.parent, ["started"])]
+    assert times == sorted(set(times)) and times[-1] == 400
+    assert 400 - 100 * len(spoiled) < len(times) < 401
+    bad.clear()
+    assert [old.read_bytes() for old in tmp_path.glob("events-unreadable/*")] == [written]
+
+
+def test_a_bad_sector_in_an_old_event_log_does_not_stop_the_rotation(tmp_path: Path, bad: Sectors) -> None:
+    path = tmp_path / ARCHIVE / "events" / "site.jsonl@1"
+    path.parent.mkdir(parents=True)
+    path.write_bytes(b"{}\n" * SECTOR_BYTES)
+    bad.add(sectors_of(path)[1])
+    rotate(tmp_path, keep_mb=1)
+    assert [packed.name for packed in path.parent.iterdir()] == ["site.jsonl@1.gz"]
+    assert len(list(tmp_path.glob(f"{ARCHIVE}/events-unreadable/*"))) == 1

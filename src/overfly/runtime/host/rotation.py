@@ -19,7 +19,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
-from overfly.runs.events import ROLL_BYTES
+from overfly.runs.events import ROLL_BYTES, mending_bad_sectors
 from overfly.runtime.host.supervisor import Supervisor
 from overfly.runtime.layout import ARCHIVE
 from overfly.workloads.lines import read_plain
@@ -53,6 +53,8 @@ def _archive(record: Path, archive: Path) -> None:
                 _pack(path, archive / kind / f"{path.name}@{time.time_ns()}.gz")
                 os.truncate(path, 0)
     for path in list(archive.glob("events/*@*[0-9]")):
+        with mending_bad_sectors(path):
+            path.read_bytes()
         _pack(path, path.with_name(f"{path.name}.gz"))
         path.unlink()
 

@@ -22,6 +22,10 @@ key. Its commands, pieces and reports carry that, and a report without it is lef
 do, since one node can plant pieces on others. Freeing the data without a record would not either, since word of that could end a new job with the key. What is left of a job from before
 there were seals expires in orbit, and stays at a station.
 
+**New credentials broke every seal.** A tester of that fix found it, on real processes. The seal's key was the one that signs control bundles, which `overfly up` makes
+anew at each start, as does `cluster update`. After a restart and an accepted loss, a forgotten job then stayed 404 and its pieces were never freed. The key is now derived from the
+fleet's first token, as the marks' key is: `test_a_forgotten_job_is_failed_though_the_fleet_has_restarted_with_new_keys`.
+
 **A report could fail a job whose product was on a disk.** After a lost archive is given up, each site gives its products records again within a second or so, and a station's report could come first.
 Each site now notes in the records that it is done, and reports count only once all have: `test_a_report_of_a_forgotten_job_does_not_fail_it_while_a_site_has_its_product`.
 

@@ -19,6 +19,7 @@ from overfly.runtime.node.disk import DiskReader
 from tests.cluster.fleets import PATIENCE_WALL_S, events, eventually, overfly, survivors, three_site_fleet
 from tests.cluster.test_damaged_nodes import running
 from tests.cluster.test_up import JOB, Up, up
+from tests.simulation.stage import early_and_late_capture
 
 SITES = ("svalbard", "oregon", "puertollano")
 
@@ -124,6 +125,18 @@ def test_past_the_limit_a_fleet_answers_503_and_then_goes_on_with_what_is_left(
         listed = [job["key"] for job in fleet.ask("GET", "").json()["jobs"]]
         assert sorted(listed) == ["early", "late", "new", "waiting"][: 3 + lagging]
     assert [event for event in events(data, "failure") if event["kind"] == "crash"] == []
+
+
+def test_a_forgotten_job_is_failed_though_the_fleet_has_restarted_with_new_keys(tmp_path: Path) -> None:
+    file, data = three_site_fleet(tmp_path), tmp_path / "data"
+    with running(file, data) as fleet:
+        assert fleet.ask("POST", "", early_and_late_capture(until="05:00")).is_success
+        eventually(lambda: events(data, "stored"), fleet.launcher)
+    for site in SITES:
+        shutil.rmtree(data / "disks/nodes" / site)
+    with running(file, data) as fleet:
+        accept_loss(fleet, data, "a")
+        eventually(lambda: fleet.ask("GET", "/a").json().get("status") == "failed", fleet.launcher)
 
 
 def holders(data: Path, key: str) -> list[str]:

@@ -451,3 +451,7 @@ class SiteHost(StationHost, Protocol):
 
     @property
     def planners(self) -> Planners: ...
+
+    @property
+    def sealing_key(self) -> bytes:
+        """The key of the jobs' seals. Only control sites have it, and unlike `signing_key` it is never renewed."""

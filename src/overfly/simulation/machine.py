@@ -52,6 +52,7 @@ class Machine:
     computer: Computer
     gauge: Gauge
     signing_key: bytes | None = None
+    sealing_key = b""
     witness = _NoWitness()
     seals = _NoSeals()
 

@@ -35,7 +35,7 @@ from overfly.model.job import CAPTURE, Answer, Job, JobRecord, Quote
 from overfly.model.job_format import fingerprint
 from overfly.model.pause import Pause
 from overfly.model.plan import Plan, PlanChange, PlanRequest, Refusal
-from overfly.model.ports import Host
+from overfly.model.ports import SiteHost
 from overfly.model.principal import Principal
 from overfly.orbits.light import start_in_turns
 from overfly.planning import refusals
@@ -56,7 +56,7 @@ class _Times(NamedTuple):
 class Admissions:
     def __init__(
         self,
-        host: Host,
+        host: SiteHost,
         state: FleetState,
         registry: Registry,
         writer: FencedWriter,

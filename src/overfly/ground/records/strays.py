@@ -31,7 +31,7 @@ from overfly.model.errors import Unavailable
 from overfly.model.job import Delivery
 from overfly.model.messages import Report
 from overfly.model.plan import Output, Plan
-from overfly.model.ports import DAMAGE, PRODUCTS, Disk, Host, SiteHost
+from overfly.model.ports import DAMAGE, PRODUCTS, Disk, SiteHost
 
 PRODUCTS_PER_READ = 100
 _TAKEN_IN = "products taken in"
@@ -65,9 +65,8 @@ class Strays:
             await _write_again(self._host, self._archive, {report.job: None})
 
 
-def seal_of(site: Host, key: str) -> bytes:
-    """Return the seal of the job `key`. The zero byte sets it apart from the keys that are derived for satellites."""
-    return hmac.digest(site.signing_key or b"", b"\0" + key.encode(), "sha256")[:SEAL_BYTES]
+def seal_of(site: SiteHost, key: str) -> bytes:
+    return hmac.digest(site.sealing_key, key.encode(), "sha256")[:SEAL_BYTES]
 
 
 async def take_in_products(host: SiteHost, archive: Archive) -> None:

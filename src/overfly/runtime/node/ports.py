@@ -2,6 +2,7 @@
 
 import asyncio
 import ctypes
+import hmac
 import os
 import shutil
 import sys
@@ -194,6 +195,10 @@ class SiteProcessHost(StationProcessHost):
 
     Both are set before the core is created.
     """
+
+    def __init__(self, deployment: Deployment, name: str, contacts: ContactPlan, steps: PlugIns) -> None:
+        super().__init__(deployment, name, contacts, steps)
+        self.sealing_key = hmac.digest(deployment.token.encode(), b"seals", "sha256")
 
 
 def crash_on_loop_errors(crash: Callable[[BaseException], NoReturn]) -> None:

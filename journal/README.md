@@ -232,6 +232,7 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [environment beat an option](bug-environment-beat-an-option.md) | a command acted on another fleet |
 | [plug in results described wrongly](bug-plug-in-results-described-wrongly.md) | odd geometry, an infinite nodata, and XML in a band's name |
 | [read errors in a salvage](bug-read-errors-in-a-salvage.md) | a few failed reads in a hundred passed for damage, and cost products |
+| [an update forgot the cluster](bug-update-forgot-the-cluster.md) | its control sites, that it had run, and which keys were the operator's |
 | [learned for another figure](bug-learned-for-another-figure.md) | an old ratio was applied to a figure that had been corrected |
 | [a sound plan taken for broken](bug-sound-plan-taken-for-broken.md) | the estimate forgot that a station keeps what it passes on |
 | [tracebacks after Ctrl-C](bug-tracebacks-after-ctrl-c.md) | abandoned coroutines were closed twice |

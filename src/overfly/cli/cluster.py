@@ -61,6 +61,8 @@ def update(
     from overfly.runtime.cluster import credentials
 
     _announce(credentials.update(folder, fleet), as_json)
+    if not as_json:
+        print(f"Only if this cluster has never run, first delete {folder / credentials.HOSTS}/*/*.started.")
 
 
 def host(

@@ -73,6 +73,15 @@ def certified_node_id(certificate: bytes) -> str | None:
     return None
 
 
+def is_nodes_certificate(path: Path) -> bool:
+    """Return whether the file at `path` certifies the node that it is named after."""
+    try:
+        certificate = x509.load_pem_x509_certificate(path.read_bytes())
+        return certified_node_id(certificate.public_bytes(serialization.Encoding.DER)) == node_id(path.stem)
+    except (OSError, ValueError, x509.ExtensionNotFound):
+        return False
+
+
 def read_control_bundle_key(key_file: Path) -> bytes | None:
     """Return the key for signing control bundles from `key_file`, or None if the file has none.
 

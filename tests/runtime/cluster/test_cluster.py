@@ -154,6 +154,30 @@ def test_an_update_does_not_delete_a_data_folder_within_a_hosts_bundle(bundle: H
     assert disk.exists()
 
 
+@pytest.mark.parametrize("change", [('"oregon"', '"ohio"'), ("epoch = 2027", "epoch = 2028")])
+def test_the_sites_and_the_epoch_cannot_be_changed_in_the_bundle_s_own_file_either(
+    bundle: HostBundle, change: tuple[str, str]
+) -> None:
+    (bundle.folder / "fleet.toml").write_text(SMALL.read_text().replace(*change))
+    with pytest.raises(InputError, match=r"cannot change; keep 2027.*oregon"):
+        credentials.update(bundle.folder, None)
+
+
+def test_no_site_is_new_in_bundles_that_were_issued_again(bundle: HostBundle) -> None:
+    """The operator's bundle cannot know whether they have run, and the hosts' own copies are about to be replaced."""
+    for host in credentials.update(bundle.folder, None).cluster.hosts:
+        for site in set(host.nodes) & set(FLEET.sites):
+            assert not HostBundle.open(bundle.folder / "hosts" / host.name).note_start(site)
+
+
+def test_an_update_keeps_the_operator_s_own_keys(bundle: HostBundle) -> None:
+    mine = [bundle.folder / "hosts/g0/credentials" / name for name in ("proxy.key", "proxy.pem", "ssh.key")]
+    for path in mine:
+        path.write_bytes((bundle.credentials / "ca.pem").read_bytes())
+    credentials.update(bundle.folder, None)
+    assert all(map(Path.exists, mine))
+
+
 def test_an_update_deletes_only_what_was_issued(bundle: HostBundle) -> None:
     hosts = bundle.folder / "hosts"
     mine = [hosts / name for name in ("notes.txt", "old/fleet.toml", "g0/faults.jsonl", "o1/logs/last.txt")]

@@ -1,11 +1,11 @@
 """Host bundles: folders that each hold what one host needs to join a cluster, and no other host's secrets.
 
     cluster.toml  fleet.toml                         in every bundle
-    credentials/ca.pem, world.json                   in every bundle
+    credentials/ca.pem, world.json, sites.json       in every bundle
     token  endpoints.json  hosts/NAME/               in the operator's bundle, which holds those of the hosts
     credentials/NODE.pem, NODE.key                   in the bundle of that node's host
     token                                            in the bundle of a control site's host
-    SITE.started                                     there too, once the site has been started from it
+    SITE.started                                     there too, once the site has been started from it, or may have been
 
 Whenever the bundles are issued, they get a new certificate authority, whose key is not kept. So a host with an old
 bundle cannot talk to hosts with new ones, and a retired node's key is useless.
@@ -36,7 +36,7 @@ from overfly.runtime.cluster.placement import place_again
 from overfly.runtime.durable import replacing_files, write_durably
 from overfly.runtime.same_world import WorldDescription, describe_world, difference
 from overfly.security.tokens import new_token
-from overfly.security.trust import AUTHORITY, issue_credentials
+from overfly.security.trust import AUTHORITY, is_nodes_certificate, issue_credentials
 
 CLUSTER = "cluster.toml"
 FLEET = "fleet.toml"
@@ -45,6 +45,7 @@ HOSTS = "hosts"
 _TOKEN = "token"
 _STARTED = ".started"
 _WORLD = "world.json"
+_SITES = "sites.json"
 
 
 class HostBundle(Struct, frozen=True):
@@ -75,6 +76,16 @@ class HostBundle(Struct, frozen=True):
             return None
         except UNDECODABLE as error:
             raise InputError(f"{path}: is damaged ({error}); copy this bundle again") from None
+
+    def founded_with(self) -> tuple[datetime, tuple[str, ...]]:
+        """Return the epoch and the control sites that the keys were issued for, whatever the fleet file says by now."""
+        path = self.credentials / _SITES
+        try:
+            return msgspec.json.decode(path.read_bytes(), type=tuple[datetime, tuple[str, ...]])
+        except FileNotFoundError:  # It is from an earlier version.
+            return self.fleet.epoch, self.fleet.sites
+        except UNDECODABLE as error:
+            raise InputError(f"{path}: is damaged ({error}); copy it from a host's bundle") from None
 
     def has_started(self, site: str) -> bool:
         return (self.folder / f"{site}{_STARTED}").exists()
@@ -124,13 +135,14 @@ def update(folder: Path, fleet_path: Path | None) -> HostBundle:
     """Reissue all host bundles in `folder` from its cluster file, and from the new fleet file, if one is given."""
     fleet_path = fleet_path or folder / FLEET
     cluster, old, fleet = read_cluster(folder / CLUSTER), load_fleet(folder / FLEET), load_fleet(fleet_path)
-    if set(fleet.sites) != set(old.sites) or fleet.epoch != old.epoch:
+    epoch, sites = HostBundle(folder, cluster, old).founded_with()
+    if set(fleet.sites) != set(sites) or fleet.epoch != epoch:
         raise InputError(
             f"{fleet_path}: the epoch and the control sites cannot change; "
-            f"keep {old.epoch.isoformat()} and {', '.join(old.sites)}"
+            f"keep {epoch.isoformat()} and {', '.join(sites)}"
         )
     cluster = replace(cluster, hosts=place_again(fleet, cluster.hosts))
-    return _issue(folder, fleet_path, cluster, HostBundle(folder, cluster, old).token)
+    return _issue(folder, fleet_path, cluster, HostBundle(folder, cluster, old).token, may_have_run=True)
 
 
 def renew_for_restore(folder: Path) -> HostBundle:
@@ -155,13 +167,17 @@ def _issued_files(bundle: Path, operators: Path) -> list[Path]:
 
     if not (bundle / CLUSTER).exists() and not (bundle / CREDENTIALS / AUTHORITY).exists():
         return []
-    keys = [path for path in bundle.glob(f"{CREDENTIALS}/*") if path.suffix in (".pem", ".key")]
-    named = [bundle / name for name in (CLUSTER, FLEET, _TOKEN, f"{CREDENTIALS}/{_WORLD}")]
-    files = filter(Path.is_file, bundle.rglob("*"))
+    certificates = filter(is_nodes_certificate, bundle.glob(f"{CREDENTIALS}/*.pem"))
+    keys = {path.with_suffix(suffix) for path in certificates for suffix in (".key", ".pem")}
+    named = [bundle / name for name in (CLUSTER, FLEET, _TOKEN)]
+    named += [bundle / CREDENTIALS / name for name in (AUTHORITY, _WORLD, _SITES)]
+    files = filter(Path.is_file, sorted(bundle.rglob("*")))  # So a key goes before its certificate.
     return [path for path in files if path in keys or path in named or is_copy(path)]
 
 
-def _issue(folder: Path, fleet_path: Path, cluster: Cluster, token: str) -> HostBundle:
+def _issue(
+    folder: Path, fleet_path: Path, cluster: Cluster, token: str, *, may_have_run: bool = False
+) -> HostBundle:
     fleet = load_fleet(fleet_path)
     check_cluster(cluster, fleet, folder / CLUSTER)
     for disks in (folder / HOSTS).glob("**/disks/nodes"):
@@ -173,6 +189,7 @@ def _issue(folder: Path, fleet_path: Path, cluster: Cluster, token: str) -> Host
         issued = Path(temporary)
         issue_credentials(fleet, cluster.addresses, issued)
         (issued / _WORLD).write_bytes(msgspec.json.encode(_world(fleet, cluster)))
+        (issued / _SITES).write_bytes(msgspec.json.encode((fleet.epoch, fleet.sites)))
 
         def fill(bundle: Path, nodes: tuple[str, ...]) -> None:
             bundle.mkdir(parents=True, exist_ok=True)
@@ -183,10 +200,13 @@ def _issue(folder: Path, fleet_path: Path, cluster: Cluster, token: str) -> Host
                 (draft / CREDENTIALS).mkdir()
                 copy_fleet(fleet_path, draft)
                 (draft / CLUSTER).write_text(cluster_text(cluster), encoding="utf-8")
-                for name in (AUTHORITY, _WORLD, *keys):
+                for name in (AUTHORITY, _WORLD, _SITES, *keys):
                     shutil.copy(issued / name, draft / CREDENTIALS)
                 if bundle == folder or set(nodes) & set(fleet.sites):
                     write_durably(draft / _TOKEN, f"{token}\n".encode())
+                # A host's own note goes when this bundle is installed there.
+                for site in set(nodes) & set(fleet.sites) if may_have_run else ():
+                    write_durably(draft / f"{site}{_STARTED}", b"")
 
         old = {bundle: _issued_files(bundle, folder) for bundle in folder.glob(f"{HOSTS}/*/")}
         fill(folder, ())

@@ -194,7 +194,7 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [a download ignored the line](bug-download-ignored-the-line.md) | what one site fetched for a client crossed at no rate |
 | [slow turner dropped a capture](bug-slow-turner-dropped-a-capture.md) | only the latest start was tried |
 | [first start blamed](bug-first-start-blamed.md) | a first start is no fault |
-| [late piece pushed another out](bug-late-piece-pushed-another-out.md) | partly fixed: it gives way, and a delayed command is logged |
+| [late piece pushed another out](bug-late-piece-pushed-another-out.md) | it gives way, and a delayed command is logged |
 | [start put off unlogged](bug-start-put-off-unlogged.md) | a short delay can cost a night |
 | [a slow plan hid an outage](bug-slow-plan-hid-an-outage.md) | trouble was looked for from the plan's end, and not from the job's first try |
 | [a wait for a plan was lost with its leader](bug-wait-for-a-plan-lost-with-its-leader.md) | the next one admitted a job that was late, and named no cause |
@@ -233,6 +233,7 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [plug in results described wrongly](bug-plug-in-results-described-wrongly.md) | odd geometry, an infinite nodata, and XML in a band's name |
 | [read errors in a salvage](bug-read-errors-in-a-salvage.md) | a few failed reads in a hundred passed for damage, and cost products |
 | [an update forgot the cluster](bug-update-forgot-the-cluster.md) | its control sites, that it had run, and which keys were the operator's |
+| [a westward scene, and an untold key](bug-westward-scene-and-untold-key.md) | a mirrored scene was not shown; an order without an answer did not say its key |
 | [learned for another figure](bug-learned-for-another-figure.md) | an old ratio was applied to a figure that had been corrected |
 | [a sound plan taken for broken](bug-sound-plan-taken-for-broken.md) | the estimate forgot that a station keeps what it passes on |
 | [tracebacks after Ctrl-C](bug-tracebacks-after-ctrl-c.md) | abandoned coroutines were closed twice |

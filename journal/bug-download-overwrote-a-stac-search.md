@@ -11,3 +11,6 @@
 **Test.** `test_a_download_replaces_an_earlier_stac_item_but_not_the_area_of_the_same_name`. Its earlier item now has that property, and the one without must be kept.
 
 **Cost.** None.
+
+The same tester found by reading that `download -o x.tif` replaced the user's own `x.png` if there was any `x.tif`. That must now be a product:
+`test_a_download_to_a_named_file_does_not_replace_the_picture_beside_it`.

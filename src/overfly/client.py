@@ -102,10 +102,13 @@ def files_for(key: str, to: AnyPath, media_type: str = GEOTIFF) -> Files:
     # An area or a job file is often named after the key, as the STAC item is.
     if is_foreign(files.stac, b'"overfly:attempts"'):
         raise InputError(f"{files.stac}: the STAC item would overwrite it; download to another folder")
-    is_named = product == to and media_type == GEOTIFF
-    if not is_named and is_foreign(product, PRODUCT_SIGNS[media_type]):
+    is_named, is_others = (
+        product == to and media_type == GEOTIFF,
+        is_foreign(product, PRODUCT_SIGNS[media_type]),
+    )
+    if is_others and not is_named:
         raise InputError(f"{product}: the product would overwrite it; download to another folder")
-    if files.quicklook.exists() and not (product.exists() or files.stac.exists()):
+    if files.quicklook.exists() and not ((product.exists() and not is_others) or files.stac.exists()):
         raise InputError(f"{files.quicklook}: the quick look would overwrite it; download to another folder")
     return files
 
@@ -187,7 +190,13 @@ class Client:
 
     def order(self, recipe: str, area: object, terms: Terms = DEFAULT_TERMS) -> JobRecord:
         """Order a "mosaic" or a "change" of an area: decoded GeoJSON, a Shapely geometry or a file's path."""
-        return self.submit(_job(recipe, area, terms))
+        job = _job(recipe, area, terms)
+        try:
+            return self.submit(job)
+        except NoAnswer as error:  # Under a new key, the same order could be admitted twice.
+            raise NoAnswer(
+                f"{error} (it may have been admitted: order it again with the key {job['key']!r})"
+            ) from error
 
     def at_resolution(self, resolution_m: float, recipe: str, terms: Terms = DEFAULT_TERMS) -> Terms:
         """Return `terms` with the `tile_mb` that gives this fleet's products of `recipe` pixels of that size."""

@@ -290,3 +290,8 @@ def test_an_option_names_the_fleet_whatever_the_environment_says(site, tmp_path,
         ("DELETE", "/v1/jobs/k", "Bearer secret"),
         ("DELETE", "/other/v1/jobs/k", "Bearer others"),
     ]
+
+
+def test_an_order_that_gets_no_answer_tells_the_key_that_was_made_for_it(dead_url):
+    with Client([dead_url], "secret", retry_for_s=0) as client, pytest.raises(NoAnswer, match=r"key '\S+'"):
+        client.order("mosaic", {"type": "Point", "coordinates": [4, 52]})

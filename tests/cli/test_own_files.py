@@ -86,6 +86,12 @@ def test_a_download_does_not_replace_a_picture_that_is_named_after_its_key(name:
         files_for("k", ".")
 
 
+def test_a_download_to_a_named_file_does_not_replace_the_picture_beside_it() -> None:
+    plant("x.tif"), plant("x.png")
+    with pytest.raises(InputError, match=r"x.png: .*would overwrite"):
+        files_for("k", "x.tif")
+
+
 def test_a_second_demo_replaces_only_what_the_first_one_wrote() -> None:
     assert "no fleet need fly" in overfly(*DEMO)
     earlier, mine = plant("out/products/sydney-mosaic.tif"), plant("out/products/port.tif")

@@ -205,6 +205,13 @@ def test_a_mask_holds_beside_pixels_that_have_no_data(tmp_path, nodata):
     assert (collar, south) == (None, None) and north == pytest.approx(np.divide(FELLED, 10_000), abs=0.002)
 
 
+def test_a_scene_whose_columns_run_westward_is_shown(tmp_path):
+    with rasterio.open(write_scene(tmp_path / "own.tif", FOREST, FOREST), "r+") as file:
+        file.crs, file.transform = "EPSG:4326", Affine(-0.01, 0, 4.7, 0, -0.01, 45.5)
+    [north] = sampled(picture(fleet_of(tmp_path, "own.tif")), NORTH)
+    assert north == pytest.approx(np.divide(FOREST, 10_000), abs=0.002)
+
+
 def test_a_scene_that_is_cut_short_is_refused_at_the_start(tmp_path):
     os.truncate(write_scene(tmp_path / "own.tif", FOREST, FOREST), 40_000)
     with pytest.raises(InputError, match=r"own.tif cannot be read"):

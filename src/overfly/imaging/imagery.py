@@ -129,8 +129,10 @@ class Scene:
             raise OverflyError(why) from error
 
     def _degrees(self, file: rasterio.DatasetReader) -> tuple[float, float, float, float]:
+        left, right = sorted(file.bounds[::2])  # Its columns may run westward.
         with suppress(*_GDAL_ERRORS):
-            west, south, east, north = transform_bounds(file.crs, "EPSG:4326", *file.bounds)
+            edges = left, file.bounds.bottom, right, file.bounds.top
+            west, south, east, north = transform_bounds(file.crs, "EPSG:4326", *edges)
             if math.isfinite(west + south + east + north):
                 return west, south, east, north
         raise InputError(

@@ -27,6 +27,7 @@ Nor can ground control wait for news of which it does not know. These were worke
 |---|---|
 | sync the gauge, and trust a file that is not a copy | a snapshot of the volume is no copy, and would take a battery under its reserve |
 | commands tell the satellite how deep its battery can be | the reserve would then rest on the records being whole. They are not after a restore, which restarts every host. Nor do they have a slot that was withdrawn without the satellite hearing of it |
+| commands list all that the satellite has been sent lately, withdrawn or not | this would narrow the case, and not close it. Only a leader that has led all that time knows the list, and a satellite without a gauge also needs its charge |
 | always book as if the satellite were unsure | it would then have just enough for its standing contacts until sunrise. So every fleet with batteries would do nothing in its present eclipse, whatever its hosts do |
 
-The reserve is kept in every case. `test_a_job_finds_its_energy_though_a_host_was_down_while_its_satellite_had_crosslinks` shows what is left.
+This does not prove that no fix exists. One would have to keep every command in the records, and let the reserve rest on them. The reserve is kept in every case now. `test_a_job_finds_its_energy_though_a_host_was_down_while_its_satellite_had_crosslinks` shows what is left.

@@ -14,3 +14,5 @@
 **Found later.** A call that takes no body ignored one. So `from_s` in the body of `DELETE /v1/outages` still withdrew all of the node's outages, and
 `accept-loss` went ahead whatever it was sent. A misspelt filter of `/v1/changes` or `/v1/incidents` matched everything. Each now gets 422, but for an empty
 object. The cases are in `test_a_bad_request_is_explained_and_never_reaches_the_service`.
+
+A tester of the API then found that a change ignored its query: `POST /v1/jobs?dry_run=1` admitted the job. A change that takes no query now refuses one, and that test has the cases.

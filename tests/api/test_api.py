@@ -128,6 +128,8 @@ def test_a_bad_request_is_explained_and_never_reaches_the_service() -> None:
             (401, "DELETE", "/v1/jobs/k", None, "Bearer é"),
             (404, "GET", "/v1/jobs/%ff", None, None),
             (404, "GET", "/v1/jobs/", None, None),
+            (422, "POST", "/v1/jobs?dry_run=1", b'{"key": "k"}', None),
+            (422, "DELETE", "/v1/jobs/k?dry_run=1", None, None),
             (422, "GET", "/v1/jobs?status=done", None, None),
             (422, "GET", "/v1/jobs?limit=0", None, None),
             (422, "GET", "/v1/jobs?staus=failed", None, None),

@@ -43,14 +43,17 @@ def make_front(
     reject: Rejections,
 ) -> ASGIApp:
     """Return the application that the API process serves. `site` relays a request to the application of `make_api`."""
-    limited = with_confirmations(with_limits(guard_again(_without_stray_bodies(site), tokens, reject)))
+    limited = with_confirmations(with_limits(guard_again(_without_stray_input(site), tokens, reject)))
     return guard(with_statuses(limited, records, archived), public_pages(site), tokens, reject)
 
 
-def _without_stray_bodies(site: ASGIApp) -> ASGIApp:
-    """Refuse a body on a change that takes none. It may be meant to narrow the change down, and would be ignored."""
+def _without_stray_input(site: ASGIApp) -> ASGIApp:
+    """Refuse a body or a query on a change that takes none. It may be meant to narrow it down, and would be ignored."""
 
     async def route(scope: Scope, receive: Receive, send: Send) -> None:
+        if scope["query_string"] and not _takes_a_query(scope["method"], scope["path"]):
+            reason = "query: this call takes none; send it without one, and see /docs"
+            return await as_json(422, {"reason": reason})(scope, receive, send)
         if scope["method"] != "DELETE" and scope["path"] != ACCEPT_LOSS:
             return await site(scope, receive, send)
         body = (await receive())["body"]  # It is whole by now.
@@ -61,6 +64,11 @@ def _without_stray_bodies(site: ASGIApp) -> ASGIApp:
         await (site if is_empty else refusal)(scope, replaying(body, receive), send)
 
     return route
+
+
+def _takes_a_query(method: str, path: str) -> bool:
+    is_read = method in ("GET", "HEAD") or (path.startswith("/v1/stapi/") and path.endswith("/opportunities"))
+    return is_read or (method, path) == ("DELETE", "/v1/outages")
 
 
 def make_api(service: JobService, tokens: Tokens, *more: APIRouter) -> ASGIApp:

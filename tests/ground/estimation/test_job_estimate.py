@@ -252,3 +252,22 @@ def test_a_product_may_come_down_at_several_stations() -> None:
     assert ground.telemetry.is_product_on_ground(ground.state)
     ground.at(1000)  # Stations repeat what they hold, so these two must have lost their pieces.
     assert not ground.telemetry.is_product_on_ground(ground.state)
+
+
+@pytest.mark.parametrize("is_sent_on", [False, True], ids=["a step reads it", "it is sent on"])
+def test_a_second_copy_that_has_not_come_is_missed_as_soon_as_a_repair_needs_it(is_sent_on: bool) -> None:
+    ground = Estimator()
+    backup = replace(PLAN.transfers[0], needed_s=1500)
+    onward = Transfer(CAPTURE, (0, 1), MERGER, (Hop(RELAY, 390, 400, 420),), 500, 350)
+    ground.plan = replace(
+        PLAN,
+        is_repaired=True,
+        tasks=(PLAN.tasks[0], replace(PLAN.tasks[1], node=RELAY if is_sent_on else MERGER)),
+        transfers=(backup, *[onward] * is_sent_on, PLAN.transfers[1]),
+    )
+    ground.at(390)
+    ground.hears(MERGER)
+    assert MERGER in ground.holders("cap")
+    ground.at(410)
+    ground.hears(MERGER)
+    assert ground.holders("cap") == {CAMERA} and CAMERA in ground.estimate().blamed

@@ -111,3 +111,21 @@ def test_a_late_piece_whose_detour_is_in_time_spares_the_job_a_repair(
     job.at(330)
     detour = Detour(CAPTURE, 1, MERGER, 0, 330, arrival_s, (MERGER, RELAY), is_late=True)
     assert plans(job.hears(RELAY, on_plan=False, detours=(detour,))) == said
+
+
+def test_a_piece_that_misses_a_contact_while_its_holder_restarts_is_not_merely_late() -> None:
+    job = varied()
+    job.at(390)
+    job.state.detector.hear(RELAY, boot_s=380, at_s=390)
+    detour = Detour(CAPTURE, 1, MERGER, 0, 380, None, (MERGER, RELAY), is_late=True)
+    said = plans(job.hears(RELAY, on_plan=False, detours=(detour,)))
+    assert said == ["failure plan_broken: relay", "plan plan_broken"]
+
+
+def test_a_job_that_is_merely_late_is_named_if_the_satellite_that_has_its_piece_is_down() -> None:
+    job = varied()
+    job.at(600)
+    job.goes_down(CAMERA)
+    detour = Detour(CAPTURE, 1, MERGER, 0, 390, None, (MERGER, RELAY), is_late=True)
+    said = plans(job.hears(RELAY, on_plan=False, detours=(detour,)))
+    assert said == ["failure plan_broken: camera", "plan plan_broken"]

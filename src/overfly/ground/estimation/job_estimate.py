@@ -14,6 +14,7 @@ So a *patient* estimate takes such work to be on time, unless a station fails or
 
 import math
 from collections.abc import Collection, Iterator
+from functools import cached_property
 
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.telemetry import JobTelemetry, SatelliteReport
@@ -149,6 +150,12 @@ class JobEstimate:
                     missing.add(output.step)
                     pending += inputs[output]
         return missing
+
+    def lost_holders(self) -> set[str]:
+        """Return the nodes that are down with copies of outputs that must be made again."""
+        missing = self.missing_steps()
+        holders = (node for o, nodes in self._ready_s.items() if o.step in missing for node in nodes)
+        return self._detector.down.keys() & holders
 
     def progress(self) -> Progress:
         """Return the estimate in the form that the planner repairs from.
@@ -387,7 +394,7 @@ class JobEstimate:
             return
         detours = self._telemetry.detours
         on_route = [i for i in transfer.pieces if (output, i, destination, transfer.issued_s) not in detours]
-        due_s = max(arrival_s + ON_TIME_S, transfer.needed_s)
+        due_s = max(arrival_s + ON_TIME_S, self._needed_s(transfer))
         if self._allowance_s and self._now_s > due_s and not self._has_arrived(transfer):
             due_s = max(due_s, self._slowest_s(transfer, arrival_s))
         for address, kept_s in transfer.arrivals_s(self._fleet).items():
@@ -400,6 +407,27 @@ class JobEstimate:
             self._blame_unconfirmed(output)
         elif len(on_route) == len(transfer.pieces):
             self._transfers.append(transfer)
+
+    def _needed_s(self, transfer: Transfer) -> float:
+        """Return when the plan first needs a transfer's pieces at their destination.
+
+        A transfer that a repair has kept may say later, since it may have been planned only for a second copy.
+        """
+        if not self._plan.is_repaired:
+            return transfer.needed_s
+        uses_s = (
+            self._uses_s.get((transfer.output, i, transfer.destination), math.inf) for i in transfer.pieces
+        )
+        return min(transfer.needed_s, *uses_s)
+
+    @cached_property
+    def _uses_s(self) -> dict[tuple[Output, int, str], float]:
+        """When each piece is first read or sent on, by its output, its number and the node."""
+        uses = [(t.route[0].start_s, t.output, i, t.source) for t in self._plan.transfers for i in t.pieces]
+        for task in self._plan.tasks:
+            uses += ((task.start_s, o, i, task.node) for o in task.inputs for i in range(self._counts[o]))
+        uses.sort(key=lambda use: -use[0])
+        return {(output, i, node): time_s for time_s, output, i, node in uses}
 
     def _awaited_pieces(self, transfer: Transfer, pieces: list[int]) -> Collection[int]:
         """Return those of a transfer's `pieces` that are within patience, and lack only their way over a line.

@@ -9,6 +9,8 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.network.messages import StationReport
 from overfly.model.messages import Detour, DetourKey, Holding, Report, Run, StepError, Telemetry
@@ -108,6 +110,9 @@ class JobTelemetry:
         if report.errors:
             self.errors.setdefault(telemetry.node, report.errors[0])
         for detour in report.detours:
+            if telemetry.boot_s > detour.issued_s:
+                # A satellite that has restarted knows nothing of the contacts that it missed meanwhile.
+                detour = replace(detour, is_late=False)
             self.missed.update(detour.about)
             self.failed.update(() if detour.is_late else detour.about)
             if self.is_new(detour):

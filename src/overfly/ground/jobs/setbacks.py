@@ -58,6 +58,8 @@ class Setbacks:
         state, missed = self._state, self._telemetry.failed if estimate.is_behind else self._telemetry.missed
         since_s = live.revisions[0].at_s
         about = estimate.blamed | (missed & state.troubled_since(frozenset(missed), since_s)) or set(missed)
+        if not about and estimate.is_behind and estimate.is_delayed:
+            about = estimate.lost_holders()  # Lateness alone would cost only a new slot.
         about.update(*map(state.detector.doubtful_witnesses, about))
         if any(map(state.fleet.is_station, about)):
             about.add(self._state.site)  # It may be this site that was cut off from that station.

@@ -208,3 +208,21 @@ def test_a_repair_of_a_plan_that_has_been_unbooked_is_refused() -> None:
     plan = bench.admit(JOB)
     bench.release(plan)
     assert isinstance(bench.repair(JOB, plan, set(), 100), Refusal)
+
+
+@pytest.mark.parametrize("late_h", [1, 3], ids=["in time", "past the deadline"])
+def test_a_second_repair_books_no_step_for_a_time_that_its_satellite_cannot_keep(late_h: int) -> None:
+    bench = Bench()
+    plan = bench.mend(JOB, bench.admit(JOB), set(), 1)
+    step, progress = plan.tasks[-1], bench.after_loss(plan, set(), 2)
+    end_s = step.end_s + late_h * HOUR_S
+    others = (copy for copy in progress.copies if copy.output != step.output)
+    made = next(copy for copy in progress.copies if (copy.output, copy.node) == (step.output, step.node))
+    progress = replace(
+        progress,
+        transfers=tuple(transfer for transfer in progress.transfers if transfer.output != step.output),
+        copies=(*others, replace(made, ready_s=end_s)),
+    )
+    mended = bench.ask(PlanRequest(JOB, 2, 0, 9 * HOUR_S, progress=progress))
+    assert isinstance(mended, Plan)
+    assert mended.tasks[-1].node != step.node or mended.delivery_s > end_s

@@ -9,7 +9,8 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from overfly.model.fleet import Fleet
-from overfly.model.plan import Copy, Output, Progress, Transfer
+from overfly.model.messages import ON_TIME_S
+from overfly.model.plan import Copy, Output, Plan, Progress, Transfer
 from overfly.planning.problem.problem import Problem
 
 
@@ -56,6 +57,23 @@ def reopen(problem: Problem, progress: Progress) -> Progress:
     steps = progress.sound.intersection(output.step for output in recalled)
     sound, waiting = progress.sound - steps, progress.waiting | steps
     return replace(progress, sound=sound, waiting=waiting, transfers=tuple(kept), copies=tuple(copies))
+
+
+def repeats_a_guess(progress: Progress, plan: Plan) -> bool:
+    """Return whether `plan` has a step that is behind, even after a repair, end sooner than its node has said it can.
+
+    The ledger does not show what a processor has yet to catch up with, so such a slot only looks free.
+    """
+    old = {task.output: task for task in progress.plan.tasks} if progress.plan.is_repaired else {}
+    late_ends_s = {
+        (task.output.step, task.node): copy.ready_s
+        for copy in progress.copies
+        if (task := old.get(copy.output)) and copy.node == task.node and task.output.step in progress.sound
+        if task.output.step not in progress.begun and copy.ready_s > task.end_s + ON_TIME_S
+    }
+    return any(
+        task.end_s + ON_TIME_S < late_ends_s.get((task.output.step, task.node), 0) for task in plan.tasks
+    )
 
 
 def without_steps(progress: Progress, steps: set[str]) -> Progress:

@@ -39,7 +39,7 @@ class ResidualPlan:
         self._problem = problem
         self._graph = problem.graph
         self._fleet = problem.fleet
-        self._progress = progress
+        self.progress = progress
         self.storage = HeldStorage(
             problem.fleet, problem.ledger, progress, problem.now_s, problem.hold_until_s
         )
@@ -79,7 +79,7 @@ class ResidualPlan:
             old_nodes={step: self._fleet.index[self.tasks[step].node] for step in self.resumable},
             running={
                 step
-                for step in self._progress.begun & available.keys()
+                for step in self.progress.begun & available.keys()
                 if min(available[step].holders[0].values()) > self._problem.now_s
             },
         )
@@ -93,11 +93,11 @@ class ResidualPlan:
             and artifact.is_available
             and self.to_redo.intersection(artifact.readers)
         }
-        return Trail(self._problem, self._progress, inputs)
+        return Trail(self._problem, self.progress, inputs)
 
     def keeping(self, tasks: Iterable[Task], transfers: Iterable[Transfer]) -> "ResidualPlan":
         """Return this residual plan, with the relays' copies that `tasks` and `transfers` use among its own."""
-        progress, used = self._progress, self._trail.used_by(tasks, transfers)
+        progress, used = self.progress, self._trail.used_by(tasks, transfers)
         return (
             ResidualPlan(self._problem, replace(progress, copies=(*progress.copies, *used))) if used else self
         )
@@ -123,7 +123,7 @@ class ResidualPlan:
         return None if has_landed or steps <= self.to_redo else self._without(steps)
 
     def _without(self, lost: set[str]) -> "ResidualPlan":
-        progress, now_s = self._progress, self._problem.now_s
+        progress, now_s = self.progress, self._problem.now_s
         left = (copy for copy in progress.copies if copy.output.step in lost and copy.ready_s <= now_s)
         progress = replace(
             progress,
@@ -147,16 +147,16 @@ class ResidualPlan:
             if onward.end_s > self._problem.now_s
         ]
         stores = self._storage([*self.transfers, *new_transfers])
-        stores += self.storage.rows_for(self._progress.leftovers) + self.storage.rows_for(relayed, tl.RELAY)
+        stores += self.storage.rows_for(self.progress.leftovers) + self.storage.rows_for(relayed, tl.RELAY)
         return np.concatenate((self._kept, tl.to_array(stores)))
 
     def copies(self) -> list[Copy]:
         """Return the copies of still-valid outputs that no task or transfer of the new plan accounts for."""
         address, explained = self._fleet.address, deliveries(self._fleet, self.transfers)
         copies = []
-        for copy in self._progress.copies:
+        for copy in self.progress.copies:
             step = copy.output.step
-            made_here = copy.node == self.tasks[step].node and step in self._progress.sound
+            made_here = copy.node == self.tasks[step].node and step in self.progress.sound
             pieces = tuple(p for p in copy.pieces if (copy.output, address(copy.node), p) not in explained)
             if self._stands(copy) and pieces and not made_here:
                 copies.append(replace(copy, pieces=pieces))
@@ -186,7 +186,7 @@ class ResidualPlan:
         """Return each step's output, with the nodes that hold its pieces and that the repair can rely on."""
         problem, artifacts = self._problem, self._graph.artifacts
         held: dict[str, list[Holders]] = {step: [{} for _ in a.pieces] for step, a in artifacts.items()}
-        for copy in self._progress.copies:
+        for copy in self.progress.copies:
             step, is_any_station = copy.output.step, self._fleet.address(copy.node) == GROUND
             node = problem.ground if is_any_station else self._fleet.index[copy.node]
             # Nothing goes back to orbit. So an input on the ground is of use only if some station can process it.
@@ -288,7 +288,7 @@ class ResidualPlan:
         uses = {
             (tl.CAPTURE if task.target else tl.COMPUTE, position[step], index[task.node], int(task.start_s))
             for step, task in self.tasks.items()
-            if step in self._progress.sound and step not in self.to_redo
+            if step in self.progress.sound and step not in self.to_redo
         }
         for transfer in self._going_ahead:
             step, sender = position[transfer.output.step], transfer.source

@@ -242,3 +242,4 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [tracebacks after Ctrl-C](bug-tracebacks-after-ctrl-c.md) | abandoned coroutines were closed twice |
 | [a test of Ctrl-C in a background shell](bug-ctrl-c-test-in-a-background-shell.md) | the study inherited an ignored SIGINT |
 | [a repair forgot a failed plug-in](bug-a-repair-forgot-a-failed-plug-in.md) | word of the failure came while its attempt was being replaced |
+| [every report redid the job](bug-every-report-redid-the-job.md) | three fixes went over the whole plan for each report, and a leader that was behind got more reports |

@@ -1,6 +1,5 @@
 """Which copies of one job's capture ground control has deleted. `one_job.py` has the plan, put off for some hours."""
 
-from functools import partial
 from itertools import combinations
 
 from msgspec.structs import replace
@@ -98,10 +97,10 @@ def test_an_attempt_is_not_superseded_by_one_that_was_saved_and_has_lost_a_holde
     for holder in (OTHER, OTHERS[0]):
         ground.telemetry.add(*ground.report(holder, holds=(Holding(capture, (0, 1)),), saved=(capture,)))
     ground.goes_down(OTHERS[0])
-    assert not attempts.supersede(again, partial(ground.copies.is_safe, again))
+    assert not attempts.supersede(again, ground.copies.unsafe)
     ground.at(760)
     ground.state.detector.hear(OTHERS[0], 0, 760)
-    assert attempts.supersede(again, partial(ground.copies.is_safe, again))
+    assert attempts.supersede(again, ground.copies.unsafe)
 
 
 def test_an_input_stays_while_the_saved_output_of_its_reader_has_lost_a_holder() -> None:

@@ -22,7 +22,7 @@ class Watcher(Ground):
         self.losses.reported(satellite)
 
     def tells(self) -> dict[str, list[str]]:
-        return {node: list(word.lost) for node, word in self.losses.notices(PLAN, ()).items()}
+        return {node: list(word.lost) for node, word in self.losses.notices(PLAN, lambda _: ()).items()}
 
 
 def test_the_relay_and_the_destination_are_told_that_the_origin_is_down_and_later_again() -> None:
@@ -50,4 +50,4 @@ def test_nobody_is_told_of_a_restart_after_which_it_has_reported_every_piece() -
 def test_nobody_is_told_of_an_output_that_is_not_needed() -> None:
     ground = Watcher()
     ground.goes_down(CAMERA)
-    assert not ground.losses.notices(PLAN, {CAPTURE})
+    assert not ground.losses.notices(PLAN, lambda _: {CAPTURE})

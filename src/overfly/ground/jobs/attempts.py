@@ -30,12 +30,12 @@ class Attempts:
         self.revival.chosen(chosen)
         return any(map(self._may_have_run, replaced))
 
-    def supersede(self, plan: Plan, is_safe: Callable[[Output], bool]) -> list[Log]:
+    def supersede(self, plan: Plan, unsafe: Callable[[Plan], set[Output]]) -> list[Log]:
         """Mark a replaced attempt as superseded once the step's new attempt is saved, and return the events to log.
 
         Until then, the replaced attempt may be the step's only saved result. One that may yet be revived is kept too,
-        and so is a cloudy capture, for which the job may yet settle. `is_safe` tells whether a new attempt that was
-        once saved has lost no holder since.
+        and so is a cloudy capture, for which the job may yet settle. `unsafe` returns the new attempts that were
+        once saved, and have lost a holder since.
         """
         if not self.replaced:
             return []
@@ -45,9 +45,10 @@ class Attempts:
         outputs = sorted(
             o
             for o in self.replaced - chosen - self._telemetry.cloudy.keys()
-            if o.step in saved and not self.revival.is_awaited(o) and is_safe(saved[o.step])
+            if o.step in saved and not self.revival.is_awaited(o)
         )
-        return self.discard(outputs)
+        weak = unsafe(plan) if outputs else ()
+        return self.discard([output for output in outputs if saved[output.step] not in weak])
 
     def discard(self, outputs: list[Output]) -> list[Log]:
         """Mark these replaced attempts as superseded, and return the events to log."""

@@ -12,7 +12,6 @@ import math
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from enum import Enum, auto
-from functools import partial
 
 from msgspec.structs import replace
 
@@ -25,6 +24,7 @@ from overfly.ground.jobs.attempts import Attempts
 from overfly.ground.jobs.collection import Collection
 from overfly.ground.jobs.commands import Commands
 from overfly.ground.jobs.copies import Copies
+from overfly.ground.jobs.credence import Credence
 from overfly.ground.jobs.landings import Landings
 from overfly.ground.jobs.losses import Losses
 from overfly.ground.jobs.replanning import Decision, GiveUp, Replanner
@@ -132,6 +132,7 @@ class JobController:
             live,
             planners_are_behind,
         )
+        self._credence = Credence(fleet_state.fleet, live)
         self._is_cancelled = False
         self._has_unreviewed_change = False
         """Whether an event has come since the last evaluation began."""
@@ -142,6 +143,13 @@ class JobController:
         """Whether the event that the controller was waiting for has come, and it has not yet chosen what to do next."""
         self._errors = 0
         """How many exceptions have cut that short since the job was last planned."""
+
+    @property
+    def credence(self) -> Credence:
+        """What is believed of reports under the present plan."""
+        if self._credence.live is not self.live:
+            self._credence = Credence(self._fleet_state.fleet, self.live)
+        return self._credence
 
     @property
     def is_set_back(self) -> bool:
@@ -473,11 +481,11 @@ class JobController:
         plan = self.live.plan
         with self._if_still_leading():
             self._commands.send_due()
-            self._actions += self._attempts.supersede(plan, partial(self._copies.is_safe, plan))
+            self._actions += self._attempts.supersede(plan, self._copies.unsafe)
             self._actions += self._attempts.discard(self._replanner.retakes.surplus(plan))
             for node, order in self._copies.release_orders(plan).items():
                 self._commands.send(node, order)
-        for node, word in self._losses.notices(plan, self._copies.unneeded(plan)).items():
+        for node, word in self._losses.notices(plan, self._copies.unneeded).items():
             self._commands.send(node, word)
         status = self._reported_status()
         has_moved_on = UNDER_WAY.index(status) > UNDER_WAY.index(self.record.status)

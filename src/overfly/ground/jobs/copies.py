@@ -126,17 +126,27 @@ class Copies:
 
     # Too many
 
-    def is_safe(self, plan: Plan, output: Output) -> bool:
-        """Return whether one of the plan's outputs, which was once saved, still has two holders or needs none."""
-        [task] = (task for task in plan.tasks if task.output == output)
-        nodes = {task.node, *self._telemetry.satellites, *(t.destination for t in plan.transfers)}
+    def unsafe(self, plan: Plan) -> set[Output]:
+        """Return the plan's outputs that were once saved and are still needed, but no longer have two holders."""
         detector, now_s = self._state.detector, self._state.now_s
-        may_have_had_it = (node for node in nodes if detector.down.get(node, math.inf) > task.start_s)
-        if not any(
-            detector.was_out(node, task.start_s, now_s) for node in may_have_had_it
-        ) or output in self.unneeded(plan):
-            return True
-        return JobEstimate(self._state, plan, self._telemetry).fewest_holders(output) >= 2
+        unneeded, saved = self.unneeded(plan), self._telemetry.saved
+        tasks = [task for task in plan.tasks if task.output in saved and task.output not in unneeded]
+        first_s = min((task.start_s for task in tasks), default=now_s)
+        nodes = {*self._telemetry.satellites, *(t.destination for t in plan.transfers)}
+        troubled = [node for node in nodes if detector.was_out(node, first_s, now_s)]
+        in_doubt = [
+            task.output
+            for task in tasks
+            if any(
+                detector.down.get(node, math.inf) > task.start_s
+                and detector.was_out(node, task.start_s, now_s)
+                for node in (task.node, *troubled)
+            )
+        ]
+        if not in_doubt:
+            return set()
+        estimate = JobEstimate(self._state, plan, self._telemetry)
+        return {output for output in in_doubt if estimate.fewest_holders(output) < 2}
 
     def release_orders(self, plan: Plan) -> dict[str, Telecommand]:
         """Return, by satellite, the orders to delete pieces that are not needed or have too many holders.
@@ -152,11 +162,12 @@ class Copies:
         for node, report in reports.items():
             for output in report.held:
                 holders.setdefault(output, []).append(node)
-        if not unneeded.difference(self._attempts.superseded).isdisjoint(holders):
+        to_free = {
+            node for output in unneeded - self._attempts.superseded for node in holders.get(output, ())
+        }
+        if any(self._is_due(self._released_s, node) for node in to_free) and self.unsafe(plan):
             # A saved output that has lost a holder since may have to be made again from its inputs.
-            saved = (task.output for task in plan.tasks if task.output in self._telemetry.saved)
-            if not all(self.is_safe(plan, output) for output in saved if output not in unneeded):
-                unneeded = self._attempts.superseded
+            unneeded = self._attempts.superseded
         surplus: dict[str, dict[Output, list[int]]] = {}
         keepers: dict[str, dict[str, float]] = {}
         for output, nodes in holders.items():

@@ -17,13 +17,13 @@ from overfly.model.plan import Output
 
 class Credence:
     def __init__(self, fleet: Fleet, live: LiveJob) -> None:
-        self._fleet, self._live = fleet, live
+        self._fleet, self.live = fleet, live
         self._tasks = {task.output: task for task in live.plan.tasks}
         self._sizes_mb = {task.output.step: task.size_mb for task in live.plan.tasks}
 
     def of_report(self, node: str, report: Report) -> Report:
         """Return what is believed of a report from `node`."""
-        has_had_work = node in self._live.relied_on
+        has_had_work = node in self.live.relied_on
 
         def may_run(output: Output) -> bool:
             """An attempt that the plan no longer has may have been the work of any node that has had some."""
@@ -52,7 +52,7 @@ class Credence:
         arrivals = (
             arrival
             for arrival in report.arrivals
-            if arrival.output.step == self._live.job.product
+            if arrival.output.step == self.live.job.product
             and self._is_piece(arrival.output, max((*arrival.pieces, arrival.count - 1)))
         )
         return replace(report, arrivals=tuple(arrivals), spares=self._holdings(report.spares))
@@ -63,7 +63,7 @@ class Credence:
             return task.node == node
         return self._is_of_job(output) and any(
             (old.step, old.attempt, old.node) == (output.step, output.attempt, node)
-            for old in self._live.replaced
+            for old in self.live.replaced
         )
 
     def _holdings(self, holdings: tuple[Holding, ...]) -> tuple[Holding, ...]:
@@ -76,7 +76,7 @@ class Credence:
         )
 
     def _has_limit(self, output: Output) -> bool:
-        return self._is_of_job(output) and self._live.job.step[output.step].max_cloud_percent is not None
+        return self._is_of_job(output) and self.live.job.step[output.step].max_cloud_percent is not None
 
     def _is_of_job(self, output: Output) -> bool:
-        return output.job == self._live.job.key and output.step in self._sizes_mb
+        return output.job == self.live.job.key and output.step in self._sizes_mb

@@ -16,7 +16,6 @@ from overfly.ground.estimation.incidents import IncidentLog
 from overfly.ground.jobs import actions as act
 from overfly.ground.jobs import events
 from overfly.ground.jobs.controller import JobController
-from overfly.ground.jobs.credence import Credence
 from overfly.ground.jobs.dependents import Dependents
 from overfly.ground.jobs.fence import OrderFence
 from overfly.ground.jobs.movable import MovableJobs
@@ -121,7 +120,7 @@ class JobRunner:
 
     def reported(self, controller: JobController, telemetry: Telemetry, report: Report) -> None:
         report = own_report(report, controller.live.plan)
-        report = Credence(self._state.fleet, controller.live).of_report(telemetry.node, report)
+        report = controller.credence.of_report(telemetry.node, report)
         self._incidents.report(telemetry, report, controller.telemetry, controller.record.submitted_s)
         self._dependents.add(report.job, (telemetry.node,))
         self.handle(controller, events.Reported(telemetry, report))

@@ -14,7 +14,6 @@ from overfly.ground.committer import Committer
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.incidents import IncidentLog
 from overfly.ground.estimation.outages import read_outages
-from overfly.ground.jobs.credence import Credence
 from overfly.ground.jobs.events import NodeChanged, Started
 from overfly.ground.jobs.runner import JobRunner
 from overfly.ground.leader.admin import Admin
@@ -239,7 +238,7 @@ class Leader:
                     self._node_changed(message.station)
             case msg.StationReport():
                 if controller := self.jobs.under_way(message.job):
-                    believed = Credence(self.state.fleet, controller.live).of_station_report(message)
+                    believed = controller.credence.of_station_report(message)
                     self.jobs.handle(controller, own_station_report(believed, controller.live.plan))
                 else:
                     self._look_up(

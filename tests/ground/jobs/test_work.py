@@ -1,0 +1,73 @@
+"""How much work a report costs the leader. Stations repeat theirs by the wall clock, so a slower clock is no relief."""
+
+from collections.abc import Callable
+from unittest.mock import patch
+
+import pytest
+from msgspec.structs import replace
+
+from overfly.ground.estimation.job_estimate import JobEstimate
+from overfly.ground.jobs.losses import Losses
+from overfly.model.messages import Holding
+from overfly.model.plan import Output
+from tests.ground.jobs.test_copies import OTHERS, SLOW, Owner
+from tests.ground.jobs.test_losses import Watcher
+from tests.ground.jobs.transcript import Transcript, recapture
+from tests.ground.one_job import CAMERA, CAPTURE, MERGER, PLAN, PRODUCT, RELAY
+
+
+def calls(owner: type, name: str, work: Callable[[], object]) -> int:
+    with patch.object(owner, name, autospec=True, side_effect=getattr(owner, name)) as method:
+        work()
+    return method.call_count
+
+
+def after_an_outage(*saved: Output) -> Owner:
+    """The camera holds a capture that is no longer needed. A holder of what is `saved` has restarted, and lost none."""
+    ground = Owner(CAMERA)
+    ground.at(500)
+    ground.state.detector.hear(MERGER, 490, 500)
+    for holder in (MERGER, OTHERS[0]):
+        ground.telemetry.add(
+            *ground.report(holder, holds=tuple(Holding(o, (0,)) for o in saved), saved=saved)
+        )
+    return ground
+
+
+def test_one_estimate_serves_for_all_saved_outputs() -> None:
+    tasks = [replace(PLAN.tasks[1], output=Output("a", f"other{i}", 1), inputs=()) for i in range(20)]
+    plan = replace(SLOW, tasks=(*tasks, *SLOW.tasks))
+    ground = after_an_outage(PRODUCT, *(task.output for task in tasks))
+    with patch("overfly.ground.jobs.copies.unneeded_steps", return_value={CAPTURE.step}):
+        assert calls(JobEstimate, "__init__", lambda: ground.copies.release_orders(plan)) == 1
+
+
+def test_none_is_made_while_no_order_to_delete_is_due() -> None:
+    ground = after_an_outage(PRODUCT)
+    assert ground.frees() == {CAMERA}
+    ground.hears(CAMERA)  # It left before the order came.
+    assert calls(JobEstimate, "__init__", ground.frees) == 0
+
+
+@pytest.mark.parametrize("has_restarted", [False, True])
+def test_no_transfer_is_looked_at_while_no_holder_is_lost(has_restarted: bool) -> None:
+    ground = Watcher()
+    ground.goes_down(RELAY)
+    if has_restarted:
+        ground.state.detector.hear(CAMERA, 100, 240)
+    assert calls(Losses, "_has_begun", ground.tells) == 0
+
+
+def test_only_the_transfers_of_an_output_that_has_lost_a_holder_are() -> None:
+    ground = Watcher()
+    ground.goes_down(CAMERA)
+    assert calls(Losses, "_has_begun", ground.tells) == 1
+
+
+def test_reports_are_held_against_one_index_of_the_plan_until_that_is_replaced() -> None:
+    job = Transcript().start()
+    first = job.controller.credence
+    job.hears(CAMERA)
+    assert job.controller.credence is first
+    job.controller.live = replace(job.controller.live, plan=recapture(2, 600))
+    assert job.controller.credence.live is job.controller.live

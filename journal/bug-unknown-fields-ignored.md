@@ -16,3 +16,5 @@
 object. The cases are in `test_a_bad_request_is_explained_and_never_reaches_the_service`.
 
 A tester of the API then found that a change ignored its query: `POST /v1/jobs?dry_run=1` admitted the job. A change that takes no query now refuses one, and that test has the cases.
+STAPI also ignored the query of a search and a filter on its list of orders, gave an empty page for a garbled `next`, and took `true` for 1 in a
+`filter`: see `test_what_would_be_ignored_or_misread_is_refused`.

@@ -52,6 +52,12 @@ class Site:
             body = {"datetime": dates, "geometry": PLACE, **more}
             return await client.post(f"/stapi/products/mosaic/{what}", json=body)
 
+    async def get(self, path: str) -> httpx.Response:
+        async with httpx.AsyncClient(
+            transport=httpx.ASGITransport(self._serve), base_url="http://site"
+        ) as client:
+            return await client.get(f"/stapi/{path}")
+
     async def order(self, key: str, from_h: float, until_h: float, **more: object) -> int:
         return (await self.post("orders", from_h, until_h, order_parameters={"key": key}, **more)).status_code
 
@@ -126,3 +132,18 @@ def test_a_search_and_an_order_get_their_answers_though_each_try_is_slow_to_plan
         return [search.status_code, await site.order("by night", 66, 68), await site.order("k", 66, 24 * 5)]
 
     assert uvloop.run(codes()) == [200, 409, 201]
+
+
+def test_what_would_be_ignored_or_misread_is_refused(site: Site) -> None:
+    async def codes() -> list[int]:
+        cloud = {"op": "<=", "args": [{"property": "eo:cloud_cover"}, True]}
+        answers = [
+            await site.post("orders?dry_run=1", 24, 72, order_parameters={}),
+            await site.post("opportunities", 24, 72, filter=cloud),
+            await site.get("orders?status=failed"),
+            await site.get("orders?next=zz"),
+            await site.get("orders?limit=1"),
+        ]
+        return [answer.status_code for answer in answers]
+
+    assert uvloop.run(codes()) == [422, 422, 422, 422, 200]

@@ -13,12 +13,11 @@ from overfly.api.cursors import Cursors
 from overfly.api.replies import refuse_other_parameters, respond
 from overfly.ground.service.jobs import JobService
 from overfly.model.job import Status
-from overfly.model.listing import MAX_PER_PAGE, Page, Query
+from overfly.model.listing import MAX_PER_PAGE, PLACE_PATTERN, Page, Query
 
 _Time = Annotated[
     float | None, Parameter(allow_inf_nan=False, description="Of submission, in mission seconds.")
 ]
-_NEXT = "^([0-9]{16}|$)"
 _PARAMETERS = ("status", "priority", "owner", "since_s", "until_s", "after", "limit")
 
 
@@ -33,7 +32,9 @@ def list_routes(service: JobService, cursors: Cursors) -> APIRouter:
         owner: str | None = None,
         since_s: _Time = None,
         until_s: _Time = None,
-        after: Annotated[str, Parameter(pattern=_NEXT, description="The `next` of the page before.")] = "",
+        after: Annotated[
+            str, Parameter(pattern=PLACE_PATTERN, description="The `next` of the page before.")
+        ] = "",
         limit: Annotated[int, Parameter(ge=1, le=MAX_PER_PAGE)] = 100,
     ) -> Response:
         """List jobs, newest first. An analyst gets only their own. Ask for pages until `next` is null."""

@@ -7,6 +7,8 @@ from msgspec import Struct
 from overfly.model.job import JobRecord, Status
 
 MAX_PER_PAGE = 1000
+PLACE_PATTERN = "^([0-9]{16}|$)"
+"""How the `after` of a query begins."""
 _END_OF_TIME_MS = 10**15
 
 Cursor = int | str

@@ -17,7 +17,7 @@ from starlette.types import ASGIApp, Receive, Scope, Send
 
 from overfly.api.description import MEANINGS, offline_app, with_token
 from overfly.api.limits import replaying
-from overfly.api.replies import as_json, json_body
+from overfly.api.replies import as_json, json_body, refuse_other_parameters
 from overfly.api.stapi.geometry import GeometryWorker
 from overfly.api.stapi.opportunities import Opportunities, PlanSummary
 from overfly.api.stapi.orders import Orders
@@ -100,7 +100,7 @@ def _explained(error: HTTPException) -> Response:
 
 
 async def _vet(request: Request) -> bytes:
-    """Validate a STAPI request's host and body, and return the body as JSON for `stapi-fastapi` to parse.
+    """Validate a STAPI request's host, query and body, and return the body as JSON for `stapi-fastapi` to parse.
 
     The `filter` is moved from the body to the request's scope, because the library's check of it would block the
     event loop.
@@ -110,7 +110,11 @@ async def _vet(request: Request) -> bytes:
     except ValueError:
         raise HTTPException(400, "the Host header must be a host name, to make links from") from None
     if request.method != "POST":
+        if request.url.path.endswith("/orders"):
+            refuse_other_parameters(request, ("next", "limit"))
         return b""
+    if request.url.query:
+        raise HTTPException(422, "query: this call takes none; send it without one")
     body = await json_body(request)
     if isinstance(body, dict):
         _refuse_other_fields(

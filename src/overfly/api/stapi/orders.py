@@ -1,5 +1,6 @@
 """Serves STAPI orders and their statuses from job histories. Every mosaic or change job counts as an order."""
 
+import re
 from typing import Any
 
 from fastapi import HTTPException, Request
@@ -31,7 +32,7 @@ from overfly.ground.service.jobs import JobService
 from overfly.model.history import JobHistory
 from overfly.model.job import CAPTURE, UNDER_WAY, Answer, Job
 from overfly.model.job_format import fingerprint
-from overfly.model.listing import Query, place_of
+from overfly.model.listing import PLACE_PATTERN, Query, place_of
 from overfly.orders.areas import Tile
 from overfly.orders.recipes import recipe_of
 from overfly.orders.stac import COG_TYPE
@@ -84,6 +85,8 @@ class Orders:
     async def page(
         self, after: str | None, limit: int, request: Request
     ) -> ResultE[tuple[list[Order[OrderStatus]], Maybe[str], Maybe[int]]]:
+        if not re.match(PLACE_PATTERN, after or ""):
+            raise HTTPException(422, "`next` must be as the page before gave it")
         query = Query(after=after or "", limit=min(max(limit, 1), MAX_PER_PAGE))
         page = await awaited(self._service.list_jobs(query, holder_of(request)))
         if isinstance(page, Answer):

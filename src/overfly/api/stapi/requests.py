@@ -85,7 +85,8 @@ def _limit_in(cql2: object) -> tuple[str, float]:
     match cql2:
         case {"args": [{"property": str(name)}, float(value) | int(value)]} if name in _LIMITS:
             limit = _LIMITS[name]
-            if limit.least <= value <= limit.most and cql2 == _comparison(name, value):
+            is_in_range = not isinstance(value, bool) and limit.least <= value <= limit.most
+            if is_in_range and cql2 == _comparison(name, value):
                 return limit.field, value
     known = ", ".join(f"{name} {it.op} {it.least:g} to {it.most:g}" for name, it in _LIMITS.items())
     example = json.dumps(_comparison("eo:cloud_cover", 20))

@@ -177,3 +177,24 @@ def test_a_try_that_was_given_up_accepts_no_later_loss_of_the_records() -> None:
     scope = {"type": "http", "method": "POST", "path": ACCEPT_LOSS, "holder": FIRST_OPERATOR}
     asyncio.run(app(scope | {IS_WAITING: is_waiting}, AsyncMock(), send := AsyncMock()))
     assert (send.call_args_list[0].args[0]["status"], accepted) == (503, [])
+
+
+@pytest.mark.parametrize(
+    ("method", "path", "body"),
+    [
+        ("DELETE", "/v1/tokens/bo", b""),
+        ("POST", "/v1/jobs", b"[]"),
+        ("POST", "/v1/tokens", b'{"name": "bo"}'),
+    ],
+)
+def test_a_question_is_confirmed_only_by_the_same_request(method: str, path: str, body: bytes) -> None:
+    async def scenario(_: EchoService, session: aiohttp.ClientSession, url: str) -> None:
+        ada = b'{"name": "ada", "role": "analyst"}'
+        async with session.post(f"{url}/v1/tokens", data=ada, headers=confirming()) as response:
+            confirmed = confirming([response.headers[HEADER]])
+        async with session.request(method, url + path, data=body, headers=confirmed) as response:
+            assert "ada" not in await response.text()
+        async with session.get(f"{url}/v1/tokens") as response:
+            assert await response.json() == []
+
+    with_api(scenario)

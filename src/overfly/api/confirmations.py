@@ -1,17 +1,20 @@
 """Asks a client that offers it whether it is still waiting: see `model/confirming.py`.
 
 The client itself answers, so this holds through any proxy, and whatever became of the connection. The try stays here
-meanwhile, and its answer goes to the request that confirms it. A request that confirms no try that is here is a new
-one, as it is when a load balancer has sent it to another site.
+meanwhile, and its answer goes to the request that confirms it, which must be the same request with the same token.
+A request that confirms no try that is here is a new one, as it is when a load balancer has sent it to another site.
 """
 
 import asyncio
+import hashlib
 import secrets
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from starlette.datastructures import Headers
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
+from overfly.api.limits import replaying, whole_body
 from overfly.api.replies import as_json
 from overfly.api.waiting import HAS_LEFT, IS_WAITING, WORD_WALL_S
 from overfly.model.confirming import HEADER, QUESTION
@@ -26,8 +29,22 @@ class _Request:
     answered: asyncio.Event = field(default_factory=asyncio.Event)
 
 
-_Questions = dict[tuple[str, str], asyncio.Future[_Request]]
-"""The questions that are open, each with the `Authorization` of the try that it is about."""
+class _Head(NamedTuple):
+    """What a try and its confirmation have in common, besides their body."""
+
+    authorization: str
+    method: str
+    path: str
+    query: bytes
+
+
+class _Question(NamedTuple):
+    body_sha256: bytes
+    confirmed: asyncio.Future[_Request]
+
+
+_Questions = dict[tuple[_Head, str], _Question]
+"""The questions that are open, each with the head of the try that it is about."""
 
 
 def with_confirmations(site: ASGIApp) -> ASGIApp:
@@ -36,15 +53,22 @@ def with_confirmations(site: ASGIApp) -> ASGIApp:
     async def route(scope: Scope, receive: Receive, send: Send) -> None:
         if scope["method"] == "GET" or HEADER not in (headers := Headers(scope=scope)):
             return await site(scope, receive, send)
-        request, token = _Request(scope, send), headers["authorization"]
-        for question in headers[HEADER].split():
-            if confirmed := questions.pop((token, question), None):
-                confirmed.set_result(request)
-                await request.answered.wait()
-                return
-        this_try = _Try(questions, token, request, receive)
+        request = _Request(scope, send)
+        head = _Head(headers["authorization"], scope["method"], scope["path"], scope["query_string"])
+        for name in headers[HEADER].split():
+            # A question is used up before the body is read, so that it lets only one body past the token's limits.
+            if question := questions.pop((head, name), None):
+                if (body := await whole_body(scope, receive, send)) is None:
+                    return
+                if hashlib.sha256(body).digest() == question.body_sha256 and not question.confirmed.done():
+                    question.confirmed.set_result(request)
+                    await request.answered.wait()
+                    return
+                receive = replaying(body, receive)
+                break
+        this_try = _Try(questions, head, request, receive)
         try:
-            await site({**scope, IS_WAITING: this_try.is_waiting}, receive, this_try.send)
+            await site({**scope, IS_WAITING: this_try.is_waiting}, this_try.receive, this_try.send)
         finally:
             this_try.close()
 
@@ -54,8 +78,9 @@ def with_confirmations(site: ASGIApp) -> ASGIApp:
 class _Try:
     """One try at a change, through all the requests that confirm it."""
 
-    def __init__(self, questions: _Questions, token: str, first: _Request, receive: Receive) -> None:
-        self._questions, self._token, self._receive = questions, token, receive
+    def __init__(self, questions: _Questions, head: _Head, first: _Request, receive: Receive) -> None:
+        self._questions, self._head, self._receive = questions, head, receive
+        self._body = hashlib.sha256()
         self._request: _Request | None = first
         """The request that is to get the next answer. There is none while a question has had no reply."""
 
@@ -63,16 +88,22 @@ class _Try:
         if (asked := self._request) is None:
             return False
         question, confirmed = secrets.token_hex(12), asyncio.Future[_Request]()
-        self._questions[self._token, question] = confirmed
+        self._questions[self._head, question] = _Question(self._body.digest(), confirmed)
         try:
             asking = as_json(QUESTION, {"reason": _ASKING}, {HEADER: question})
             await asking(asked.scope, self._receive, asked.send)
             self.close()
             await asyncio.wait([confirmed], timeout=WORD_WALL_S)
         finally:
-            self._questions.pop((self._token, question), None)
+            self._questions.pop((self._head, question), None)
             self._request = confirmed.result() if confirmed.done() else None
+            confirmed.cancel()  # A confirmation whose body is still arriving becomes a new try.
         return self._request is not None and not self._request.scope[HAS_LEFT]()
+
+    async def receive(self) -> Message:
+        message = await self._receive()
+        self._body.update(message.get("body", b""))
+        return message
 
     async def send(self, message: Message) -> None:
         if self._request is not None:

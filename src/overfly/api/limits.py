@@ -78,7 +78,7 @@ class _Account:
             return False
         self._in_progress += 1
         try:
-            if (body := await _whole_body(scope, receive, send)) is not None:
+            if (body := await whole_body(scope, receive, send)) is not None:
                 if not await self._wait_for_turn(len(body)):
                     return False
                 await self._use_turn(scope, replaying(body, receive), send)
@@ -126,7 +126,7 @@ class _Account:
 
 def replaying(body: bytes, receive: Receive) -> Receive:
     """Return an ASGI `receive` that first gives `body`, which was already read, and then defers to `receive`."""
-    unread: list[Message] = [{"type": "http.request", "body": body}]
+    unread: list[Message] = [{"type": "http.request", "body": body, "more_body": False}]
 
     async def again() -> Message:
         return unread.pop() if unread else await receive()
@@ -134,7 +134,7 @@ def replaying(body: bytes, receive: Receive) -> Receive:
     return again
 
 
-async def _whole_body(scope: Scope, receive: Receive, send: Send) -> bytes | None:
+async def whole_body(scope: Scope, receive: Receive, send: Send) -> bytes | None:
     """Read the whole body. Returns None if the client has gone, or has been told that the body is too large."""
     body = bytearray()
     announced_bytes = float(dict(scope["headers"]).get(b"content-length", 0))

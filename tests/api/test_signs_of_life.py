@@ -14,6 +14,7 @@ import httpx
 import pytest
 
 from overfly.aio.bridge import awaited
+from overfly.api.limits import ALLOWANCES
 from overfly.api.loss import ACCEPT_LOSS, with_acceptance
 from overfly.api.waiting import IS_WAITING
 from overfly.client import Client
@@ -196,5 +197,24 @@ def test_a_question_is_confirmed_only_by_the_same_request(method: str, path: str
             assert "ada" not in await response.text()
         async with session.get(f"{url}/v1/tokens") as response:
             assert await response.json() == []
+
+    with_api(scenario)
+
+
+def test_tries_that_nobody_confirms_do_not_keep_an_analysts_turns() -> None:
+    """A load balancer leaves such tries, by sending each confirmation to the next site."""
+
+    async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
+        async with session.post(f"{url}/v1/tokens", json={"name": "ada", "role": "analyst"}) as response:
+            ada = {"Authorization": f"Bearer {(await response.json())['token']}"}
+        site, tries = HeldUp(service), 2 * ALLOWANCES["analyst"].at_site
+        said = [asyncio.create_task(site.ask()) for _ in range(tries)]
+        for _ in range(tries):
+            async with session.delete(f"{url}/v1/jobs/k", headers=ada | confirming()) as response:
+                assert response.status == QUESTION
+        confirmed = confirming([response.headers[HEADER]])
+        async with session.delete(f"{url}/v1/jobs/k", headers=ada | confirmed) as response:
+            assert response.status == 200
+        assert await said[-1] == [True]
 
     with_api(scenario)

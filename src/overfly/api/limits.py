@@ -10,11 +10,13 @@ client to ask again.
 import asyncio
 import math
 import time
+from contextlib import suppress
 from typing import NamedTuple
 
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from overfly.api.replies import BODY_BYTES, TOO_LARGE, as_json
+from overfly.api.waiting import IS_WAITING
 from overfly.model.principal import Principal
 
 
@@ -24,7 +26,10 @@ class Allowance(NamedTuple):
     in_progress: int
     """The most requests that may be arriving, waiting or being answered, including open streams of changes."""
     at_site: int
-    """The most requests that the site may be working on at once. A stream of changes counts only until it begins."""
+    """The most requests that the site may be working on at once.
+
+    A stream of changes counts only until it begins, and a change does not count while its client is being asked.
+    """
     requests_per_s: float = math.inf
     body_bytes_per_s: float = math.inf
     json_bytes_per_s: float = math.inf
@@ -100,6 +105,18 @@ class _Account:
     async def _use_turn(self, scope: Scope, receive: Receive, send: Send) -> None:
         has_turn, began_wall_s = True, time.monotonic()
 
+        async def is_waiting() -> bool:
+            """Ask without the turn. Behind a load balancer, most questions go to clients that confirm elsewhere."""
+            nonlocal has_turn
+            if has_turn:
+                has_turn = False
+                self._turns.release()
+                if await scope[IS_WAITING]():
+                    with suppress(TimeoutError):
+                        async with asyncio.timeout(TURN_WALL_S):
+                            has_turn = await self._turns.acquire()
+            return has_turn
+
         async def watched(message: Message) -> None:
             nonlocal has_turn
             if "status" in message and scope["method"] == "GET":
@@ -115,7 +132,7 @@ class _Account:
             await send(message)
 
         try:
-            await self._site(scope, receive, watched)
+            await self._site({**scope, IS_WAITING: is_waiting}, receive, watched)
         finally:
             if has_turn:
                 self._turns.release()

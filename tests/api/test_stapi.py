@@ -12,7 +12,6 @@ from starlette.types import Receive, Scope, Send
 
 from overfly.api.stapi.app import make_stapi
 from overfly.api.waiting import IS_WAITING
-from overfly.ground.network.tickets import always_waiting
 from overfly.model.future import Future
 from overfly.model.job import Answer
 from overfly.model.principal import FIRST_OPERATOR, Principal, Quota
@@ -30,6 +29,7 @@ class Site:
     def __init__(self, stage: Stage) -> None:
         self._stage, self._service = stage, stage.world.machines[stage.leader()].core.service
         self.fleet, self.now, self.holder = self._service.fleet, self._service.now, FIRST_OPERATOR
+        self.questions = 0
         self._app = make_stapi(self, "/stapi", "/docs")
 
     def __getattr__(self, name: str) -> Callable[..., Future[Any]]:
@@ -41,8 +41,12 @@ class Site:
 
         return call
 
+    async def _is_waiting(self) -> bool:
+        self.questions += 1
+        return True
+
     async def _serve(self, scope: Scope, receive: Receive, send: Send) -> None:
-        await self._app(scope | {"holder": self.holder, IS_WAITING: always_waiting}, receive, send)
+        await self._app(scope | {"holder": self.holder, IS_WAITING: self._is_waiting}, receive, send)
 
     async def post(self, what: str, from_h: float, until_h: float, **more: object) -> httpx.Response:
         dates = "/".join((self.fleet.epoch + timedelta(hours=h)).isoformat() for h in (from_h, until_h))
@@ -147,3 +151,10 @@ def test_what_would_be_ignored_or_misread_is_refused(site: Site) -> None:
         return [answer.status_code for answer in answers]
 
     assert uvloop.run(codes()) == [422, 422, 422, 422, 200]
+
+
+def test_days_on_which_an_order_does_not_fit_take_no_signs_of_life(site: Site) -> None:
+    """A fifth would need a `100 Continue`, on which Node's `fetch` hangs up."""
+    polar_night = {"type": "Point", "coordinates": [18, 75]}
+    assert uvloop.run(site.order("k", 24, 24 * 8, geometry=polar_night)) == 409
+    assert site.questions == 1

@@ -108,3 +108,17 @@ def test_a_revocation_that_was_given_up_spares_a_token_that_was_made_since() -> 
         assert await other.holder(made[0].encode(), 0) == ada
 
     asyncio.run(scenario())
+
+
+def test_changes_to_different_tokens_at_once_ask_each_client_once() -> None:
+    async def scenario() -> None:
+        tokens, asked = Tokens(MemoryRecords(), "secret"), count()
+
+        async def is_waiting() -> bool:
+            return next(asked) >= 0
+
+        holders = [Principal(f"analyst-{number}", "analyst") for number in range(8)]
+        await asyncio.gather(*(tokens.add(holder, is_waiting=is_waiting) for holder in holders))
+        assert await tokens.holders() == holders and next(asked) == len(holders)
+
+    asyncio.run(scenario())

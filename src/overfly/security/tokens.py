@@ -10,7 +10,8 @@
   has been answered, no request of that operator changes any token, however far it had got. The same commit writes
   the change's entry in the audit trail.
 - Between reading that table and the swap, the site makes sure that the client is still waiting. So a try that was given
-  up changes no table that has been written since: see `ground/network/tickets.py`.
+  up changes no token that has been changed since: see `ground/network/tickets.py`. After a lost swap it asks again,
+  unless the audit trail shows that only other people's tokens were changed.
 """
 
 import asyncio
@@ -29,11 +30,13 @@ from overfly.model.backup import TokenHash
 from overfly.model.errors import InputError, NotFound, Refused, Unavailable
 from overfly.model.ports import Records
 from overfly.model.principal import FIRST_OPERATOR, Principal, QuotaChange
-from overfly.model.trail import Act, Action, count_in, count_key, records_of
+from overfly.model.trail import Act, Action, TrailEntry, count_in, count_key, entry_key, records_of
 
 KEY = "tokens"
 FRESH_WALL_S = 1.0
 _COUNT = count_key("tokens")
+_MOST_LOOKED_BACK = 64
+"""The most entries of the audit trail that are read to spare a client one question."""
 _NAME = re.compile(r"[A-Za-z0-9][\w.@-]{0,63}", re.ASCII)
 
 _Table = dict[bytes, Principal]
@@ -171,21 +174,34 @@ class Tokens:
         is_waiting: _IsWaiting | None,
     ) -> None:
         """Commit `change`, which returns the new table and the detail for the audit trail."""
+        noted: int | None = None
         while True:
             count = await awaited(self._records.get(_COUNT))
+            latest = count_in(count.value if count else None)
             await self._read()
             if by != FIRST_OPERATOR and by not in self._table.values():
                 raise Revoked
             table, detail = change(self._table)
             act = Act(self._now(), by.signature, action, name, detail)
-            entry = act.numbered(count_in(count.value if count else None) + 1)
+            entry = act.numbered(latest + 1)
             expect = {KEY: self._revision, _COUNT: count.revision if count else 0}
             put = {KEY: msgpack.encode(table), **records_of([entry])}
-            if is_waiting and not await is_waiting():
+            is_settled = noted is not None and await self._only_others_changed({name, by.name}, noted, latest)
+            if is_waiting and not is_settled and not await is_waiting():
                 raise Unavailable("the client has given up")
+            noted = latest
             if await awaited(self._records.commit(expect, put)) is not None:
                 self._read_wall_s = -math.inf
                 return
+
+    async def _only_others_changed(self, names: set[str], after: int, latest: int) -> bool:
+        """Return whether the trail has entries after the number `after`, and none up to `latest` is about `names`."""
+        numbers = range(after + 1, latest + 1)
+        if not 0 < len(numbers) <= _MOST_LOOKED_BACK:
+            return False
+        found = await awaited(self._records.get_many([entry_key("tokens", number) for number in numbers]))
+        entries = [msgpack.decode(entry.value, type=TrailEntry) for entry in found if entry]
+        return [entry.number for entry in entries if entry.subject not in names] == list(numbers)
 
     async def _read(self, max_age_wall_s: float = 0.0) -> None:
         """Reread the tokens from the job records, if the cached table is older than `max_age_wall_s`.

@@ -1,6 +1,8 @@
 """Serves STAPI orders and their statuses from job histories. Every mosaic or change job counts as an order."""
 
+import asyncio
 import re
+from collections import defaultdict
 from typing import Any
 
 from fastapi import HTTPException, Request
@@ -28,7 +30,7 @@ from overfly.api.stapi.requests import (
     timed,
 )
 from overfly.api.waiting import waiting_for
-from overfly.ground.service.jobs import JobService
+from overfly.ground.service.jobs import DATED_WALL_S, JobService
 from overfly.model.history import JobHistory
 from overfly.model.job import CAPTURE, UNDER_WAY, Answer, Job
 from overfly.model.job_format import fingerprint
@@ -50,6 +52,8 @@ _ASSETS = {"product": COG_TYPE, "stac": "application/geo+json", "quicklook": "im
 class Orders:
     def __init__(self, service: JobService, geometry: GeometryWorker) -> None:
         self._service, self._geometry = service, geometry
+        self._dry_runs = defaultdict[str, asyncio.Lock](asyncio.Lock)
+        """One holder's orders take turns at their dry runs, since the leader turns away more than a few at once."""
 
     async def create(
         self, router: ProductRouter, asked: OrderPayload[Parameters], request: Request
@@ -69,14 +73,23 @@ class Orders:
         return Success(await self._order(history, request))
 
     async def _submit(self, job: Job, request: Request, from_s: float, until_s: float) -> Answer:
-        """Submit `job` with one start after another, until it fits. If it never does, return the first refusal."""
+        """Submit `job` with one start after another, until it fits. If it never does, return the first refusal.
+
+        A later start is tried in a dry run first. Each submission takes signs of life, and a client has only a few to
+        give before it must be sent an interim answer, which some cannot read.
+        """
         check_dates(self._service, from_s, until_s)
-        refusals = []
+        refusals: list[Answer] = []
+        who = holder_of(request)
         for start_s in starts_s(job, self._service, from_s, until_s):
+            if refusals:
+                async with self._dry_runs[who.name]:
+                    raw = timed(job, self._service, start_s, until_s)
+                    quote = await awaited(self._service.quote(raw, who, DATED_WALL_S))
+                if isinstance(quote, Answer) and did_not_fit(quote):
+                    continue
             raw = timed(job, self._service, start_s, until_s)
-            answer = await awaited(
-                self._service.submit(raw, holder_of(request), waiting_for(request), dates_s=job.dates_s)
-            )
+            answer = await awaited(self._service.submit(raw, who, waiting_for(request), dates_s=job.dates_s))
             if not did_not_fit(answer):
                 return answer
             refusals.append(answer)

@@ -246,3 +246,4 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [a confirmation of another request](bug-confirmation-of-another-request.md) | any request with the question carried its try out, and got that try's answer |
 | [unconfirmed tries kept their turns](bug-unconfirmed-tries-kept-their-turns.md) | an analyst's client choked behind a load balancer |
 | [too many signs of life](bug-too-many-signs-of-life.md) | Node's `fetch` hung up on the `100 Continue` of a fifth question |
+| [one analyst stalled STAPI](bug-one-analyst-stalled-stapi.md) | intricate areas filled the one queue of the geometry worker |

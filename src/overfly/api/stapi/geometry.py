@@ -3,16 +3,23 @@
 How long GEOS takes, and how much memory, can grow with the square of an area's positions, and a thread cannot be
 stopped. So a site starts one worker when it is first needed, and gives it one area at a time. The kernel ends a
 worker that passes a limit; the client is then told to simplify its area, and the next request gets a new worker.
+
+Each token's holder has one request in the worker's queue at most, and rests after one that was costly. The rest is what
+lets another's page of orders through, whose outlines are asked for one after the other.
 """
 
 import asyncio
+import math
 import os
 import resource
 import signal
 import socket
 import subprocess
 import sys
+import time
+from collections import defaultdict
 from collections.abc import Sequence
+from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 import msgspec
@@ -33,6 +40,10 @@ class Limits(NamedTuple):
 
 
 LIMITS = Limits(cpu_s=2.0, memory_mb=256)
+REST_PER_CPU_S = 3.0
+"""The wall time for which a holder rests for each second of the worker's processor time."""
+_UNRESTED_WALL_S = 2.0
+"""So much rest may be put off, so that ordinary use never waits."""
 _WORKER_TIMEOUT_WALL_S = 60.0
 """The wall-time limit on a request to the worker, including its start, in case it gets no processor time."""
 _ANSWER_BYTES = 1 << 22
@@ -53,27 +64,45 @@ class _Outline(Message, frozen=True):
 class _Answer(Message, frozen=True):
     result: Any
     error: str | None = None
+    cpu_s: float = 0.0
+
+
+@dataclass
+class _Holder:
+    turn: asyncio.Lock = field(default_factory=asyncio.Lock)
+    rested_wall_s: float = -math.inf
+
+    def charge(self, cpu_s: float) -> None:
+        self.rested_wall_s = max(self.rested_wall_s, time.monotonic()) + REST_PER_CPU_S * cpu_s
 
 
 class GeometryWorker:
     """Sends geometry requests to the worker process, one at a time, and starts that process when it is needed.
 
-    A bad area raises `InputError`, and any other failure raises `Unavailable`.
+    `by` names the holder of the token. A bad area raises `InputError`, and any other failure raises `Unavailable`.
     """
 
     def __init__(self, limits: Limits = LIMITS) -> None:
         self._limits = limits
         self._turn = asyncio.Lock()
+        self._holders = defaultdict[str, _Holder](_Holder)
         self._worker: tuple[subprocess.Popen[bytes], Channel[_Answer]] | None = None
 
-    async def tiles_of(self, geojson: object) -> list[Tile]:
-        return msgspec.convert(await self._ask(_Cut(msgspec.json.encode(geojson))), list[Tile])
+    async def tiles_of(self, geojson: object, by: str = "") -> list[Tile]:
+        return msgspec.convert(await self._ask(_Cut(msgspec.json.encode(geojson)), by), list[Tile])
 
-    async def footprint(self, tiles: Sequence[Tile]) -> dict[str, object]:
-        return dict(await self._ask(_Outline(tiles)))
+    async def footprint(self, tiles: Sequence[Tile], by: str = "") -> dict[str, object]:
+        return dict(await self._ask(_Outline(tiles), by))
 
-    async def _ask(self, request: _Cut | _Outline) -> Any:
+    async def _ask(self, request: _Cut | _Outline, by: str) -> Any:
+        holder = self._holders[by]
+        async with holder.turn:
+            await asyncio.sleep(max(holder.rested_wall_s - _UNRESTED_WALL_S - time.monotonic(), 0))
+            return await self._ask_worker(request, holder)
+
+    async def _ask_worker(self, request: _Cut | _Outline, holder: _Holder) -> Any:
         async with self._turn:
+            began_wall_s = time.monotonic()
             if self._worker is None or self._worker[0].poll() is not None:
                 self._worker = await self._start()
             # The worker is reused only once it has answered, so no request can get the answer to an earlier one.
@@ -89,6 +118,7 @@ class GeometryWorker:
                 if self._worker is None:
                     channel.close()
                     process.kill()
+        holder.charge(answer.cpu_s if answer else min(time.monotonic() - began_wall_s, self._limits.cpu_s))
         if answer is None:
             if await asyncio.to_thread(process.wait) in _OVER_LIMIT:
                 raise InputError(_TOO_INTRICATE)
@@ -114,13 +144,16 @@ def _work(cpu_s: str, memory_mb: str) -> None:
     site = BlockingChannel[_Cut | _Outline](socket.socket(fileno=sys.stdin.fileno()), _Cut | _Outline)
     while request := site.receive():
         signal.setitimer(signal.ITIMER_PROF, limits.cpu_s)  # SIGPROF ends the process, even within GEOS.
+        began_s = time.process_time()
         try:
-            if isinstance(request, _Cut):
-                site.send(_Answer(tiles_of(msgspec.json.decode(request.geojson))))
-            else:
-                site.send(_Answer(footprint(request.tiles)))
+            result = (
+                tiles_of(msgspec.json.decode(request.geojson))
+                if isinstance(request, _Cut)
+                else footprint(request.tiles)
+            )
+            site.send(_Answer(result, None, time.process_time() - began_s))
         except InputError as error:
-            site.send(_Answer(None, str(error)))
+            site.send(_Answer(None, str(error), time.process_time() - began_s))
         except Exception as error:
             if isinstance(error, MemoryError) or "bad_alloc" in str(error):
                 os._exit(3)

@@ -142,7 +142,7 @@ class Orders:
             links += [Link(f"{job_url}/{name}", rel=name, type=kind) for name, kind in _ASSETS.items()]
         with as_http_errors():
             geometry = await self._geometry.footprint(
-                [Tile(step.lat, step.lon, step.outline) for step in captures]
+                [Tile(step.lat, step.lon, step.outline) for step in captures], holder_of(request).name
             )
         properties = {
             "product_id": recipe_of(history.job),

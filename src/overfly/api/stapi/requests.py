@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from pydantic import Field
 from stapi_pydantic import OpportunityPayload, OrderParameters, OrderPayload, Queryables
 
+from overfly.api.access import holder_of
 from overfly.api.replies import as_http_errors, retry_header
 from overfly.api.stapi.geometry import GeometryWorker
 from overfly.ground.service.jobs import JobService
@@ -120,7 +121,8 @@ async def job_for(
     asked.filter = request.scope[FILTER]
     terms = Terms(key=how.key, priority=how.priority, if_cloudy=how.if_cloudy, **_limits_in(asked.filter))
     with as_http_errors():
-        return job_over(await geometry.tiles_of(asked.geometry.model_dump(mode="json")), recipe, terms)
+        tiles = await geometry.tiles_of(asked.geometry.model_dump(mode="json"), holder_of(request).name)
+        return job_over(tiles, recipe, terms)
 
 
 def check_dates(service: JobService, from_s: float, until_s: float) -> None:

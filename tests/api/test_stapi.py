@@ -8,12 +8,15 @@ from typing import Any
 import httpx
 import pytest
 import uvloop
+from msgspec.structs import replace
 from starlette.types import Receive, Scope, Send
 
 from overfly.api.stapi.app import make_stapi
 from overfly.api.waiting import IS_WAITING
+from overfly.ground.records.loss import found_again
 from overfly.model.future import Future
-from overfly.model.job import Answer
+from overfly.model.history import JobHistory, PlacedStep
+from overfly.model.job import Answer, Delivery, Job, Step
 from overfly.model.principal import FIRST_OPERATOR, Principal, Quota
 from overfly.simulation import planners
 from tests.simulation.stage import STEP_S, Stage, chain
@@ -21,6 +24,7 @@ from tests.simulation.stage import STEP_S, Stage, chain
 PLACE = {"type": "Point", "coordinates": [23.6, 37.94]}
 """On the fleet's third day, the Sun is 10 degrees high here from about hour 54.8 to hour 62.1."""
 STEEP = {"op": "<=", "args": [{"property": "view:off_nadir"}, 3]}
+DELIVERY = Delivery("all", {}, "0" * 64, 1)
 
 
 class Site:
@@ -158,3 +162,43 @@ def test_days_on_which_an_order_does_not_fit_take_no_signs_of_life(site: Site) -
     polar_night = {"type": "Point", "coordinates": [18, 75]}
     assert uvloop.run(site.order("k", 24, 24 * 8, geometry=polar_night)) == 409
     assert site.questions == 1
+
+
+def answering(site: Site, answer: JobHistory | Answer) -> None:
+    found: Future[JobHistory | Answer] = Future()
+    found.resolve(answer)
+    site.history = lambda *_: found
+
+
+@pytest.mark.parametrize(("delivery", "code"), [(None, "failed"), (DELIVERY, "completed")])
+def test_an_order_whose_steps_were_lost_still_says_how_it_ended(
+    site: Site, delivery: Delivery | None, code: str
+) -> None:
+    record, _ = found_again("k", delivery, 7200)
+    answering(site, Answer(409, record, "it has no history"))
+    order, statuses, page = (
+        uvloop.run(site.get(path)) for path in ("orders/k", "orders/k/statuses", "orders")
+    )
+    assert (order.status_code, statuses.status_code) == (200, 200)
+    status = order.json()["properties"]["status"]
+    assert (status["status_code"], status["reason_text"]) == (code, record.reason)
+    assert order.json()["properties"]["created"] == status["timestamp"]
+    assert statuses.json()["statuses"][0] == status and page.json()["features"][0]["id"] == "k"
+
+
+def test_an_order_has_the_type_of_its_product_and_the_times_of_its_real_capture(site: Site) -> None:
+    ships = replace(site.fleet.ops["mosaic"], yields="detections")
+    site.fleet = replace(site.fleet, ops={**site.fleet.ops, "ships": ships})
+    steps = (
+        Step("cap", "capture", lat=38, lon=23),
+        Step("found", "ships", ("cap",)),
+        Step("all", "mosaic", ("found",)),
+        Step("out", "downlink", ("all",)),
+    )
+    record = replace(found_again("k", DELIVERY, 7200)[0], submitted_s=0)
+    late = PlacedStep("cap", 1, "capture", "a-000", 600, 615, 1, reported_end_s=735)
+    answering(site, JobHistory(record, Job("k", steps), (), (late,), ()))
+    links = uvloop.run(site.get("orders/k")).json()["links"]
+    assert [link["type"] for link in links if link["rel"] == "product"] == ["application/geo+json"]
+    statuses = uvloop.run(site.get("orders/k/statuses")).json()["statuses"]
+    assert [status["timestamp"][11:19] for status in statuses[1:3]] == ["00:12:15", "00:12:00"]

@@ -351,6 +351,14 @@ def _step_to_json(step: Step) -> dict[str, object]:
     return {"id": step.id, "op": step.op, **numbers, **window, **({"outline": rings} if rings else {})}
 
 
+def planned_type(job: Job, fleet: Fleet) -> str:
+    """Return the media type that a job's product has. A built-in operation yields what it reads."""
+    step = job.step[job.product]
+    while step.op in BUILT_IN_OPS:
+        step = job.step[step.inputs[0]]
+    return GEOJSON if step.op in fleet.ops and fleet.ops[step.op].yields == "detections" else GEOTIFF
+
+
 def product_type(product: bytes) -> str:
     """Return the media type of a product, from its first byte."""
     return GEOJSON if product.startswith(b"{") else GEOTIFF

@@ -1,4 +1,7 @@
-"""Serves STAPI orders and their statuses from job histories. Every mosaic or change job counts as an order."""
+"""Serves STAPI orders and their statuses from job histories. Every mosaic or change job counts as an order.
+
+So does a job whose steps were lost with the records, since it may have been one, whose client must learn its end.
+"""
 
 import asyncio
 import re
@@ -31,9 +34,9 @@ from overfly.api.stapi.requests import (
 )
 from overfly.api.waiting import waiting_for
 from overfly.ground.service.jobs import DATED_WALL_S, JobService
-from overfly.model.history import JobHistory
+from overfly.model.history import JobHistory, PlacedStep
 from overfly.model.job import CAPTURE, UNDER_WAY, Answer, Job
-from overfly.model.job_format import fingerprint
+from overfly.model.job_format import GEOJSON, fingerprint, planned_type
 from overfly.model.listing import PLACE_PATTERN, Query, place_of
 from overfly.orders.areas import Tile
 from overfly.orders.recipes import recipe_of
@@ -46,7 +49,8 @@ _SAME_TIME_S = 120
 """How far a job's start and deadline may have slipped from an order's dates while it was submitted."""
 
 _ENDINGS = {"delivered": Code.completed, "failed": Code.failed, "cancelled": Code.user_cancelled}
-_ASSETS = {"product": COG_TYPE, "stac": "application/geo+json", "quicklook": "image/png"}
+_NOWHERE: dict[str, object] = {"type": "GeometryCollection", "geometries": []}
+_VIEWS = {"stac": "application/geo+json", "quicklook": "image/png"}
 
 
 class Orders:
@@ -130,7 +134,7 @@ class Orders:
             return history if recipe_of(history.job) else None
         if history.code == 503:
             raise Failure(history)
-        return None
+        return JobHistory(history.record, Job(key, ()), (), (), ()) if history.record else None
 
     async def _order(self, history: JobHistory, request: Request) -> Order[OrderStatus]:
         record, captures = history.record, [step for step in history.job.steps if step.op == CAPTURE]
@@ -139,13 +143,13 @@ class Orders:
         job_url = f"{request.base_url}v1/jobs/{order_id}"
         links = [Link(job_url, rel="alternate", type="application/json", title="The job in the native API")]
         if record.delivery:
-            links += [Link(f"{job_url}/{name}", rel=name, type=kind) for name, kind in _ASSETS.items()]
+            assets = {"product": self._product_type(history.job), **_VIEWS}
+            links += [Link(f"{job_url}/{name}", rel=name, type=kind) for name, kind in assets.items()]
+        tiles = [Tile(step.lat, step.lon, step.outline) for step in captures]
         with as_http_errors():
-            geometry = await self._geometry.footprint(
-                [Tile(step.lat, step.lon, step.outline) for step in captures], holder_of(request).name
-            )
+            geometry = await self._geometry.footprint(tiles, holder_of(request).name) if tiles else _NOWHERE
         properties = {
-            "product_id": recipe_of(history.job),
+            "product_id": recipe_of(history.job) if tiles else "unknown",
             "created": date_of(self._service, record.submitted_s),
             "status": self._statuses(history)[-1],
             "search_parameters": {
@@ -165,13 +169,18 @@ class Orders:
         order = Order[OrderStatus].model_validate(
             {"id": order_id, "geometry": geometry, "properties": properties, "links": links}
         )
-        order.properties.search_parameters.filter = filter_of(captures[0])
+        order.properties.search_parameters.filter = filter_of(captures[0]) if captures else None
         return order
+
+    def _product_type(self, job: Job) -> str | None:
+        if not job.steps:
+            return None
+        return GEOJSON if planned_type(job, self._service.fleet) == GEOJSON else COG_TYPE
 
     def _statuses(self, history: JobHistory) -> list[OrderStatus]:
         """Return the STAPI statuses that the job in `history` has had so far, oldest first.
 
-        The job records have no timestamps for the intermediate statuses, so those are taken from the plan.
+        The times of the intermediate statuses are those that the captures' satellites reported, or else the plan's.
         """
         record, captures = history.record, [task for task in history.tasks if task.op == CAPTURE]
         entries: list[tuple[float, Code]] = [(record.submitted_s, Code.received)]
@@ -182,9 +191,9 @@ class Orders:
         else:
             tasked, captured = (UNDER_WAY.index(record.status) >= stage for stage in (1, 2))
         if captures and tasked:
-            entries += [(min(task.start_s for task in captures), Code.tasked)]
+            entries += [(min(_end_s(task) - (task.end_s - task.start_s) for task in captures), Code.tasked)]
         if captures and captured:
-            entries += [(max(task.end_s for task in captures), Code.processing)]
+            entries += [(max(map(_end_s, captures)), Code.processing)]
         latest_s = self._service.now() if record.ended_s is None else record.ended_s
         statuses = [
             OrderStatus(timestamp=date_of(self._service, min(time_s, latest_s)), status_code=code)
@@ -194,6 +203,10 @@ class Orders:
             ending, when = _ENDINGS[record.status], date_of(self._service, latest_s)
             statuses.append(OrderStatus(timestamp=when, status_code=ending, reason_text=record.reason))
         return statuses
+
+
+def _end_s(task: PlacedStep) -> float:
+    return task.end_s if task.reported_end_s is None else task.reported_end_s
 
 
 def _is_repeat(job: Job, history: JobHistory, from_s: float, until_s: float) -> bool:

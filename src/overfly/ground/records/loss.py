@@ -116,6 +116,7 @@ def _archive_after_loss(
 def found_again(key: str, delivery: Delivery | None, now_s: float) -> tuple[JobRecord, JobHistory]:
     """Return the record and the history of a job that the records have lost, but of which a node has a trace."""
     record = JobRecord(key, "delivered", "", "routine", now_s, now_s, now_s, now_s, _PRODUCT_ONLY, delivery)
+    record = replace(record, submitted_s=now_s)
     if delivery is None:
         record = replace(record, status="failed", reason=_GIVEN_UP)
     return record, JobHistory(record, Job(key, ()), (), (), ())

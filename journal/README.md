@@ -248,3 +248,4 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [too many signs of life](bug-too-many-signs-of-life.md) | Node's `fetch` hung up on the `100 Continue` of a fifth question |
 | [one analyst stalled STAPI](bug-one-analyst-stalled-stapi.md) | intricate areas filled the one queue of the geometry worker |
 | [STAPI misdescribed some orders](bug-stapi-misdescribed-orders.md) | 404 after a restore, GeoJSON linked as a GeoTIFF, and planned times for real ones |
+| [change between unlike scenes](bug-change-between-unlike-scenes.md) | green was compared with near infrared |

@@ -13,7 +13,7 @@ from rasterio.warp import transform
 
 from overfly.imaging.imager import Imager, check_ops
 from overfly.imaging.raster import Shot
-from overfly.model.errors import InputError
+from overfly.model.errors import InputError, OverflyError
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import copy_fleet, load_fleet
 from overfly.model.job_format import job_to_json, parse_job
@@ -276,3 +276,19 @@ def test_a_scene_that_its_sidecar_has_moved_is_another_world(tmp_path):
     assert "sidecars" in (difference(first, moved) or "")
     from_before = {key: value for key, value in first.items() if "sidecars" not in key}
     assert difference(from_before, first) is None
+
+
+@pytest.mark.parametrize("baseline_s", [None, -400 * DAY_S])
+@pytest.mark.parametrize("bands", [(4, 3), (3, 4)])
+def test_change_does_not_compare_near_infrared_with_green(tmp_path, bands, baseline_s):
+    for year, count in zip((2025, 2026), bands, strict=True):
+        write_scene(tmp_path / "scenes" / f"{year}-06-01.tif", FOREST[:count], FOREST[:count])
+    with pytest.raises(OverflyError, match=f"{2025 + bands.index(3)}-06-01.tif has no near infrared"):
+        ndvi_change(fleet_of(tmp_path), baseline_s=baseline_s)
+
+
+def test_an_old_scene_without_infrared_does_no_harm_where_it_is_not_compared(tmp_path):
+    write_scene(tmp_path / "scenes" / "2024-06-01.tif", FOREST[:3], FOREST[:3])
+    write_scene(tmp_path / "scenes" / "2025-06-01.tif", FOREST, FOREST)
+    write_scene(tmp_path / "scenes" / "2026-06-01.tif", FELLED, FOREST)
+    assert ndvi_change(fleet_of(tmp_path)) == pytest.approx([LOSS, 0], abs=0.02)

@@ -20,6 +20,7 @@ from xml.sax.saxutils import escape
 
 import numpy as np
 import rasterio
+from numpy.typing import NDArray
 from rasterio._err import CPLE_BaseError
 from rasterio.dtypes import dtype_rev, typename_fwd
 from rasterio.enums import ColorInterp, MaskFlags, Resampling
@@ -58,6 +59,7 @@ class Scene:
             ):
                 self._check(file)
                 self._bands = _bands_of(file)
+                self.has_infrared = self._bands[3] != self._bands[1]
                 self._alpha = _alpha_of(file, self._bands)
                 usual = _USUAL_SCALES[file.dtypes[0]], 0.0
                 given = [(file.scales[band - 1], file.offsets[band - 1]) for band in self._bands]
@@ -169,7 +171,7 @@ class Imagery:
 
     def seen(self, grid: Grid, time_s: float) -> Words:
         picture = blank(grid)
-        for _, layer in self._layers(grid, time_s):
+        for _, _, layer in self._layers(grid, time_s):
             np.copyto(picture, layer.words, where=picture == 0)
             if picture.all():
                 break
@@ -190,18 +192,35 @@ class Imagery:
             blank(grid),
             np.full((grid.height, grid.width), np.nan if before_shown else np.inf),
         )
-        for date_s, layer in self._layers(grid, time_s):
-            np.copyto(picture, without_clouds(layer), where=(picture == 0) & (date_s < before_s))
+        for date_s, scene, layer in self._layers(grid, time_s):
+            clear = without_clouds(layer)
+            if (taken := (picture == 0) & (date_s < before_s) & (clear != 0)).any():
+                self._check_comparable(scene, date_s, grid, taken)
+            np.copyto(picture, clear, where=taken)
             midnight_s = date_s - (self._epoch_s + date_s) % 86_400
             before_s[layer.has_data & np.isnan(before_s)] = min(midnight_s, date_s - _OVERFLIGHT_S)
             if picture.all():
                 break
         return picture
 
-    def _layers(self, grid: Grid, time_s: float) -> Iterator[tuple[float, Raster]]:
+    def _check_comparable(self, scene: Scene, date_s: float, grid: Grid, taken: NDArray[np.bool_]) -> None:
+        """Raise OverflyError if, at any pixel that is `taken`, only one of `scene` and a later scene has infrared.
+
+        Green would be compared with near infrared, and all vegetation would seem to have gone or grown.
+        """
+        for later_s, later in self._latest_first:
+            differs = later_s > date_s and later.has_infrared != scene.has_infrared
+            if differs and later.overlaps(grid) and (later.read(grid).has_data & taken).any():
+                without, other = (later, scene) if scene.has_infrared else (scene, later)
+                raise OverflyError(
+                    f"the scene {without.path.name} has no near infrared, so it cannot be compared with "
+                    f"{other.path.name}. An operator must give both the same bands"
+                )
+
+    def _layers(self, grid: Grid, time_s: float) -> Iterator[tuple[float, Scene, Raster]]:
         for date_s, scene in self._latest_first:
             if date_s <= time_s and scene.overlaps(grid):
-                yield date_s, scene.read(grid)
+                yield date_s, scene, scene.read(grid)
 
 
 def sidecar_checksum(paths: Sequence[str]) -> str:

@@ -249,3 +249,4 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [one analyst stalled STAPI](bug-one-analyst-stalled-stapi.md) | intricate areas filled the one queue of the geometry worker |
 | [STAPI misdescribed some orders](bug-stapi-misdescribed-orders.md) | 404 after a restore, GeoJSON linked as a GeoTIFF, and planned times for real ones |
 | [change between unlike scenes](bug-change-between-unlike-scenes.md) | green was compared with near infrared |
+| [the clients guessed](bug-clients-guessed.md) | what `--since` meant and when now was; and a new key went untold |

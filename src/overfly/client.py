@@ -256,7 +256,10 @@ class Client:
 
         `key` limits the changes to one job. If a site fails, the stream resumes at the next site.
         """
-        cursor = after
+        # No generator itself, or "now" would be when the first change is asked for.
+        return self._changes(self.page(Query(limit=1)).cursor if after is None else after, key)
+
+    def _changes(self, cursor: Cursor, key: str | None) -> Iterator[Update]:
         while True:
             path = f"/v1/changes?{_query_string(after=cursor, key=key)}"
             with closing(self._call("GET", path, stream=True)) as response:

@@ -295,3 +295,38 @@ def test_an_option_names_the_fleet_whatever_the_environment_says(site, tmp_path,
 def test_an_order_that_gets_no_answer_tells_the_key_that_was_made_for_it(dead_url):
     with Client([dead_url], "secret", retry_for_s=0) as client, pytest.raises(NoAnswer, match=r"key '\S+'"):
         client.order("mosaic", {"type": "Point", "coordinates": [4, 52]})
+
+
+@pytest.mark.parametrize(
+    ("trouble", "exit_code"), [(NoAnswer("no site answered"), 5), (KeyboardInterrupt(), 130)]
+)
+def test_an_order_that_may_have_been_admitted_names_the_key_that_it_made(
+    site, monkeypatch, trouble, exit_code
+):
+    keys = []
+
+    def submit(_, job):
+        keys.append(job["key"])
+        raise trouble
+
+    monkeypatch.setattr(Client, "submit", submit)
+    result = overfly(*ORDER)
+    assert result.exit_code == exit_code and f"--key {keys[0]}" in result.stderr
+
+
+def test_a_key_that_looks_like_a_time_is_not_taken_for_one(site):
+    fleet = 200, {"epoch": "2027-01-04T00:00:00Z", "resolution_m": {}}
+    site.script += [(200, record("delivered") | fleet[1]), (201, record("accepted"))]
+    result = overfly(*ORDER, "--since", "2026-06-21")
+    assert result.exit_code == 2 and "both a time and a job's key" in result.stderr
+    site.script[:] = [(404, {"reason": "never admitted"}), fleet, (201, record("accepted"))]
+    assert overfly(*ORDER, "--since", "2026-06-21").exit_code == 0
+
+
+def test_the_changes_from_now_on_begin_at_the_call(site, tmp_path):
+    site.script += [(200, {"jobs": [], "next": None, "cursor": 7})]
+    with Client.from_folder(tmp_path) as client:
+        changes = client.changes()
+        site.script[:] = [(200, f"id: 8\ndata: {json.dumps(record('accepted'))}\n\n".encode())]
+        assert next(changes).cursor == 8 and site.seen[-1][1] == "/v1/changes?after=7"
+        changes.close()

@@ -1,18 +1,22 @@
 """`overfly order`: orders a product of a GeoJSON area, without the user having to write a job file."""
 
+import sys
 from datetime import UTC, datetime
 from enum import StrEnum
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from overfly.cli.address import FleetAddress
 from overfly.cli.jobs import Download, DryRun, ThenWait, Timeout, place, read_json
 from overfly.cli.options import AsJson, positive
-from overfly.model.errors import InputError
+from overfly.model.errors import InputError, NoAnswer, NotFound
 from overfly.model.job_format import DAYLIGHT_DEG, job_to_json
 from overfly.orders.recipes import DEFAULT_TERMS, RECIPES, Terms, job_over
+
+if TYPE_CHECKING:
+    from overfly.client import Client
 
 RecipeName = StrEnum("RecipeName", list(RECIPES))  # type: ignore[misc]
 _WINDOW = "2027-01-05T09:00Z/2027-01-05T12:00Z"
@@ -117,23 +121,36 @@ def order(
         if resolution is not None:
             terms = client.at_resolution(resolution, recipe.value, terms)
         if since is not None:
-            terms = client.since(_time_or_key(since), terms)
-        place(
-            client,
-            job_to_json(job_over(tiles, recipe.value, terms)),
-            dry_run,
-            then_wait,
-            download,
-            timeout,
-            as_json,
+            terms = client.since(_time_or_key(client, since), terms)
+        job = job_over(tiles, recipe.value, terms)
+        hint = (
+            ""
+            if dry_run or key is not None
+            else f"it may have been admitted, so order again only with --key {job.key}"
         )
+        try:
+            place(client, job_to_json(job), dry_run, then_wait, download, timeout, as_json)
+        except NoAnswer as error:
+            raise NoAnswer(f"{error} ({hint})" if hint else str(error)) from None
+        except KeyboardInterrupt:
+            if hint:
+                print(f"overfly: {hint}", file=sys.stderr)
+            raise
 
 
-def _time_or_key(since: str) -> datetime | str:
+def _time_or_key(client: "Client", since: str) -> datetime | str:
     try:
-        return datetime.fromisoformat(since)
+        time = datetime.fromisoformat(since)
     except ValueError:
         return since
+    try:
+        client.status(since)
+    except (NotFound, InputError):  # The second is for somebody else's job.
+        return time
+    raise InputError(
+        f"--since: {since!r} is both a time and a job's key. Write the time in another way, such as "
+        f"{time.isoformat(timespec='milliseconds')}, or give the `datetime` of that job's STAC item"
+    )
 
 
 def _times(window: str) -> tuple[datetime, datetime]:

@@ -17,8 +17,9 @@ reports are read before telemetry. Jobs then ended later, and more of them were 
 had fallen behind, the first two took 19% of its samples, and telemetry was read up to 15 min late.
 
 **Fix.** One estimate serves for all outputs, and is made only if an order depends on it. `Losses` keeps the outputs of
-each node, and looks only at those of a node that is down or has restarted. A controller keeps its `Credence` until its
-plan changes. No decision has changed: a simulation of the busy hours logs the same bytes.
+each node, and looks only at those of a node that is down, has restarted or lacks a piece. A controller keeps its `Credence` until its
+plan changes. Two busy hours in simulation logged the same bytes as before. One thing did change afterwards: a holder that
+has lost pieces of two outputs is now named with the later loss, where the order of the outputs used to decide.
 
 **Test.** `tests/ground/jobs/test_work.py`, which counts calls.
 

@@ -3,7 +3,7 @@
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs.losses import Losses
 from overfly.model.messages import Holding
-from tests.ground.one_job import CAMERA, CAPTURE, MERGER, PLAN, RELAY, Ground
+from tests.ground.one_job import CAMERA, CAPTURE, MERGER, PLAN, PRODUCT, RELAY, Ground
 
 
 class Watcher(Ground):
@@ -51,3 +51,14 @@ def test_nobody_is_told_of_an_output_that_is_not_needed() -> None:
     ground = Watcher()
     ground.goes_down(CAMERA)
     assert not ground.losses.notices(PLAN, lambda _: {CAPTURE})
+
+
+def test_a_holder_that_has_lost_pieces_of_two_outputs_is_named_with_the_later_loss() -> None:
+    for first, second in ((CAPTURE, PRODUCT), (PRODUCT, CAPTURE)):
+        ground = Watcher()
+        for at_s, outputs in ((460, (first, second)), (470, (second,)), (480, ())):
+            ground.at(at_s)
+            for node, held in ((RELAY, (first, second)), (MERGER, outputs)):
+                ground.telemetry.add(*ground.report(node, holds=tuple(Holding(o, (0,)) for o in held)))
+                ground.losses.reported(node)
+        assert ground.losses.notices(PLAN, lambda _: ())[RELAY].lost == {MERGER: 480}

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from overfly.ground.estimation.job_estimate import JobEstimate
 from overfly.ground.jobs.losses import Losses
-from overfly.model.messages import Holding
+from overfly.model.messages import BELIEVE_S, Holding
 from overfly.model.plan import Output
 from tests.ground.jobs.test_copies import OTHERS, SLOW, Owner
 from tests.ground.jobs.test_losses import Watcher
@@ -62,6 +62,14 @@ def test_only_the_transfers_of_an_output_that_has_lost_a_holder_are() -> None:
     ground = Watcher()
     ground.goes_down(CAMERA)
     assert calls(Losses, "_has_begun", ground.tells) == 1
+
+
+def test_nor_are_those_once_it_is_not_needed_or_its_holders_have_sent_spares_unasked() -> None:
+    ground = Watcher()
+    ground.goes_down(CAMERA)
+    assert calls(Losses, "_has_begun", lambda: ground.losses.notices(PLAN, lambda _: {CAPTURE})) == 0
+    ground.at(240 + BELIEVE_S)
+    assert calls(Losses, "_has_begun", ground.tells) == 0
 
 
 def test_reports_are_held_against_one_index_of_the_plan_until_that_is_replaced() -> None:

@@ -7,6 +7,7 @@ hold alone: see `satellite/copies.py`. That goes for a product as for any other 
 
 import math
 from collections.abc import Callable, Container, Iterator
+from itertools import product
 
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.telemetry import JobTelemetry
@@ -33,7 +34,8 @@ class Losses:
         """What each node was last told, and when."""
         self._plan: Plan | None = None
         self._since_s: dict[str, dict[Output, float]] = {}
-        """The outputs that each node has reported or was to send or receive, each with the earliest such time."""
+        """When each node last reported each output, or else when it was first to send or receive it."""
+        self._transfers_of: dict[Output, list[Transfer]] = {}
 
     def replan(self, old: Plan, new: Plan) -> None:
         kept = set(new.transfers)
@@ -48,7 +50,7 @@ class Losses:
         self._held[node] = held
         for output in report.held:
             self._holders.setdefault(output, {})[node] = report.at_s
-            self._note(node, output, report.at_s)
+            self._since_s.setdefault(node, {})[output] = report.at_s
 
     def notices(self, plan: Plan, unneeded: Callable[[Plan], Container[Output]]) -> dict[str, Telecommand]:
         """Return, by node, the word of losses that is due.
@@ -57,46 +59,56 @@ class Losses:
         """
         state, news = self._state, dict[str, dict[str, float]]()
         down = state.down() if state.fleet.ground else state.detector.down
-        if not (in_doubt := self._in_doubt(plan, down)):
+        self._follow(plan)
+        if not (losses := self._losses(down)):
             return {}
-        transfers = [t for t in self._transfers if t.output in in_doubt]
-        transfers += (t for t in plan.transfers if t.output in in_doubt and self._has_begun(t))
-        holders = {output: since_s.copy() for output, since_s in self._holders.items() if output in in_doubt}
-        for t in transfers:
-            for end in (t.source, t.destination):
-                if state.fleet.ground or not state.fleet.is_station(end):
-                    holders.setdefault(t.output, {}).setdefault(end, t.route[0].opens_s)
         done_with = unneeded(plan)
-        for output, since_s in holders.items():
-            lost_s = ((node, self._lost_s(output, node, since_s[node], down)) for node in since_s)
-            lost = {node: at_s for node, at_s in lost_s if state.now_s < at_s + BELIEVE_S}
-            if lost and output not in done_with:
-                for node in (*since_s, *self._relays(output, transfers)):
-                    if node not in down and (others := {n: at_s for n, at_s in lost.items() if n != node}):
-                        news.setdefault(node, {}).update(others)
+        for output, lost in losses.items():
+            if output not in done_with:
+                transfers = list(filter(self._has_begun, self._transfers_of.get(output, ())))
+                ends = (end for transfer in transfers for end in self._ends(transfer))
+                nodes = *self._holders.get(output, ()), *ends, *self._relays(output, transfers)
+                for node, (other, at_s) in product(dict.fromkeys(nodes), lost.items()):
+                    if node not in down and node != other:
+                        word = news.setdefault(node, {})
+                        word[other] = max(at_s, word.get(other, at_s))
         due = {node: lost for node, lost in news.items() if self._is_due(node, lost)}
         self._told.update((node, (lost, state.now_s)) for node, lost in due.items())
         return {node: Telecommand(lost=lost) for node, lost in due.items()}
 
-    def _in_doubt(self, plan: Plan, down: dict[str, float]) -> set[Output]:
-        """Return the outputs that may have lost a holder. Every report leads here, and mostly there are none."""
-        if plan is not self._plan:
-            self._plan = plan
-            for t in (*self._transfers, *plan.transfers):
-                self._note(t.source, t.output, t.route[0].opens_s)
-                self._note(t.destination, t.output, t.route[0].opens_s)
-        detector, recent_s = self._state.detector, self._state.now_s - BELIEVE_S
-        outputs = {output for (output, _), at_s in self._missing_s.items() if at_s > recent_s}
-        for node, since_s in self._since_s.items():
-            if node in down:
-                outputs.update(since_s)
-            elif (boot_s := detector.boot_s(node)) > recent_s:
-                outputs.update(output for output, at_s in since_s.items() if at_s < boot_s)
-        return outputs
+    def _follow(self, plan: Plan) -> None:
+        """Index a new plan. Every report on the job asks for notices, which must not take a walk through all of it."""
+        if plan is self._plan:
+            return
+        self._plan, self._transfers_of, self._since_s = plan, {}, {}
+        for transfer in (*self._transfers, *plan.transfers):
+            self._transfers_of.setdefault(transfer.output, []).append(transfer)
+            for end in self._ends(transfer):
+                since_s, opens_s = self._since_s.setdefault(end, {}), transfer.route[0].opens_s
+                since_s[transfer.output] = min(opens_s, since_s.get(transfer.output, opens_s))
+        for output, holders in self._holders.items():
+            for node, at_s in holders.items():
+                self._since_s.setdefault(node, {})[output] = at_s
 
-    def _note(self, node: str, output: Output, at_s: float) -> None:
-        since_s = self._since_s.setdefault(node, {})
-        since_s[output] = min(at_s, since_s.get(output, at_s))
+    def _ends(self, transfer: Transfer) -> Iterator[str]:
+        fleet = self._state.fleet
+        return (
+            end
+            for end in (transfer.source, transfer.destination)
+            if fleet.ground or not fleet.is_station(end)
+        )
+
+    def _losses(self, down: dict[str, float]) -> dict[Output, dict[str, float]]:
+        """Return the holders that each output has lately lost, and by when."""
+        detector, now_s, losses = self._state.detector, self._state.now_s, dict[Output, dict[str, float]]()
+        lacking = {node for _, node in self._missing_s}
+        for node, outputs in self._since_s.items():
+            if node in down or node in lacking or max(0, now_s - BELIEVE_S) < detector.boot_s(node):
+                for output, since_s in outputs.items():
+                    has_had_it = since_s <= now_s or node in self._holders.get(output, ())
+                    if has_had_it and now_s < (at_s := self._lost_s(output, node, since_s, down)) + BELIEVE_S:
+                        losses.setdefault(output, {})[node] = at_s
+        return losses
 
     def _lost_s(self, output: Output, node: str, since_s: float, down: dict[str, float]) -> float:
         """Return the time by which `node` may have lost what it had of `output` at `since_s`, or minus infinity."""
@@ -108,7 +120,7 @@ class Losses:
     def _relays(self, output: Output, transfers: list[Transfer]) -> Iterator[str]:
         """Yield the satellites that may be relaying a piece of `output`, now or later."""
         state, is_station = self._state, self._state.fleet.is_station
-        for transfer in (t for t in transfers if t.output == output):
+        for transfer in transfers:
             for hop, onward in zip(transfer.route, transfer.route[1:], strict=False):
                 if state.now_s < onward.end_s + state.allowance_s + ON_TIME_S and not is_station(hop.to):
                     yield hop.to

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from overfly.audit.geometry import Orbits, angle_deg, ground_points
 from overfly.contacts.plan import ContactPlan
-from overfly.model.fleet import Fleet
+from overfly.model.fleet import Fleet, OpCost
 from overfly.model.fleet_file import parse_fleet
 from overfly.model.job import Job, Step
 from overfly.model.messages import ON_TIME_S
@@ -162,6 +162,15 @@ def test_a_crowded_morning_keeps_its_last_overflights_for_small_jobs() -> None:
 def test_a_refusal_names_the_batteries() -> None:
     ground = Ground(tables=POWER.format(compute_w=1500, crosslink_w=0))
     assert "batteries" in ground.refusal_when_full(tiled("j", 2, hours=1.5)).reason
+
+
+def test_a_long_chain_of_steps_pauses_for_its_battery_to_be_full_again() -> None:
+    power = POWER.format(compute_w=300, crosslink_w=30).replace("battery_wh = 300", "battery_wh = 2000")
+    fleet = replace(world(tables=power)[0], ops={"mosaic": OpCost(mb_per_s=1, output_ratio=1)})
+    steps = [Step("s0", "capture", lat=40.0, lon=10.0, size_mb=500)]
+    steps += [Step(f"s{i + 1}", "mosaic", (f"s{i}",)) for i in range(16)]
+    job = Job("long", (*steps, Step("out", "downlink", ("s16",))), deadline_s=12 * HOUR_S)
+    assert isinstance(Planner(fleet, ContactPlan(fleet)).plan(PlanRequest(job, 0, 0, job.deadline_s)), Plan)
 
 
 def test_a_satellite_that_reports_a_low_battery_is_given_no_work_in_the_dark() -> None:

@@ -24,6 +24,7 @@ from tests.satellite.test_core import command
 SUNRISE_S = 2696
 POWER = Power(2000, 100, 40, bus_w=50, capture_w=0, compute_w=360, crosslink_w=0, downlink_w=0)
 POWERED = replace(FLEET, power=POWER, ops={"cloud_mask": OpCost(mb_per_s=0.5, output_ratio=0.5)})
+ROOMY = replace(POWERED, power=replace(POWER, array_w=280, battery_wh=2000))
 AGILE = replace(FLEET, satellite=replace(FLEET.satellite, slew_deg_per_s=2, settle_s=2))
 BELOW = 5.7, -99.6
 """Where B is at 115 s. A target one degree further north is about 11° away from there."""
@@ -190,6 +191,26 @@ def test_a_slow_step_leaves_the_energy_to_a_later_job() -> None:
     b.is_told(processing("later", 200, 2000))
     b.until(2005)
     assert not [f for *_, f in b.events if f.get("kind") == "battery_low" and f["jobs"] == ["later"]]
+
+
+def test_a_slow_step_may_take_what_no_plan_could_book_of_a_large_battery() -> None:
+    b = Bench(fleet=ROOMY, variation=Variation(1, step_time=(3, 3)))
+    b.is_told(processing("a", 100, 1000))
+    assert "computed mask" in b.until(1700)
+
+
+def test_an_old_gauge_allows_for_all_that_a_slow_step_may_take_of_a_large_battery(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    b = Bench(fleet=ROOMY, variation=Variation(1, step_time=(3, 3)))
+    b.is_told(processing("a", 100, 1000))
+    b.until(900)
+    old = b.gauge.read()
+    b.until(1700)
+    b.is_told()
+    monkeypatch.setattr(FixedContacts, "of", lambda _, __, from_s, until_s: CONTACTS * (from_s > 1700))
+    b.gauge.record(replace(old, may_be_old=True))
+    assert b.restarted().charge_wh <= b.charge_wh
 
 
 def test_many_steps_that_are_each_a_little_slow_leave_the_energy_to_a_later_job() -> None:

@@ -5,6 +5,8 @@ camera, processor and radio, so it comes and goes with those, on trial too. `con
 battery is held to.
 """
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import NamedTuple
 
 import numpy as np
@@ -20,6 +22,8 @@ from overfly.resources.kinds import CAMERA, PROCESSOR, TRANSMITTER
 from overfly.resources.ledger import Ledger
 from overfly.resources.timelines import BIN_S, NEVER, Ints
 
+LOADS = (tl.CAPTURE, tl.COMPUTE, tl.PASS)
+"""The purposes of the reservations that draw on a battery."""
 _CHUNK_BINS, _CHUNKS = 64, 64
 """The standing drain is worked out a chunk at a time, and kept in a ring buffer of three days."""
 _RING = _CHUNK_BINS * _CHUNKS
@@ -61,6 +65,20 @@ class Batteries:
         self._chunks = [-1] * _CHUNKS
         self.first_bin, self.depths_wh = 0, np.zeros(count)
         """How far each battery is below full when this bin begins. Nothing earlier is read from the ledger."""
+        self._kept: set[tl.Row] | None = None
+        """Within `minding_the_trial`, the reservations that are borne already."""
+
+    @contextmanager
+    def minding_the_trial(self, kept: tl.Rows) -> Iterator[None]:
+        """Open a block in which a load is borne only if the earlier trial reservations, but for `kept`, still are.
+
+        A load may put off the refill for which an earlier one waits. That is seldom, and slow to check.
+        """
+        self._kept = set(tl.from_array(kept))
+        try:
+            yield
+        finally:
+            self._kept = None
 
     def can_bear(self, satellite: int, start_s: int, end_s: int, share: float = 1.0) -> bool:
         """Return whether the battery can bear a load that it has already, with this `share` of what it may give."""
@@ -94,6 +112,20 @@ class Batteries:
             return _drains_wh(self._books, self._ledger.timelines.busy, at_bin)
 
     def _fails_s(self, satellite: int, start_s: int, end_s: int, share: float = 1.0) -> int:
+        fails_s = self._itself_fails_s(satellite, start_s, end_s, share)
+        if fails_s != _BORNE or self._kept is None:
+            return fails_s
+        timelines = self._ledger.timelines
+        rows = timelines.log[: timelines.log_length.item()]
+        rows = rows[np.isin(rows[:, tl.RESOURCE], self._books.payload[satellite])]
+        is_borne = all(
+            self._itself_fails_s(satellite, row.start_s, row.end_s, share) == _BORNE
+            for row in tl.from_array(rows[np.isin(rows[:, tl.PURPOSE], LOADS)])
+            if row.start_s < start_s and row not in self._kept
+        )
+        return _BORNE if is_borne else start_s + _EARLY_BINS * BIN_S
+
+    def _itself_fails_s(self, satellite: int, start_s: int, end_s: int, share: float) -> int:
         first, last = max(start_s // BIN_S, self.first_bin), max((end_s - 1) // BIN_S, self.first_bin)
         known, known_wh = self._known(satellite, first, last + REFILL_BINS)
         return _fails_s(

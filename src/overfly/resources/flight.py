@@ -19,12 +19,10 @@ from overfly.model.overview import BatteryLevel
 from overfly.model.plan import FlightNote, FlightState, Reservations
 from overfly.orbits.sky import Sky
 from overfly.resources import timelines as tl
-from overfly.resources.batteries import Batteries
+from overfly.resources.batteries import LOADS, Batteries
 from overfly.resources.ledger import Ledger
 from overfly.resources.timelines import BIN_S
 from overfly.resources.turns import Turns
-
-_LOADS = (tl.CAPTURE, tl.COMPUTE, tl.PASS)
 
 
 class FlightLimits:
@@ -225,4 +223,4 @@ class FlightLog:
 
 
 def _loads(rows: tl.Rows) -> list[tl.Row]:
-    return tl.from_array(rows[np.isin(rows[:, tl.PURPOSE], _LOADS)])
+    return tl.from_array(rows[np.isin(rows[:, tl.PURPOSE], LOADS)])

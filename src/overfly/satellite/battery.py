@@ -11,7 +11,8 @@ lost, it assumes the lowest charge that these rules allow.
 
 Ground control may book a battery to its limit before it hears of any energy that was drawn outside a slot. So a step
 that is out of its slot, is slow, or has been drawn out by a pause, takes no more of that than the margin which no plan
-books. A slow step that needs more is cut short, and a repair books it a longer slot.
+books. A slow step that needs more is cut short, and a repair books it a longer slot. That margin is a minute of work,
+unless the battery is larger than its array can refill in the time that a plan has for that.
 """
 
 import math
@@ -137,7 +138,25 @@ class Battery:
         depths_wh = _depths_wh(self._drain_wh(until, loads), self._depth_wh)
         booked_wh = _depths_wh(self._drain_wh(until, map(Load.within_slot, loads)), self._booked_wh)
         first = max(int(load.start_s // BIN_S) - self._bin, 0)
-        return bool((depths_wh - booked_wh)[first:].max() <= self._margin_wh)
+        unbooked_wh = (depths_wh - booked_wh)[first:].max()
+        return bool(unbooked_wh <= self._margin_wh or unbooked_wh <= self._widest_margin_wh(self._host.now()))
+
+    def _widest_margin_wh(self, since_s: float) -> float:
+        """Return the most that has been allowed outside slots at any time from `since_s` until now."""
+        first, last = (int(time_s // BIN_S) // _CHUNK_BINS for time_s in (since_s, self._host.now()))
+        return max(self._margin_wh, *map(self._out_of_reach_wh, range(first, last + 1)))
+
+    def _out_of_reach_wh(self, chunk: int) -> float:
+        """Return how much of the battery no plan can need during this chunk of bins, however much it books.
+
+        A plan takes no more than an idle satellite could refill in time. What is drawn besides must fit below that, and
+        be refilled within the grace that work on plan has. Half is left as slack, since the standing drain changes.
+        """
+        sums_wh = np.cumsum(self._standing_wh(chunk * _CHUNK_BINS, chunk * _CHUNK_BINS + _FULL_BINS))
+        deepest_wh = (np.maximum.accumulate(sums_wh) - sums_wh).max()
+        spans_wh = np.lib.stride_tricks.sliding_window_view(sums_wh, _GRACE_BINS)
+        refilled_wh = (spans_wh[:, 0] - spans_wh.min(axis=1)).min()
+        return float(min(self._limits.booked_wh - deepest_wh, refilled_wh) / 2)
 
     def can_bear(self, load: Load, booked: Iterable[Load] | None = None) -> bool:
         """Return whether the battery can bear `load`. For one that is off plan, give the loads that are `booked`."""
@@ -221,7 +240,8 @@ class Battery:
             slots = [
                 Load(start_s, min(end_s, heard_s, now_s), watts) for start_s, end_s, watts in old.commanded
             ]
-            readings.append(self._with_the_margin_spent(self._flat_out_from(old, heard_s, 0, slots)))
+            commanded = self._flat_out_from(old, heard_s, 0, slots)
+            readings.append(self._with_the_margin_spent(commanded, self._widest_margin_wh(old.written_s)))
         return min(readings, key=lambda reading: reading.depth_wh)
 
     def _flat_out_from(
@@ -245,11 +265,11 @@ class Battery:
         depth_wh = depth_after(drain_wh, old.depth_wh)
         return GaugeReading(now * BIN_S, depth_wh, spans, old.unbooked_wh + _energy_wh(since))
 
-    def _with_the_margin_spent(self, reading: GaugeReading) -> GaugeReading:
+    def _with_the_margin_spent(self, reading: GaugeReading, margin_wh: float) -> GaugeReading:
         """Return `reading` with all that may be drawn outside slots, which the Sun cannot make up for in this bin."""
         now = int(reading.at_s // BIN_S)
-        depth_wh = max(reading.depth_wh, -self._standing_wh(now, now + 1).item()) + self._margin_wh
-        return replace(reading, depth_wh=depth_wh, unbooked_wh=reading.unbooked_wh + self._margin_wh)
+        depth_wh = max(reading.depth_wh, -self._standing_wh(now, now + 1).item()) + margin_wh
+        return replace(reading, depth_wh=depth_wh, unbooked_wh=reading.unbooked_wh + margin_wh)
 
     def _worst_reading(self, pass_s: float) -> GaugeReading:
         """Return the worst that a gauge could read now, if a booked pass may last for another `pass_s`.

@@ -164,6 +164,21 @@ def test_a_refusal_names_the_batteries() -> None:
     assert "batteries" in ground.refusal_when_full(tiled("j", 2, hours=1.5)).reason
 
 
+@pytest.mark.parametrize("is_inherited", [False, True])
+def test_a_refusal_does_not_blame_batteries_whose_charge_is_only_assumed(is_inherited: bool) -> None:
+    power = POWER.format(compute_w=300, crosslink_w=30).replace("battery_wh = 300", "battery_wh = 2000")
+    ground = Ground(tables=power)
+    memory, ground.now_s = ground.log.memory(), 3 * HOUR_S
+    ground.log.recall(memory, sites_boot_s=ground.now_s)
+    if is_inherited:
+        memory = ground.log.memory()
+        ground.log.unsure.clear()
+        ground.log.recall(memory)
+    refusal = ground.propose(snapshot("a"))
+    assert "yet to hear" in refusal.reason and refusal.retry_after_s and not refusal.earliest_deadline_s
+    assert "yet to hear" not in ground.propose(snapshot("b", hours=0.001)).reason
+
+
 def test_a_long_chain_of_steps_pauses_for_its_battery_to_be_full_again() -> None:
     power = POWER.format(compute_w=300, crosslink_w=30).replace("battery_wh = 300", "battery_wh = 2000")
     fleet = replace(world(tables=power)[0], ops={"mosaic": OpCost(mb_per_s=1, output_ratio=1)})

@@ -34,6 +34,7 @@ OWN_SHAPES = {
     "passes-only": PASSES_ONLY,
     "slow-turns-passes-only": PASSES_ONLY._replace(slew="\nslew_deg_per_s = 0.25\nsettle_s = 20"),
     "hungry": SHAPES["five-sites"]._replace(tables=POWER),
+    "large-battery": PASSES_ONLY._replace(tables=POWER.replace("battery_wh = 300", "battery_wh = 2000")),
     "hungry-passes-only": PASSES_ONLY._replace(tables=POWER),
 }
 
@@ -220,6 +221,15 @@ def test_no_energy_is_booked_of_which_satellites_are_unsure_after_the_whole_flee
     stage = after_ten_minutes_down(tmp_path, "hungry", 3000, asked, *(station.name for station in stations))
     assert stage.keeps_every_promise().figures["delivered"] == 1
     assert not stage.all("failure", kind="battery_low")
+
+
+def test_hours_of_idleness_before_the_sites_restart_are_not_taken_for_work(tmp_path: Path) -> None:
+    stage = Timed(tmp_path, "large-battery", [(20_000, job("a", ("cap", "capture")))])
+    stage.run(3 * HOUR_S)
+    stage.strike("reboot", *fleet_of("large-battery").sites, for_s=20)
+    stage.run(1)
+    stage.until("elected")
+    assert min(level.charge_wh for level in stage.ground_control.committer.flight.levels()) > 1800
 
 
 @pytest.mark.xfail(

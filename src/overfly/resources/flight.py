@@ -3,7 +3,7 @@
 Both depend on what a satellite has done before, and a job's reservations leave the ledger when it ends. So the ledger
 that counts has a `FlightLog`, which remembers that much of the past. Each request to a planner carries it as a
 `FlightState`, and so the planners' replicas need no memory of their own. The next leader has it from the records, as a
-`FlightMemory`, which is written whenever a plan leaves them.
+`FlightMemory`, which is written whenever a plan leaves them, and every two minutes if there are batteries.
 """
 
 import zlib
@@ -140,6 +140,7 @@ class FlightLog:
             )
             self._drains_wh[self._bin % REFILL_BINS] = np.frombuffer(memory.drains_wh)
             self._captures = np.frombuffer(memory.state.captures, np.int32).reshape(-1, tl.COLUMNS)
+            self.unsure = set(memory.state.unsure)
         self._first_bin, known_s = self._bin, memory.state.at_s if memory else 0
         if fleet.power and known_s < sites_boot_s and sites_boot_s > self._now() - 2 * REFILL_BINS * BIN_S:
             self._allow_for_old_gauges(sites_boot_s - known_s + BIN_S)
@@ -160,7 +161,8 @@ class FlightLog:
         if not self.limits.memory_s:
             return None
         self._advance()
-        return FlightState(self._bin * BIN_S, self._depths_wh.tobytes(), self._captures.tobytes())
+        arrays = self._depths_wh.tobytes(), self._captures.tobytes()
+        return FlightState(self._bin * BIN_S, *arrays, tuple(sorted(self.unsure)))
 
     def catch_up(self) -> None:
         """Bring `limits` up to the present."""

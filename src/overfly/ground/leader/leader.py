@@ -67,6 +67,8 @@ round trips.
 """
 JOBS_PER_TURN = 50
 """A new leader rebuilds this many jobs before it lets other work run, such as its heartbeats."""
+FLIGHT_GAP_S = 120
+"""The records hear of the batteries this often, even if no job ends."""
 
 
 class Leader:
@@ -176,7 +178,7 @@ class Leader:
         self.term.spawn(self.jobs.vacating.watch)
         self.term.spawn(self.learning.watch)
         self.term.spawn(self._savings.watch)
-        self.term.spawn(self.writer.save_legacy)
+        self.term.spawn(self._keep_flight_recent)
 
     async def _read_records(self, keys: list[str]) -> list[JobRecord]:
         """Return the records of these live jobs. One that cannot be read is left as it is, since it may have ended."""
@@ -200,6 +202,15 @@ class Leader:
         entry = await self._host.records.get(FLIGHT)
         boot_s = min(self.state.membership.live_product_sites().values(), default=0)
         flight.recall(msgpack.decode(entry.value, type=FlightMemory) if entry else None, boot_s)
+
+    async def _keep_flight_recent(self) -> None:
+        """Write what is known of the batteries again and again, so that no later leader takes idle time for work."""
+        await self.writer.save_legacy()
+        while self.state.fleet.power:
+            await sleep(self._host, max(FLIGHT_GAP_S, self.state.wall(BEAT_WALL_S)))
+            if not self.term.is_open:
+                break
+            await self.writer.save_legacy()
 
     def _flight_entry(self) -> dict[str, bytes]:
         memory = self.committer.flight.memory()

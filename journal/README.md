@@ -100,6 +100,7 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [deposed leader deleted data](bug-deposed-leader-deleted-data.md) | orders that follow from no write had no fence |
 | [one control site](bug-one-control-site.md) | a job was acknowledged on one disk |
 | [files written over](bug-files-written-over.md) | `demo`, `up` and others replaced or deleted files that were not theirs |
+| [a job failed while its product waited after a detour](bug-detour-to-a-silent-station.md) | every silent station may have the product, whatever the plan says |
 | [a product deleted after a long outage](bug-product-deleted-after-an-outage.md) | a new leader gave jobs up before it had heard from any station |
 | [emptied cluster file](bug-emptied-cluster-file.md) | a restore that was killed left the operator's `cluster.toml` empty |
 

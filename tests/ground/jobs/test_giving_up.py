@@ -16,6 +16,8 @@ from tests.ground.jobs.transcript import LIVE, RECORD, Transcript
 from tests.ground.one_job import DELIVERY, FLEET, MERGER, RELAY, SITE, STATION
 
 POLICY = RepairPolicy()
+OFF_PLAN = next(station.name for station in FLEET.stations if station.name not in FLEET.sites)
+"""A station that the product can reach only by a detour."""
 TOO_LATE_S = RECORD.due_s + POLICY.grace_s + 600
 
 
@@ -98,7 +100,8 @@ def made_and_then_lost_from_orbit() -> Transcript:
     ("silent", "wait_s"),
     [
         ((), POLICY.keep_trying_s),
-        ((SITE,), POLICY.keep_trying_s),
+        ((SITE,), POLICY.grace_s),
+        ((OFF_PLAN,), POLICY.grace_s),
         ((STATION,), POLICY.grace_s),
         ((STATION, SITE), POLICY.grace_s),
     ],

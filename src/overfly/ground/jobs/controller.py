@@ -122,7 +122,6 @@ class JobController:
         self._copies = Copies(fleet_state, live.job, self.telemetry, self._attempts)
         self._losses = Losses(fleet_state, self.telemetry)
         self._landings = Landings(fleet_state, self.telemetry)
-        self._landings.follow(live.plan)
         self._replanner = Replanner(
             fleet_state,
             self.telemetry,
@@ -395,7 +394,6 @@ class JobController:
         live, chosen = self.live, {task.output for task in plan.tasks}
         self._copies.replan(live.plan, plan)
         self._losses.replan(live.plan, plan)
-        self._landings.follow(plan)
         runs = {run.output: run for run in live.runs + self.telemetry.runs() if run.output in chosen}
         before = set(live.plan.tasks)
         rebooked = [task.output for task in plan.tasks if task not in before]

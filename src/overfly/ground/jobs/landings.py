@@ -7,7 +7,7 @@ bound. A station that comes back after that keeps the product for an operator.
 |---|---|
 | the leader is new, or has been out of touch | it has listened to the stations: see `FleetState.informed_s` |
 | the product was whole on the ground | `absent_station_s` after that |
-| a station at which it may have landed is silent | `grace_s` after the deadline, as for any job |
+| it may have been made, and any station is silent | `grace_s` after the deadline, as for any job |
 
 Those waits can begin again and again, and a station can report a product that never gets to two sites. So all of them
 end `grace_s` after the deadline, but for the `listen_wall_s` in which a product that has just turned up is collected.
@@ -22,7 +22,6 @@ from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.records.schema import LiveJob
 from overfly.model.job import JobRecord
-from overfly.model.plan import Plan
 
 
 class Landings:
@@ -30,16 +29,9 @@ class Landings:
 
     def __init__(self, state: FleetState, telemetry: JobTelemetry) -> None:
         self._state, self._telemetry, self._policy = state, telemetry, state.fleet.policy.repair
-        self._planned: set[str] = set()
-        """The nodes that any plan known to this leader has had make, pass on or keep the product."""
         self._awaited: set[str] = set()
         """The silent stations that may have had the product when that was last asked."""
         self._on_ground_s = self._returned_s = -math.inf
-
-    def follow(self, plan: Plan) -> None:
-        product = plan.tasks[-1]
-        routes = (transfer.route for transfer in plan.transfers if transfer.output == product.output)
-        self._planned.update((product.node, *plan.sites), (hop.to for route in routes for hop in route))
 
     def note_on_ground(self) -> None:
         """Note that the stations have the whole product just now."""
@@ -82,12 +74,12 @@ class Landings:
     def _silent_holders(self, record: JobRecord, live: LiveJob) -> set[str]:
         """Return the silent stations that may have the product.
 
-        A station keeps what it has passed on to the sites. So they count only beside one that may have had it first.
+        A detour can end at any station, whatever the plan says. And a station keeps what it has passed on to the sites.
         """
         silent = self._state.unreachable_stations()
+        if silent and self._may_be_made(record, live, silent):
+            return silent
         holders = {station for station in silent if self._has_reported(station)}
-        if not silent.isdisjoint(self._planned) and self._may_be_made(record, live, silent):
-            holders |= silent & self._planned
         return holders | silent.intersection(self._state.fleet.sites) if holders else holders
 
     def _has_reported(self, station: str) -> bool:

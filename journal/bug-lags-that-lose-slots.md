@@ -37,3 +37,6 @@ work for the same times without a fault.
 
 **Cost.** Heartbeats have a new field. While stations lag, a piece that finds no idle time on a full line waits up to half an hour for its
 repair. A station with work has one more timer, every 5 s. Such a fleet's clock is slowed sooner, so a busy host reaches a lower speed.
+
+**A station that failed with a late piece was waited for,** for up to that half hour, since only failures before the planned end of its hop counted. A tester of this fix saw it by
+reading. A piece is now awaited only while every station on its way has stayed up: `test_a_station_that_fails_with_a_late_piece_while_the_sites_lag_is_not_waited_for`.

@@ -1,5 +1,6 @@
 """Jobs that finish on the ground, and what a station's faults cost them."""
 
+from itertools import pairwise
 from pathlib import Path
 from unittest.mock import patch
 
@@ -193,6 +194,26 @@ def test_a_station_that_fails_while_the_sites_lag_is_not_waited_for(tmp_path: Pa
     stage, join = merging_on_the_ground(tmp_path)
     stage.inject(Fault(join.start_s + 5, kind, join.node, for_s=4 * 3600))
     lag_again_and_again(stage, int(join.start_s + 900 - stage.now_s) // 30)
+    assert stage.all("replanned", cause="plan_broken")
+
+
+def test_a_station_that_fails_with_a_late_piece_while_the_sites_lag_is_not_waited_for(tmp_path: Path) -> None:
+    stage, join = merging_on_the_ground(tmp_path)
+    fleet, plan = stage.world.fleet, stage.plan("a")
+    sender, end_s = max(
+        (
+            (before.to, hop.end_s)
+            for transfer in plan.transfers
+            for before, hop in pairwise(transfer.route)
+            if fleet.is_station(before.to) and hop.to == join.node
+        ),
+        key=lambda pair: pair[1],
+    )
+    with patch.object(Line, "carry"):
+        lag_again_and_again(stage, int(end_s - stage.now_s) // 30 + 8)
+        assert not stage.all("replanned", cause="plan_broken")
+        stage.strike("dropout", sender, for_s=4 * 3600)
+        lag_again_and_again(stage, 30)
     assert stage.all("replanned", cause="plan_broken")
 
 

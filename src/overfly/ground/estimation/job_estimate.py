@@ -432,11 +432,16 @@ class JobEstimate:
     def _awaited_pieces(self, transfer: Transfer, pieces: list[int]) -> Collection[int]:
         """Return those of a transfer's `pieces` that are within patience, and lack only their way over a line.
 
-        A piece that the station where it lands has had time to report, and has not, was lost in orbit.
+        A piece that the station where it lands has had time to report, and has not, was lost in orbit. A late piece
+        needs each station on its way for longer than was planned.
         """
         is_station = self._fleet.is_station
         if not is_station(transfer.destination) or self._now_s > transfer.arrival_s + self._patience_s:
             return ()
+        since_s = {transfer.source: transfer.issued_s} | {hop.to: hop.start_s for hop in transfer.route}
+        for station in filter(is_station, since_s):
+            if station in self._unreachable or self._detector.was_out(station, since_s[station], self._now_s):
+                return ()
         if is_station(transfer.source):
             return pieces
         landing = next(hop for hop in transfer.route if is_station(hop.to))

@@ -23,3 +23,6 @@ with three sites, where it never failed.
 comes back disturbs it, and so does one that is first heard when both have been up for three seconds of wall time. A site notes its first start in its
 marker, so that it knows a second one. Whoever knows of a disturbance says so in its heartbeats, which have one more field for that, since another site may lead:
 `test_sites_that_are_cut_off_before_the_first_leader_are_named`, and the three tests after it. After a disturbance, sites that only started late may be named too.
+
+**A site that only told of a disturbance was named for it,** however long after the start, as a tester of this fix saw by reading. Once the fleet has a leader, such word from
+a known site names nobody: `test_a_site_that_only_tells_of_a_fault_after_the_first_start_is_not_named`.

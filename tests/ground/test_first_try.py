@@ -38,6 +38,14 @@ def test_a_site_that_restarts_just_after_the_first_start_is_named() -> None:
     assert membership.first_tries.unseen()[1] == (SITE,)
 
 
+def test_a_site_that_only_tells_of_a_fault_after_the_first_start_is_not_named() -> None:
+    clock, membership = started_late(is_founding=True)
+    clock.now_s += 1
+    membership.hear(Heartbeat(LEADER, 500, 0, term=1, is_past_founding=True))
+    membership.hear(Heartbeat(SITE, clock.now_s, 0, is_past_founding=True))
+    assert membership.first_tries.unseen()[1] == (SITE,)
+
+
 def test_a_site_that_restarts_before_the_first_leader_is_named() -> None:
     clock = HandClock(now_s=500)
     membership = Membership(clock, FLEET)

@@ -75,7 +75,9 @@ class Membership:
             self.missed(beat.station)
         if self.is_founding and beat.station in self._sites and self._shows_a_fault(beat):
             self.is_founding = False
-            self.first_tries.trouble(beat.station)
+            # Once the fleet has opened, a known site's own fault shows without this. It may only tell of another's.
+            if self.lead is None or not is_known_site:
+                self.first_tries.trouble(beat.station)
         if beat.boot_s > self._boot_s.get(beat.station, math.inf if self.is_founding else 0):
             self.first_tries.trouble(beat.station, now_s if beat.station in self._boot_s else beat.boot_s)
         self._heard_s.pop(beat.station, None)

@@ -74,3 +74,17 @@ def test_what_was_learned_is_not_applied_to_a_figure_that_has_since_been_correct
     successor.recover(stage.world.cluster.get(LEARNED))
     cost, time = leader.state.fleet.ops["cloud_mask"], leader.state.performance.step_time["cloud_mask"]
     assert cost.mb_per_s / time.booked == pytest.approx(8)
+
+
+def test_what_was_learned_is_not_applied_to_processors_whose_speed_has_since_been_corrected(
+    tmp_path: Path,
+) -> None:
+    stage = Stage(tmp_path, chain(), variation=SLOW)
+    stage.until("delivered")
+    stage.run(stage.ground_control.state.fleet.policy.learning.save_gap_s + 5)
+    leader, path = stage.ground_control, tmp_path / "fleet.toml"
+    path.write_text(path.read_text() + '\n[[variant]]\nsatellites = ["*"]\nspeedup = 0.67\n')
+    leader.state.fleet = load_fleet(path)
+    successor = Learning(stage.world.machines[stage.leader()], leader.state, leader.writer)
+    successor.recover(stage.world.cluster.get(LEARNED))
+    assert leader.state.performance.step_time["cloud_mask"].booked == 1

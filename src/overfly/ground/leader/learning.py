@@ -5,6 +5,7 @@ learned again, so it is in no backup, and nothing waits for it to be saved.
 """
 
 import math
+import math
 from collections.abc import Iterator
 
 from msgspec import Struct, msgpack
@@ -89,7 +90,8 @@ class Learning:
         return encode(_Saved(self._estimator, self._state.slips, self._drifted, self._declared()))
 
     def _declared(self) -> dict[str, float]:
-        return {key: declared for key, declared, *_ in self._figures()}
+        speedups = (node.speedup for node in self._state.fleet.capabilities.values())
+        return {key: declared for key, declared, *_ in self._figures()} | {"speedups": math.fsum(speedups)}
 
     def _figures(self) -> Iterator[tuple[str, float, float, Factor]]:
         """Yield each figure's key, its declared and its observed value, and the factor that relates them."""

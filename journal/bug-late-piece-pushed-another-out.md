@@ -49,3 +49,4 @@ jobs were late either way.
 **The same chain could begin with jitter,** as a tester of this fix showed with the test as it first was. A piece that is 7 s late for no cause leaves 27 s of a contact for 30 s of pieces, so one
 must lose it, and no host need have lagged enough to log that. A piece that gives way while over 2 s late for no cause now has its job named by an `overrun`:
 `test_a_job_that_loses_its_contact_to_mere_jitter_is_named_by_an_overrun`.
+It may still be another job's piece than the one that was late first. Only taking the grace for jitter away would end that, so that test is kept, and expected to fail.

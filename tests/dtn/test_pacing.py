@@ -211,6 +211,19 @@ def test_a_data_bundle_that_is_a_little_late_costs_no_contact_to_jobs_whose_piec
     assert {bundle.sequence for bundle in link.unsent()} <= {1}
 
 
+@pytest.mark.xfail(
+    reason="a piece that jitter has made late keeps its slot, and pushes the next", strict=True
+)
+def test_a_data_bundle_that_is_late_by_jitter_costs_no_contact_to_jobs_whose_pieces_come_one_by_one() -> None:
+    link = pacer(end_s=134)
+    link.offer_data_bundle(data_bundle(1, slot=(100, 110)), 107)
+    link.offer_data_bundle(of_another_job(data_bundle(2, slot=(110, 120))), 108)
+    drain(link, 119)
+    link.offer_data_bundle(of_another_job(data_bundle(3, slot=(120, 130)), "third"), 119)
+    drain(link)
+    assert {bundle.sequence for bundle in link.unsent()} <= {1}
+
+
 @pytest.mark.parametrize("is_held_up", [False, True])
 def test_a_job_that_loses_its_contact_to_mere_jitter_is_named_by_an_overrun(is_held_up: bool) -> None:
     logged: list[dict[str, object]] = []

@@ -189,6 +189,17 @@ def test_sites_that_lag_again_and_again_cause_no_repair(tmp_path: Path) -> None:
     assert len(stage.all("delivered")) == 6
 
 
+def test_sites_that_are_paused_again_and_again_cost_only_time(tmp_path: Path) -> None:
+    """Unlike a lag, a pause breaks the passes that plans rely on, so those plans are rightly repaired."""
+    stage = Stage(tmp_path, *(two_tiles(f"j{number}") for number in range(6)), shape="ground", gap_s=30)
+    stage.until("booked", job="j5")
+    for _ in range(120):
+        stage.strike("pause", *stage.world.fleet.sites, for_s=25)
+        stage.run(30)
+    assert any(missed["jobs"] for missed in stage.all("failure", kind="missed_contact"))
+    assert stage.keeps_every_promise().figures["delivered"] == 6
+
+
 @pytest.mark.parametrize("kind", ["reboot", "dropout"])
 def test_a_station_that_fails_while_the_sites_lag_is_not_waited_for(tmp_path: Path, kind: Kind) -> None:
     stage, join = merging_on_the_ground(tmp_path)

@@ -14,7 +14,7 @@ _MAX_PIECES = 200_000
 """The planner keeps track of every piece. The largest order of an area has half as many, at a `byte_scale` of 1."""
 _MAX_NAMED = 6
 NO_ENERGY = "the batteries of the satellites that could do its work have too little energy left"
-UNSURE_OF_ENERGY = "ground control has restarted, and has yet to hear how much energy the satellites that could do its work have"
+UNSURE_OF_ENERGY = "ground control has yet to hear, after a restart, how much energy the satellites have"
 NO_STORAGE = (
     "the satellites that could hold its data have too little storage left for all its outputs at once, "
     "beside the room that is kept for other jobs and for repairs"

@@ -5,7 +5,6 @@ learned again, so it is in no backup, and nothing waits for it to be saved.
 """
 
 import math
-import math
 from collections.abc import Iterator
 
 from msgspec import Struct, msgpack

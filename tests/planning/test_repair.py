@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.model.job import Job
+from overfly.model.performance import Factor, Performance
 from overfly.model.plan import Copy, Plan, PlanRequest, Refusal, Task
 from overfly.model.policy import CostPolicy, Policy
 from overfly.resources.kinds import COMMAND_QUEUE
@@ -226,3 +227,20 @@ def test_a_second_repair_books_no_step_for_a_time_that_its_satellite_cannot_keep
     mended = bench.ask(PlanRequest(JOB, 2, 0, 9 * HOUR_S, progress=progress))
     assert isinstance(mended, Plan)
     assert mended.tasks[-1].node != step.node or mended.delivery_s > end_s
+
+
+@pytest.mark.parametrize(("spare_share", "learned_ratio"), [(0.3, 1), (0.1, 1.1), (0.1, 1.5)])
+def test_a_repair_needs_no_room_for_what_is_done_though_the_job_would_no_longer_fit(
+    spare_share: float, learned_ratio: float
+) -> None:
+    job, fleet = tiled("job", 1, size_mb=9000), small_with(storage_mb=20_000)
+    plan = (earlier := Bench(fleet)).admit(job)
+    bench = Bench(replace(fleet, settings=replace(fleet.settings, spare_storage_share=spare_share)))
+    learned = Performance(output_size={"cloud_mask": Factor(learned_ratio, 0, 50)})
+    request = PlanRequest(job, tasks(plan)["change"].end_s + 1, 0, 12 * HOUR_S, performance=learned)
+    assert "all at once" in bench.planner.plan(request).reason
+    bench.ledger.apply([plan.reservations])
+    progress = earlier.after_loss(plan, set(), request.now_s)
+    copies = tuple(copy for copy in progress.copies if copy.ready_s <= request.now_s)
+    repair = replace(request, progress=replace(progress, transfers=(), copies=copies))
+    assert isinstance(bench.planner.plan(repair), Plan)

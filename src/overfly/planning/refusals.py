@@ -146,6 +146,12 @@ def too_large(graph: JobGraph, fleet: Fleet) -> str | None:
     return None
 
 
+def fits_with_spare_storage(graph: JobGraph, fleet: Fleet) -> bool:
+    """Return whether the job would not be `too_large` if no share of a store were kept spare."""
+    pieces = sum(artifact.piece_count for artifact in graph.artifacts.values())
+    return graph.largest_need()[1] <= fleet.largest_store_mb and pieces <= _MAX_PIECES
+
+
 def _no_store_for(part: str, needs_mb: float, fleet: Fleet) -> str | None:
     storage_mb = fleet.largest_store_mb
     spare_mb = storage_mb * fleet.settings.spare_storage_share

@@ -1,0 +1,14 @@
+# Raising `spare_storage_share` failed jobs that were nearly done
+
+**How it showed.** A job had booked 19,530 MB of a store of 22,000. The fleet was restarted with a share of 0.15 in place of 0.1, when only a small mosaic was left to make. Every repair was refused, and the job failed.
+So it did with no tuning at all, once the fleet had learned that outputs were 5% over their figure.
+
+**Found by.** A tester of the operator's tools, on real processes.
+
+**Cause.** A repair was held to admission's test of the whole job's largest need, whatever had been done already.
+
+**Fix.** A repair is searched for if that need fits a whole store, or the product is made. It books only what is left to do.
+
+**Test.** `test_a_repair_needs_no_room_for_what_is_done_though_the_job_would_no_longer_fit`.
+
+**Cost.** A search that may be in vain. A job that must begin again, and no longer fits beside the new share, still fails with that reason.

@@ -240,6 +240,8 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [read errors in a salvage](bug-read-errors-in-a-salvage.md) | a few failed reads in a hundred passed for damage, and cost products |
 | [an update forgot the cluster](bug-update-forgot-the-cluster.md) | its control sites, that it had run, and which keys were the operator's |
 | [a westward scene, and an untold key](bug-westward-scene-and-untold-key.md) | a mirrored scene was not shown; an order without an answer did not say its key |
+| [product sites did not hear a station](bug-product-sites-did-not-hear-a-station.md) | a product that is stuck goes by way of the leader |
+| [a raised spare share failed jobs](bug-raised-spare-share-failed-jobs.md) | a repair was held to the whole job's need |
 | [learned for another figure](bug-learned-for-another-figure.md) | an old ratio was applied to a figure that had been corrected |
 | [a sound plan taken for broken](bug-sound-plan-taken-for-broken.md) | the estimate forgot that a station keeps what it passes on |
 | [tracebacks after Ctrl-C](bug-tracebacks-after-ctrl-c.md) | abandoned coroutines were closed twice |

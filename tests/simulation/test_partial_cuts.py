@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.ground.network.messages import Offer, encode
+from overfly.model import fleet
 from overfly.model.plan import Output
 from overfly.simulation.machine import Machine
 from tests.simulation.stage import Stage, chain
@@ -138,3 +139,17 @@ def test_the_last_leader_is_not_elected_if_all_restart_and_its_clock_is_ahead(
     stage.run(HOUR_S)
     assert stage.ask(others[0], "status", "a").record.status == "accepted"
     assert [event["node"] for event in stage.all("elected")[1:]] == [stage.leader()] != [last]
+
+
+@pytest.mark.parametrize("large_mb", [16, 0], ids=["sent", "fetched"])
+def test_a_product_is_delivered_though_its_two_sites_do_not_hear_the_station_that_has_it(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, large_mb: int
+) -> None:
+    monkeypatch.setattr(fleet, "LARGE_REAL_MB", large_mb)
+    stage = Stage(tmp_path, chain())
+    stage.until("booked")
+    sites, deaf = stage.world.fleet.sites, stage.ground_control.state.membership.product_sites("a")[:2]
+    drop(stage, lambda sender, to: sender not in sites and to in deaf)
+    assert stage.until("stored", node="punta-arenas", job="a")
+    stage.run(HOUR_S)
+    assert stage.record("a").status == "delivered"

@@ -130,7 +130,7 @@ class StationCore(Agent):
             case msg.FetchPiece():
                 self._serve_piece(message)
             case msg.Resend():
-                self._forward([] if message.is_at_sites else self.store.of_job(message.job))
+                self._forward([] if message.is_at_sites else self.store.of_job(message.job), message.sites)
                 self._report_holdings(message.job)
             case msg.Ended():
                 spawn(self._release_job(message))
@@ -223,10 +223,11 @@ class StationCore(Agent):
             while len(self._unsent) > MAX_UNSENT or self._unsent_bytes > WAITING_BYTES:
                 self._unsent_bytes -= len(self._unsent.popleft())
 
-    def _forward(self, pieces: list[Held]) -> None:
-        """Send pieces to their job's two product sites."""
+    def _forward(self, pieces: list[Held], also: tuple[str, ...] = ()) -> None:
+        """Send pieces to their job's two product sites, and `also` to those."""
         for output, run in groupby(pieces, lambda held: held.piece.output):
-            sites = [site for site in self.membership.product_sites(output.job)[:2] if site != self.host.name]
+            chosen = dict.fromkeys((*self.membership.product_sites(output.job)[:2], *also))
+            sites = [site for site in chosen if site != self.host.name]
             for message in self._messages_for(list(run)):
                 for site in sites:
                     self.tell(site, message)

@@ -15,6 +15,8 @@ from overfly.model.plan import Plan
 
 CONFIRMATION_WALL_S = 0.5
 """A product counts as delivered only if two sites have confirmed, within this time, that it is on their disks."""
+STUCK_WALL_S = 5.0
+"""If no site has gained a piece of a product for so long, its two sites may not hear the station that has it."""
 
 
 class Collection:
@@ -26,6 +28,7 @@ class Collection:
         self._confirm_after_s = self._asked_s = -math.inf
         self._doubted_s = -math.inf
         """The date of the latest confirmation that has been asked for again because it was in doubt."""
+        self._pieces_at_sites, self._gained_s = 0, -math.inf
 
     def add(self, report: StationReport) -> bool:
         """Take in a station's report. Return False, and ignore it, if a later one has overtaken it."""
@@ -71,8 +74,12 @@ class Collection:
         Nothing is asked while the answers would be stale by the time that they are read. They would only keep it so.
         """
         state, now_s = self._state, self._state.now_s
-        is_due = self.resend_s is not None and now_s >= self.resend_s
+        at_sites = (report for report in self._reports.values() if report.station in state.fleet.sites)
+        pieces = sum(len(arrival.pieces) for report in at_sites for arrival in report.arrivals)
         is_behind = state.membership.unread().reports_s > state.wall(CONFIRMATION_WALL_S / 2)
+        if self.resend_s is None or pieces != self._pieces_at_sites or is_behind:
+            self._pieces_at_sites, self._gained_s = pieces, now_s
+        is_due = self.resend_s is not None and now_s >= self.resend_s
         if not is_behind and (self._is_newly_doubted() or is_due):
             is_at_sites = bool(
                 self._confirmed_by(r for r in self._reports.values() if r.at_s >= self._asked_s - SKEW_S)
@@ -95,8 +102,14 @@ class Collection:
         return False
 
     def _sites_to_send_to(self, plan: Plan) -> tuple[str, ...]:
-        """Return where the product should go in the lines' idle time. That is nowhere while it keeps to its slots."""
+        """Return where the product should go in the lines' idle time. That is nowhere while it keeps to its slots.
+
+        Where lines are not limited, the stations choose the sites. If that gets nowhere, this site is named too, since
+        it does hear them, and can pass the product on.
+        """
         state = self._state
+        if not state.fleet.ground:
+            return (state.site,) if state.now_s > self._gained_s + state.wall(STUCK_WALL_S) else ()
         sites = tuple(state.membership.product_sites(self._key, plan.sites)[:2])
         attempts = {arrival.output for report in self._reports.values() for arrival in report.arrivals}
         is_on_plan = set(sites) == set(plan.sites) and attempts == {plan.tasks[-1].output}

@@ -254,7 +254,10 @@ class Resend(_Message, frozen=True):
 
     job: str
     sites: tuple[str, ...] = ()
-    """Where lines are limited: the sites to send them to. With none, the station only reports what it has."""
+    """Where lines are limited: the sites to send them to. With none, the station only reports what it has.
+
+    Elsewhere they get the pieces besides the job's two product sites.
+    """
     is_at_sites: bool = False
     """Whether two sites have the product already, so that only a fresh report is wanted."""
 

@@ -215,3 +215,6 @@ reached 49.75, it had a p50 of 57.3 min and a p95 of 123.1. 339 jobs were refuse
 
 `overload halved --jobs 27000 --turn-hour 2 --hours 3` was stopped 82 minutes after the loss, with 14 jobs failed and 959 under way, and so was not checked.
 Ten minutes of it then took six to simulate. We did not trace why, and real planners may be as slow after such a loss.
+
+A lighter slice, `overload halved --turn-hour 1 --hours 2`, was played to its end at `c43132e`, and the check held. Of its 1,500 jobs, 998 were admitted and all of those
+delivered, 43 of them late. In the hour after the loss 499 of 708 were refused, most for the crosslinks. 567 jobs had 2,571 new plans between them, and none had more than 15.

@@ -2,10 +2,11 @@
 
 Run as `python -m tests.cluster.etcd_site FOLDER NAME [founding]`. What its clients were told goes to a
 journal outside its disk, with times from the host's monotonic clock. On SIGUSR1 it also lists all its records there,
-and on SIGUSR2 it accepts a loss of the records.
+and on SIGUSR2 it accepts a loss of the records. While FOLDER/unreadable exists, it cannot read its own disk.
 """
 
 import asyncio
+import errno
 import itertools
 import json
 import mmap
@@ -15,7 +16,7 @@ import sys
 import time
 from contextlib import suppress
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 import uvloop
@@ -48,7 +49,19 @@ async def outcome(future: Future[T]) -> T:
     return future.result()
 
 
+def fail_reads(folder: Path, switch: Path) -> None:
+    plain = Path.open
+
+    def open_or_fail(path: Path, mode: str = "r", *more: Any, **named: Any) -> Any:
+        if mode == "rb" and path.is_relative_to(folder) and switch.exists():
+            raise OSError(errno.EIO, "Input/output error")
+        return plain(path, mode, *more, **named)
+
+    Path.open = open_or_fail
+
+
 async def main(root: Path, name: str, founding: bool) -> None:
+    fail_reads(root / name, root / "unreadable")
     asked = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, asked.set)
     setup = msgspec.json.decode((root / "setup.json").read_bytes(), type=Setup)

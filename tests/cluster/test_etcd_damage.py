@@ -231,6 +231,22 @@ def test_past_the_limit_nothing_is_answered_until_the_loss_is_accepted(
         five.wait_for_writes(five.names, 2)
 
 
+@pytest.mark.parametrize("when", ["for one scrub", "until all stand down", "at a start"])
+def test_read_errors_at_every_site_cost_only_time(tmp_path: Path, when: str) -> None:
+    with Sites(tmp_path, 3, write_gap_s=0.2, jobs=JOBS) as three:
+        three.wait_for_writes(three.names, 2)
+        if when == "at a start":
+            three.kill(three.names)
+        (tmp_path / "unreadable").touch()
+        if when == "at a start":
+            three.start(three.names)
+        wait_until(lambda: alarmed(three) == three.names, "the read errors to be noticed")
+        if when != "for one scrub":
+            wait_until(lambda: "records_lost" in str(three.events("a", "failure")), "the sites to wait")
+        (tmp_path / "unreadable").unlink()
+        assert_all_is_well(three)
+
+
 def test_a_lone_site_with_no_good_copy_answers_nothing_rather_than_start_empty(tmp_path: Path) -> None:
     with Sites(tmp_path, 1, jobs=JOBS) as sites:
         sites.wait_for_writes("a")

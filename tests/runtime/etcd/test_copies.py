@@ -12,7 +12,7 @@ from overfly.runtime.etcd.checksums import Damaged, checksum_of
 from overfly.runtime.etcd.copies import Copies, Copy
 from overfly.runtime.etcd.rules import Position
 from overfly.runtime.etcd.state import Snapshot, State, encode_commit
-from overfly.runtime.etcd.wal import ENTRY, FILE_BYTES, FIRST_FILE, Bookmark
+from overfly.runtime.etcd.wal import ENTRY, FILE_BYTES, FIRST_FILE, Bookmark, read_entries
 
 Record = tuple[int, bytes]
 
@@ -192,6 +192,37 @@ def test_an_older_good_copy_is_kept_and_a_newer_damaged_one_set_aside(
     restarted = Copies(tmp_path, alarms.append)
     restarted.keep_newest()
     assert not restarted.is_whole, "the copies that were set aside may have had later commits"
+
+
+@pytest.mark.parametrize("what", ["pathlib.Path.read_bytes", "overfly.runtime.etcd.copies.read_entries"])
+def test_a_newer_copy_that_cannot_be_read_for_a_while_is_not_given_up(
+    copies: Copies, copy: Copy, monkeypatch: pytest.MonkeyPatch, what: str
+) -> None:
+    write_log(copy, framed(THREE[:1]))
+    copies.create("second", Snapshot())
+    write_log(copies["second"], framed(THREE))
+    plain = Path.read_bytes if "Path" in what else read_entries
+
+    def read_or_fail(path: Path, *more: object) -> object:
+        if path.is_relative_to(copies["second"].folder):
+            raise OSError(errno.EIO, "Input/output error")
+        return plain(path, *more)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(what, read_or_fail)
+        assert (copies.keep_newest()[0], copies.is_whole) == (Position(0, 1, 1), False)
+        assert copies.labels() == ["first", "second"] and not copies.have_mended()
+    assert copies.have_mended()
+    assert (copies.keep_newest()[0], copies.is_whole) == (Position(0, 1, 3), True)
+
+
+def test_rescued_records_count_only_while_the_log_does_not_get_as_far(copy: Copy) -> None:
+    write_log(copy, framed(THREE[:2]))
+    copy.rescue(copy.read()[1], Bookmark(1, 1))
+    write_log(copy, b"")
+    assert read(copy) == ((1, 1), "1.1 1.2", True)
+    write_log(copy, framed(THREE))
+    assert read(copy) == ((1, 3), "1.1 1.2 1.3", False)
 
 
 def test_a_damaged_generation_is_not_believed(tmp_path: Path, copies: Copies, alarms: list[Damaged]) -> None:

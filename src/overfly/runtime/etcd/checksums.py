@@ -10,6 +10,19 @@ class Damaged(Exception):
     """Raised when stored or received data is corrupt, missing or truncated. The message is meant for an operator."""
 
 
+class ReadError(Damaged):
+    """Raised when a file is there but cannot be read. It counts as damage while it lasts, but it may pass."""
+
+
+def damage_from(error: Exception, what: str) -> Damaged:
+    """Return what an error in reading `what` says about it. A shortage says nothing, and is raised again."""
+    raise_if_shortage(error)
+    if not isinstance(error, OSError):
+        return Damaged(str(error))
+    kind = Damaged if isinstance(error, FileNotFoundError) else ReadError
+    return kind(f"{what} cannot be read ({error.strerror})")
+
+
 def raise_if_shortage(error: Exception) -> None:
     """Raise `error` again if it says only that this process is short of files or memory, and nothing about the disk."""
     if isinstance(error, OSError) and error.errno in (errno.EMFILE, errno.ENFILE, errno.ENOMEM):

@@ -4,6 +4,8 @@ A copy is a *checkpoint* of all the records, and the commits that follow it in e
 checksums. No checksum shows that the end of a log is missing, so the site also notes how far it has applied the log.
 The rest of the folder is etcd's scratch space: it is never read back, and no etcd opens an earlier member's folder.
 A copy appears and disappears by a rename, so a kill never leaves half of one.
+
+A read error may pass. So nothing that cannot be read is cut off or deleted until the site has caught up anew.
 """
 
 import shutil
@@ -16,7 +18,15 @@ from msgspec import msgpack
 
 from overfly.model.ports import Entry
 from overfly.runtime.durable import sync_folder, write_durably
-from overfly.runtime.etcd.checksums import Damaged, checksum_of, raise_if_shortage, verified, with_checksum
+from overfly.runtime.etcd.checksums import (
+    Damaged,
+    ReadError,
+    checksum_of,
+    damage_from,
+    raise_if_shortage,
+    verified,
+    with_checksum,
+)
 from overfly.runtime.etcd.rules import Position
 from overfly.runtime.etcd.state import Progress, Snapshot, State
 from overfly.runtime.etcd.wal import Bookmark, read_entries
@@ -24,6 +34,8 @@ from overfly.runtime.etcd.wal import Bookmark, read_entries
 RECORDS_FOLDER = "etcd"
 """The name of the folder, inside a site's own folder, that holds its copies of the job records."""
 _CHECKPOINT = "checkpoint"
+_RESCUED = "rescued"
+"""The name of a checkpoint without a log, which has the records that were in memory when the log was found damaged."""
 _JOINING = "joining"
 """The name of an empty marker file, which shows that a copy's checkpoint is not written yet, and has not been lost."""
 _OUTDATED = "outdated"
@@ -50,8 +62,16 @@ class Copy:
         """
         if (self.folder / _JOINING).exists() and not self._checkpoint.exists():
             return Position(), Snapshot(), None
+        position, snapshot, damage = self._read_from(self._checkpoint)
+        if (self.folder / _RESCUED).exists():
+            rescued_at, rescued, flaw = self._read_from(self.folder / _RESCUED)
+            if rescued.progress.applied > snapshot.progress.applied:
+                return rescued_at, rescued, damage or flaw
+        return position, snapshot, damage
+
+    def _read_from(self, checkpoint: Path) -> tuple[Position, Snapshot, Damaged | None]:
         try:
-            body = self.verify_checkpoint()
+            body = _verified_checkpoint(checkpoint)
         except Damaged as error:
             return Position(), Snapshot(), error
         size = int.from_bytes(body[:2])
@@ -69,8 +89,7 @@ class Copy:
                 # A later leader may have overwritten the end of the log.
                 entries[kept:] = [(place, commit)] if place.entry > start.entry else []
         except (Damaged, OSError) as error:
-            raise_if_shortage(error)
-            damage = Damaged(str(error))
+            damage = damage_from(error, "etcd's log")
         for _, commit in entries:
             if commit is not None:
                 state.apply(commit)
@@ -98,11 +117,7 @@ class Copy:
         return 0
 
     def verify_checkpoint(self) -> memoryview:
-        try:
-            return verified(self._checkpoint.read_bytes(), "the checkpoint of the job records")
-        except OSError as error:
-            raise_if_shortage(error)
-            raise Damaged(f"the checkpoint of the job records cannot be read ({error.strerror})") from None
+        return _verified_checkpoint(self._checkpoint)
 
     def find(self, checksum: bytes, start: Bookmark) -> Bookmark:
         """Return the log position of the applied commit that has `checksum`, verifying the log from `start` on the way.
@@ -115,21 +130,33 @@ class Copy:
                     return place
                 time.sleep(0)  # Yields to the event loop, which would otherwise wait 5 ms for the GIL.
         except OSError as error:
-            raise_if_shortage(error)
-            raise Damaged(f"etcd's log cannot be read ({error.strerror})") from None
+            raise damage_from(error, "etcd's log") from None
         raise Damaged("the latest commits are missing from etcd's log")
 
     def write_checkpoint(self, snapshot: Snapshot, place: Bookmark) -> None:
         """Write `snapshot` as the checkpoint at log position `place`, and delete the log files that end before it."""
-        bookmark = msgpack.encode(place)
-        write_durably(
-            self._checkpoint,
-            with_checksum(b"".join((len(bookmark).to_bytes(2), bookmark, snapshot.encode()))),
-        )
+        _write_checkpoint(self._checkpoint, snapshot, place)
         (self.folder / _JOINING).unlink(missing_ok=True)
         for path in self._log.glob("*.wal"):
             if path.name < place.file:
                 path.unlink(missing_ok=True)
+
+    def rescue(self, snapshot: Snapshot, place: Bookmark) -> None:
+        """Write `snapshot` beside a damaged log. It counts for as long as that log does not get as far."""
+        _write_checkpoint(self.folder / _RESCUED, snapshot, place._replace(file=""))
+
+
+def _write_checkpoint(path: Path, snapshot: Snapshot, place: Bookmark) -> None:
+    bookmark = msgpack.encode(place)
+    write_durably(path, with_checksum(b"".join((len(bookmark).to_bytes(2), bookmark, snapshot.encode()))))
+
+
+def _verified_checkpoint(path: Path) -> memoryview:
+    what = "the checkpoint of the job records"
+    try:
+        return verified(path.read_bytes(), what)
+    except OSError as error:
+        raise damage_from(error, what) from None
 
 
 class Copies:
@@ -137,6 +164,8 @@ class Copies:
         self._folder, self._alarm = folder, alarm
         self._scrap, self._aside, self._note = folder / "scrap", folder / "damaged", folder / "generation"
         self._damaged: set[Path] = set()
+        self._read_to: dict[str, Position] = {}
+        """How far `keep_newest` could read each copy that it has found damaged."""
         self.is_whole = True
         """False if `keep_newest` has found that damage may have taken commits which this site had acknowledged."""
         self._make_folder()
@@ -165,14 +194,17 @@ class Copies:
     def keep_newest(self) -> tuple[Position, Snapshot]:
         """Verify every copy, delete all but the newest, and return its log position and records.
 
-        Call this only while the site's etcd is not running.
+        A copy that gives a read error stays too. Call this only while the site's etcd is not running.
         """
-        found, damaged = {}, set()
+        found, damaged, unreadable, self._read_to = {}, set(), set(), {}
         for label in self.labels():
             position, snapshot, damage = self[label].read()
             found[label] = position, snapshot
             if damage is not None:
                 self.report(self[label], damage)
+                self._read_to[label] = position
+            if isinstance(damage, ReadError):
+                unreadable.add(label)
             if damage is not None or (self[label].folder / _OUTDATED).exists():
                 damaged.add(label)
         self.is_whole = not damaged
@@ -180,14 +212,22 @@ class Copies:
             return Position(), Snapshot()
         newest = max(found, key=lambda label: (found[label][0], self[label].folder in self._damaged))
         with suppress(OSError):  # On a full disk all copies stay, and show their damage again.
-            if damaged - {newest}:
+            if damaged - unreadable - {newest}:
                 write_durably(self[newest].folder / _OUTDATED, b"")
-            self.keep_only(newest)
+            self.keep_only(newest, *unreadable)
         return found[newest]
 
-    def keep_only(self, label: str) -> None:
+    def have_mended(self) -> bool:
+        """Return whether a copy that `keep_newest` found damaged is whole now, or can be read further."""
+        for label in self._read_to.keys() & self.labels():
+            position, _, damage = self[label].read()
+            if damage is None or position > self._read_to[label]:
+                return True
+        return False
+
+    def keep_only(self, *labels: str) -> None:
         for other in self.labels():
-            if other != label:
+            if other not in labels:
                 sync_folder(self._folder)  # Make the kept copy durable before deleting another.
                 self.drop(other)
 

@@ -52,6 +52,8 @@ DOUBTFUL_FOR_S = 30.0
 The wait doubles each time that it runs out, so that a member that is slow to catch up gets enough time in the end.
 """
 FAILED_START_PAUSE_S = 1.0
+READ_AGAIN_S = 3.0
+"""How often damaged copies are read again while the records count as lost, since a read error may pass."""
 HAND_OVER_EVERY_S = 60.0
 """The shortest time between two transfers of etcd's leadership.
 
@@ -252,17 +254,17 @@ class Member:
             new = self._copies.is_new and not damaged
             self._status = replace(self._status, phase=Phase.IDLE, newest=newest, damaged=damaged, new=new)
             self._log("etcd_idle", generation=newest.generation, term=newest.term, index=newest.entry)
-            if await self._next_move() == "join":
+            if (move := await self._next_move()) == "join":
                 # A site that joins fetches newer records, and need not keep these in memory too.
                 del records
                 await self._join()
-            else:
+            elif move == "recover":
                 await self._recover(records)
             await asyncio.sleep(STEP_S)
 
     async def _next_move(self) -> str:
-        """Wait until this idle site must join or recover. Meanwhile, raise the alarm if the records are lost."""
-        reported = None
+        """Wait until this idle site must join, recover or look at its disk again. Raise the alarm for lost records."""
+        reported, read_s = None, time.monotonic()
         while True:
             move = rules.next_move(self._me.name, self._statuses, len(self._sites))
             if move == "join" or (
@@ -276,9 +278,13 @@ class Member:
                 about, finding = reported = loss
                 reason = (
                     f"{finding}. Clients get 503 until you bring those disks back, restore a backup, or run "
-                    "`overfly accept-loss`"
+                    "`overfly accept-loss`. If the disks only give read errors, the sites go on once those pass"
                 )
                 self._log("failure", kind="records_lost", about=about, jobs=[], reason=reason)
+            if self.is_lost() and time.monotonic() > read_s + READ_AGAIN_S:
+                if await in_thread(self._copies.have_mended):
+                    return "look"
+                read_s = time.monotonic()
             await asyncio.sleep(STEP_S)
 
     def _describe_loss(self) -> tuple[list[str], str]:

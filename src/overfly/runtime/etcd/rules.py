@@ -38,6 +38,7 @@ never forgets, so:
    then a whole one has any acknowledged write. Otherwise the records count as *lost*, and the sites wait. An operator
    may accept the loss, and rule 4 then goes ahead. That consent names the sites' present labels, so it is good for one
    recovery. The only sites that need no copy are those of a new fleet, all of which say that they have never served.
+   While they wait, the sites keep reading their damaged copies, and one whose copy has mended takes a new label.
 10. **The newest log must have all that a node remembers.** A disk that was rolled back as a whole looks like that
    of a site that lagged, so rule 9 cannot count it. But sites that serve keep telling other nodes how far the records
    have got (`witnesses.py`). They tell only of committed writes, which rule 4 keeps, so a newest log that lacks one

@@ -10,7 +10,7 @@ from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 
-from overfly.runtime.etcd.checksums import Damaged
+from overfly.runtime.etcd.checksums import Damaged, ReadError
 from overfly.runtime.etcd.copies import Copy
 from overfly.runtime.etcd.replica import Replica
 from overfly.runtime.etcd.wal import Bookmark
@@ -23,6 +23,8 @@ REST_PER_WORK = 20
 CHECKPOINT_AFTER_BYTES = 16 << 20
 CHECKPOINT_AFTER_COMMITS = 1000
 NOTE_EVERY_S = 0.1
+UNREADABLE_SCRUBS = 4
+"""A log is given up once this many scrubs in a row have met a read error. Until then the site serves from memory."""
 
 
 async def in_thread(work: Callable[[], T]) -> T:
@@ -45,6 +47,7 @@ class Scrubber:
         self._place, self._applied, self._applied_bytes = place, replica.state.progress.applied, 0
         self._verified = place
         """How far the log had been applied at the last scrub that found it intact."""
+        self._failed_scrubs = 0
 
     async def run(self) -> None:
         """Scrub until the log is found to be damaged, and then raise `Damaged`. Only a new member can repair that."""
@@ -71,13 +74,16 @@ class Scrubber:
         if progress.applied > self._applied:
             try:
                 place = self._verified = await in_thread(lambda: self._copy.find(progress.last, self._place))
-            except Damaged:
-                # The log is damaged, so write the records in memory as a checkpoint that refers to no log file. They
-                # are at least as new as the log was at the last scrub, so it is safe to give them that position.
-                last = self._verified._replace(file="")
+            except Damaged as damage:
+                # The records in memory are at least as new as the log was at the last scrub, so it is safe to give
+                # them that position.
                 with suppress(OSError):
-                    await in_thread(lambda: self._copy.write_checkpoint(snapshot, last))
-                raise
+                    await in_thread(lambda: self._copy.rescue(snapshot, self._verified))
+                self._failed_scrubs += 1
+                if not isinstance(damage, ReadError) or self._failed_scrubs >= UNREADABLE_SCRUBS:
+                    raise
+                return self._alarm(damage)
+            self._failed_scrubs = 0
         due = (
             progress.applied - self._applied > CHECKPOINT_AFTER_COMMITS
             or applied_bytes - self._applied_bytes > CHECKPOINT_AFTER_BYTES

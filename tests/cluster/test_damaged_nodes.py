@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 import httpx
 import pytest
 
-from tests.cluster.fleets import PATIENCE_WALL_S, events, eventually, three_site_fleet
+from tests.cluster.fleets import PATIENCE_WALL_S, events, eventually, overfly, three_site_fleet
 from tests.cluster.test_up import JOB, Up, up
 
 KEY = JOB["key"]
@@ -138,6 +138,40 @@ def test_no_satellite_or_station_keeps_the_fleet_from_starting(stopped: Stopped)
         answers_as_before(fleet, stopped)
         stopped.node("a-002").unlink()
         eventually(lambda: [event["node"] for event in events(stopped.data, "started")].count("a-002") == 2)
+
+
+def make_unreadable(path: Path) -> None:
+    """Nothing is mapped at the start of a process's memory, so reading that gives an I/O error."""
+    path.unlink(missing_ok=True)
+    path.symlink_to("/proc/self/mem")
+
+
+@pytest.mark.parametrize("name", ["disks/contacts/*/*.table", "disks/stats", "logs/a-002.log"])
+def test_no_unreadable_file_of_the_launcher_keeps_the_fleet_from_starting(
+    stopped: Stopped, name: str
+) -> None:
+    make_unreadable(min(stopped.data.glob(name), default=stopped.data / name))
+    shutil.rmtree(stopped.node("a-002"))
+    stopped.node("a-002").write_text("The launcher reads the log of a node that cannot start.")
+    with running(stopped.fleet, stopped.data) as fleet:
+        answers_as_before(fleet, stopped)
+
+
+@pytest.mark.parametrize("who", ["the sites", "all nodes"])
+def test_nodes_that_start_only_after_many_tries_at_a_salvage_are_announced(
+    stopped: Stopped, who: str
+) -> None:
+    nodes = [n for n in stopped.data.glob("disks/nodes/*") if who == "all nodes" or (n / "etcd").exists()]
+    for node in nodes:
+        (node / "damage-found").write_text("it gave a read error")
+        (node / "blobs").rename(node / "away")
+        (node / "blobs").touch()
+    with overfly("up", "--fleet", stopped.fleet, "--data", stopped.data, "--speed", 200) as launcher:
+        eventually(lambda: len(stopped.alarms("cannot_start")) == len(nodes), launcher)
+        for node in nodes:
+            (node / "back").symlink_to("away")
+            (node / "back").replace(node / "blobs")  # In one step, since the node may start at any time.
+        answers_as_before(Up(launcher, stopped.data), stopped)
 
 
 def test_no_damage_to_a_control_sites_files_keeps_the_fleet_from_starting(stopped: Stopped) -> None:

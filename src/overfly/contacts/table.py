@@ -96,8 +96,11 @@ def write_table(table: ContactTable, path: Path) -> None:
 
 
 def is_intact(path: Path) -> bool:
-    """Return whether a table's file matches the checksum at its end. This reads the whole file."""
-    data = memoryview(path.read_bytes())
+    """Return whether a table's file matches the checksum at its end. One that cannot be read in full does not."""
+    try:
+        data = memoryview(path.read_bytes())
+    except OSError:
+        return False
     return len(data) > 4 and zlib.crc32(data[:-4]).to_bytes(4) == data[-4:]
 
 

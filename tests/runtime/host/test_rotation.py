@@ -1,6 +1,9 @@
+import errno
 import json
 import random
 from pathlib import Path
+
+import pytest
 
 from overfly.runs.events import ROLL_BYTES
 from overfly.runtime.host.rotation import files_of, rotate
@@ -32,6 +35,23 @@ def test_no_event_is_lost_to_the_archive_until_it_is_full_and_then_the_oldest_go
     kept = times(tmp_path)
     assert 0 < kept[0] < 100 and kept == list(range(kept[0], 120))
     assert sum(path.stat().st_size for path in tmp_path.glob("archive/*/*")) <= 3e6
+
+
+def test_a_log_that_cannot_be_read_keeps_no_other_file_from_the_archive(tmp_path: Path) -> None:
+    for kind in ("logs", "meters"):
+        (tmp_path / kind).mkdir()
+        (tmp_path / kind / "a-000").write_bytes(b"x" * (ROLL_BYTES + 1))
+    plain = Path.open
+
+    def open_or_fail(path: Path, mode: str) -> object:
+        if path == tmp_path / "logs/a-000":
+            raise OSError(errno.EIO, "Input/output error")
+        return plain(path, mode)
+
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(OSError, match="logs/a-000"):
+        patch.setattr(Path, "open", open_or_fail)
+        rotate(tmp_path, keep_mb=1)
+    assert [(tmp_path / kind / "a-000").stat().st_size for kind in ("logs", "meters")] == [ROLL_BYTES + 1, 0]
 
 
 def test_a_log_is_emptied_under_its_writer(tmp_path: Path) -> None:

@@ -47,16 +47,23 @@ def rotate(record: Path, keep_mb: float) -> None:
 
 
 def _archive(record: Path, archive: Path) -> None:
+    """A log or meter that cannot be archived is left as it is. Its error is raised once the rest have been."""
+    errors = []
     for kind in ("logs", "meters"):
         for path in (record / kind).glob("*"):
-            if path.stat().st_size > ROLL_BYTES:
-                _pack(path, archive / kind / f"{path.name}@{time.time_ns()}.gz")
-                os.truncate(path, 0)
+            try:
+                if path.stat().st_size > ROLL_BYTES:
+                    _pack(path, archive / kind / f"{path.name}@{time.time_ns()}.gz")
+                    os.truncate(path, 0)
+            except OSError as error:
+                errors.append(OSError(error.errno, error.strerror, str(path)))
     for path in list(archive.glob("events/*@*[0-9]")):
         with mending_bad_sectors(path):
             path.read_bytes()
         _pack(path, path.with_name(f"{path.name}.gz"))
         path.unlink()
+    if errors:
+        raise errors[0]
 
 
 def _trim(archive: Path, keep_mb: float) -> None:

@@ -21,7 +21,9 @@ from collections.abc import AsyncIterator, Iterator, Sequence
 from overfly.aio.rpc import Channel
 from overfly.model.errors import OverflyError
 from overfly.runtime.clock import NOTICE_WALL_S, MissionClock
+from overfly.runtime.durable import read_if_readable
 from overfly.runtime.layout import Deployment
+from overfly.runtime.node.database import DAMAGE_FOUND
 from overfly.runtime.node.gauge import FileGauge
 from overfly.runtime.node.operator_log import OPERATOR_LOG, OperatorLog
 from overfly.runtime.overrun import ROUND_WALL_S, Governor
@@ -136,8 +138,8 @@ class Supervisor:
         return self._crashes + int(sum(self.stats.of_all(Stat.WORKER_CRASHES)))
 
     def cannot_start(self, name: str) -> bool:
-        """Return whether the fleet has given up waiting for a node to be ready."""
-        return self._children[name].false_starts >= STARTS_AWAITED
+        """Return whether the fleet has given up waiting for a node, and it has not become ready since."""
+        return self._children[name].false_starts >= STARTS_AWAITED and not self.stats[name, Stat.READY]
 
     def alarm(self, kind: str, about: list[str], reason: str) -> None:
         """Tell the operator of a failure that no node can report."""
@@ -239,10 +241,14 @@ class Supervisor:
     def _note_false_start(self, name: str) -> None:
         self._children[name].false_starts += 1
         failure = self._failure(name, "ended while starting")
-        if self._founding or all(map(self.cannot_start, self.names)):
+        if self._founding or all(map(self._is_hopeless, self.names)):
             raise failure
         if self._children[name].false_starts == STARTS_AWAITED:
             self.alarm("cannot_start", [name], f"{failure}. The fleet starts without it.")
+
+    def _is_hopeless(self, name: str) -> bool:
+        """A node with a salvage ahead of it fails at more starts than are awaited, in case its read errors pass."""
+        return self.cannot_start(name) and not (self.deployment.folders.node(name) / DAMAGE_FOUND).exists()
 
     async def _fork(self, name: str, founding: bool) -> None:
         async with self._forking:
@@ -283,7 +289,7 @@ class Supervisor:
 
     def _failure(self, name: str, what: str) -> OverflyError:
         log = self.deployment.folders.log(name)
-        lines = log.read_text(errors="replace").splitlines() if log.exists() else []
+        lines = (read_if_readable(log) or b"").decode(errors="replace").splitlines()
         return OverflyError(f"{name} {what}; see {log}" + (f", which ends: {lines[-1]}" if lines else ""))
 
 

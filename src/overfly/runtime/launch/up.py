@@ -27,7 +27,13 @@ from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import copy_fleet, load_fleet, plan_copy
 from overfly.model.own_files import refuse_taken
 from overfly.runtime.data_format import check_format, mark_format, take_over
-from overfly.runtime.durable import mend_from_spare, read_if_there, write_durably, write_with_spare
+from overfly.runtime.durable import (
+    mend_from_spare,
+    read_if_readable,
+    read_if_there,
+    write_durably,
+    write_with_spare,
+)
 from overfly.runtime.host.rotation import rotate_for_ever
 from overfly.runtime.host.supervisor import Supervisor
 from overfly.runtime.launch.local import claim, deploy_locally, renew_credentials, until_signalled
@@ -236,6 +242,8 @@ def _clear(data: Path, folders: Folders) -> None:
 def _resume_s(data: Path, folders: Folders, fleet: Fleet) -> float:
     # Nodes keep running while their launcher is paused, so they may have seen a later mission time than it saved. Every
     # node that was up published a time ahead of the clock. Taking the median ignores damaged values.
+    if read_if_readable(folders.stats) is None:  # A bad sector in a mapped file would kill this process.
+        folders.stats.unlink(missing_ok=True)
     shown_s = [time_s for time_s in NodeStats(folders.stats, fleet).of_all(Stat.BEFORE_S) if time_s > 0]
     seen_s = statistics.median_low(shown_s) if len(shown_s) > 2 else 0.0
     try:

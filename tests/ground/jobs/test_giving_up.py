@@ -59,13 +59,19 @@ def test_a_product_that_lands_while_a_repair_is_refused_is_delivered() -> None:
     assert job.on(job.received(SITE, DELIVERY)) == ["save delivered"]
 
 
-def test_a_product_that_was_on_the_ground_is_waited_for_while_its_station_restarts() -> None:
+@pytest.mark.parametrize("was_away", [True, False])
+def test_a_product_that_was_on_the_ground_is_waited_for_while_its_station_restarts(was_away: bool) -> None:
+    """A leader that was there all along waits only within the job's grace."""
     job = Transcript().start()
-    job.at(TOO_LATE_S)
-    job.state.term.resumed_s = TOO_LATE_S
+    seen_s = TOO_LATE_S if was_away else RECORD.due_s + POLICY.grace_s - 900
+    job.at(seen_s)
+    if was_away:
+        job.state.term.resumed_s = seen_s
     assert "save failed" not in job.on(job.received(STATION))
-    while job.clock.now_s < TOO_LATE_S + 600:
+    while job.clock.now_s < seen_s + 600:
         said = job.timer_fires()
+        while job.controller.state is State.PLANNING:
+            said = job.planned(Refusal("no route"))
         assert "save failed" not in said
         if "save downlinking" in said:
             job.saved()

@@ -242,6 +242,9 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [a westward scene, and an untold key](bug-westward-scene-and-untold-key.md) | a mirrored scene was not shown; an order without an answer did not say its key |
 | [product sites did not hear a station](bug-product-sites-did-not-hear-a-station.md) | a product that is stuck goes by way of the leader |
 | [a raised spare share failed jobs](bug-raised-spare-share-failed-jobs.md) | a repair was held to the whole job's need |
+| [read errors lost the records](bug-read-errors-lost-the-records.md) | the sites made lasting damage out of errors that passed |
+| [unreadable files kept a launcher down](bug-unreadable-files-kept-a-launcher-down.md) | a cached table, a log, and nodes that were slow to salvage |
+| [kept without a start](bug-kept-without-a-start.md) | the record broke the contract, and the check counted an unreadable copy |
 | [learned for another figure](bug-learned-for-another-figure.md) | an old ratio was applied to a figure that had been corrected |
 | [a sound plan taken for broken](bug-sound-plan-taken-for-broken.md) | the estimate forgot that a station keeps what it passes on |
 | [tracebacks after Ctrl-C](bug-tracebacks-after-ctrl-c.md) | abandoned coroutines were closed twice |

@@ -30,5 +30,4 @@ the site to be ready, where it waited for one such event. `Fetch` has another fi
 it had been logged as `released`, which means that it is deleted. It is now logged as `set_aside` and `read_again`, and as `released` only when its bytes go
 (`test_a_piece_that_can_be_read_again_is_not_logged_as_made_by_its_holder`). The tests that waited for that `released` wait for `set_aside`.
 
-A part of a product whose bytes had been read wrongly, and then rightly, was logged as made there too. Its `released` stays, since the check times the repair
-of a corrupt product from it. When it is back it is logged as `kept`, with `why` set to `read_again`. That is the only `kept` that follows no start.
+A part of a product whose bytes had been read wrongly, and then rightly, was logged as made there too. It now has [the same two events](bug-kept-without-a-start.md).

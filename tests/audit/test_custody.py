@@ -2,6 +2,8 @@
 
 from collections.abc import Iterable
 
+import pytest
+
 from overfly.audit.check import check
 from overfly.audit.verdict import Rule
 from tests.audit.records import CAMERA, SPARE, WORKER, Draft
@@ -87,6 +89,28 @@ def test_only_a_copy_that_is_corrupt_may_go_as_corrupt(draft: Draft) -> None:
     draft.breaks(Rule.TWO_HOLDERS, "e-001 released it")
     draft.strike(240, "corrupt", CAMERA, 240)
     draft.passes()
+
+
+def test_a_copy_that_is_set_aside_is_no_holder_until_it_is_read_again(draft: Draft) -> None:
+    draft.piece(220, CAMERA, "set_aside", "cap")
+    draft.breaks(Rule.TWO_HOLDERS, "e-001 released it at 220.0 s")
+    draft.strike(215, "corrupt", CAMERA, 215)
+    draft.passes()
+    draft.piece(230, CAMERA, "read_again", "cap")
+    assert draft.passes().figures["second_copy_p100_s"] == 10
+
+
+def test_a_copy_that_is_set_aside_must_still_leave_the_store(draft: Draft) -> None:
+    draft.strike(215, "corrupt", CAMERA, 215)
+    draft.event("released", node=CAMERA).update(t=220, event="set_aside")
+    draft.breaks(Rule.STORES_EMPTY, "1000.0 MB of cap#1 are still on e-001")
+
+
+@pytest.mark.parametrize("event", ["kept", "read_again"])
+def test_a_copy_that_was_released_does_not_come_back_without_a_start(draft: Draft, event: str) -> None:
+    draft.piece(400, CAMERA, event, "cap")
+    draft.piece(410, CAMERA, "released", "cap")
+    draft.breaks(Rule.EVENTS, f"is `{event}`")
 
 
 def test_a_copy_that_was_on_a_damaged_disk_may_go_as_corrupt(draft: Draft) -> None:

@@ -104,6 +104,9 @@ def test_reads_that_give_wrong_bytes_for_a_while_lose_no_product(stage: Stage) -
     stage.run(sweep.SWEEP_S + 600)
     assert keepers(stage) == holders and downloads(stage) == product
     assert not {event["node"] for event in stage.all("stored", **{"from": None})} & set(holders)
+    starts = {(event["node"], event["t"]) for event in stage.all("started")}
+    assert {(event["node"], event["t"]) for event in stage.all("kept")} <= starts
+    assert not stage.all("released", why="corrupt"), "nothing has been deleted"
 
 
 @pytest.mark.parametrize("stage", ["large"], indirect=True)
@@ -135,7 +138,7 @@ def test_a_wrong_checksum_from_a_caller_deletes_nothing(stage: Stage) -> None:
         for kind in (Fetch, ReplicateProduct):
             stage.world.machines[site].core.handle(kind("punta-arenas", "1", "a", wrong))
     stage.run(600)
-    assert downloads(stage) == product and not stage.all("released", why="corrupt")
+    assert downloads(stage) == product and not stage.all("released", why="corrupt") + stage.all("set_aside")
 
 
 def test_read_errors_in_orbit_delete_no_piece(tmp_path: Path, failing: list) -> None:
@@ -183,12 +186,15 @@ def test_a_capture_that_cannot_be_taken_again_outlasts_hours_of_read_errors_at_e
 
 
 def test_a_piece_that_can_be_read_again_is_not_logged_as_made_by_its_holder(
-    tmp_path: Path, failing: list
+    tmp_path: Path, failing: list, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     stage = Stage(tmp_path, early_and_late_capture("02:00"))
     camera = stage.until("captured", step="cap")["node"]
     stage.until("saved", step="cap")
     stage.run(600)
+    # The record has no fault for read errors, so a `corrupt` that flips nothing stands in for them.
+    monkeypatch.setattr(MemoryDisk, "corrupt", lambda *_: True)
+    stage.strike("corrupt", camera)
     failing.append(lambda _, bucket, key: bucket == PIECES)
     stage.until("set_aside", step="cap")
     stage.run(HOUR_S)
@@ -197,7 +203,6 @@ def test_a_piece_that_can_be_read_again_is_not_logged_as_made_by_its_holder(
     assert {event["node"] for event in stage.all("stored", step="cap", **{"from": None})} == {camera}
     assert len(stage.all("read_again")) == len(stage.all("set_aside"))
     assert not stage.all("released", why="corrupt")
-    # The record has no fault for read errors, so only the rules about what was held can be judged.
     assert not [problem for problem in stage.judge().problems if problem.startswith(("world", "promise-2"))]
 
 

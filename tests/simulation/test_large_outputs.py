@@ -34,7 +34,7 @@ def test_every_site_serves_it_and_a_lost_or_damaged_copy_is_made_again(tmp_path:
     until_ready(stage, first)
     assert stage.all("stored", node=first, job="a")[-1]["t"] > stage.all("started", node=first)[-1]["t"]
     stage.strike("corrupt", second)
-    lost = stage.until("released", node=second, why="corrupt")
+    lost = stage.until("set_aside", node=second)
     stage.until("stored", node=second, job=lost["job"])
     stage.keeps_every_promise()
     assert {first, second} <= holders_of(stage, PARTS)

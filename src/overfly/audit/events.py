@@ -1,7 +1,7 @@
 """The types of the events and API calls in a run's record, and the functions that read them from its files.
 
-A file may be gzipped. A torn last line is ignored, and so are events and fields that the contract does
-not name. Any other line that cannot be read is an error.
+A file may be gzipped. A torn last line is ignored, and so are events and fields that are not
+defined here. Any other line that cannot be read is an error.
 """
 
 import gzip
@@ -179,9 +179,17 @@ class Released(PieceEvent):
     why: str | None = None
 
 
+class SetAside(PieceEvent, tag="set_aside"):
+    """The piece stays on the disk, but cannot be used. A record need not have this event, or the next."""
+
+
+class ReadAgain(PieceEvent, tag="read_again"):
+    """A piece that was set aside has turned out whole."""
+
+
 Event = (
     Started | Failure | Incident | Fault | Booked | Ordered | Replanned | Delivered | Failed
-    | Captured | Computed | Saved | Superseded | Stored | Kept | Released
+    | Captured | Computed | Saved | Superseded | Stored | Kept | Released | SetAside | ReadAgain
 )  # fmt: skip
 
 
@@ -209,7 +217,7 @@ class _Named(Struct):
     event: str
 
 
-_NAMES = {kind.__name__.lower() for kind in get_args(Event)}
+_NAMES = {kind.__struct_config__.tag for kind in get_args(Event)}
 _decode_known = msgspec.json.Decoder(Event).decode
 _decode_name = msgspec.json.Decoder(_Named).decode
 

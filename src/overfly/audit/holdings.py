@@ -2,7 +2,8 @@
 
 Pieces may be of any size, so an output is cut into *parts* at every piece boundary that an event names. A copy counts
 as destroyed when its disk is erased, when its node is killed for good, when a restarted node does not find it, or
-when it is released as corrupt.
+when it is released as corrupt. A copy that is `set_aside` counts as released for that reason until it is `read_again`,
+but it still takes room.
 """
 
 import math
@@ -14,7 +15,7 @@ from typing import Literal
 from msgspec import Struct
 
 from overfly.audit.context import Audit
-from overfly.audit.events import Kept, Output, PieceEvent, Released
+from overfly.audit.events import Kept, Output, PieceEvent, ReadAgain, Released, SetAside
 from overfly.audit.job_log import JobLog
 from overfly.audit.tolerance import SIZE_MB, SKEW_S
 from overfly.audit.verdict import Rule
@@ -35,6 +36,7 @@ class Holding(Struct, gc=False):
     life: int
     until_s: float = math.inf
     end: Literal["held", "released", "destroyed"] = "held"
+    is_aside: bool = False
 
 
 class Part(Struct, gc=False):
@@ -44,6 +46,8 @@ class Part(Struct, gc=False):
     size_mb: float
     holdings: list[Holding]
     """The intervals in which nodes held this byte range, sorted by their start."""
+    aside: list[Holding] = []
+    """The intervals in which nodes had it on their disks, but could not use it."""
 
     def __str__(self) -> str:
         return f"MB {self.offset_mb:.2f} to {self.offset_mb + self.size_mb:.2f}"
@@ -125,6 +129,7 @@ def trace_outputs(audit: Audit, log: JobLog, sizes_mb: dict[str, float]) -> Trac
 
 def _replay(audit: Audit, trace: Trace) -> None:
     held: dict[tuple[str, float], tuple[Holding, PieceEvent]] = {}
+    ended_s: dict[tuple[str, float], float] = {}
     for event in trace.events:
         node, life = event.node, audit.outages.life(event.node, event.t)
         if type(event) is Kept and (death := audit.outages.death(node, life - 1)) and death[1] == "dropout":
@@ -139,16 +144,24 @@ def _replay(audit: Audit, trace: Trace) -> None:
                     _lose(audit, holding, since)
                     del held[place]
                     holding = None
-            if type(event) is not Released:
-                if not holding:
-                    part.holdings.append(Holding(node, event.t, life))
-                    held[place] = part.holdings[-1], event
-            elif holding:
-                corrupt = event.why == "corrupt" and (
+            if type(event) is Kept and place in ended_s:
+                if audit.outages.life(node, ended_s[place] - SKEW_S) == life:
+                    audit.flag(Rule.EVENTS, f"{piece_named(event)} is `kept` without a start")
+            elif type(event) is ReadAgain and not holding:
+                audit.flag(Rule.EVENTS, f"{piece_named(event)} is `read_again`, but was not there")
+            if holding and (type(event) is Released or holding.is_aside != (type(event) is SetAside)):
+                corrupt = (event.why == "corrupt" if type(event) is Released else True) and (
                     _corrupted(audit, part.holdings, event.t) or _damaged(audit, since, event.t)
                 )
                 holding.until_s, holding.end = event.t, "destroyed" if corrupt else "released"
+                ended_s[place] = event.t
                 del held[place]
+                if type(event) is SetAside:
+                    part.aside.append(Holding(node, event.t, life, is_aside=True))
+                    held[place] = part.aside[-1], since
+            if place not in held and not isinstance(event, Released | SetAside):
+                part.holdings.append(Holding(node, event.t, life))
+                held[place] = part.holdings[-1], since if type(event) is ReadAgain else event
     for holding, since in held.values():
         _lose(audit, holding, since)
 

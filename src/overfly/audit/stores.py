@@ -28,7 +28,7 @@ class Stores:
         for output, trace in traces.items():
             left_mb: defaultdict[str, float] = defaultdict(float)
             for part in trace.parts:
-                for holding in part.holdings:
+                for holding in (*part.holdings, *part.aside):
                     if holding.node not in self._audit.stations:
                         self.held[holding.node].extend((holding.from_s, holding.until_s, part.size_mb))
                         if holding.end == "held":

@@ -5,7 +5,8 @@ never read all at once. A product's entry is written after its parts. Each part'
 parts of a copy that was cut short, or that has lost its entry, are still of use.
 
 A copy that fails a read is *doubted* until it has been read whole and matched its checksum. It stays where it is and
-is read like any other, since the error may pass, and its other parts may be the last good ones.
+is read like any other, since the error may pass, and its other parts may be the last good ones. A part whose
+bytes are wrong is therefore logged as `set_aside`, and not as `released`, until it is `read_again` or `stored` anew.
 
 A station never holds both a product and pieces of it. The event log records byte ranges and not copies, so logging the
 release of either would say that the station had neither.
@@ -54,7 +55,7 @@ class Shelf:
     """Called with the reason whenever a part is newly found to be corrupt or unreadable."""
     _doubted: set[str] = field(default_factory=set)
     _corrupt: set[tuple[str, int]] = field(default_factory=set)
-    """The parts that have been logged as released, by key and index. Their bytes are still there."""
+    """The parts that have been logged as set aside, by key and index. Their bytes are still there."""
     _unreadable: set[tuple[str, int]] = field(default_factory=set)
 
     def load(self) -> None:
@@ -112,12 +113,12 @@ class Shelf:
             return None
         self._unreadable.discard((key, index))
         if _crc(data) == label[:_CRC_BYTES] if delivery.parts else matches(data, delivery):
-            if (key, index) in self._corrupt:  # Only the read went wrong. The part is found, as at a start.
+            if (key, index) in self._corrupt:  # It was only the read that went wrong.
                 self._corrupt.remove((key, index))
-                self._log("kept", key, delivery, [index], why="read_again")
+                self._log("read_again", key, delivery, [index])
             return data
         if (key, index) not in self._corrupt:
-            self._log("released", key, self.entry(key) or delivery, [index], why="corrupt")
+            self._log("set_aside", key, self.entry(key) or delivery, [index])
         self._doubt(self._corrupt, key, index, "A product did not match its checksum.")
         return None
 

@@ -5,10 +5,13 @@ any job, and it fails if that never happens.
 """
 
 import math
+import re
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import nullcontext
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
+from unittest.mock import patch
 
 from overfly.audit.check import check
 from overfly.audit.job_log import gather_job_logs
@@ -103,7 +106,7 @@ class Trial:
         self.world = self._simulation.world
         self.world.planning_delay_s = planning_delay_s
         self.faults: list[Fault] = []
-        self._cuts: list[Fault] = []
+        self._cuts: list[tuple[Fault, Cut]] = []
         self.events: list[Event] = []
         self.listeners: list[Callable[[Event], None]] = [raise_internal_error]
         self.busy_until_s = max(workload[-1].at_s, noise.until_s if noise else 0)
@@ -135,7 +138,7 @@ class Trial:
             world.cluster.settle()
 
         self.faults.append(fault)
-        self._cuts.append(fault)
+        self._cuts.append((fault, cut))
         self.busy_until_s = max(self.busy_until_s, fault.at + for_s)
         change("begin", world.terrestrial.cuts.append)
         world.timeline.after(for_s, lambda: change("end", world.terrestrial.cuts.remove))
@@ -167,7 +170,9 @@ class Trial:
         self._simulation.finish()
         folder = self._simulation.record.folder
         write_faults(folder / FAULTS, sorted(self.faults, key=lambda fault: fault.at), self.world.variation)
-        verdict = check(folder)
+        # What is waived below must not crowd the rest out of the verdict.
+        with patch("overfly.audit.verdict.SHOWN_PER_RULE", math.inf) if self._cuts else nullcontext():
+            verdict = check(folder)
         # Noise is no fault of the contract's, so nothing that it delays can name a faulty node. It is still named.
         excused = (Rule.LATE, Rule.FAILED, Rule.SET_BACK) if self._noise else ()
         broken = (str(violation) for violation in verdict.violations if violation.rule not in excused)
@@ -192,9 +197,15 @@ class Trial:
         )
 
     def _blames_a_cut_for_its_open_links(self, problem: str) -> bool:
-        """Tell whether the check says only that a piece crossed a partition which was really a `cut`."""
-        return problem.startswith(Rule.OUTAGE) and any(
-            f"the isolate of {', '.join(cut.nodes)} ({cut.at:.1f} to" in problem for cut in self._cuts
+        """Tell whether the check says only that a piece crossed a `cut`, by a link that this had left open."""
+        crossing = re.search(r" on (\S+) at \S+ s, came from (\S+), across (.*)", problem)
+        if crossing is None or not problem.startswith(Rule.OUTAGE):
+            return False
+        receiver, sender, partition = crossing.groups()
+        return any(
+            f"the isolate of {', '.join(fault.nodes)} ({fault.at:.1f} to" in partition
+            and (sender, receiver) not in cut.links
+            for fault, cut in self._cuts
         )
 
     # What the records say just now

@@ -23,7 +23,9 @@ def hop(to: str, opens_s: float = 0) -> Hop:
     return Hop(to, opens_s, opens_s, opens_s + 600)
 
 
-def play(later: Route | None, repeat_every: int = 0) -> tuple[int, list[ControlBundle]]:
+def play(
+    later: Route | None, repeat_every: int = 0, is_cancelled: bool = False
+) -> tuple[int, list[ControlBundle]]:
     """Two relays, each with a window to the ground that is dead. `later` is a way that uses neither.
 
     The network repeats every so many bundles. Gives how often the bundle crossed between them, and what then waits.
@@ -39,6 +41,7 @@ def play(later: Route | None, repeat_every: int = 0) -> tuple[int, list[ControlB
         host = SimpleNamespace(name=name, now=lambda: NOW_S, transmit=lambda *sent: air.append(sent))
         links = Links(host, SimpleNamespace(route=route), Bookings(host, small(), 1))
         links.opened(Contact(peer, 0, 600, 100))  # Both have just started, and have missed no contact.
+        links.is_cancelled = lambda peer, _: is_cancelled and peer.startswith("below")
         posts[name] = Forwarder(host, links, name, pytest.fail)
     posts["a"].send(GROUND, b"")
     crossings = 0
@@ -55,6 +58,13 @@ def test_a_control_bundle_tries_each_dead_window_once_and_then_waits_for_another
     later = (hop("elsewhere", 900),)
     crossings, (control_bundle,) = play(later)
     assert (crossings, control_bundle.route) == (2, later)
+
+
+def test_two_relays_do_not_keep_sending_a_control_bundle_to_each_other_s_cancelled_windows() -> None:
+    later = (hop("elsewhere", 900),)
+    crossings, waiting = play(later, is_cancelled=True)
+    assert (crossings, [control_bundle.route for control_bundle in waiting]) == (2, [later])
+    assert play(None, is_cancelled=True) == (MAX_REROUTES + 1, [])
 
 
 def test_a_control_bundle_with_no_other_way_is_dropped_in_the_end() -> None:

@@ -1,7 +1,8 @@
 """Forwards control bundles along their routes, and reroutes those that miss a contact.
 
 Control bundles have no custody: a relay that dies loses them, and the sender repeats its message. A bundle lists
-each peer whose contact failed. Otherwise two relays could keep sending it towards each other's failed contacts.
+each peer whose contact failed or was cancelled. Other relays know of neither, so two could otherwise keep sending it
+towards each other's dead contacts.
 """
 
 from collections.abc import Callable, Iterable

@@ -91,10 +91,10 @@ class Links:
         return self.missed_s.get(hop.to, -math.inf) >= hop.opens_s
 
     def has_run_out(self, hop: Hop) -> bool:
-        """Return whether the hop's contact has run out or is cancelled, and none with that peer has ever failed."""
+        """Return whether the hop's contact has run out as planned, and none with that peer has ever failed."""
         last = self._last.get(hop.to)
         is_over = last is not None and last.start_s >= hop.opens_s and last.end_s <= self._host.now()
-        return (is_over or self.is_cancelled(hop.to, hop.opens_s)) and hop.to not in self.missed_s
+        return is_over and not self.is_cancelled(hop.to, hop.opens_s) and hop.to not in self.missed_s
 
     def find(self, destination: str, at_s: float, size_mb: float, avoid: Collection[str]) -> Route | None:
         """Return the route from this node that reaches `destination` earliest, leaving at `at_s`, or None.

@@ -9,7 +9,8 @@ import pytest
 from overfly.cli.display import quote_line
 from overfly.ground.computing import ComputingStation
 from overfly.ground.network.line import Line
-from overfly.model.future import spawn
+from overfly.ground.network.messages import Resend
+from overfly.model.future import Future, spawn
 from overfly.model.messages import Holding
 from overfly.model.plan import Task
 from overfly.model.principal import FIRST_OPERATOR
@@ -238,3 +239,22 @@ def test_a_line_that_has_no_idle_time_while_the_sites_lag_gets_its_repair_before
     assert stage.all("replanned", cause="plan_broken")
     stage.run(due_s - stage.now_s)
     assert stage.all("delivered")
+
+
+def test_a_station_that_sends_a_product_on_after_its_job_has_ended_keeps_nothing_of_it(
+    tmp_path: Path,
+) -> None:
+    stage, join = merging_on_the_ground(tmp_path, "ground-outpost")
+    station, answer = stage.world.machines[join.node].core, Future[bool]()
+    product = stage.plan("a").tasks[-1].output
+    with patch.object(station.products, "is_kept_twice", lambda *_: answer):
+        stage.until("delivered")
+        stage.run(5)
+        assert "a" in station.store.jobs
+        with patch.object(stage.ground_control.jobs, "may_tell_end", return_value=False):  # Word is lost.
+            station.handle(Resend("a", sites=stage.world.fleet.sites))
+            stage.run(60)
+    assert station.custody.has_copied(product)
+    answer.resolve(True)
+    assert not station.custody.has_copied(product)
+    stage.keeps_every_promise()

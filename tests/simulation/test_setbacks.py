@@ -2,9 +2,11 @@
 
 from itertools import pairwise
 from pathlib import Path
+from typing import Any
 
 import pytest
 
+from overfly.ground.jobs.runner import JobRunner
 from overfly.ground.network.messages import Arrival, StationReport
 from overfly.ground.records.writer import FencedWriter
 from overfly.model.job import Delivery
@@ -138,6 +140,26 @@ def test_no_client_sees_a_late_delivery_before_its_failure_is_logged(tmp_path: P
     assert stage.now_s > stage.record("a").due_s
     assert any(leader in event["about"] for event in naming(stage))
     assert stage.keeps_every_promise().figures["late"] == 1
+
+
+def test_a_new_leader_frees_no_data_of_a_job_before_it_has_logged_its_end(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage, tell = Stage(tmp_path, chain(), shape="dense"), JobRunner.tell_in_turns
+    stage.until("saved")
+    while not stage.record("a").ended:
+        stage.world.timeline.run_until(stage.now_s + STEP_S)
+    assert not stage.all("delivered")
+
+    def tell_late(jobs: JobRunner, *news: Any) -> None:
+        """As if thousands of other jobs had their turns first."""
+        stage.world.timeline.after(3600, lambda: tell(jobs, *news))
+
+    monkeypatch.setattr(JobRunner, "tell_in_turns", tell_late)
+    stage.strike("reboot", stage.leader(), for_s=300)
+    elected_s, logged_s = stage.until("elected")["t"], stage.until("delivered")["t"]
+    assert not [e for e in stage.all("released", step="ortho") if elected_s < e["t"] < logged_s]
+    stage.keeps_every_promise()
 
 
 def test_word_from_a_product_site_that_was_overtaken_does_not_hold_up_a_delivery(tmp_path: Path) -> None:

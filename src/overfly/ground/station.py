@@ -188,6 +188,7 @@ class StationCore(Agent):
             self.store.put_product_by(job)
         self._repeat_s.pop(job, None)
         self.store.release_job(job)
+        self.custody.forget(job)  # A copy may have been confirmed while this waited.
 
     def _accept_product(self, job: str, delivery: Delivery) -> None:
         if self.host.name in self.fleet.sites:

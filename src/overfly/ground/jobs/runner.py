@@ -15,7 +15,7 @@ from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.incidents import IncidentLog
 from overfly.ground.jobs import actions as act
 from overfly.ground.jobs import events
-from overfly.ground.jobs.controller import JobController
+from overfly.ground.jobs.controller import JobController, State
 from overfly.ground.jobs.dependents import Dependents
 from overfly.ground.jobs.fence import OrderFence
 from overfly.ground.jobs.movable import MovableJobs
@@ -117,6 +117,14 @@ class JobRunner:
     def under_way(self, key: str) -> JobController | None:
         controller = self.controllers.get(key)
         return controller if controller and not controller.record.ended else None
+
+    def may_tell_end(self, record: JobRecord) -> bool:
+        """Return whether nodes may hear that a job has ended, and so free its data.
+
+        The end of an inherited job may not be in the event log until its controller has had its first turn.
+        """
+        controller = self.controllers.get(record.key)
+        return record.ended and not (controller and controller.state is State.NEW)
 
     def reported(self, controller: JobController, telemetry: Telemetry, report: Report) -> None:
         report = own_report(report, controller.live.plan)

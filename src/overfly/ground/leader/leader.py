@@ -392,7 +392,7 @@ class Leader:
         This leader's own list is not enough, because a newer leader may have admitted jobs that it does not know.
         """
         records = dict(zip(jobs, await self._registry.records(jobs), strict=True))
-        if ended := [key for key, record in records.items() if record and record.ended]:
+        if ended := [key for key, record in records.items() if record and self.jobs.may_tell_end(record)]:
             self._uplinks.send(telemetry.node, Telecommand(ended=tuple(ended)))
         for report in telemetry.reports:
             if report.job in records and records[report.job] is None:
@@ -401,7 +401,7 @@ class Leader:
     async def _tell_station_if_ended(self, station: str, report: Report | msg.StationReport) -> None:
         if (record := await self._registry.record(report.job)) is None:
             await self._strays.reported(report)
-        elif record.ended:
+        elif self.jobs.may_tell_end(record):
             self._tell(station, msg.Ended(report.job, record.delivery, record.status == "failed"))
 
     def _hear(self, node: str, boot_s: float, at_s: float) -> bool:

@@ -13,3 +13,6 @@ A job that is found again is dated by that moment, and no longer by the epoch, w
 **Tests.** `test_an_order_whose_steps_were_lost_still_says_how_it_ended`, `test_an_order_has_the_type_of_its_product_and_the_times_of_its_real_capture`.
 
 **Cost.** A native job whose steps were lost is listed among the orders too. If its owner was lost as well, only operators and observers see it.
+
+Its analyst then still got 404, as for anybody else's order, though 404 means that a key was never admitted. Both now get 403, as in the native API: see
+`test_only_an_order_that_was_never_admitted_is_not_found`. A test on real processes had expected the 404, and now expects 403.

@@ -202,3 +202,15 @@ def test_an_order_has_the_type_of_its_product_and_the_times_of_its_real_capture(
     assert [link["type"] for link in links if link["rel"] == "product"] == ["application/geo+json"]
     statuses = uvloop.run(site.get("orders/k/statuses")).json()["statuses"]
     assert [status["timestamp"][11:19] for status in statuses[1:3]] == ["00:12:15", "00:12:00"]
+
+
+def test_only_an_order_that_was_never_admitted_is_not_found(site: Site) -> None:
+    async def codes() -> list[int]:
+        await site.order("k", 24, 72)
+        site.holder = Principal("eve", "analyst")
+        reads = [
+            (await site.get(path)).status_code for path in ("orders/k", "orders/k/statuses", "orders/other")
+        ]
+        return [*reads, await site.order("k", 24, 72)]
+
+    assert uvloop.run(codes()) == [403, 403, 404, 409]

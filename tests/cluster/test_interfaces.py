@@ -87,7 +87,7 @@ def test_a_stapi_client_searches_orders_and_follows_its_order(site: httpx.Client
     token = ask(site, "POST", "/v1/tokens", {"name": "eve", "role": "analyst"}).json()["token"]
     eve = {"Authorization": f"Bearer {token}"}
     assert ask(site, "GET", "/v1/stapi/orders", headers=eve).json()["features"] == []
-    assert ask(site, "GET", url, headers=eve).status_code == 404
+    assert ask(site, "GET", url, headers=eve).status_code == 403
 
     for wrong, said in (
         ({"datetime": "2020-01-01T00:00:00Z/2020-01-02T00:00:00Z"}, "by this fleet's clock it is 2027-01-0"),

@@ -35,7 +35,7 @@ Its geometry, in answers, is what its product is clipped to.
 
 Orders are also jobs in the [native API](/docs)."""
 _GEOMETRIES = [link for link in PRODUCT.all() if "geojson.org" in link]
-_ERRORS = (400, 401, 404, 409, 413, 503)
+_ERRORS = (400, 401, 403, 404, 409, 413, 503)
 """The status codes that the library's OpenAPI description leaves out."""
 
 

@@ -66,7 +66,9 @@ class Orders:
         from_s, until_s = (seconds_of(self._service, date) for date in asked.datetime)
         job = replace(job, dates_s=(from_s, until_s))
         # Ground control knows a repeat too, but one that comes after its dates have passed never gets that far.
-        history = await self._history(job.key, request) if asked.order_parameters.key else None
+        history = (
+            await self._history(job.key, request, failing=(503,)) if asked.order_parameters.key else None
+        )
         if history is None or not _is_repeat(job, history, from_s, until_s):
             answer = await self._submit(job, request, from_s, until_s)
             if answer.code == 503:
@@ -128,11 +130,14 @@ class Orders:
         history = await self._history(key_in(order_id), request)
         return Success(Some((self._statuses(history)[::-1], Nothing)) if history else Nothing)
 
-    async def _history(self, key: str, request: Request) -> JobHistory | None:
+    async def _history(
+        self, key: str, request: Request, failing: tuple[int, ...] = (403, 503)
+    ) -> JobHistory | None:
+        """Return the history of an order, or None. An answer with one of the codes `failing` is raised."""
         history = await awaited(self._service.history(key, holder_of(request)))
         if isinstance(history, JobHistory):
             return history if recipe_of(history.job) else None
-        if history.code == 503:
+        if history.code in failing:
             raise Failure(history)
         return JobHistory(history.record, Job(key, ()), (), (), ()) if history.record else None
 

@@ -260,3 +260,4 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [STAPI misdescribed some orders](bug-stapi-misdescribed-orders.md) | 404 after a restore, GeoJSON linked as a GeoTIFF, and planned times for real ones |
 | [change between unlike scenes](bug-change-between-unlike-scenes.md) | green was compared with near infrared |
 | [the clients guessed](bug-clients-guessed.md) | what `--since` meant and when now was; and a new key went untold |
+| [a repeat of the last outage](bug-repeat-of-the-last-outage.md) | it counted against the limit twice |

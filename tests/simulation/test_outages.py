@@ -191,3 +191,13 @@ def test_a_station_keeps_a_pass_that_its_satellite_cannot_be_told_to_give_up(
     pointed = {event["node"] for event in stage.all("pointed", start_s=booked.start_s)}
     assert pointed == {booked.satellite, booked.station}
     assert [event for event in stage.all("failure") if event["t"] > booked.start_s] == []
+
+
+def test_the_last_outage_that_there_is_room_for_can_be_announced_again(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("overfly.ground.leader.admin.MAX_OUTAGES", 1)
+    stage = Stage(tmp_path, chain())
+    stage.until("booked")
+    outages = [PlannedOutage(stage.world.fleet.names[0], from_s, 60) for from_s in (1e6, 1e6, 2e6)]
+    assert [answer(stage, service(stage).announce(outage)).code for outage in outages] == [201, 201, 409]

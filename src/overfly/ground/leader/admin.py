@@ -162,7 +162,7 @@ class Admin:
         for old in [old for old in outages if old.until_s + MARGIN_S < now_s]:
             await self._writer.write({}, (key_of(old),))
             outages.remove(old)
-        if len(list(outages)) >= MAX_OUTAGES:
+        if sum(key_of(other) != key_of(outage) for other in outages) >= MAX_OUTAGES:
             return Answer(409, reason=f"{MAX_OUTAGES} outages are planned already; remove some")
         act = Act(self._host.now(), by, "outage_planned", outage.node, _span_of(outage))
         await self._writer.enact(act, {key_of(outage): msgpack.encode(outage)})

@@ -391,6 +391,17 @@ def test_the_end_of_a_job_stops_its_running_task() -> None:
     assert b.until(EXPIRES_S) == []
 
 
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_clock_that_jumps_ahead_expires_nothing_until_the_ground_agrees(restarts: bool) -> None:
+    b = after_the_usual_job()
+    b.is_frozen_for(10 * EXPIRES_S)
+    b = b.restarted() if restarts else b
+    b.until(b.now() + EXPIRES_S / 2)
+    assert b.core.store.holdings("port")
+    b.is_told()
+    assert "released mask" in b.until(b.now() + SWEEP_S)
+
+
 def test_a_job_whose_end_is_never_heard_is_reported_again_and_at_last_expires() -> None:
     b = after_the_usual_job()
     b.is_confirmed_by(C)

@@ -152,6 +152,24 @@ def test_read_errors_in_orbit_delete_no_piece(tmp_path: Path, failing: list) -> 
     assert not stage.all("released", why="corrupt") and not stage.all("set_aside")
 
 
+@pytest.mark.parametrize("wrong", [[1], [1, 1, 1], range(1, 100)], ids=["once", "thrice", "ever otherwise"])
+def test_wrong_reads_in_orbit_delete_no_piece(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, wrong: list[int]
+) -> None:
+    stage = Stage(tmp_path, chain())
+    camera = stage.world.machines[stage.until("captured")["node"]]
+    held, get, flips = camera.core.store.of_job("a")[0], camera.disk.get, iter(wrong)
+
+    def misread(bucket: str, key: str) -> bytes | None:
+        data = get(bucket, key)
+        return bytes([data[0] ^ next(flips, 0)]) + data[1:] if (bucket, key) == (PIECES, held.key) else data
+
+    monkeypatch.setattr(camera.disk, "get", misread)
+    camera.core.store.scrub()
+    assert stage.until("delivered")["attempts"]["cap"] == held.piece.output.attempt
+    assert not stage.all("released", why="corrupt")
+
+
 def test_a_piece_that_stays_unreadable_is_given_up_in_the_end(tmp_path: Path, failing: list) -> None:
     stage = Stage(tmp_path, chain(deadline_s=40_000))
     camera = stage.world.machines[stage.until("captured")["node"]]

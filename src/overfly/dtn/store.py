@@ -3,9 +3,10 @@
 The event log must never claim more than is true, so `stored` is logged after the sync and `released` before the
 delete. Deletes are not synced, because a piece that comes back after a crash is simply freed again.
 
-A piece is deleted if its bytes are wrong, but not for an error in reading them, which may pass. It is then read again
-and again. Once the errors have gone on for a long time it is *set aside*: it counts as lost, so that its job goes on
-without it, but its bytes stay until the job ends or another copy comes. If they can be read after all, it is back.
+A piece is deleted if several reads give the same wrong bytes, but not for an error in reading them, which may pass.
+Wrong bytes that differ from read to read count as such an error. The piece is then read again and again. Once the
+errors have gone on for a long time it is *set aside*: it counts as lost, so that its job goes on without it, but its
+bytes stay until the job ends or another copy comes. If they can be read after all, it is back.
 It is on the disk all that time, so it is logged as `set_aside` and as `read_again`, and as `released` only if it goes.
 
 A piece must be transferred within one contact. If a slow host finishes writing a received piece only after the
@@ -74,6 +75,8 @@ _SCRUB_BYTES = 8_000_000
 UNREADABLE_S, UNREADABLE_WALL_S = 1800, 120
 """How long a piece must have been unreadable to be set aside. The longer of the two times applies."""
 _READ_AGAIN_WALL_S, _READ_ASIDE_WALL_S = 0.25, 2.0
+_MORE_READS = 3
+"""How often a piece whose bytes were wrong is read again before it is deleted."""
 _USUAL = Settings()
 _NO_PIECES: dict[int, Held] = {}
 
@@ -139,6 +142,8 @@ class Store:
         self.rations = Rations(host, self.jobs, on_ground=on_ground)
         self.used_mb = 0.0
         self._found: list[Held] = []
+        self.expiry_clock: Callable[[], float] = host.now
+        """Gives the time by which data expires here."""
 
     def load(self) -> None:
         """Rebuild the index from the disk, and log each piece as `kept`."""
@@ -293,24 +298,41 @@ class Store:
         return self.pieces(held.piece.output).get(held.piece.index) is held
 
     def read(self, held: Held) -> bytes | None:
-        """Return the piece's bytes, or None if they cannot be read. If they fail their checksum, release it too."""
-        if (data := self.read_unchecked(held)) is None or is_intact(held.piece, data):
-            return data
-        self._log_runs("released", [held], why="corrupt")
-        self._give_up(held, self._delete)
-        return None
+        """Return the piece's bytes, or None if they cannot be read. If they are damaged, release it too."""
+        try:
+            data = self._checked(held)
+        except Unreadable:
+            self._note_unreadable(held)
+            return None
+        if data is None:
+            self._log_runs("released", [held], why="corrupt")
+            self._give_up(held, self._delete)
+        return data
 
     def read_unchecked(self, held: Held) -> bytes | None:
         try:
             return self._disk.get(PIECES, held.key) or b""
         except Unreadable:
-            if held not in self._unreadable:
-                self._unreadable.add(held)
-                self._host.log("failure", kind="corrupt", about=[self._host.name], jobs=[held.job])
-                self._read_soon(
-                    held, self._host.now() + max(UNREADABLE_S, UNREADABLE_WALL_S * self._host.speed)
-                )
+            self._note_unreadable(held)
             return None
+
+    def _checked(self, held: Held) -> bytes | None:
+        """Return the piece's bytes, or None if they are damaged. Raise `Unreadable` if the reads do not show which."""
+        if is_intact(held.piece, first := self._disk.get(PIECES, held.key) or b""):
+            return first
+        for _ in range(_MORE_READS):
+            self._disk.uncache(PIECES, held.key)
+            if is_intact(held.piece, data := self._disk.get(PIECES, held.key) or b""):
+                return data
+            if data != first:
+                raise Unreadable("one read gives other bytes than the next")
+        return None
+
+    def _note_unreadable(self, held: Held) -> None:
+        if held not in self._unreadable:
+            self._unreadable.add(held)
+            self._host.log("failure", kind="corrupt", about=[self._host.name], jobs=[held.job])
+            self._read_soon(held, self._host.now() + max(UNREADABLE_S, UNREADABLE_WALL_S * self._host.speed))
 
     def _read_soon(self, held: Held, until_s: float) -> None:
         host = self._host
@@ -345,13 +367,13 @@ class Store:
             return
         del self._aside[piece.output, piece.index]
         # A station keeps a product until its job has ended, however late that is.
-        if self._host.now() > piece.expires_s and not (self._on_ground and piece.is_product):
+        if self.expiry_clock() > piece.expires_s and not (self._on_ground and piece.is_product):
             return self._release_aside(held)
         try:
-            data = self._disk.get(PIECES, held.key) or b""
+            data = self._checked(held)
         except Unreadable:
             return self._set_aside(held)
-        if not is_intact(piece, data):
+        if data is None:
             return self._release_aside(held)
         self.used_mb -= piece.size_mb
         self._index(back := Held(held.key, piece, True, [], charge=held.charge))

@@ -119,6 +119,9 @@ class Disk(Protocol):
     def get(self, bucket: str, key: str) -> bytes | None:
         """Return a blob's data, or None if there is no such blob. Raise `Unreadable` if the device gives an error."""
 
+    def uncache(self, bucket: str, key: str) -> None:
+        """Drop what is cached of a blob's data, as far as possible, since a cache would repeat a wrong read."""
+
     def label(self, bucket: str, key: str) -> bytes | None: ...
 
     def delete(self, bucket: str, key: str) -> None: ...

@@ -26,8 +26,9 @@ from overfly.satellite.copies import CopyKeeper
 from overfly.satellite.other_holders import OtherHolders
 from overfly.satellite.payload import Camera, TaskOutput
 from overfly.satellite.spool import Spool, clear_spools
+from overfly.satellite.sure_time import SureTime
 from overfly.satellite.unit import Unit
-from overfly.satellite.worker import Worker
+from overfly.satellite.worker import SWEEP_S, Worker
 
 _ALARMS = "alarms"
 _FIRST_SHOWING_S = 600
@@ -46,8 +47,12 @@ class SatelliteCore(Worker):
         self._signer = Signer(host, on_ground=False)
         self._camera = Unit(host, Camera(host, fleet, Imager(fleet), self._supply, self))
         self._damaged_s = float(host.disk.label(_ALARMS, "damaged") or "-inf")
+        self._sure = SureTime(host, longest_gap_s=2 * SWEEP_S)
+        self.store.expiry_clock = self._sure.now
 
     def start(self) -> None:
+        if self.host.now() > 0:
+            self._sure.doubt()
         super().start()
         clear_spools(self.host)
         if self.host.witness.sealed:
@@ -78,6 +83,7 @@ class SatelliteCore(Worker):
     def read_control_bundle(self, body: bytes) -> None:
         if (telecommand := self._signer.open_telecommand(body)) is None:
             return
+        self._sure.hear(self._signer.sent_s)
         for link in telecommand.cancelled:
             self._cancel_link(
                 Contact(link.b if link.a == self.host.name else link.a, link.start_s, link.end_s, 0)

@@ -583,14 +583,14 @@ class Worker(Agent):
             }
         self._stop_hopeless_plug_ins()
         self.custody.spare_storage.make_room(0)
-        overdue = self._overdue()
+        overdue, sure_s = self._overdue(), self.store.expiry_clock()
         for job in sorted({*self._active_jobs(), *self.store.jobs}):
             assignment = self._assignment(job)
             dated = assignment.command or next((held.piece for held in self.store.of_job(job)), None)
             if dated is None and job not in self._to_report:
                 del self._assignments[job]
                 self.custody.forget(job)
-            elif dated is not None and now_s > dated.expires_s:
+            elif dated is not None and sure_s > dated.expires_s:
                 self._end(job)
             elif now_s - assignment.reported_s > REMIND_S or job in overdue:
                 self._report_soon(job)

@@ -31,6 +31,9 @@ class MemoryDisk:
         blob = self._buckets[bucket].get(key)
         return blob[1] if blob else None
 
+    def uncache(self, bucket: str, key: str) -> None:
+        pass
+
     def label(self, bucket: str, key: str) -> bytes | None:
         blob = self._buckets[bucket].get(key)
         return blob[0] if blob else None

@@ -29,6 +29,15 @@ def test_reads_see_writes_before_they_are_synced(tmp_path: Path, size: int) -> N
     assert blob_files(tmp_path) == 0
 
 
+@SIZES
+def test_a_blob_that_was_not_synced_outlasts_the_dropping_of_its_cache(tmp_path: Path, size: int) -> None:
+    disk = SqliteDisk(tmp_path)
+    disk.put("a", "k", b"", b"1" * size)
+    disk.uncache("a", "k")
+    disk.uncache("a", "none")
+    assert disk.get("a", "k") == b"1" * size
+
+
 def test_labels_come_in_order_of_key_whatever_the_keys_hold(tmp_path: Path) -> None:
     disk = SqliteDisk(tmp_path)
     keys = sorted([*map(str, range(300)), "a\0b", "a\0c", "é/%", "\U0001f6f0", "\uffff"])

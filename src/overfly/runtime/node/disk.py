@@ -129,6 +129,15 @@ class SqliteDisk:
         except OSError as error:
             raise Unreadable(error.strerror) from None
 
+    def uncache(self, bucket: str, key: str) -> None:
+        # The kernel's cache of the database stays: to open and close that file here would drop SQLite's locks on it.
+        with self._guarded():
+            row = self._find(bucket, key)
+            self._db.execute("PRAGMA shrink_memory")
+        if row is not None and row.file is not None:
+            with suppress(OSError), (self._files / row.file).open("rb") as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
     def label(self, bucket: str, key: str) -> bytes | None:
         with self._guarded():
             row = self._find(bucket, key)

@@ -1,0 +1,13 @@
+# One wrong read deleted a piece
+
+**How it showed.** A read that gave wrong bytes once cost a good copy. A host whose reads go wrong now and then could so lose every copy of a capture.
+
+**Found by.** A tester of faults on real processes, reading the code.
+
+**Cause.** `Store.read` took one failed checksum for damage.
+
+**Fix.** The piece is read three more times, with its cache dropped, and is deleted only if all give the same wrong bytes. If they differ, it counts as unreadable, and is kept.
+
+**Test.** `test_wrong_reads_in_orbit_delete_no_piece`.
+
+**Cost.** Three more reads of a damaged piece. Bytes that are wrong in the same way four times still count as damage, and for a small piece, which is in the database, the kernel's cache is not dropped. To keep such a piece too, a store would have to hold what it has logged as `released`.

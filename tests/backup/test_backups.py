@@ -1,6 +1,7 @@
 """Taking, verifying and restoring a backup, with a stand-in for the API that lets a test choose what happens when."""
 
 import hashlib
+import json
 import shutil
 import sqlite3
 from collections.abc import Callable, Iterator
@@ -15,6 +16,8 @@ from overfly.backup.later_events import LaterEvents, read_later_events
 from overfly.backup.restore import restore_fleet
 from overfly.backup.take import take_backup
 from overfly.client import Client
+from overfly.ground.records.archive import record_in, summaries_in
+from overfly.ground.records.schema import Head
 from overfly.model.backup import SavedJob, Snapshot, TokenHash
 from overfly.model.errors import InputError, NoAnswer, OverflyError, Refused
 from overfly.model.history import JobHistory
@@ -140,6 +143,43 @@ def test_a_restore_puts_a_large_product_at_two_sites_in_its_parts(tmp_path: Path
     disks = [SqliteDisk(tmp_path / "data/disks/nodes" / site) for site in small().sites]
     copies = [[disk.get(PARTS, f"{index}/recent") for index in range(3)] for disk in disks]
     assert copies.count([product[:7], product[7:14], product[14:]]) == 2
+
+
+def test_a_restore_tells_of_a_key_s_latest_job_alone(tmp_path: Path) -> None:
+    logs = {
+        "first": [(30, "admitted", "twice", "bob", ""), (40, "booked", "booked again", "bob", "")],
+        "second": [(11, "admitted", key, "ada", "") for key in ("twice", "booked again")]
+        + [(20, "delivered", key, "ada", "earlier") for key in ("twice", "booked again")]
+        + [(2, "delivered", "under way", "ada", "earlier"), (50, "delivered", "once", "ada", "latest")],
+    }
+    (tmp_path / "events").mkdir()
+    for site, events in logs.items():
+        lines = (dict(zip(("t", "event", "job", "owner", "sha256"), e, strict=True)) for e in events)
+        (tmp_path / "events" / f"{site}.jsonl").write_text("\n".join(map(json.dumps, lines)))
+    api = Api()
+    api.records["under way"] = replace(api.records["under way"], submitted_s=5)
+    restore_fleet(
+        take_backup(api, tmp_path / "backup"), SMALL, tmp_path / "data", (), read_later_events([tmp_path])
+    )
+    disk = SqliteDisk(tmp_path / "data/disks/nodes" / small().sites[0])
+    *reused, once = (
+        record_in(disk.label, key, Head()) for key in ("twice", "booked again", "under way", "once")
+    )
+    assert [record.owner for record in reused[:2]] == ["bob", "bob"] and "SHA-256 latest" in once.reason
+    assert not any("earlier" in record.reason for record in reused)
+
+
+def test_the_cursors_of_a_restored_archive_never_go_back(tmp_path: Path) -> None:
+    """After an accepted loss, the records may have a job that ended before those of the archive."""
+
+    class AfterLoss(Api):
+        def segment(self, number: int) -> list[SavedJob]:
+            return [replace(job, cursor=7) for job in super().segment(number)]
+
+    restore_fleet(take_backup(AfterLoss(), tmp_path / "backup"), SMALL, tmp_path / "data", (), LaterEvents())
+    disk = SqliteDisk(tmp_path / "data/disks/nodes" / small().sites[0])
+    cursors = [summary.last_revision for summary in summaries_in(disk.labels).values()]
+    assert cursors == sorted(cursors)
 
 
 def test_a_restore_with_bad_input_says_what_is_wrong_and_writes_nothing(tmp_path: Path) -> None:

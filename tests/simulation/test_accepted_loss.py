@@ -1,12 +1,14 @@
 """What nodes still hold after the records or the archive were lost, and how ground control goes on beside it."""
 
 import json
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
 from overfly.ground.network.messages import StationReport
 from overfly.ground.records.archive import Summary
+from overfly.ground.records.archiver import Archiver
 from overfly.ground.records.loss import Remains, records_after_loss, remains_in
 from overfly.ground.records.schema import HEAD, JOB, LEADER, Era, Head, encode, head_of
 from overfly.model.listing import Query
@@ -56,6 +58,13 @@ def test_a_new_job_under_a_forgotten_key_gets_nothing_of_the_forgotten_job(tmp_p
     assert min(delivered["attempts"].values()) > max(
         event["attempt"] for event in stage.all("captured") if event["t"] < admitted_s
     )
+
+
+def test_each_event_that_a_restore_reads_names_the_job_s_owner(tmp_path: Path) -> None:
+    """The log of the site that admitted the job may be lost."""
+    stage = Stage(tmp_path, chain())
+    delivered = stage.until("delivered")
+    assert delivered["owner"] == stage.all("booked")[0]["owner"] == stage.all("admitted")[0]["owner"]
 
 
 async def ignore(*_: object) -> None:
@@ -187,6 +196,28 @@ def test_a_list_has_no_job_of_a_segment_that_was_given_up(tmp_path: Path) -> Non
     stage.run(600)
     for site in sites:
         assert at_desk(stage, site, "list_jobs", Query()).jobs == (stage.ask(site, "status", "a").record,)
+
+
+def test_a_job_that_is_archived_after_later_ones_hides_none_from_a_watcher(tmp_path: Path) -> None:
+    """So it is when old records have a job whose segment was given up, and a later segment is left."""
+    stage, old_jobs = Stage(tmp_path, chain(), chain("b"), shape="dense", gap_s=600), Archiver._old_jobs
+
+    async def all_but_the_first(archiver: Archiver, after_s: float) -> list[Entry]:
+        return [entry for entry in await old_jobs(archiver, after_s) if entry.key != JOB + first]
+
+    def watched(cursor: int) -> Iterator[str]:
+        while (page := at_desk(stage, stage.leader(), "changes", cursor)).changes:
+            yield from (change.job.key for change in page.changes)
+            cursor = page.cursor
+
+    first = stage.until("delivered")["job"]
+    cursor = at_desk(stage, stage.leader(), "changes", None).cursor
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(Archiver, "_old_jobs", all_but_the_first)
+        stage.until("archived")
+    until_archived(stage, 2)
+    assert sorted(watched(0)) == ["a", "b"]
+    assert set(watched(cursor)) >= {"a", "b"} - {first}
 
 
 def test_a_product_that_a_salvage_brings_back_after_an_accepted_loss_gets_a_record(tmp_path: Path) -> None:

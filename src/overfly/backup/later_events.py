@@ -26,25 +26,30 @@ class JobEvent(Struct, frozen=True):
 
 class LaterEvents(Struct):
     admitted: dict[str, JobEvent] = {}
-    """By job key, the job's `admitted` event or, if the logs lack that, its `booked` or `delivered` event."""
-    delivered: dict[str, str] = {}
-    """The checksum of each delivered job's product."""
+    """By key, its latest job's `admitted` event or, if the logs lack that, its `booked` or `delivered` event."""
+    delivered: dict[str, JobEvent] = {}
+    """By key, the `delivered` event of its latest job."""
     last_s: float = -math.inf
 
 
 def read_later_events(folders: Sequence[Path]) -> LaterEvents:
-    """Return the admissions and deliveries in the event logs under `folders`. Damaged lines are skipped."""
-    found = LaterEvents()
+    """Return the admissions and deliveries in the event logs under `folders`. Damaged lines are skipped.
+
+    After an accepted loss or a restore a key may have had several jobs, of which only the latest counts.
+    """
+    found, events = LaterEvents(), list[JobEvent]()
     for folder in folders:
         logs = [path for path in sorted(folder.rglob("*.jsonl*")) if path.parent.name == "events"]
         if not logs:
             raise InputError(f"--events: {folder} has no event logs; name the lost fleet's --data folder")
-        for event in (event for log in logs for event in _job_events(log)):
-            found.last_s = max(found.last_s, event.t)
-            if event.event == "admitted" or event.job not in found.admitted:
-                found.admitted[event.job] = event
-            if event.event == "delivered":
-                found.delivered[event.job] = event.sha256
+        events += (event for log in logs for event in _job_events(log))
+    for event in sorted(events, key=lambda event: event.t):
+        found.last_s, delivered = event.t, found.delivered.pop(event.job, None)
+        follows_another_job = delivered is not None and delivered.sha256 != event.sha256
+        if event.event == "admitted" or event.job not in found.admitted or follows_another_job:
+            found.admitted[event.job] = event
+        if event.event == "delivered":
+            found.delivered[event.job] = event
     return found
 
 

@@ -218,7 +218,8 @@ def _history_from_log(event: JobEvent) -> JobHistory:
 
 
 def _fail(history: JobHistory, now_s: float, later: LaterEvents) -> JobHistory:
-    sha256 = later.delivered.get(history.record.key)
+    delivered = later.delivered.get(history.record.key)
+    sha256 = delivered.sha256 if delivered and delivered.t >= history.record.submitted_s else None
     since = f"It was delivered later, with SHA-256 {sha256}" if sha256 else "It may have been delivered later"
     reason = (
         f"the fleet was restored from a backup that was taken before this job ended. {since}, and a product that "
@@ -244,8 +245,11 @@ class _Sites:
             return
         for job in jobs:
             self._put_product(job.history.record)
-        self.segments, self.last_cursor = self.segments + 1, jobs[-1].cursor
-        filed = tuple(ArchivedJob(job.cursor, job.history.record, pack(job.history)) for job in jobs)
+        filed = tuple(
+            ArchivedJob(max(job.cursor, self.last_cursor), job.history.record, pack(job.history))
+            for job in jobs
+        )
+        self.segments, self.last_cursor = self.segments + 1, filed[-1].revision
         for disk in self._disks.values():
             append_segment(disk, Segment(self.segments, filed))
 

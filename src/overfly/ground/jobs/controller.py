@@ -448,6 +448,7 @@ class JobController:
         nodes = sorted(plan.nodes())
         fields: dict[str, object] = {
             "nodes": nodes,
+            "owner": self.record.owner,
             "revision": plan.revision,
             "expected_s": plan.delivery_s,
             "likely_by_s": self.record.likely_by_s,

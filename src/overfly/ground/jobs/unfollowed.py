@@ -39,6 +39,7 @@ def end_fields(record: JobRecord) -> dict[str, object]:
         "attempts": delivery.attempts,
         "sha256": delivery.sha256,
         "priority": record.priority,
+        "owner": record.owner,
         "wait_s": wait_s,
     }
 

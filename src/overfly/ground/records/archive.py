@@ -46,7 +46,11 @@ class ArchivedJob(Struct, frozen=True, array_like=True):
     """One job in a segment."""
 
     revision: int
-    """The position, in the stream of changes, of the write that ended the job."""
+    """The position, in the stream of changes, of the write that ended the job.
+
+    It is never before that of an earlier segment's job. So it is later for a job that is archived again, from old
+    records, after its segment was lost.
+    """
     record: JobRecord
     history: bytes
 
@@ -193,6 +197,10 @@ class Archive:
             return self._verified(self.read(number), number)
         except Unreadable:
             return None
+
+    def last_cursor(self, count: int) -> int:
+        """Return the cursor of the last job in the first `count` segments."""
+        return self._summary(count).last_revision if count else 0
 
     def keys(self, number: int) -> tuple[str, ...]:
         return self._summary(number).keys

@@ -111,16 +111,16 @@ class Archiver:
 
         Return the new head, and how many moved.
         """
+        await self._archive.follow(head_of(head))
         keys = [entry.key.removeprefix(JOB) for entry in entries]
         found = await self._host.records.get_many([kind + key for key in keys for kind in (HISTORY, LIVE)])
         jobs: list[ArchivedJob] = []
-        size = 0
+        size, last_cursor = 0, self._archive.last_cursor(head_of(head).count)
         for entry, history, live in zip(entries, found[::2], found[1::2], strict=True):
             if history is None or live is not None or size > SEGMENT_BYTES:
                 break
-            jobs.append(
-                ArchivedJob(head_of(head).cursor(entry.revision), decode_record(entry.value), history.value)
-            )
+            cursor = max(head_of(head).cursor(entry.revision), last_cursor)
+            jobs.append(ArchivedJob(cursor, decode_record(entry.value), history.value))
             size += len(entry.value) + len(history.value)
         if not jobs:
             raise Unavailable("the oldest job still has a plan, or another site has sealed it")

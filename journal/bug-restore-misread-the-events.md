@@ -1,0 +1,13 @@
+# `restore --events` lost owners, and mixed up the jobs of one key
+
+**How it showed.** If the log of the admitting site was gone, a restored job had no owner, so its analyst got 403. A key that was used again after an accepted loss could get the earlier job's owner, and its checksum in the reason.
+
+**Found by.** A tester of the operator's tools, reading the code.
+
+**Cause.** Only `admitted` named the owner, and events counted in the order of their files.
+
+**Fix.** `booked` and `delivered` have `owner` too. Events count in order of time, and a delivery only for the job that was admitted before it.
+
+**Test.** `test_a_restore_tells_of_a_key_s_latest_job_alone` and `test_each_event_that_a_restore_reads_names_the_job_s_owner`.
+
+**Cost.** One more field in two events. Logs from before it still give an owner only in `admitted`.

@@ -17,7 +17,10 @@ from overfly.ground.records.loss import found_again
 from overfly.model.future import Future
 from overfly.model.history import JobHistory, PlacedStep
 from overfly.model.job import Answer, Delivery, Job, Step
+from overfly.model.job_format import job_to_json
 from overfly.model.principal import FIRST_OPERATOR, Principal, Quota
+from overfly.orders.areas import tiles_of
+from overfly.orders.recipes import Terms, job_over
 from overfly.simulation import planners
 from tests.simulation.stage import STEP_S, Stage, chain
 
@@ -93,6 +96,21 @@ def test_a_key_with_other_dates_is_another_order(site: Site) -> None:
         ]
 
     assert uvloop.run(codes()) == [201, 201, 409, 409, 409]
+
+
+def test_an_order_of_the_first_release_is_known_when_it_comes_again(site: Site) -> None:
+    """That release took whole tiles, by night too, and kept no dates."""
+    area = {"type": "Polygon", "coordinates": [[[23.6, 37.9], [23.7, 37.9], [23.6, 38.0], [23.6, 37.9]]]}
+    terms = Terms(key="k", start="now", deadline_s=72 * 3600 - site.now(), min_sun_elevation_deg=None)
+    job = job_over([tile._replace(outline=()) for tile in tiles_of(area)], "mosaic", terms)
+    assert site.submit(job_to_json(job), site.holder).result().code == 201
+    by_day = {"op": ">=", "args": [{"property": "view:sun_elevation"}, 10]}
+
+    async def codes() -> list[int]:
+        others = ({"geometry": area}, {"geometry": area, "filter": by_day}, {})
+        return [await site.order("k", 0, 72, **more) for more in others]
+
+    assert uvloop.run(codes()) == [201, 409, 409]
 
 
 def test_a_repeat_that_came_before_its_order_was_in_the_records_is_not_refused(site: Site) -> None:

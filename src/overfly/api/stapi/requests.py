@@ -82,6 +82,11 @@ def _limits_in(cql2: object) -> dict[str, Any]:
             return {} if cql2 in (None, {}) else dict([_limit_in(cql2)])
 
 
+def limits_light(request: Request) -> bool:
+    """Return whether the request's own filter says how high the Sun must be."""
+    return "min_sun_elevation_deg" in _limits_in(request.scope[FILTER])
+
+
 def _limit_in(cql2: object) -> tuple[str, float]:
     match cql2:
         case {"args": [{"property": str(name)}, float(value) | int(value)]} if name in _LIMITS:

@@ -261,3 +261,9 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [change between unlike scenes](bug-change-between-unlike-scenes.md) | green was compared with near infrared |
 | [the clients guessed](bug-clients-guessed.md) | what `--since` meant and when now was; and a new key went untold |
 | [a repeat of the last outage](bug-repeat-of-the-last-outage.md) | it counted against the limit twice |
+| [one wrong read deleted a piece](bug-one-wrong-read-deleted-a-piece.md) | it is read three more times first |
+| [a clock ahead expired pieces](bug-a-clock-ahead-expired-pieces.md) | a satellite counts only the time that it has seen pass |
+| [archive cursors out of order](bug-archive-cursors-out-of-order.md) | after an accepted loss, a watcher missed jobs |
+| [restore misread the events](bug-restore-misread-the-events.md) | an analyst got 403, or another job's checksum |
+| [an old order was not known again](bug-old-order-not-known-again.md) | the same STAPI order now makes other steps |
+| [edited cluster files](bug-edited-cluster-files.md) | two sites on a host, another clock, and a token that outlived a renewal |

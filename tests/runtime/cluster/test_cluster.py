@@ -163,6 +163,43 @@ def test_the_sites_and_the_epoch_cannot_be_changed_in_the_bundle_s_own_file_eith
         credentials.update(bundle.folder, None)
 
 
+@pytest.mark.parametrize("change", [("speed = 30", "speed = 60"), ("starts = 1970", "starts = 1971")])
+def test_an_update_does_not_make_mission_time_jump(bundle: HostBundle, change: tuple[str, str]) -> None:
+    (bundle.folder / "cluster.toml").write_text(cluster_text(bundle.cluster).replace(*change))
+    with pytest.raises(InputError, match="would make mission time jump"):
+        credentials.update(bundle.folder, None)
+
+
+def test_an_update_puts_no_two_control_sites_on_one_host(bundle: HostBundle) -> None:
+    first, second, *others = bundle.cluster.hosts
+    hosts = (replace(first, nodes=first.nodes + second.nodes), *others)
+    (bundle.folder / "cluster.toml").write_text(cluster_text(replace(bundle.cluster, hosts=hosts)))
+    with pytest.raises(InputError, match="would fail together on g0"):
+        credentials.update(bundle.folder, None)
+
+
+def test_a_ground_host_whose_stations_are_retired_gets_the_new_ones_and_no_satellite(tmp_path: Path) -> None:
+    hosts = place(FLEET, ORBIT, [*GROUND, Host("plain", "plain.example.net")])
+    credentials.create(tmp_path / "bundles", SMALL, Cluster(30, FLEET.epoch, hosts))
+    changed = SMALL.read_text().replace("satellites = 20, planes = 4", "satellites = 24, planes = 4")
+    for station in hosts[5].nodes:
+        changed = changed.replace(f'"{station}"', f'"new-{station}"')
+    (tmp_path / "changed.toml").write_text(changed)
+    plain = credentials.update(tmp_path / "bundles", tmp_path / "changed.toml").cluster.hosts[5]
+    assert hosts[5].nodes and plain.nodes == tuple(f"new-{station}" for station in hosts[5].nodes)
+
+
+def test_the_first_token_is_replaced_through_its_file_but_not_by_a_weak_one(bundle: HostBundle) -> None:
+    old = bundle.token.encode()
+    (bundle.folder / "token").write_text("\n")
+    with pytest.raises(InputError, match="is not a token"):
+        credentials.update(bundle.folder, None)
+    (bundle.folder / "token").write_text(new := "7f" * 24)
+    credentials.update(bundle.folder, None)
+    assert HostBundle.open(bundle.folder / "hosts/g0").token == new
+    assert not any(old in path.read_bytes() for path in bundle.folder.rglob("*") if path.is_file())
+
+
 def test_no_site_is_new_in_bundles_that_were_issued_again(bundle: HostBundle) -> None:
     """The operator's bundle cannot know whether they have run, and the hosts' own copies are about to be replaced."""
     for host in credentials.update(bundle.folder, None).cluster.hosts:

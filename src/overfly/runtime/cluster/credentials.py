@@ -15,6 +15,7 @@ So all hosts that can talk to each other agree on both.
 """
 
 import filecmp
+import re
 import shutil
 import tempfile
 from contextlib import suppress
@@ -111,9 +112,15 @@ class HostBundle(Struct, frozen=True):
     def token(self) -> str:
         """The operator's token that was made with the cluster. It permits every API call."""
         try:
-            return (self.folder / _TOKEN).read_text().strip()
+            token = (self.folder / _TOKEN).read_text(errors="replace").strip()
         except OSError as error:
             raise InputError(f"{self.folder / _TOKEN}: {error.strerror}; use the operator's bundle") from None
+        if not re.fullmatch(r"[!-~]{32,}", token):
+            raise InputError(
+                f"{self.folder / _TOKEN}: is not a token of 32 or more characters; copy it from another bundle, or "
+                "make a new one for all hosts, as with `openssl rand -hex 24`"
+            )
+        return token
 
     @property
     def host(self) -> Host:
@@ -135,14 +142,21 @@ def update(folder: Path, fleet_path: Path | None) -> HostBundle:
     """Reissue all host bundles in `folder` from its cluster file, and from the new fleet file, if one is given."""
     fleet_path = fleet_path or folder / FLEET
     cluster, old, fleet = read_cluster(folder / CLUSTER), load_fleet(folder / FLEET), load_fleet(fleet_path)
-    epoch, sites = HostBundle(folder, cluster, old).founded_with()
+    bundle = HostBundle(folder, cluster, old)
+    epoch, sites = bundle.founded_with()
     if set(fleet.sites) != set(sites) or fleet.epoch != epoch:
         raise InputError(
             f"{fleet_path}: the epoch and the control sites cannot change; "
             f"keep {epoch.isoformat()} and {', '.join(sites)}"
         )
-    cluster = replace(cluster, hosts=place_again(fleet, cluster.hosts))
-    return _issue(folder, fleet_path, cluster, HostBundle(folder, cluster, old).token, may_have_run=True)
+    clock, world = _clock(cluster), bundle.issued_for() or {}
+    if changed := difference({key: world.get(key, value) for key, value in clock.items()}, clock):
+        raise InputError(
+            f"{folder / CLUSTER}: {changed}, which would make mission time jump; give it its earlier value, "
+            "or make a new cluster with `overfly cluster init`"
+        )
+    cluster = replace(cluster, hosts=place_again(fleet, cluster.hosts, old))
+    return _issue(folder, fleet_path, cluster, bundle.token, may_have_run=True)
 
 
 def renew_for_restore(folder: Path) -> HostBundle:
@@ -152,8 +166,11 @@ def renew_for_restore(folder: Path) -> HostBundle:
 
 
 def _world(fleet: Fleet, cluster: Cluster) -> WorldDescription:
-    clock = {"speed": f"{cluster.speed:.12g}", "starts": cluster.starts.astimezone(UTC).isoformat()}
-    return describe_world(fleet) | clock
+    return describe_world(fleet) | _clock(cluster)
+
+
+def _clock(cluster: Cluster) -> WorldDescription:
+    return {"speed": f"{cluster.speed:.12g}", "starts": cluster.starts.astimezone(UTC).isoformat()}
 
 
 def _issued_files(bundle: Path, operators: Path) -> list[Path]:

@@ -1,6 +1,6 @@
 """The cluster file, which says which nodes run on which host, and when mission time starts.
 
-- Every node of the fleet is on exactly one host.
+- Every node of the fleet is on exactly one host, and no two control sites are on the same one.
 - A host's nodes get consecutive ports in the order listed, starting at `first_port`.
 - Mission time follows from the wall clock alone, so hosts agree on it without exchanging messages.
 """
@@ -98,7 +98,7 @@ def cluster_text(cluster: Cluster) -> str:
 
 
 def check_cluster(cluster: Cluster, fleet: Fleet, place: object) -> None:
-    """Raise `InputError` unless host names and ports are valid and every node is on exactly one host."""
+    """Raise `InputError` unless host names and ports are valid and every node is on one host that suits it."""
     for name, count in Counter(host.name for host in cluster.hosts).items():
         if count > 1 or not _NAME.fullmatch(name):
             raise InputError(f"{place}: host {name!r} needs a name of its own, of letters, digits and . _ -")
@@ -108,6 +108,11 @@ def check_cluster(cluster: Cluster, fleet: Fleet, place: object) -> None:
     for node in fleet.names:
         if placed[node] != 1:
             raise InputError(f"{place}: {node} is on {placed[node]} hosts; list it under exactly one")
+    for host in cluster.hosts:
+        if len(sites := [node for node in host.nodes if node in fleet.sites]) > 1:
+            raise InputError(
+                f"{place}: the control sites {', '.join(sites)} would fail together on {host.name}; give each a host"
+            )
     taken: dict[tuple[str, int], str] = {}
     layout = cluster.layout(fleet)
     for node, ports in layout.ports.items():

@@ -40,13 +40,14 @@ def place(fleet: Fleet, hosts: Sequence[Host], ground: Sequence[Host] = ()) -> t
     return tuple(replace(host, nodes=tuple(nodes[host.name])) for host in (*ground, *hosts))
 
 
-def place_again(fleet: Fleet, hosts: Sequence[Host]) -> tuple[Host, ...]:
-    """Return `hosts` with a changed fleet's new nodes assigned. Hosts that have only stations get no satellites."""
-    ground = [host for host in hosts if _is_ground(fleet, host)]
+def place_again(fleet: Fleet, hosts: Sequence[Host], old: Fleet) -> tuple[Host, ...]:
+    """Return `hosts` with the nodes that `old` lacks assigned. Hosts that had only stations get no satellites."""
+    ground = [host for host in hosts if _is_ground(host, old, fleet)]
     others = [host for host in hosts if host not in ground]
     return place(fleet, others, ground) if others else place(fleet, hosts)
 
 
-def _is_ground(fleet: Fleet, host: Host) -> bool:
-    staying = [node for node in host.nodes if node in fleet.index]
-    return bool(staying) and all(map(fleet.is_station, staying))
+def _is_ground(host: Host, *fleets: Fleet) -> bool:
+    return {fleet.is_station(node) for fleet in fleets for node in host.nodes if node in fleet.index} == {
+        True
+    }

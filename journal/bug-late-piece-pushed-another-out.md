@@ -46,7 +46,6 @@ With the fix none had.
 **Cost.** One more field in a data bundle's source route. In those runs there were 165 repairs in place of 160, the mean wait stayed at 29.7 minutes, and four
 jobs were late either way.
 
-**The same chain could begin with jitter,** as a tester of this fix showed with the test as it first was. A piece that is 7 s late for no cause leaves 27 s of a contact for 30 s of pieces, so one
-must lose it, and no host need have lagged enough to log that. A piece that gives way while over 2 s late for no cause now has its job named by an `overrun`:
-`test_a_job_that_loses_its_contact_to_mere_jitter_is_named_by_an_overrun`.
-It may still be another job's piece than the one that was late first. Only taking the grace for jitter away would end that, so that test is kept, and expected to fail.
+**Still open: the same chain can begin with jitter.** A piece that is 7 s late for no cause leaves 27 s of a contact for 30 s of pieces, so one must lose it, and no host need have lagged
+enough to log that. `test_a_data_bundle_that_is_late_by_jitter_costs_no_contact_to_jobs_whose_pieces_come_one_by_one` is expected to fail.
+Logging an `overrun` for such a piece was tried, and taken out. It also fired twice in the swarm, which has no jitter, so it blamed a host falsely and could have hidden other bugs.

@@ -224,20 +224,6 @@ def test_a_data_bundle_that_is_late_by_jitter_costs_no_contact_to_jobs_whose_pie
     assert {bundle.sequence for bundle in link.unsent()} <= {1}
 
 
-@pytest.mark.parametrize("is_held_up", [False, True])
-def test_a_job_that_loses_its_contact_to_mere_jitter_is_named_by_an_overrun(is_held_up: bool) -> None:
-    logged: list[dict[str, object]] = []
-    link = Pacer(FLEET, A, Contact(B, 0, 134, 80), 1.0, lambda _, **fields: logged.append(fields))
-    first, second = data_bundle(1, slot=(100, 110)), of_another_job(data_bundle(2, slot=(110, 120)))
-    link.offer_data_bundle(held_up(first) if is_held_up else first, 107)
-    link.offer_data_bundle(second, 108)
-    drain(link, 119)
-    link.offer_data_bundle(of_another_job(data_bundle(3, slot=(120, 130)), "third"), 119)
-    drain(link)
-    named = [(failure["kind"], failure["jobs"]) for failure in logged]
-    assert named == ([] if is_held_up else [("overrun", [second.piece.output.job])])
-
-
 @pytest.mark.parametrize(("offered_s", "is_held_up"), [(99, False), (103, True)])
 def test_a_piece_is_held_up_until_it_is_back_in_its_slots(offered_s: float, is_held_up: bool) -> None:
     link = pacer()

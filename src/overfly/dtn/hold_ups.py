@@ -5,7 +5,6 @@
 | `slow_step` | an output, and its step's `start` | the step has had its booked time, or runs into a later slot |
 | `large_output` | an output | it leaves a job without room in a store, or without its slot in a contact |
 | `slow_contact` | the contact's `peer` and `start` | a piece or a command misses its slot in a contact below its rate |
-| `overrun` | `lag_s` | a piece that only its hosts have made late gives way to another job's |
 
 Each is `about` only the node that logs it. Naming a peer would say that it has reason to doubt that peer's copies.
 """
@@ -15,7 +14,6 @@ from collections.abc import Callable, Iterable
 from overfly.dtn.signatures import command_in
 from overfly.model.bundles import ControlBundle, DataBundle
 from overfly.model.contact import Contact
-from overfly.model.messages import SKEW_S
 from overfly.model.plan import Output
 
 Log = Callable[..., None]
@@ -70,15 +68,6 @@ class ContactWatch:
             self._log(
                 "failure", kind="slow_contact", about=[self._node], jobs=[command.job], **named, **order
             )
-
-    def lost_to_jitter(self, bundle: DataBundle, late_s: float) -> None:
-        """Note that `bundle` loses its slot for being `late_s` behind it, for no cause but hosts that lag.
-
-        That may be too little for any host to log by itself.
-        """
-        if late_s > SKEW_S:
-            jobs = [bundle.piece.output.job]
-            self._log("failure", kind="overrun", about=[self._node], jobs=jobs, lag_s=round(late_s, 1))
 
     def _missed_slot(self, bundle: DataBundle) -> None:
         piece, contact = bundle.piece, self._contact

@@ -234,7 +234,6 @@ class Pacer:
         slot_s, sequence, _, late = queued
         if slot_s == math.inf or ends_s <= late.source_route.route[0].end_s or self._watch.is_behind:
             return queued
-        late_s = ends_s - late.source_route.route[0].end_s
         for start_s, *_, other in sorted(entry for entry in self._waiting if slot_s <= entry[0] < math.inf):
             if ends_s <= start_s:
                 break
@@ -245,8 +244,6 @@ class Pacer:
             is_made_late = ends_s > other.source_route.route[0].end_s and not self._is_held_up(other)
             is_harmed = is_pushed_out or (is_made_late and self._is_held_up(late))
             if is_harmed and other.piece.output.job != late.piece.output.job:
-                if not self._is_held_up(late):
-                    self._watch.lost_to_jitter(late, late_s)
                 self._withdrawn.add(sequence)
                 return math.inf, *queued[1:]
         return queued

@@ -1,6 +1,6 @@
 """How much work a report costs the leader. Stations repeat theirs by the wall clock, so a slower clock is no relief."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from unittest.mock import patch
 
 import pytest
@@ -70,6 +70,27 @@ def test_nor_are_those_once_it_is_not_needed_or_its_holders_have_sent_spares_una
     assert calls(Losses, "_has_begun", lambda: ground.losses.notices(PLAN, lambda _: {CAPTURE})) == 0
     ground.at(240 + BELIEVE_S)
     assert calls(Losses, "_has_begun", ground.tells) == 0
+
+
+def test_a_repaired_plan_is_indexed_once_for_all_its_estimates() -> None:
+    class Counted(tuple[Output, ...]):
+        reads = 0
+
+        def __iter__(self) -> Iterator[Output]:
+            self.reads += 1
+            return super().__iter__()
+
+    def reads_per_estimate(*, is_repaired: bool) -> int:
+        ground, inputs = Owner(CAMERA), Counted((CAPTURE,))
+        plan = replace(
+            PLAN, tasks=(PLAN.tasks[0], replace(PLAN.tasks[1], inputs=inputs)), is_repaired=is_repaired
+        )
+        for _ in range(2):
+            inputs.reads = 0
+            JobEstimate(ground.state, plan, ground.telemetry)
+        return inputs.reads
+
+    assert reads_per_estimate(is_repaired=True) == reads_per_estimate(is_repaired=False)
 
 
 def test_reports_are_held_against_one_index_of_the_plan_until_that_is_replaced() -> None:

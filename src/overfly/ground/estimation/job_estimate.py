@@ -14,7 +14,6 @@ So a *patient* estimate takes such work to be on time, unless a station fails or
 
 import math
 from collections.abc import Collection, Iterator
-from functools import cached_property
 
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.telemetry import JobTelemetry, SatelliteReport
@@ -415,19 +414,7 @@ class JobEstimate:
         """
         if not self._plan.is_repaired:
             return transfer.needed_s
-        uses_s = (
-            self._uses_s.get((transfer.output, i, transfer.destination), math.inf) for i in transfer.pieces
-        )
-        return min(transfer.needed_s, *uses_s)
-
-    @cached_property
-    def _uses_s(self) -> dict[tuple[Output, int, str], float]:
-        """When each piece is first read or sent on, by its output, its number and the node."""
-        uses = [(t.route[0].start_s, t.output, i, t.source) for t in self._plan.transfers for i in t.pieces]
-        for task in self._plan.tasks:
-            uses += ((task.start_s, o, i, task.node) for o in task.inputs for i in range(self._counts[o]))
-        uses.sort(key=lambda use: -use[0])
-        return {(output, i, node): time_s for time_s, output, i, node in uses}
+        return min(transfer.needed_s, self._plan.first_use_s(transfer))
 
     def _awaited_pieces(self, transfer: Transfer, pieces: list[int]) -> Collection[int]:
         """Return those of a transfer's `pieces` that are within patience, and lack only their way over a line.

@@ -10,6 +10,7 @@ from msgspec import Struct
 
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError
+from overfly.runs.events import SET_ASIDE
 
 _GZIP_MAGIC = b"\x1f\x8b"
 _GZIP_STREAM = 16 + zlib.MAX_WBITS
@@ -39,11 +40,14 @@ def read_later_events(folders: Sequence[Path]) -> LaterEvents:
     """
     found, events = LaterEvents(), list[JobEvent]()
     for folder in folders:
-        logs = [path for path in sorted(folder.rglob("*.jsonl*")) if path.parent.name == "events"]
+        logs = [
+            path for path in sorted(folder.rglob("*.jsonl*")) if path.parent.name in ("events", SET_ASIDE)
+        ]
         if not logs:
             raise InputError(f"--events: {folder} has no event logs; name the lost fleet's --data folder")
         events += (event for log in logs for event in _job_events(log))
-    for event in sorted(events, key=lambda event: event.t):
+    # A log that was set aside shares lines with its copy.
+    for event in sorted(dict.fromkeys(events), key=lambda event: event.t):
         found.last_s, delivered = event.t, found.delivered.pop(event.job, None)
         follows_another_job = delivered is not None and delivered.sha256 != event.sha256
         if event.event == "admitted" or event.job not in found.admitted or follows_another_job:
@@ -54,7 +58,13 @@ def read_later_events(folders: Sequence[Path]) -> LaterEvents:
 
 
 def _job_events(log: Path) -> Iterator[JobEvent]:
-    data = log.read_bytes()
+    try:
+        data = log.read_bytes()
+    except OSError as error:  # It may pass, and to go on would free the keys of the jobs that it hides.
+        raise InputError(
+            f"{log}: cannot be read ({error.strerror}); try again, or move it out of the folder and leave a copy "
+            "that `dd conv=noerror,sync` has made of it"
+        ) from None
     try:
         text = zlib.decompressobj(_GZIP_STREAM).decompress(data) if data.startswith(_GZIP_MAGIC) else data
     except zlib.error as error:

@@ -12,6 +12,8 @@ from typing import Any
 import msgspec
 
 ROLL_BYTES = 1 << 21
+SET_ASIDE = "events-unreadable"
+"""The folder, beside `events`, of the logs that have given a read error. Each still belongs to its writer's log."""
 _BLOCK_BYTES = 1 << 22
 _BUFFER_BYTES = 1 << 16
 _SECTOR_BYTES = 4096
@@ -110,22 +112,24 @@ def mending_bad_sectors(path: Path) -> Iterator[None]:
     """If the block meets a read error in the log at `path`, replace that with a copy of the lines that can be read.
 
     The old file goes to a folder beside the log's, so that it keeps its bad sectors and what they may yet give back.
+    The error may have been one that passes, so whoever needs all of a log must read `SET_ASIDE` too.
     """
     try:
         yield
     except OSError as error:
         if error.errno != errno.EIO:
             raise
-        old = path.parent.with_name(f"{path.parent.name}-unreadable") / f"{path.name}@{time.time_ns()}"
+        old = path.parent.with_name(SET_ASIDE) / f"{path.name}@{time.time_ns()}"
         old.parent.mkdir(exist_ok=True)
         path.rename(old)
         with path.open("wb") as file:
-            file.writelines(_readable_lines(old))
+            file.writelines(readable_lines(old))
             file.flush()
             os.fsync(file.fileno())
 
 
-def _readable_lines(path: Path) -> Iterator[bytes]:
+def readable_lines(path: Path) -> Iterator[bytes]:
+    """Yield the whole lines that touch no sector which gives a read error."""
     rest = b""
     with path.open("rb") as file:
         for start in range(0, path.stat().st_size, _SECTOR_BYTES):

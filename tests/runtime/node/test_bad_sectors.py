@@ -10,11 +10,14 @@ from pathlib import Path
 
 import pytest
 
+from overfly.backup.later_events import read_later_events
 from overfly.dtn.store import Store, cut
+from overfly.model.errors import InputError
 from overfly.model.inventory import Damaged
 from overfly.model.plan import Output
 from overfly.model.ports import DAMAGE, PRODUCTS
 from overfly.runs.events import EventLog, read_events
+from overfly.runtime.cluster.merge import _join_events
 from overfly.runtime.durable import mend_from_spare, write_with_spare
 from overfly.runtime.host.rotation import rotate
 from overfly.runtime.layout import ARCHIVE
@@ -255,3 +258,28 @@ def test_a_bad_sector_in_an_old_event_log_does_not_stop_the_rotation(tmp_path: P
     rotate(tmp_path, keep_mb=1)
     assert [packed.name for packed in path.parent.iterdir()] == ["site.jsonl@1.gz"]
     assert len(list(tmp_path.glob(f"{ARCHIVE}/events-unreadable/*"))) == 1
+
+
+@pytest.mark.parametrize("which", [slice(1, 2), slice(None)], ids=["inner", "all"])
+@pytest.mark.parametrize("is_rolled", [False, True])
+def test_read_errors_that_pass_hide_no_event_from_a_restore_or_a_merge(
+    tmp_path: Path, bad: Sectors, which: slice, is_rolled: bool
+) -> None:
+    record, keys = tmp_path / "record", [f"job-{number}" for number in range(200)]
+    path = record / "events" / "site.jsonl"
+    with closing(EventLog(path)) as log:
+        for number, key in enumerate(keys):
+            log.write(number, "site", "admitted", {"job": key})
+    written = path.read_bytes()
+    bad.update(sectors_of(path)[which])
+    if is_rolled:
+        os.renames(path, record / ARCHIVE / "events" / "site.jsonl@1")
+        rotate(record, keep_mb=1)
+    with closing(EventLog(path)) as log:
+        log.write(200, "site", "started", {})
+    with pytest.raises(InputError, match=r"site\.jsonl@.*cannot be read.*try again"):
+        read_later_events([record])
+    bad.clear()
+    assert list(read_later_events([record]).admitted) == keys
+    _join_events([record], tmp_path)
+    assert (tmp_path / path.name).read_bytes() == written + path.read_bytes().splitlines(keepends=True)[-1]

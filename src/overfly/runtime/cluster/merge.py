@@ -23,7 +23,7 @@ from overfly.runs.record import EVENTS_FOLDER, FAULTS, HISTORY, VARIATION, WORKL
 from overfly.runs.summary import Summary
 from overfly.runtime.cluster.credentials import FLEET, HostBundle
 from overfly.runtime.cluster.host_faults import read_host_faults
-from overfly.runtime.host.rotation import files_of, read_meters, whole_lines
+from overfly.runtime.host.rotation import files_of, put_back, read_meters, whole_lines
 from overfly.workloads.faults import Fault, read_variation, write_faults
 
 
@@ -78,6 +78,7 @@ def _join_events(parts: Sequence[Path], folder: Path) -> None:
         for writer, path in files_of(part, EVENTS_FOLDER):
             with (folder / writer).open("ab") as file:
                 file.write(whole_lines(path))
+        put_back(part, folder)
 
 
 def _declare(record: Record, faults: Sequence[Fault]) -> None:

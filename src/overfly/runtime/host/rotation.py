@@ -11,7 +11,9 @@
 import asyncio
 import csv
 import gzip
+import heapq
 import os
+import re
 import shutil
 import time
 from collections import Counter
@@ -19,7 +21,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
-from overfly.runs.events import ROLL_BYTES, mending_bad_sectors
+from overfly.runs.events import ROLL_BYTES, SET_ASIDE, mending_bad_sectors, readable_lines
 from overfly.runtime.host.supervisor import Supervisor
 from overfly.runtime.layout import ARCHIVE
 from overfly.workloads.lines import read_plain
@@ -27,6 +29,7 @@ from overfly.workloads.lines import read_plain
 KEEP_MB = 2000.0
 _ROUND_WALL_S = 60.0
 _DRAFT = "draft"
+_TIME = re.compile(rb'{"t":(-?\d+\.?\d*)')
 
 
 async def rotate_for_ever(supervisor: Supervisor, keep_mb: float = KEEP_MB) -> None:
@@ -87,6 +90,23 @@ def files_of(record: Path, kind: str) -> Iterator[tuple[str, Path]]:
         yield path.name.rpartition("@")[0], path
     for path in sorted((record / kind).glob("*")):
         yield path.name, path
+
+
+def put_back(record: Path, folder: Path) -> None:
+    """Add to the joined logs in `folder` each line that they lack and that a log which `record` set aside has."""
+    for old in sorted([*record.glob(f"{SET_ASIDE}/*@*"), *record.glob(f"{ARCHIVE}/{SET_ASIDE}/*@*")]):
+        (log := folder / old.name.partition("@")[0]).touch()
+        lines = log.read_bytes().splitlines(keepends=True)
+        unmatched, missing = Counter(lines), []
+        for line in readable_lines(old):
+            unmatched[line] -= 1
+            if unmatched[line] < 0:
+                missing.append(line)
+        log.write_bytes(b"".join(heapq.merge(missing, lines, key=_time_of)))
+
+
+def _time_of(line: bytes) -> float:
+    return float(found[1]) if (found := _TIME.match(line)) else 0.0
 
 
 def whole_lines(path: Path) -> bytes:

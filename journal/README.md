@@ -269,3 +269,4 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [an old order was not known again](bug-old-order-not-known-again.md) | the same STAPI order now makes other steps |
 | [edited cluster files](bug-edited-cluster-files.md) | two sites on a host, another clock, and a token that outlived a renewal |
 | [passing errors emptied the event logs](bug-passing-errors-emptied-event-logs.md) | a restore did not read the logs that were set aside |
+| [a mask that was cut short was ignored](bug-mask-cut-short-was-ignored.md) | GDAL does without a mask that it cannot open |

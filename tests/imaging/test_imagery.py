@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -12,6 +13,7 @@ from rasterio.transform import Affine
 from rasterio.warp import transform
 
 from overfly.imaging.imager import Imager, check_ops
+from overfly.imaging.imagery import Scene
 from overfly.imaging.raster import Shot
 from overfly.model.errors import InputError, OverflyError
 from overfly.model.fleet import Fleet
@@ -292,3 +294,46 @@ def test_an_old_scene_without_infrared_does_no_harm_where_it_is_not_compared(tmp
     write_scene(tmp_path / "scenes" / "2025-06-01.tif", FOREST, FOREST)
     write_scene(tmp_path / "scenes" / "2026-06-01.tif", FELLED, FOREST)
     assert ndvi_change(fleet_of(tmp_path)) == pytest.approx([LOSS, 0], abs=0.02)
+
+
+@pytest.mark.parametrize("baseline_s", [None, -4000 * DAY_S])
+@pytest.mark.parametrize("bands", [(4, 3), (3, 4)])
+def test_two_captures_of_unlike_scenes_are_not_compared(tmp_path, bands, baseline_s):
+    for name, count in zip(("2026-06-01", "2027-01-05"), bands, strict=True):
+        write_scene(tmp_path / "scenes" / f"{name}.tif", FOREST[:count], FOREST[:count])
+    fleet = fleet_of(tmp_path)
+    captures = [picture(fleet, time_s, baseline_s, product=False) for time_s in (0, 2 * DAY_S)]
+    with pytest.raises(OverflyError, match="has no near infrared"):
+        Imager(fleet).compute("change", captures, 3000, product=True)
+
+
+def test_a_mosaic_of_a_scene_without_infrared_has_none_either(tmp_path):
+    write_scene(tmp_path / "own.tif", FOREST[:3], FOREST[:3])
+    mosaic = picture(fleet_of(tmp_path, "own.tif"))
+    write_scene(tmp_path / "scenes" / "2025-06-01.tif", FOREST, FOREST)
+    (tmp_path / "scenes" / "2026-06-01.tif").write_bytes(mosaic)
+    with pytest.raises(OverflyError, match=r"2026-06-01\.tif has no near infrared"):
+        ndvi_change(fleet_of(tmp_path))
+
+
+@pytest.mark.parametrize("is_inner", [True, False])
+@pytest.mark.parametrize(
+    "layout", [{}, {"bigtiff": "yes", "tiled": True, "blockxsize": 32, "blockysize": 32, "endianness": "big"}]
+)
+def test_a_mask_that_is_cut_short_is_never_ignored(tmp_path, is_inner, layout):
+    path = tmp_path / "masked.tif"
+    with (
+        rasterio.Env(GDAL_TIFF_INTERNAL_MASK=is_inner),
+        rasterio.open(write_scene(tmp_path / "own.tif", FOREST, FOREST)) as plain,
+        rasterio.open(path, "w", **dict(plain.profile) | layout, compress="deflate") as file,
+    ):
+        file.write(plain.read())
+        file.write_mask(np.tri(100, dtype=bool))
+    Scene(path).check_end()
+    cut = path if is_inner else tmp_path / "masked.tif.msk"
+    for size in reversed(range(0, cut.stat().st_size, 7)):
+        os.truncate(cut, size)
+        with suppress(InputError):
+            Scene(path).check_end()
+            with rasterio.open(path) as file:
+                assert (file.read_masks(1).astype(bool) == np.tri(100)).all()

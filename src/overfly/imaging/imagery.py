@@ -11,6 +11,7 @@ import hashlib
 import json
 import math
 import re
+import struct
 import warnings
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -41,6 +42,15 @@ _USUAL_SCALES = {"uint8": 1 / FULL_REFLECTANCE, "uint16": 1e-4, "int16": 1e-4, "
 """The reflectance of one count, in a file that gives no scale or offset."""
 _OVERFLIGHT_S = 3600
 """Scenes that are dated closer together than this are of one overflight, even on either side of midnight."""
+_CLOUD_GREEN = 128
+"""A pixel with this count of green may be cloud, which is as bright in the infrared."""
+_TIFF_LAYOUTS = {
+    b"II*\0": ("<H", "<I", 12),
+    b"MM\0*": (">H", ">I", 12),
+    b"II+\0": ("<Q", "<Q", 20),
+    b"MM\0+": (">Q", ">Q", 20),
+}
+"""By a file's first bytes: the formats of a directory's count and of its link to the next, and the size of an entry."""
 _GDAL_ERRORS = RasterioError, CPLE_BaseError
 _DATE = re.compile(
     r"(?<![0-9a-z])((?:19|20)\d\d)[-:]?(\d\d)[-:]?(\d\d)(?:[T ](\d\d):?(\d\d):?(\d\d))?(?![0-9a-z])"
@@ -59,7 +69,7 @@ class Scene:
             ):
                 self._check(file)
                 self._bands = _bands_of(file)
-                self.has_infrared = self._bands[3] != self._bands[1]
+                self.has_infrared = self._bands[3] != self._bands[1] and not _repeats_green(file)
                 self._alpha = _alpha_of(file, self._bands)
                 usual = _USUAL_SCALES[file.dtypes[0]], 0.0
                 given = [(file.scales[band - 1], file.offsets[band - 1]) for band in self._bands]
@@ -72,13 +82,11 @@ class Scene:
             raise InputError(f"{self.place} cannot be read ({error}). Name a GeoTIFF.") from error
 
     def check_end(self) -> None:
-        """Raise InputError if the last pixel cannot be read, as after an interrupted copy."""
-        try:
-            with rasterio.open(self.path) as file:
-                corner = (file.height - 1, file.height), (file.width - 1, file.width)
-                file.read(window=corner, masked=True)
-        except _GDAL_ERRORS as error:
-            raise InputError(f"{self.place} cannot be read to its end. Copy it again.") from error
+        """Raise InputError if the scene or its mask is cut short. GDAL would silently do without such a mask."""
+        _check_end(self.path, self.place)
+        for mask in (Path(f"{self.path}{suffix}") for suffix in (".msk", ".MSK")):
+            if mask.exists():
+                _check_end(mask, f"{self.place}: its mask {mask.name}")
 
     def overlaps(self, grid: Grid) -> bool:
         """Return whether the scene may have data within `grid`."""
@@ -200,7 +208,12 @@ class Imagery:
             midnight_s = date_s - (self._epoch_s + date_s) % 86_400
             before_s[layer.has_data & np.isnan(before_s)] = min(midnight_s, date_s - _OVERFLIGHT_S)
             if picture.all():
-                break
+                return picture
+        # Where there is nothing to look back to, two captures may still be compared, and they may show any scenes.
+        here = [scene for _, scene in self._latest_first if scene.overlaps(grid)]
+        if any(scene.has_infrared for scene in here):
+            for scene in (scene for scene in here if not scene.has_infrared):
+                self._check_comparable(scene, -math.inf, grid, (picture == 0) & scene.read(grid).has_data)
         return picture
 
     def _check_comparable(self, scene: Scene, date_s: float, grid: Grid, taken: NDArray[np.bool_]) -> None:
@@ -245,6 +258,45 @@ def affine_of(grid: Grid) -> Affine:
     return Affine(
         grid.lon_per_column, grid.lon_per_row, grid.lon, grid.lat_per_column, grid.lat_per_row, grid.lat
     )
+
+
+def _check_end(path: Path, place: str) -> None:
+    try:
+        with (
+            warnings.catch_warnings(action="ignore", category=NotGeoreferencedWarning),
+            rasterio.open(path) as file,
+        ):
+            corner = (file.height - 1, file.height), (file.width - 1, file.width)
+            file.read(window=corner, masked=True)
+        _read_directories(path)
+    except (*_GDAL_ERRORS, OSError, struct.error) as error:
+        raise InputError(f"{place} cannot be read to its end. Copy it again.") from error
+
+
+def _read_directories(path: Path) -> None:
+    """Raise `struct.error` if a TIFF's chain of directories leaves the file. An inner mask has one of its own."""
+    with path.open("rb") as file:
+        if (layout := _TIFF_LAYOUTS.get(file.read(4))) is None:
+            return
+
+        def number_at(offset: int, form: str) -> int:
+            file.seek(min(offset, path.stat().st_size))
+            return int(struct.unpack(form, file.read(struct.calcsize(form)))[0])
+
+        (count, link, entry_bytes), seen = layout, {0}
+        offset = number_at(struct.calcsize(link), link)
+        while offset not in seen:
+            seen.add(offset)
+            offset = number_at(offset + struct.calcsize(count) + number_at(offset, count) * entry_bytes, link)
+
+
+def _repeats_green(file: rasterio.DatasetReader) -> bool:
+    """Return whether the file is a mosaic of Overfly's in which green has stood in for infrared, over most ground."""
+    if file.descriptions[3:] != (NEAR_INFRARED,) or file.dtypes[0] != "uint8":
+        return False
+    green, infrared = file.read((2, 4), out_shape=(2, min(file.height, 256), min(file.width, 256)))
+    is_ground = (green > 0) & (green < _CLOUD_GREEN)
+    return bool(2 * (is_ground & (green == infrared)).sum() > is_ground.sum())
 
 
 def _mask_as_nodata(file: rasterio.DatasetReader, nodata: float) -> str:

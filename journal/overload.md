@@ -218,3 +218,5 @@ Ten minutes of it then took six to simulate. We did not trace why, and real plan
 
 A lighter slice, `overload halved --turn-hour 1 --hours 2`, was played to its end at `c43132e`, and the check held. Of its 1,500 jobs, 998 were admitted and all of those
 delivered, 43 of them late. In the hour after the loss 499 of 708 were refused, most for the crosslinks. 567 jobs had 2,571 new plans between them, and none had more than 15.
+So did the check of `overload halved --jobs 27000 --turn-hour 1 --hours 1`, at the same commit. All 1,100 jobs that were admitted were delivered, 270 of them late, after 3,776 new plans.
+No job failed in either, so the 14 failures above have still not been traced.

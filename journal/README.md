@@ -254,6 +254,7 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [a test of Ctrl-C in a background shell](bug-ctrl-c-test-in-a-background-shell.md) | the study inherited an ignored SIGINT |
 | [a repair forgot a failed plug-in](bug-a-repair-forgot-a-failed-plug-in.md) | word of the failure came while its attempt was being replaced |
 | [every report redid the job](bug-every-report-redid-the-job.md) | three fixes went over the whole plan for each report, and a leader that was behind got more reports |
+| [doubts bred requests](bug-doubts-bred-requests.md) | each doubted answer had all the stations of its job asked again |
 | [a confirmation of another request](bug-confirmation-of-another-request.md) | any request with the question carried its try out, and got that try's answer |
 | [unconfirmed tries kept their turns](bug-unconfirmed-tries-kept-their-turns.md) | an analyst's client choked behind a load balancer |
 | [too many signs of life](bug-too-many-signs-of-life.md) | Node's `fetch` hung up on the `100 Continue` of a fifth question |

@@ -12,4 +12,6 @@ only after half a second of wall time.
 At first each such request also booked the job another turn to ask, so that after a change of leader a backlog's turns ran far into the
 future. `test_a_backlog_of_products_is_forwarded_and_confirmed_a_few_jobs_at_a_time` showed it.
 
-**Cost.** One more message to each of the job's stations.
+It also fed itself, and is now bounded: see [its own page](bug-doubts-bred-requests.md).
+
+**Cost.** One more message to each site that has the product.

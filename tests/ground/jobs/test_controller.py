@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from overfly.ground.jobs.actions import SendToStation
 from overfly.ground.jobs.controller import State, UnexpectedEvent
 from overfly.ground.jobs.credence import Credence
 from overfly.ground.jobs.events import CancelRequested, NodeChanged, Started, TimerFired
@@ -144,6 +145,25 @@ def test_a_site_whose_confirmation_is_in_doubt_is_asked_again_at_once_and_only_o
     assert "resend to station" in job.on(job.received(SITE, DELIVERY))
     assert "resend to station" not in job.on(job.received(SITE, DELIVERY))
     assert job.on(job.received(STATION, DELIVERY)) == ["save delivered"]
+
+
+def test_a_run_of_blames_has_only_the_confirming_sites_asked_and_only_a_few_times() -> None:
+    job, asked = Transcript().start(), list[SendToStation]()
+    # Each answer is in doubt by the time that it is read, and the job's turn has yet to come.
+    for tick in range(30):
+        job.at(1020 + tick / 10)
+        report = [job.received(LEADER), job.received(STATION, DELIVERY), job.received(SITE, DELIVERY)][
+            tick % 3
+        ]
+        job.at(1020.05 + tick / 10)
+        job.state.blame([LEADER, STATION, SITE])
+        job.on(report)
+        asked += (action for action in job.actions if isinstance(action, SendToStation))
+    assert [action.station for action in asked] == [STATION, SITE] * 2
+    assert all(action.message.is_at_sites for action in asked)
+    job.at(1024)
+    job.on(job.received(STATION, DELIVERY))
+    assert job.on(job.received(SITE, DELIVERY)) == ["save delivered"]
 
 
 def test_a_failed_plug_in_fails_the_job_without_any_repair() -> None:

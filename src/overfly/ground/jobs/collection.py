@@ -17,6 +17,8 @@ CONFIRMATION_WALL_S = 0.5
 """A product counts as delivered only if two sites have confirmed, within this time, that it is on their disks."""
 STUCK_WALL_S = 5.0
 """If no site has gained a piece of a product for so long, its two sites may not hear the station that has it."""
+MAX_HURRIES = 2
+"""How often a job may ask for confirmations between two of its turns."""
 
 
 class Collection:
@@ -26,8 +28,8 @@ class Collection:
         self.resend_s: float | None = None
         """When to next ask the stations to forward the product to its sites. None while it is not on the ground."""
         self._confirm_after_s = self._asked_s = -math.inf
-        self._doubted_s = -math.inf
-        """The date of the latest confirmation that has been asked for again because it was in doubt."""
+        self._hurried_s, self._hurries = -math.inf, 0
+        """The date up to which confirmations have been asked for again, and how often that was out of turn."""
         self._pieces_at_sites, self._gained_s = 0, -math.inf
 
     def add(self, report: StationReport) -> bool:
@@ -80,26 +82,31 @@ class Collection:
         if self.resend_s is None or pieces != self._pieces_at_sites or is_behind:
             self._pieces_at_sites, self._gained_s = pieces, now_s
         is_due = self.resend_s is not None and now_s >= self.resend_s
-        if not is_behind and (self._is_newly_doubted() or is_due):
+        if is_due and not is_behind:
             is_at_sites = bool(
                 self._confirmed_by(r for r in self._reports.values() if r.at_s >= self._asked_s - SKEW_S)
             )
             resend, self._asked_s = Resend(self._key, self._sites_to_send_to(plan), is_at_sites), now_s
             self._actions += (SendToStation(station, resend) for station in self._reports)
+            self._hurried_s, self._hurries = now_s, 0
+        elif not is_behind:
+            self._hurry_if_doubted()
         if self.resend_s is None or is_due:
             self.resend_s = state.book_resend(now_s + state.wall(CONFIRMATION_WALL_S))
 
-    def _is_newly_doubted(self) -> bool:
-        """Return, once for each doubted report, whether only a doubt holds the delivery up.
+    def _hurry_if_doubted(self) -> None:
+        """Ask the sites that have the product to say so again, if only a doubt holds the delivery up.
 
         A site that is well just answers again. The job keeps its turn to ask, since a new one would delay other jobs'.
+        A delivery that is held up blames its sites, which casts doubt on the answers for all other jobs. So there is
+        one such request at a time, and only a few between two turns.
         """
-        state, reports = self._state, self._reports.values()
+        state = self._state
+        reports = [r for r in self._reports.values() if any(arrival.whole for arrival in r.arrivals)]
         doubted_s = max((r.at_s for r in reports if state.doubts(r.station, r.at_s)), default=-math.inf)
-        if doubted_s > self._doubted_s and self._confirmed_by(reports):
-            self._doubted_s = doubted_s
-            return True
-        return False
+        if doubted_s > self._hurried_s and self._hurries < MAX_HURRIES and self._confirmed_by(reports):
+            self._hurried_s, self._hurries = max(doubted_s, state.now_s), self._hurries + 1
+            self._actions += (SendToStation(r.station, Resend(self._key, is_at_sites=True)) for r in reports)
 
     def _sites_to_send_to(self, plan: Plan) -> tuple[str, ...]:
         """Return where the product should go in the lines' idle time. That is nowhere while it keeps to its slots.

@@ -13,6 +13,9 @@
 **Fix.** News is missing only up to the time to which the queue has been read (`FleetState.read_s`). No confirmation is asked for while the answer would be stale when it
 is read. A station's report takes the place of its last one on that job if that is still waiting, and the queue has as long as the rest of the turn took, up to 50 ms.
 
+At first all telemetry had that longer turn too. A busy leader's loop then took twice as long, and each planner's turn and each confirmation waited for it. So
+telemetry has it only after a wait of 2 s (`test_a_busy_loop_gives_a_longer_turn_only_to_stations_reports_and_overdue_telemetry`). The figures are in [the sum](what-the-fixes-cost.md).
+
 **Tests.** `tests/simulation/test_unread_reports.py`, and `test_a_report_that_is_repeated_while_it_waits_is_read_once_and_as_it_is_now`.
 
 **Cost.** A product that is really lost is noticed later by the length of the queue. A simulated leader has no queue, so simulations are as they were.

@@ -1,4 +1,5 @@
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
@@ -63,5 +64,29 @@ def test_one_senders_flood_waits_only_up_to_a_limit(monkeypatch: pytest.MonkeyPa
             for _ in range(12):
                 await asyncio.sleep(0)
         assert handled == [flood, flood, flood, other] * 2
+
+    asyncio.run(scenario())
+
+
+@pytest.mark.parametrize(
+    ("kind", "waited_wall_s", "in_one_turn"),
+    [("telemetry", 0.1, 2), ("telemetry", 3, 9), ("station", 0.1, 9)],
+)
+def test_a_busy_loop_gives_a_longer_turn_only_to_stations_reports_and_overdue_telemetry(
+    monkeypatch: pytest.MonkeyPatch, kind: str, waited_wall_s: float, in_one_turn: int
+) -> None:
+    handled: list[msg.Message] = []
+    wall_s = 0.0  # Each report takes 6 ms of this clock.
+    monkeypatch.setattr(inbox, "time", SimpleNamespace(monotonic=lambda: wall_s + 0.006 * len(handled)))
+
+    async def scenario() -> None:
+        nonlocal wall_s
+        box = inbox.Inbox(lambda _, encoded: msg.decode(encoded), handled.append, lambda: 0)
+        for job in "abcdefghijkl":
+            report = msg.StationReport("troll", job, 0, ()) if kind == "station" else msg.Downlinked(b"")
+            box.hear("troll", msg.encode(report))
+        wall_s = waited_wall_s
+        await asyncio.sleep(0)
+        assert len(handled) == in_one_turn
 
     asyncio.run(scenario())

@@ -6,6 +6,8 @@ network may delay and reorder any message, so no promise depends on this order.
 
 A station's report on a job says all that its last one did, so it takes that one's place if it is still waiting. And the
 longer the rest of the loop takes, the longer is the reports' turn, since unread reports make for more other work.
+Telemetry has that longer turn only once it is overdue. Every plan, write and confirmation under way waits for each turn
+to end, so a busy leader would otherwise hold up admissions and deliveries for the sake of what can wait.
 
 The network may also lose a message. So a sender that has very much waiting here loses its further reports, which it
 will repeat.
@@ -25,6 +27,8 @@ TURN_WALL_S = 0.01
 """How long the queued reports may keep the loop in one turn, unless they have had to wait for longer."""
 LONGEST_TURN = 5
 """A turn is at most this many times as long."""
+OVERDUE_WALL_S = 2.0
+"""Telemetry that has waited this long is overdue."""
 _ENTRY_BYTES = 500
 """About how much memory a report takes beyond its bytes."""
 
@@ -34,6 +38,7 @@ class _Waiting(NamedTuple):
     message: msg.Message
     sender: str
     size_bytes: int
+    since_wall_s: float
 
 
 class Inbox:
@@ -63,7 +68,7 @@ class Inbox:
     def hear(self, sender: str, encoded: bytes) -> None:
         message = self._read(sender, encoded)
         if isinstance(message, msg.StationReport | msg.Downlinked | msg.StationTelemetry):
-            self._queue(_Waiting(self._now(), message, sender, _ENTRY_BYTES + len(encoded)))
+            self._queue(_Waiting(self._now(), message, sender, _ENTRY_BYTES + len(encoded), time.monotonic()))
             self._take_turn_soon()
         elif message is not None:
             self._handle(message)
@@ -86,12 +91,17 @@ class Inbox:
 
     def _take_turn(self, asked_wall_s: float) -> None:
         self._is_due, wall_s = False, time.monotonic()
-        until_wall_s = wall_s + min(max(TURN_WALL_S, wall_s - asked_wall_s), LONGEST_TURN * TURN_WALL_S)
+        longer_wall_s = min(max(TURN_WALL_S, wall_s - asked_wall_s), LONGEST_TURN * TURN_WALL_S)
         while self._from_stations or self._telemetry:
             reports = self._from_stations
             waiting = reports.popitem(last=False)[1] if reports else self._telemetry.popleft()
             self._waiting_bytes[waiting.sender] -= waiting.size_bytes
             self._handle(waiting.message)
-            if time.monotonic() >= until_wall_s:
+            if time.monotonic() >= wall_s + (longer_wall_s if self._is_pressing(wall_s) else TURN_WALL_S):
                 break
         self._take_turn_soon()
+
+    def _is_pressing(self, wall_s: float) -> bool:
+        if self._from_stations:
+            return True
+        return bool(self._telemetry) and wall_s > self._telemetry[0].since_wall_s + OVERDUE_WALL_S

@@ -3,6 +3,8 @@
 **How it showed.** On a busy host, `test_on_real_processes_a_plug_in_fails_only_its_own_job` once found that a plug-in had been run, and had failed, twice.
 Its job was repaired four more times before it failed.
 
+**Found by.** The test suite, on a busy host.
+
 **Cause.** Word of the failure came while a repair was being planned. The controller looked only for errors of the attempts in its
 present plan, and the repair had replaced that attempt.
 

@@ -2,6 +2,8 @@
 
 **How it showed** (W15). A capture showed the colour that a scene has under its transparency, and not the earlier scene.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** `Scene.read` told GDAL only of the value for no data.
 
 **Fix.** It also names the alpha band, unless that band is described as near infrared.

@@ -2,6 +2,8 @@
 
 **How it showed** (C32). `overfly backup` failed on a job that `accept-loss` had found by its product, until that job was archived hours later.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** It asked for the job's history, and such a job has none.
 
 **Fix.** A record without a fingerprint is saved with an empty history, as it is in the archive.

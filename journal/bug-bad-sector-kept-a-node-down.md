@@ -2,6 +2,8 @@
 
 **How it showed.** A node whose database had a sector that stayed unreadable failed at every start, until its disk was replaced.
 
+**Found by.** Not recorded; it was found while other bugs were being fixed.
+
 **Causes.** A salvage began with a copy of the whole database, and gave up at a read error, since that might pass. And a bad sector in the database's header
 or log never led to a salvage at all: while it opens a database, SQLite reports `EIO` with a code of its own, `SQLITE_IOERR_CORRUPTFS`.
 

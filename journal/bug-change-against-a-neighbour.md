@@ -3,6 +3,8 @@
 **How it showed** (W11). Where two scenes of one day overlapped, as neighbouring Sentinel-2 tiles do, a felled forest showed no
 change.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** The scene before was simply the second latest that had the pixel.
 
 **Fix.** It must be of an earlier day in UTC than the scene that is shown there, and more than an hour earlier, since an

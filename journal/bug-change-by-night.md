@@ -2,6 +2,8 @@
 
 **How it showed** (W12). `overfly order change --any-light` by night reported 42% of the tutorial's port as lost vegetation.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** A dark pixel has data, and an index of zero. In twilight the mask also misses cloud, which then looks bare too.
 
 **Fix.** `change` has no data under a capture that was too dark for the mask (`Context.unlit`), and its quick look says so.

@@ -2,6 +2,8 @@
 
 **How it showed** (W16). A `--since` in the future was accepted, and every coming loss of vegetation was reported as a gain.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** Nothing held `baseline_s` against the time of the capture.
 
 **Fix.** Admission and dry runs refuse a job whose `baseline_s` is later than the first moment at which that capture may be taken

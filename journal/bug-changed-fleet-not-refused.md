@@ -3,6 +3,8 @@
 **How it showed (C27).** With a job under way, the hosts were stopped, the leader's last, and a satellite was retired. No host refused the
 new fleet, and every leader crashed.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** Only the leader's host counted as `busy`, and that site had resigned when it lost its majority.
 
 **Fix.** The leader's heartbeat says how many jobs are open. Each control site is `busy` until it hears that there are none, also across

@@ -2,6 +2,8 @@
 
 **How it showed (L12).** Four hand-made records passed, and so did the runs in which saved data was deleted or left alone.
 
+**Found by.** The review at `3e71279`.
+
 | the hole | the rule now |
 |---|---|
 | An attempt could give way to one that was itself superseded. | Only attempts that still stand count as its rivals. |

@@ -3,6 +3,8 @@
 **How it showed.** Once, the check rejected the failure of a job after a real station reboot, when cloud had already made the job late.
 That record was not kept, so this was traced by reading, and staged.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** A fault counts only if it struck before the deadline. The check made one exception, for a job that an overrun had held up. Cloud excuses
 lateness too, but not the failure of a job that has since passed its mask. So a job that was late for cloud, and then failed for a fault, had no excuse, though the contract gives it both.
 

@@ -3,6 +3,8 @@
 **How it showed (L5).** With `deliver_best`, the loss of one satellite took the clearest capture, hours after it was taken. Later captures
 were then deleted for being no clearer than the lost one, and the job failed with nothing.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** No plan protects a capture that has not passed its mask, and a satellite sent no spare of an output that had never left it.
 `LiveJob.cloud_limit` counted every earlier look, whether it existed or not.
 

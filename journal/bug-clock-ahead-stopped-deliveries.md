@@ -2,6 +2,8 @@
 
 **How it showed (C15).** At speed 3, with the leader's clock 0.6 s ahead, no job was delivered. The guide allows two mission seconds.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** A site's confirmation counted for half a second of wall time, from a date by that site's own clock.
 
 **Fix.** It counts for at least the two seconds by which clocks may differ, and a quarter of a second of wall time besides.

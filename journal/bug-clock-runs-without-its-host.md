@@ -3,6 +3,8 @@
 **How it showed (C20).** Every process of `overfly up` was frozen for 70 s at speed 400, and all its jobs failed. So did those of a run
 at speed 20,000.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** The clock followed the monotonic clock whether or not anything ran. And it began at full speed, while the governor needs
 two seconds of lag to slow it, and never went below a hundredth of the speed that was asked for.
 

@@ -3,6 +3,8 @@
 **How it showed (C16).** A site started with its clock a day ahead, and was restarted with the right time, as the guide says. Most jobs
 of the next hours failed.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** The leader kept the time at which that site said it had started. Everything that the site confirmed before then looked older
 than a restart, and did not count.
 

@@ -2,6 +2,8 @@
 
 **How it showed** (W14). A GFS file with all its levels gave a clear sky everywhere.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** GFS has `TCDC` for each pressure level, beginning at 50 hPa, and the first band of each time was taken.
 
 **Fix.** Only a field of the entire atmosphere or the surface counts, and one of a moment goes before a mean over hours. A file

@@ -3,6 +3,8 @@
 **How it showed** (B5). A job whose commands were held back was booked on a satellite from 8,280 s, though that was out until
 8,321 s.
 
+**Found by.** The fault check, by its rule `outages`, in the review at `3e71279`.
+
 **Cause.** Outages were held against a plan only from when its commands leave. A command may use a contact that opened minutes
 before that.
 

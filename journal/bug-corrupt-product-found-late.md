@@ -2,6 +2,8 @@
 
 **How it showed.** The documents listed it as a limit. Meanwhile the loss of one more disk loses the product.
 
+**Found by.** The review at `3e71279`, reading the documents.
+
 **Cause.** A round read the products of 4,096 archived jobs, and there was one round in two hours. It began
 again at the oldest whenever its site restarted.
 

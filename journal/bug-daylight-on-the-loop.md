@@ -2,6 +2,8 @@
 
 **How it showed** (C3). An analyst with no quota sent dry runs of 498 captures with `"start": "when_possible"`, and the leader lost its term.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** The leader worked out two days of sunlight for every capture in one go, on its loop, and before any limit.
 
 **Fix.** It now does 16 captures a turn, and only once the request has passed the limit on that analyst's requests. So an analyst has at most two

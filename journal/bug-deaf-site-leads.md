@@ -4,6 +4,8 @@
 heartbeats arrived. Every site answered 503 while `/servingz` was green. If it had lost the records too, it could not lead, but was
 still chosen to hold products, and their jobs failed.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** A station counted as reachable if its heartbeats arrived, which shows only one direction.
 
 **Fix.** A heartbeat names the control sites that its sender does not hear. A site that has been named for a second takes the sender for

@@ -3,6 +3,8 @@
 **How it showed (L3).** Seconds of read errors lost every product that was asked for meanwhile. So did one wrong bit in a different part of
 each copy, and a caller that stated a wrong checksum.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** The disk returned an error as empty bytes. A site held what it read against the caller's checksum, and deleted the whole
 product if they differed. After a salvage it also deleted every part of a product that had lost one.
 

@@ -2,6 +2,8 @@
 
 **How it showed** (B20). Seed 47400893 logged `delivery_held_up` though no fault had struck. The product had been at both sites for 51 s.
 
+**Found by.** The swarm, seed 47400893, in the review at `3e71279`.
+
 **Cause.** One site had confirmed the product, and was then named in another job's `plan_broken`. Its word no longer counted, and it was asked again
 only after half a second of wall time.
 

@@ -3,6 +3,8 @@
 **How it showed (L1).** A paused leader woke while no site led, and heard of an attempt that its successor had planned. A saved
 capture went from three holders to none, with only pauses and reboots.
 
+**Found by.** The review at `3e71279`.
+
 **The cause.** Only writes were fenced. Superseding an attempt and ordering it deleted take no write, and any attempt that was not in
 the leader's plan counted as an old one.
 

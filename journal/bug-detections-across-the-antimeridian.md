@@ -2,6 +2,8 @@
 
 **How it showed** (B26). The example `water` failed its job for an area across the antimeridian.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** A grid there runs on past 180°, and so does what a plug-in draws on it. The check took that for a mistake.
 
 **Fix.** Overfly cuts such a feature at the antimeridian, as RFC 7946 asks, so that no plug-in has to.

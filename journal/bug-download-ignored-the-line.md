@@ -2,6 +2,8 @@
 
 **How it showed (B21).** A product of 1,200 MB came through a site that did not hold it at once, over a line of 60 Mbps.
 
+**Found by.** The fault check, by its rule `relay-rate`, in the review at `3e71279`.
+
 **Cause.** Only copies that were to be kept went through the line. To ask whether a site had a product also fetched it.
 
 **Fix.** Every product crosses in turns, a client's after all else. A site that only asks who has a product gets a count of its parts.

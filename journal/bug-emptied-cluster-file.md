@@ -3,6 +3,8 @@
 **How it showed** (L17). `overfly restore --bundles` was killed just as it opened `cluster.toml`. The file was empty, and no
 command could use the bundle again. A full disk did the same, and so did `overfly cluster update`.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** `credentials._issue` wrote the cluster file, the fleet file and the scenes over themselves.
 
 **Fix.** `durable.replacing_files` gives a draft folder, syncs what is written there, and then renames each file into its place.

@@ -3,6 +3,8 @@
 **How it showed** (W2). All control sites were started on empty `--data` folders, as when volumes are not mounted. They founded a new fleet, and
 answered 404 for a delivered job.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** An empty folder was the only sign of a first start.
 
 **Fix.** A host notes its site's first start in its bundle, which is not on that volume. A site is new only if that note was not there and could be

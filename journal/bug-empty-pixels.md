@@ -2,6 +2,8 @@
 
 **How it showed** (C4). A job of 22 MB took 3.7 GB of its host, through twelve mosaics of two specks 300 km apart.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** The empty pixels between tiles count in no size or quota, and were limited only for each step. A mask of several inputs
 also held all of its masked pictures at once.
 

@@ -3,6 +3,8 @@
 **How it showed (W24).** A rollback brought back an ended job's data, and the satellite deleted it when told to. Its report of that was lost.
 Twelve hours later, a job that only it could serve was refused.
 
+**Found by.** The review at `3e71279`.
+
 **The cause.** An overfull satellite is avoided until it reports again, and an empty satellite that no plan uses has no reason to.
 
 **The fix.** The leader probes it, as it does a satellite that is suspected.

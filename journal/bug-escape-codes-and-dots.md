@@ -2,6 +2,8 @@
 
 **How it showed.** `overfly trail` printed a pause's reason with its escape codes. The console and STAPI's links could not open the jobs `.` and `..`.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** A reason could be any text. And browsers remove those two path segments even when they are escaped.
 
 **Fix.** A reason must be printable, and the command line escapes one that an earlier version took. The API also takes the two keys after `%7F`,

@@ -4,6 +4,8 @@
 the latest plan's satellites though an earlier plan had made the product. For a record, it and `report` showed the wait for
 daylight as uplink.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** Only a capture's wait was split at the plan that asked for it. A job forgot its earlier attempts at each repair. And
 the walk took all the time before a command arrived for its uplink, though commands are held back on purpose.
 

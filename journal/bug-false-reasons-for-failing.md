@@ -3,6 +3,8 @@
 **How it showed (W28).** A job whose clearest capture could not come down failed for crosslinks that its fleet does not have, and "the cause is
 unknown". One whose output was too large for any store named six healthy nodes.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** A stalled job passed on the planner's last refusal and the nodes of its broken plan, whatever had stalled it.
 
 **Fix.** A job that still lacks a tile for cloud fails as `too cloudy`. `Setbacks.cause` names an oversize output with its size, and names nodes

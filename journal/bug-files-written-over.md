@@ -9,6 +9,8 @@ replaced a scene that was named after the key, and `run` took any folder with `w
 `hosts/`, and now deletes only those that it issued. `host` wrote into a `record` or `disks` folder of the user's, where it empties large
 logs, and now refuses.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** Each command chose names inside a folder, and took whatever lay under them for its own.
 
 **Fix.** A file that the user names as an output is replaced, as by any tool. Where Overfly chooses the name, it must know that

@@ -2,6 +2,8 @@
 
 **How it showed** (B6). `admission_held_up` named a plain station, which no client calls. It was also logged once in a cluster without faults.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** With one control site, plain stations counted as product sites, and so as sites that a client waits for. And a cluster's
 clock runs before its sites start, so each took its own start, and every other's, for a restart.
 

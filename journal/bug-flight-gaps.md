@@ -3,6 +3,8 @@
 **How it showed** (B11). In three ways, a job was booked before ground control had heard some news, and its satellite then refused it.
 Ground control cannot wait for such news. So each fix keeps the satellite to what ground control already believes.
 
+**Found by.** The review at `3e71279`.
+
 | cause | fix |
 |---|---|
 | A step that a pause had drawn out, or that was out of its slot, took all that the battery could bear. | The satellite also follows the depth that its slots alone would give. Such a step may add only three quarters of the margin that no plan books. |

@@ -3,6 +3,8 @@
 **How it showed** (W17). Above 400 positions, the geometry of a STAC item or a STAPI order was made of convex hulls: seven times a
 winding river's area.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** Joining outlines can take work that grows with the square of their positions, and the guard against that counted only
 positions. An outline whose rings touched became its hull too.
 

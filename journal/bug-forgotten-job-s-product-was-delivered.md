@@ -3,6 +3,8 @@
 **How it showed** (W3). After `accept-loss` a key answered 404, and somebody ordered another continent under it. The job was delivered at once, with
 the forgotten job's picture.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** An output is named by key, step and attempt, and the new job's attempts began at 1 again. Stations kept the old pieces for good,
 since they were told only of jobs that had ended.
 

@@ -2,6 +2,8 @@
 
 **How it showed** (C18). While the leader's workers were stopped, no job was admitted, for 60 s a worker.
 
+**Found by.** The fault check, by its rule `majority-serves`, in the review at `3e71279`.
+
 **Cause.** A frozen worker looked like a slow one, and its request failed only when it was ended as hung.
 
 **Fix.** A site watches its workers, and those that it lends. One that has stood stopped for two seconds is replaced, and its

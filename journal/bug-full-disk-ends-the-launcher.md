@@ -2,6 +2,8 @@
 
 **How it showed (C22).** The launcher could not write for two seconds, and ended, with every node.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** It saves the mission time twice a second, and let the error escape. So did the rotation of logs, a host's `status.json` and
 its `usage` events.
 

@@ -2,6 +2,8 @@
 
 **How it showed (C11).** One site of five had no room for etcd's log. After two others had rebooted, all four healthy sites answered 503.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** etcd allows one learner at a time. The full site kept its place during the pause after each failure, and then, being first by
 name, got it again.
 

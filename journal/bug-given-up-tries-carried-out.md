@@ -3,6 +3,8 @@
 **How it showed** (W1). A client gave up on a paused site, got its answer elsewhere, and went on. When the site woke, it carried out the old
 try. That ended a later pause, revoked a new token, brought back an outage, and admitted a refused STAPI order.
 
+**Found by.** The review at `3e71279`. The fault check showed it too, by its rule `stale-request`.
+
 **Cause.** Only a submission was guarded, by a timer of one second from the site's waking. No timer can be enough: a site may be paused
 just after it has looked at its clock.
 

@@ -2,6 +2,8 @@
 
 **How it showed** (W27). Refusals and failures of jobs with a deadline of three hours named the horizon.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** The note was added if the deadline lay beyond the last second searched, which is the deadline rounded down.
 
 **Fix.** The deadline is compared with the horizon itself. A refusal for a shortage now has the note too, where it is true.

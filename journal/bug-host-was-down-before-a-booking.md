@@ -3,6 +3,8 @@
 **How it showed** (the rest of B11). A host that starts cannot tell its gauges from those of a restored folder, so its satellites assume the worst of the time
 since. Ground control booked a job before it had heard so, the satellite refused the capture, and the job was late.
 
+**Found by.** The review at `3e71279`.
+
 | case | fix |
 |---|---|
 | The camera may point anywhere. | No capture is booked within the longest turn from now. Any restart that ground control has not heard of is over by then, so it no longer keeps track of restarts for that. |

@@ -2,6 +2,8 @@
 
 **How it showed** (C7). Under `ulimit -n 1024`, a stranger opened 1,100 connections. The site reported its records damaged, and crashed.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** The limits on connections were fixed numbers, above the limit on files. And any `OSError` while reading the records counted as damage.
 
 **Fix.** Each limit is at most a share of the process's files, and the shares leave a third for the site's own use. An error that says only

@@ -3,6 +3,8 @@
 **How it showed** (C25). `run` and `simulate` failed for every fleet with `imagery`. Behind that, a copy of a scene whose place
 was in a `.tfw` or `.aux.xml` file showed other ground, or none.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** `Record.create` copied the scenes' folder as if it were a file. `copy_fleet` and a study each copied only the scene
 itself, under a changed suffix.
 

@@ -6,6 +6,8 @@
 2. An outage that was withdrawn, since its witness turned out to be at fault, took its evidence and its jobs with it. No incident had those jobs any more.
 3. An outage that turned out to have begun sooner took over a lesser incident's jobs, and did not log them until it next changed.
 
+**Found by.** Its mender, reading the code.
+
 **Cause.** The outage that was opened last was taken for the latest. Evidence was not given back. Only a change of state or end was logged.
 
 **Fix.** The latest outage is the one that ends last. The evidence of a withdrawn outage waits for another explanation. Taking over is logged.

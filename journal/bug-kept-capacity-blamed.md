@@ -3,6 +3,8 @@
 **How it showed** (W25). A fleet that kept nothing refused a job for needing what is "kept for urgent jobs", and gave a time to
 come back.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** The planner asked whether the job would fit as an urgent one. But an urgent job also has another objective, and that
 alone had found the quicker plan.
 

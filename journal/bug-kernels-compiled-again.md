@@ -2,6 +2,8 @@
 
 **How it showed** (C24). After a fresh set-up, the first slow link stopped the planner for about a minute.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** `at_booked_rates` returned a writable array, which Numba takes for another type. The warm-up also missed the kernels of
 a repair and of a plan on the ground, and gave a longitude as a whole number.
 

@@ -3,6 +3,8 @@
 **How it showed (C21).** With processors on the ground, [a real day](finishing-on-the-ground.md) went from 100 repairs an hour to 800 once the
 sites began to overrun.
 
+**Found by.** The review at `3e71279`.
+
 **Causes.**
 
 1. Ground control took a piece or a step that was 10 s behind its slot at a station for lost. The repair booked new slots, which the next

@@ -3,6 +3,8 @@
 **How it showed (B3).** In a sparse fleet a command's second copy came over three hours after the delivery. The satellite took it in, and logged
 a failure in a run without faults.
 
+**Found by.** The review at `3e71279`.
+
 **The cause.** A satellite forgot a job's end after three hours, and any command can take longer than that.
 
 **The fix.** For three days it refuses each command that was planned before the end that it heard of. Not sending a slow second copy would have

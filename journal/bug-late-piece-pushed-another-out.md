@@ -2,6 +2,8 @@
 
 **How it showed** (B12). A bare capture was 231 s late in a run whose steps took up to 15% longer than booked, and no event named it.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** A piece keeps its slot while it is up to 20 s late, and a contact's last 4 s are all that plans leave free. Another job's piece was
 16 s late, so the capture's piece would have ended 0.8 s after the contact. No event can excuse that in general, since the slow step
 may be on a node that the job never relied on.

@@ -2,6 +2,8 @@
 
 **How it showed** (W22). With 80 orders for 37 hours ahead, a fleet that was idle today refused a job for lack of storage.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** The ledger was a ring of 36.4 hours, in which two times that far apart shared a cell. A job may start 30 days ahead and
 hold storage for a year, so no fixed ring would do.
 

@@ -4,6 +4,8 @@
 as `overfly cluster update` allows, the next leader booked them at 5.3 MB/s, and showed that as observed. It would refuse jobs that fit, until some
 hundreds of measurements had outweighed the old ones.
 
+**Found by.** Its mender, reading the code.
+
 **Cause.** The estimates are ratios to the declared figures, and were saved without those.
 
 **Fix.** The figures are saved with them. A leader that finds any changed learns everything again, since an op with few measurements borrows the others'.

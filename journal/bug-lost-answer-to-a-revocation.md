@@ -2,6 +2,8 @@
 
 **How it showed** (W9). `Client.revoke_token` raised `NotFound`, though the token had been revoked. `remove_outage` did the same.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** The client repeats a try that has no answer, and the repeat finds nothing to delete.
 
 **Fix.** After a try that had no answer, a 404 counts as success if the audit trail has that deletion. A misspelt name still raises `NotFound`.

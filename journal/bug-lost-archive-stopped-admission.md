@@ -2,6 +2,8 @@
 
 **How it showed** (C31). No site had a segment of the archive. New jobs got 503, and `overfly accept-loss` said that nothing was lost.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** The command knew only of lost job records.
 
 **Fix.** If the records are there, the call goes on to the leader. It asks every site for the segments that it lacks, and notes those that none has

@@ -2,6 +2,8 @@
 
 **How it showed** (B14). In seed 56230023 a satellite rebooted through the pass that was to bring a product down. The job was first named 72 s after its deadline.
 
+**Found by.** The swarm, seed 56230023, in the review at `3e71279`.
+
 **Cause.** Where links vary, an overdue piece counts as slow for up to 900 s, or until its last contact closes. That can be longer than the plan's margin.
 
 **Fix.** If the plan is on time, that wait ends one review before the deadline. The seed passes at `3e71279` with this change.

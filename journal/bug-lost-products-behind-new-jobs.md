@@ -2,6 +2,8 @@
 
 **How it showed (L9).** With `[ground]`, 62 of an erased site's 68 products were still on one disk after six hours.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** A copy had a fixed time, after which it was thrown away and begun again. It got only idle time, and admission left none.
 The check excused any time for which the line was full, whatever filled it.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A site grew by 2.5 MB for each term that it won.
 
+**Found by.** The review at `3e71279`.
+
 **Causes.** The timer of each job held its controller, and through that the whole leader with its ledger, until the timer was due. For a job that starts
 tomorrow that is a day. And a leader's parts refer to each other, so only a full collection frees them, which a node makes once in 40 million new objects.
 

@@ -2,6 +2,8 @@
 
 **How it showed** (W13). A product of a road 100 m wide kept 21% of the pixels that the road touches.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** Resampling looks at a pixel's centre, which on an outline may lie outside what was captured. Clipping traced outlines
 in steps, and so missed corners.
 

@@ -3,6 +3,8 @@
 **How it showed** (B10). A job drained a battery and was delivered, and the leader rebooted. The next took the battery to be full, and
 admitted a job that its satellite could not run in time.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** Only the leader's memory had what ended or replaced plans had spent. A new leader also followed the last four hours before its
 ledger had any plan in it, and forgot where cameras had just pointed.
 

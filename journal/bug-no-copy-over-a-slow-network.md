@@ -2,6 +2,8 @@
 
 **How it showed (L10).** At 200 Mbps, a product in parts of 50 MB never got its second copy.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** Heartbeats waited behind each part on the one connection, so the holder was taken for down and the fetch was cancelled. Behind that
 lay fixed limits of 2 s for a small product and 20 s for a part, whatever the rate.
 

@@ -3,6 +3,8 @@
 **How it showed (B16).** A satellite without crosslinks restarted, missed its pass, and had no other for hours. Its job failed, although the same
 order, placed afterwards, was delivered before that job's deadline.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** `Work.branches` offers a new capture only while the product and the whole merge stage must run anyway. Once the product existed, a
 repair could only try to bring it down.
 

@@ -2,6 +2,8 @@
 
 **How it showed (L8).** With `[ground]` and no leader, a capture on a satellite and a station lost one of them, and was alone for five hours.
 
+**Found by.** The review at `3e71279`.
+
 **The cause.** A satellite believed in a station's copy for ever, and a station sent spares only when a leader asked.
 
 **The fix.** A satellite believes in a station's copy for 75 minutes after the last word of it, as in any other. A station sends a spare once

@@ -2,6 +2,8 @@
 
 **How it showed** (B15). In seeds with noise, a job could be late or fail with no event at all, and the seed passed. One run in 616 had such a job.
 
+**Found by.** The review at `3e71279`, in the swarm's seeds with noise.
+
 **Cause.** Lost messages are no node's fault, so the rules that ask for a faulty node were left out whole.
 
 **Fix.** In those seeds, some `failure` must have named each late or failed job by its end. The seed of that one run was not kept.

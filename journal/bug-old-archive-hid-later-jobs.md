@@ -2,6 +2,8 @@
 
 **How it showed** (W4). After `accept-loss` a job was archived as segment 1. A site then got its old disk back, with another segment 1, and answered 404 for the job.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** A site compared only its count of segments with the head's. After a loss, the numbers are used again.
 
 **Fix.** Each segment names its *era*, the accepted loss after which it was sealed, and the head says where each era begins. A site removes the

@@ -3,6 +3,8 @@
 **How it showed** (L14). All sites lost their disks, the loss was accepted, and a job was acknowledged. Then the fleet started with one old
 disk put back. Every site took its records, and the job answered 404.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** A generation's number was one more than any that the sites knew. With the disks gone they knew none, and began again at 1.
 
 **Fix.** The number is also at least the Unix time in milliseconds, and above any that a station remembers. That holds for every recovery, since

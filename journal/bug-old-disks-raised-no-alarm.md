@@ -3,6 +3,8 @@
 **How it showed** (L15). A job was acknowledged, and all three sites were then started on their disks from before it. They served at once,
 and the job answered 404. Past the limits the contract wants 503 until an operator accepts the loss.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** An old disk is a whole and valid log. The sites compared only their own disks, and could not tell it from that of a site that lagged.
 
 **Fix.** They now ask everything else that can know (rule 10 in `runtime/etcd/rules.py`).

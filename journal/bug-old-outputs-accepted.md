@@ -3,6 +3,8 @@
 **How it showed (C28).** `overfly up` accepted a folder that version 0.1.0 had left with a job under way, and each satellite
 that read one of its tiles crashed.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** The form of the outputs between steps had changed, and the folder's format number had not.
 
 **Fix.** The format is now 2. To refuse every folder in format 1 would put its delivered products out of reach, though nothing about

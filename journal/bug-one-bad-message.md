@@ -3,6 +3,8 @@
 **How it showed** (C9). A piece with an empty lineage crashed every site again and again. Unreadable bytes, or an unknown neighbour, crashed one. A negative
 rate or a NaN stopped admission for good. Any satellite could fail another's step. Changed bundles crashed `rows_for` and `encoding.decode`.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** Decoding checked types, and little checked values. A report was believed about any step, from any node.
 
 **Fix.**

@@ -4,6 +4,8 @@
 vanished with its disk. While that site was cut off, no lost product was copied again either, since only it could read the records
 (seed 42400627).
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** A majority of one is one. Products had a special case, which put their second copy on plain stations, and the records had none.
 
 **Fix.** A fleet file needs at least two control sites. The special case is gone: products are kept at control sites only. Keeping the

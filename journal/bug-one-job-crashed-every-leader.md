@@ -2,6 +2,8 @@
 
 **How it showed (C2).** A valid chain of 500 steps lost its satellite. The leader's review of it raised a `RecursionError`, and so did each next leader's.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** `JobEstimate._blame_unconfirmed` recursed twice for each step. Behind that, any exception about one job ended the leader's process.
 
 **Fix.** The walk is a loop. And `JobRunner` now catches an exception from a job's controller, from planning its repair, from extending its storage,

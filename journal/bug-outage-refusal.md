@@ -2,6 +2,8 @@
 
 **How it showed** (W26). With an outage planned at each station, a job was told that no satellite could be commanded to image it.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** The job was planned again without the nodes that clashed, and the planner, which knows nothing of outages, gave the
 reason.
 

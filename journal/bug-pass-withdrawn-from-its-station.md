@@ -2,6 +2,8 @@
 
 **How it showed** (B4). After an outage was announced, a satellite missed a booked pass in a run without faults.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** A station's schedule had only the passes of the current plan's transfers. It was told at once, and the satellite only
 after the pass.
 

@@ -3,6 +3,8 @@
 **How it showed (C17).** A site was paused while it wrote a table of the host's contact cache. Every node that needed the same table
 waited for as long as the pause lasted.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** They waited for the writer's `flock` without a limit, though the lock only saves work.
 
 **Fix.** They wait for a second, and then go on to a second lock, for two seconds, and so on. So one of them makes the table, and not

@@ -4,6 +4,8 @@
 once, and the stations deleted a product that they had held whole for five hours. Other jobs failed as "the cause is unknown", and no
 `failure` named them.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** `JobController._evaluate` looked at the clock before it looked at the ground, and a new leader has no reports. The same
 held for a leader that woke from a pause, for a job that had used up its reruns, and for a product that landed while a repair was refused.
 

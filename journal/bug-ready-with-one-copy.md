@@ -2,6 +2,8 @@
 
 **How it showed.** Once, at a site that was cut off and had the only copy of a product. An operator takes `/readyz` as leave to replace the next disk.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** A site had its share if it held what belonged at it among the sites that were up, even if that was itself alone. It takes a site that
 leads and reads the records but hears no heartbeats: a fleet's only control site, or one whose other port is cut.
 

@@ -3,6 +3,8 @@
 **How it showed.** With `search.horizons_s = [1]`, a job that a longer search would fit was told that storage was short, or that it would fit only on capacity
 that is kept. And a deadline that a refusal had suggested was refused in its turn.
 
+**Found by.** Not recorded; it was found while other bugs were being fixed.
+
 **Cause.** Admission and the planner compared a refusal's reason with fixed sentences. So the reasons about room could not be extended by where the search had ended.
 
 The suggestion had another cause. A routine job with no plan in time is planned once more with an urgent job's objective, and the suggestion came from that plan.

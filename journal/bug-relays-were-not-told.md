@@ -3,6 +3,8 @@
 **How it showed (L7).** A product's maker was erased while relays waited for passes. Ground control knew within a minute, and pieces stayed
 on one relay until they landed. A relay that did hear of the loss waited 75 minutes all the same.
 
+**Found by.** The review at `3e71279`.
+
 **The cause.** Only a repair's command told of a loss. A relay has no command, and a product's lost copy causes no repair. `921a10a` had
 also removed the rule by which a relay acted on such word, and had changed its test from 10 minutes to 75.
 

@@ -3,6 +3,8 @@
 **How it showed (C14).** After twelve short changes of leader, a job lost its camera. Its leader did not look at it for twelve hours, and
 then gave it up, on a healthy fleet.
 
+**Found by.** The fault check, by its rule `carries-on`, in the review at `3e71279`.
+
 **Cause.** Each repair within 20 minutes doubles the wait for the next. One leader cannot make many, since it waits. But each new leader
 repairs at once, and the count is in the records.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** Two fleets on one machine could be given the same port, if one was starting and the other started again from its data folder.
 
+**Found by.** Not recorded; it was found while other bugs were being fixed.
+
 **Cause.** A port is reserved by a socket that is bound and never listens. A fleet that starts again binds its earlier ports in the way that a node does, which no such reservation prevents.
 
 **Fix.** A fleet first claims the port's block of eight, by a name in Linux's abstract namespace. Only one process can hold a name, and it is free again when that one ends.

@@ -2,6 +2,8 @@
 
 **How it showed (C26).** A satellite was retired as the guide says, with no job under way. Every site that won an election then crashed.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** An ended job's storage stays reserved in the records until each satellite has said that it is free, and the new leader
 looked up a store that the fleet no longer had.
 

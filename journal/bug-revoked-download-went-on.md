@@ -2,6 +2,8 @@
 
 **How it showed** (C10). A client read the first bytes of a product, had its token revoked, and six seconds later read all the rest.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** The token was checked between the messages of a stream, and a product that is not stored in parts is one message. So is a quick
 look, or a backup's snapshot.
 

@@ -2,6 +2,8 @@
 
 **How it showed (C33).** With a `rollback` of a station that was running a plug-in, `overfly run` hung with its clock stopped.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** The injector stops the station's process group, and waited for all of the station's descendants to stop. A plug-in's monitor
 has a group of its own, and never stops.
 

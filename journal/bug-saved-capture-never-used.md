@@ -3,6 +3,8 @@
 **How it showed (L4).** Both holders of a saved capture rebooted, its retake was spoiled, and its window closed. The holders came back
 with the capture eleven hours before the deadline. The job failed all the same, and the capture was freed.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** A replaced attempt was revived only in the search for a faster plan, which a job with a broken plan never gets to. And only the
 leader that had replaced an attempt knew its task.
 

@@ -3,6 +3,8 @@
 **How it showed (L6).** The first pieces of an output went to a neighbour that was then erased. Their maker logged that failure, sent the
 rest elsewhere, called the output saved, and freed its inputs.
 
+**Found by.** The review at `3e71279`. The swarm showed it too, in seed 49730116.
+
 **The cause.** `Custody` remembered which pieces had been confirmed, but not by whom or when.
 
 **The fix.** It remembers the nodes on each copy's route, and the time. When the last piece is confirmed, each copy on a node that has since

@@ -2,6 +2,8 @@
 
 **How it showed (B22).** Seed 23104355, in a fleet with one control site, whose other stations were down for three hours.
 
+**Found by.** The swarm, seed 23104355, in the review at `3e71279`.
+
 **Cause.** The check excuses the time without ground control, and one site had control by itself.
 
 **Fix.** [Such a fleet is refused](bug-one-control-site.md). Ground control now needs two sites, so the time without a second one is always excused.

@@ -3,6 +3,8 @@
 **How it showed (W10).** With no fault, `deliver_best` delivered a tile with 100% cloud that could still have been captured clear, and one with 91%
 when 64% was in hand (seeds 60900030, 60900112, 63402393 and 63400712).
 
+**Found by.** The review at `3e71279`. The swarm showed it too, in the seeds above.
+
 **Cause.** Once one tile could not be captured again, `_out_of_looks` settled for every tile that had ever been cloudy. That included those whose next
 capture was booked, or had been taken and not yet judged. A verdict that came after a repair had replaced its capture was also dropped.
 

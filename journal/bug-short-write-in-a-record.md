@@ -3,6 +3,8 @@
 **How it showed (C23).** A disk filled up in the middle of an event's line, and had room again for the next. `overfly check`, `explain`
 and `report` then refused the whole record.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** `EventLog.write` ignored how many bytes the kernel had taken, so the next event continued the torn line.
 
 **Fix.** It writes the rest, which raises the disk's error. The file is then closed, and the torn line is dropped when it is next opened.

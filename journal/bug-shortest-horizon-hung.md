@@ -2,6 +2,8 @@
 
 **How it showed** (C35). With `search.horizons_s = [1]` the planner never answered.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** The first span was rounded down to 0 s, and then doubled until it was long enough.
 
 **Fix.** It is at least a second.

@@ -2,6 +2,8 @@
 
 **How it showed** (B20). Seed 12401210 logged `slow_step` for a step that took 34.2 s, where the fleet file allows 35 s.
 
+**Found by.** The swarm, seed 12401210, in the review at `3e71279`.
+
 **Cause.** Once 30 steps had been quicker than declared, plans booked three deviations above their mean. That was 33 s, and such a bound can be passed.
 Leaving the event out would not do, since the step could still make a job late with no fault.
 

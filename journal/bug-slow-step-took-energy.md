@@ -3,6 +3,8 @@
 **How it showed** (the rest of B11). In the shadow, a step took 1.9 times its figure, and the battery bore that. Another job's step, which was booked
 on the same energy, was refused as `battery_low`. Ten steps that were each 14 s slow did the same.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** Only steps that were out of their slots, or suspended, were held to the margin that no plan books. And the 15 s that every task is granted
 beyond its slot were counted as booked, so they could add up without limit.
 

@@ -3,6 +3,8 @@
 **How it showed** (C6). A job that took over 5 s of wall time to plan got 503 for ever, and kept others from a single worker. A
 repair as slow was never taken. Past 60 s each try killed a worker.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** The lead time had a limit of 5 s, so each such plan was thrown away as stale. A worker that was ended for taking too
 long left its client to try again.
 

@@ -3,6 +3,8 @@
 **How it showed** (B1). At 0.3 degrees a second, a satellite dropped a capture to protect the next, without any fault, and the job
 was 91 minutes late.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** It asked whether the next could start at the end of its slot. But a target can move away faster than the camera turns,
 so only an earlier start was possible.
 

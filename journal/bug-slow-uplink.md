@@ -3,6 +3,8 @@
 **How it showed** (B2). At 1,200 bits a second the commands for twelve tiles came after their captures were due, and the job was
 late without a fault.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** Commands were routed as if they took no time, and each was counted as at most a quarter of its queue, however large it
 was.
 

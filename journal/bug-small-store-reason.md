@@ -3,6 +3,8 @@
 **How it showed** in a sweep of sizes over stores of 4,000 MB. Without crosslinks, two tiles of 1,000 MB were refused because "the
 crosslinks cannot bring its inputs together".
 
+**Found by.** A sweep of job sizes, while other bugs were being fixed.
+
 **Cause.** Such a fleet must hold the whole job on one satellite, and Overfly books all outputs at once and keeps a tenth for
 repairs. Only the parts of a job were held against that before the search.
 

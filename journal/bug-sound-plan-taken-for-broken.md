@@ -2,6 +2,8 @@
 
 **How it showed (B17).** In a fleet with `[ground]`, a new leader logged `plan_broken`, about nobody, for a job that had not begun.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** The product was to land at one of its two sites, and go on from there to the other. The planner knows that a station keeps
 what it passes on (`Transfer.arrivals_s`), but `JobEstimate._follow_transfer` counted only the end of the route.
 

@@ -3,6 +3,8 @@
 **How it showed.** No site led for hours, in a busy fleet with stores of 4 GB. Spares filled every satellite's spare storage, many with three to seven holders,
 and a piece that was truly alone waited 8,778 s.
 
+**Found by.** Not recorded; it was found while other bugs were being fixed.
+
 **Cause.** Only ground control told holders of each other, and only it deleted a surplus. Without it every holder sent a spare every 75 minutes, so the copies doubled.
 
 **An attempt that failed.** A holder offered each piece to its last known other holder again before its belief ran out. That can help only where the two meet,

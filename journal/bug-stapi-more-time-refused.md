@@ -3,6 +3,8 @@
 **How it showed** (W20). An order that fitted until midnight was refused when it was also allowed the night and a minute of the
 next day.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** With under two hours of light left, its start was put off until the next morning, though its deadline stayed. And since
 a plan reaches only 30 hours beyond its start, an order that fitted on a later day was refused when it was allowed the days
 before.

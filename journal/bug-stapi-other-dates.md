@@ -3,6 +3,8 @@
 **How it showed** (W18). An order with a key that was in use, and for a week later, got 201 and the first order. Nothing was
 captured on its dates.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** A job's times count from its submission, so they differ at each try, and a repeat was known by everything else.
 
 **Fix.** The job keeps the order's dates (`Job.dates_s`), and its fingerprint has those in place of its times. A job without them,

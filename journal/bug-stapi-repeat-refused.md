@@ -3,6 +3,8 @@
 **How it showed** (W19). A repeat that came while the first try was being planned got 409, though the order was admitted. A client
 that obeyed ordered twice.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** Only the API knew a repeat, by reading the records first. The leader saw two jobs with different times under one key.
 
 **Fix.** Both tries now have one fingerprint, that of [their dates](bug-stapi-other-dates.md), so the leader answers the second as

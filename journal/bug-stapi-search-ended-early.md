@@ -2,6 +2,8 @@
 
 **How it showed** (W21). A search of a week found 3 opportunities of 8, and had no `next` link.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** A dry run that found no plan ended the search, though it had looked only 30 hours ahead.
 
 **Fix.** The search goes on from the next dawn, to the end of `datetime` or for 30 days. A page takes at most 20 dry runs.

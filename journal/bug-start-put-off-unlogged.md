@@ -3,6 +3,8 @@
 **How it showed** (B13). The sites were down for 15 minutes while a `when_possible` job had just over two hours of daylight left. It started the next
 morning, with no event. Seeds 60710325 and 63402347 ended with such a job still waiting.
 
+**Found by.** The swarm, seed 60710325, in the review at `3e71279`.
+
 **Cause.** `admission_held_up` took the time lost to be the time for which the client may have waited.
 
 **Fix.** After trouble among the sites, admission also works out when the job would have started from the earliest possible first try.

@@ -3,6 +3,8 @@
 **How it showed.** On a full disk a node logged `started`, and died when its `kept` events did not fit. The record then read as if its pieces were lost,
 until a later start had logged them.
 
+**Found by.** Not recorded; it was found while other bugs were being fixed.
+
 **Cause.** Those events say one thing, but were written one by one.
 
 **Fix.** A core logs them within `Host.logging_together`. They reach the file in one write, and a write that fails is cut off again.

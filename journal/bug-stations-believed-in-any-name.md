@@ -3,6 +3,8 @@
 **How it showed** (C8). With only its own key, a plain station cancelled jobs and paused admission in an operator's name, fetched products,
 passed for a control site, and forged commands and telemetry.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** The terrestrial network checked the certificate and then dropped its name. Messages were believed whatever name they stated.
 
 **Fix.** The sender comes with each message, in both drivers, and `ground/network/border.py` decides. A stated name must be the sender's.

@@ -7,6 +7,8 @@ It also made `tests/cluster/test_ground.py` fail now and then. On a busy host pl
 the overflights that were left could offload nothing. That test's jobs were simulated with such delays and nodes drawn at random. Without
 the fix, some were refused in 15 of 88 draws, and with it in none of 211.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** A tile was offloaded only from an overflight that could also finish it on board, and its transfer had to leave time for
 the step at a satellite's speed.
 

@@ -3,6 +3,8 @@
 **How it showed (W7).** One station's step process was stopped by a signal. Its job failed six hours later, because "the plug-in for
 cloud_mask" was still running, though that operation is built in and two other stations were idle.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** Nothing watched those processes. The station itself was well, and reported the step as running.
 
 **Fix.** A process that has a step must answer a ping, or be computing. After a second without either it is sent SIGCONT, and after

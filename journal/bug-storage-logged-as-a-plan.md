@@ -3,6 +3,8 @@
 **How it showed (B18).** In seed 23006594 a job without a repair had `replanned` and `booked` events, and entries in its history, whose
 delivery was in the past.
 
+**Found by.** The swarm, seed 23006594, in the review at `3e71279`.
+
 **Cause.** A stalled job's storage is extended by a new revision of its plan, and the controller saved that as it saves a repair.
 
 **Fix.** It has a state of its own, `SAVING_STORAGE`. The revision is written, but is neither logged nor listed, and so does not count

@@ -2,6 +2,8 @@
 
 **How it showed (B23).** On a starved host, a site logged pieces as `stored` just over 30 s after it woke. Their station had released them by then.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** The deadline for storing a piece ran from when it was read from the socket. The check gave any piece its long allowance for
 messages in flight after a pause too.
 

@@ -3,6 +3,8 @@
 **How it showed.** Three jobs' pieces were stranded on one relay, and a fourth that had booked its store was hours late (B7). Of two jobs that
 were booked far ahead, the earlier was delayed by over an hour, and the later found no room (B8). No fault had touched either victim.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** Both kinds of storage were reserved for less time than a fault can keep the data there, to admit more jobs: see [storage](storage.md).
 A relay fell back on its spare storage, which any number of jobs counted on at once.
 

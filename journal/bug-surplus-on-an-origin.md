@@ -2,6 +2,8 @@
 
 **How it showed (B19).** In seed 13230007 a piece stayed on five holders for over three hours.
 
+**Found by.** The swarm, seed 13230007, in the review at `3e71279`.
+
 **The cause.** An origin keeps its copy while relays count on it. Repairs had replaced three of its transfers, whose pieces travelled on for hours.
 Ground control knew only the latest plan, so four times it chose that origin to delete the piece, and four times the origin declined.
 

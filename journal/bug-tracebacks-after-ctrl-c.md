@@ -3,6 +3,8 @@
 **How it showed.** `overfly run` was interrupted while its analysts waited for answers. After "interrupted" it printed a traceback for
 many of them: "coroutine already executing".
 
+**Found by.** Not recorded; it was found while other bugs were being fixed.
+
 **Cause.** A coroutine that waits for a future which nobody will settle is left to the garbage collector. If that closed the innermost
 coroutine first, the future was freed, and with it the outer coroutine, which tried to close the inner one a second time.
 

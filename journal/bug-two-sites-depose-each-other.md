@@ -2,6 +2,8 @@
 
 **How it showed (C13).** With the link between the leader and one other site cut, the two took turns to lead, every 2.5 s of wall time.
 
+**Found by.** The fault check, by its rule `settles`, in the review at `3e71279`.
+
 **Cause.** Each still had the records, heard no claim from the other, and so stood for election.
 
 **Fix.** Sites pass on the claim that they hear, with its age, so a dead leader is replaced as soon as before. That settles the

@@ -3,6 +3,8 @@
 **How it showed (C19).** A site died for good between the promotion of its new member and the removal of its old one. etcd then had six
 voters, two of them dead, and one reboot of another site stopped all writes.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** An old voter was removed only once its site had answered with another label.
 
 **Fix.** If a site that does not answer has two voters, one is removed, but never below `min_voters`. It may be the newer one, if the site

@@ -3,6 +3,8 @@
 **How it showed** (B24). If one end of a crosslink missed or forgot its cancellation, that end pointed and paid. `contacts.csv` had no row, so
 `overfly check` gave its battery too much. The same held for a booked pass of which only the satellite had word.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** A row stands for two ends, and the record had no way to name one.
 
 **Fix.** Such contacts go into `unanswered.csv`, and the check charges each to the end that pointed. A row in `contacts.csv` would be wrong:

@@ -2,6 +2,8 @@
 
 **How it showed** (W8). `POST /v1/tokens` with `qouta` made a token with the default quota.
 
+**Found by.** The review at `3e71279`.
+
 **Cause.** `Principal` allowed unknown fields. So did the STAPI library's bodies, where a misspelt `filter` dropped an order's limits. And
 `DELETE /v1/outages` with a misspelt `from_s` withdrew all of the node's outages.
 

@@ -3,6 +3,8 @@
 **How it showed.** The reference day on real processes, at `c4e6f67` and speed 120, on a host with a load average of 45 to 60. From 09:00 repairs rose from 70 an hour to
 900. From 10:23 no job was delivered for over ten minutes, and then 125 within one. One job was repaired twice while two sites had its product.
 
+**Found by.** The main benchmark, on a busy host.
+
 **Causes.** Reports wait in a queue at the leader, and three things made a long queue longer.
 
 1. A product whose reports were still in the queue counted as missing, so its job was repaired. Such a repair also blames the stations on its route, which voids

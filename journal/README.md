@@ -25,13 +25,12 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [repair](repair.md) | what a failure costs a job, and what helps |
 | [the tail under churn](the-tail-under-churn.md) | many ideas measured at once, and the few that helped |
 | [overload](overload.md) | why load and churn jammed the fleet, the backlog that prevents it, and the way out |
-| [storage](storage.md) | booked against held; who waits where cameras are crowded |
+| [storage](storage.md) | booked against held; who waits where cameras are crowded; keeping a stranded job's room reserved |
 | [flight limits](flight-limits.md) | turns and batteries without reservations of their own; what a satellite assumes when it starts; crowded cameras at dawn |
 | [planned outages](planned-outages.md) | keeping plans clear of a node that will be out |
 | [light and cloud](light-and-cloud.md) | when a job starts, commands that wait on the ground, and what a forecast saves |
 | **In orbit** | |
 | [custody](custody.md) | two holders, without receipts that travel; one owner for copies; a relay's trail |
-| [storage](storage.md) | keeping a stranded job's room reserved, and what that costs |
 | [orders and incarnations](orders-and-incarnations.md) | why orders are kept in memory only |
 | [pauses](pauses.md) | how a satellite knows that it was frozen |
 | [wire and radio](wire-and-radio.md) | BPv7 and TCPCLv4, paced on a fast clock |
@@ -75,7 +74,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 
 ## Bugs
 
-One page for each: how it showed, its cause, the fix, the test that shows it, and what the fix cost.
+One page for each: how it showed, who found it, its cause, the fix, the test that shows it, and what the fix cost.
 [What the fixes cost](what-the-fixes-cost.md) has the sum.
 
 ### Lost data
@@ -103,6 +102,13 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [a job failed while its product waited after a detour](bug-detour-to-a-silent-station.md) | every silent station may have the product, whatever the plan says |
 | [a product deleted after a long outage](bug-product-deleted-after-an-outage.md) | a new leader gave jobs up before it had heard from any station |
 | [emptied cluster file](bug-emptied-cluster-file.md) | a restore that was killed left the operator's `cluster.toml` empty |
+| [read errors in a salvage](bug-read-errors-in-a-salvage.md) | a few failed reads in a hundred passed for damage, and cost products |
+| [read errors lost the records](bug-read-errors-lost-the-records.md) | the sites made lasting damage out of errors that passed |
+| [one wrong read deleted a piece](bug-one-wrong-read-deleted-a-piece.md) | it is read three more times first |
+| [a clock ahead expired pieces](bug-a-clock-ahead-expired-pieces.md) | a satellite counts only the time that it has seen pass |
+| [download overwrote a STAC search](bug-download-overwrote-a-stac-search.md) | only Overfly's own items are replaced |
+| [two downloads shared a file](bug-two-downloads-shared-a-file.md) | the partial file is locked |
+| [passing errors emptied the event logs](bug-passing-errors-emptied-event-logs.md) | a restore did not read the logs that were set aside |
 
 ### Wrong answers
 
@@ -120,16 +126,16 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [false reasons for failing](bug-false-reasons-for-failing.md) | cloud was blamed on crosslinks, and a large output on healthy nodes |
 | [settling for too little](bug-settled-for-too-little.md) | one tile that ran out of time settled all the others |
 | [empty satellite was avoided](bug-empty-satellite-was-avoided.md) | one lost report kept a satellite out of all plans |
-| [stapi search ended early](bug-stapi-search-ended-early.md) | 30 hours without an opportunity ended the search |
-| [stapi more time refused](bug-stapi-more-time-refused.md) | an order was put off until a dawn that left it no time |
-| [stapi repeat refused](bug-stapi-repeat-refused.md) | a repeat during planning differed from its own first try |
-| [stapi other dates](bug-stapi-other-dates.md) | the same key a week later got 201 and the old order |
+| [STAPI search ended early](bug-stapi-search-ended-early.md) | 30 hours without an opportunity ended the search |
+| [STAPI more time refused](bug-stapi-more-time-refused.md) | an order was put off until a dawn that left it no time |
+| [STAPI repeat refused](bug-stapi-repeat-refused.md) | a repeat during planning differed from its own first try |
+| [STAPI other dates](bug-stapi-other-dates.md) | the same key a week later got 201 and the old order |
 | [refusals known by their words](bug-refusals-known-by-their-words.md) | a short search blamed storage, and its suggestion was refused |
 | [explained wrongly](bug-explained-wrongly.md) | a reboot as a queue, daylight as uplink, and the steps of an unused plan |
-| [analyst s cursor was refused](bug-analyst-s-cursor-was-refused.md) | an analyst's cursor got 422 after a restore |
+| [an analyst's cursor was refused](bug-analyst-s-cursor-was-refused.md) | an analyst's cursor got 422 after a restore |
 | [cursors fell at a restore](bug-cursors-fell-at-a-restore.md) | cursors fell after a restore, an accepted loss and another restore |
 | [old archive hid later jobs](bug-old-archive-hid-later-jobs.md) | an archive that came back after `accept-loss` hid later jobs |
-| [forgotten job s product was delivered](bug-forgotten-job-s-product-was-delivered.md) | a new job under a forgotten key got the forgotten job's picture |
+| [a forgotten job's product was delivered](bug-forgotten-job-s-product-was-delivered.md) | a new job under a forgotten key got the forgotten job's picture |
 | [empty folders were a new fleet](bug-empty-folders-were-a-new-fleet.md) | a cluster on empty folders took itself for new, and answered 404 |
 | [footprints as hulls](bug-footprints-as-hulls.md) | STAC and STAPI claimed seven times a river's area |
 | [change from the future](bug-change-from-the-future.md) | a `--since` after the capture reported losses as gains |
@@ -139,6 +145,21 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [change by night](bug-change-by-night.md) | a dark capture looked like bare ground |
 | [change against a neighbour](bug-change-against-a-neighbour.md) | no change was found where two scenes of one day overlap |
 | [a stopped step process failed its job, and a plug-in was blamed](bug-stopped-step-process.md) | the watchdog of a station's step processes |
+| [a mask was ignored beside no data](bug-mask-ignored-beside-no-data.md) | GDAL warps by one or the other |
+| [a mask that was cut short was ignored](bug-mask-cut-short-was-ignored.md) | GDAL does without a mask that it cannot open |
+| [environment beat an option](bug-environment-beat-an-option.md) | a command acted on another fleet |
+| [plug-in results described wrongly](bug-plug-in-results-described-wrongly.md) | odd geometry, an infinite nodata, and XML in a band's name |
+| [a westward scene, and an untold key](bug-westward-scene-and-untold-key.md) | a mirrored scene was not shown; an order without an answer did not say its key |
+| [full batteries were called empty after a restart](bug-full-batteries-called-empty.md) | the records hear of them while the fleet is idle, and a refusal says what is only assumed |
+| [a confirmation of another request](bug-confirmation-of-another-request.md) | any request with the question carried its try out, and got that try's answer |
+| [STAPI misdescribed some orders](bug-stapi-misdescribed-orders.md) | 404 after a restore, GeoJSON linked as a GeoTIFF, and planned times for real ones |
+| [change between unlike scenes](bug-change-between-unlike-scenes.md) | green was compared with near infrared |
+| [the clients guessed](bug-clients-guessed.md) | what `--since` meant and when now was; and a new key went untold |
+| [a repeat of the last outage](bug-repeat-of-the-last-outage.md) | it counted against the limit twice |
+| [archive cursors out of order](bug-archive-cursors-out-of-order.md) | after an accepted loss, a watcher missed jobs |
+| [restore misread the events](bug-restore-misread-the-events.md) | an analyst got 403, or another job's checksum |
+| [an old order was not known again](bug-old-order-not-known-again.md) | the same STAPI order now makes other steps |
+| [incidents out of order](bug-incidents-out-of-order.md) | an outage stayed open for good, and a withdrawn one took its jobs with it |
 
 ### Security holes, crashes and hangs
 
@@ -185,6 +206,15 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [repairs put off for hours](bug-repairs-put-off-for-hours.md) | the wait between repairs doubled without a bound |
 | [a data folder with outputs of an earlier form was accepted](bug-old-outputs-accepted.md) | format 2, and when a folder in format 1 is taken over |
 | [imagery not copied](bug-imagery-not-copied.md) | `run` and `simulate` failed with `imagery`, and copies lost a scene's sidecars |
+| [members were not rationed](bug-members-were-not-rationed.md) | limits on the memory, disk and time that one member can take |
+| [an unreadable scene crashed satellites](bug-unreadable-scene-crashed-satellites.md) | it is refused at the start, or fails its job by name |
+| [unreadable files kept a launcher down](bug-unreadable-files-kept-a-launcher-down.md) | a cached table, a log, and nodes that were slow to salvage |
+| [one analyst stalled STAPI](bug-one-analyst-stalled-stapi.md) | intricate areas filled the one queue of the geometry worker |
+| [a loop between cancelled contacts](bug-loop-between-cancelled-contacts.md) | such reroutes were neither remembered nor counted |
+| [unconfirmed tries kept their turns](bug-unconfirmed-tries-kept-their-turns.md) | an analyst's client choked behind a load balancer |
+| [tracebacks after Ctrl-C](bug-tracebacks-after-ctrl-c.md) | abandoned coroutines were closed twice |
+| [an update forgot the cluster](bug-update-forgot-the-cluster.md) | its control sites, that it had run, and which keys were the operator's |
+| [edited cluster files](bug-edited-cluster-files.md) | two sites on a host, another clock, and a token that outlived a renewal |
 
 ### Other broken promises
 
@@ -203,7 +233,6 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [repairs built on a missing copy](bug-repairs-built-on-a-missing-copy.md) | a second copy was not overdue, though a repair needed it |
 | [repairs booked a busy processor](bug-repairs-booked-a-busy-processor.md) | each put a late step back in the slot that its satellite could not keep |
 | [data freed before the end was logged](bug-freed-before-the-end-was-logged.md) | a new leader answered reports before its inherited jobs had had their turns |
-| [a loop between cancelled contacts](bug-loop-between-cancelled-contacts.md) | such reroutes were neither remembered nor counted |
 | [no room for a spare](bug-no-room-for-a-spare.md) | open: an overloaded fleet that had lost half its satellites left a piece alone for over three hours |
 | [lost product taken for slow](bug-lost-product-taken-for-slow.md) | the wait for slow pieces ends before the deadline |
 | [noise waived promise 5](bug-noise-waived-promise-5.md) | a late or failed job must still be named |
@@ -216,7 +245,6 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [three gaps in the flight limits](bug-flight-gaps.md) | energy outside slots, a forgotten attitude, and lost gauges |
 | [a slow step took a later job's energy](bug-slow-step-took-energy.md) | it is cut short at the margin, and booked again for longer |
 | [a slow step failed its job on full batteries](bug-slow-step-failed-on-full-batteries.md) | a plan pauses for a refill, and a large battery has a wider margin |
-| [full batteries were called empty after a restart](bug-full-batteries-called-empty.md) | the records hear of them while the fleet is idle, and a refusal says what is only assumed |
 | [a host was down just before a booking](bug-host-was-down-before-a-booking.md) | what an unsure satellite assumes, what ground control allows for, and the case that is left |
 | [unanswered contacts cost no energy](bug-unanswered-contacts-were-free.md) | the record had only those that both ends pointed for |
 | [stranded data took booked room](bug-stranded-data-took-booked-room.md) | on a relay, and of a job that was booked far ahead |
@@ -226,48 +254,19 @@ One page for each: how it showed, its cause, the fix, the test that shows it, an
 | [no new capture for a stranded product](bug-no-new-capture-for-a-stranded-product.md) | a job failed that a new capture would have delivered on time |
 | [surplus on an origin](bug-surplus-on-an-origin.md) | ground control kept asking the one holder that could not delete |
 | [late command revived a job](bug-late-command-revived-a-job.md) | a command that came hours late revived an ended job |
-| [stapi limit missing](bug-stapi-limit-missing.md) | a refusal kept only its reason |
+| [STAPI limit missing](bug-stapi-limit-missing.md) | a refusal kept only its reason |
 | [detections across the antimeridian](bug-detections-across-the-antimeridian.md) | what was drawn past 180° counted as not on Earth |
-| [plug in grid too large](bug-plug-in-grid-too-large.md) | the smallest grid, with wide pixels, counted as too large |
+| [plug-in grid too large](bug-plug-in-grid-too-large.md) | the smallest grid, with wide pixels, counted as too large |
 | [storage logged as a new plan](bug-storage-logged-as-a-plan.md) | a job that waited for a repair was said to have had one |
-| [incidents out of order](bug-incidents-out-of-order.md) | an outage stayed open for good, and a withdrawn one took its jobs with it |
 | [unexplained incidents were repeated](bug-unexplained-incidents-repeated.md) | each of them took every later setback |
-| [members were not rationed](bug-members-were-not-rationed.md) | limits on the memory, disk and time that one member can take |
 | [a restarted fleet took reserved ports](bug-restarted-fleet-took-reserved-ports.md) | ports are claimed in blocks, by name |
-| [a mask was ignored beside no data](bug-mask-ignored-beside-no-data.md) | GDAL warps by one or the other |
-| [an unreadable scene crashed satellites](bug-unreadable-scene-crashed-satellites.md) | it is refused at the start, or fails its job by name |
-| [download overwrote a stac search](bug-download-overwrote-a-stac-search.md) | only Overfly's own items are replaced |
-| [two downloads shared a file](bug-two-downloads-shared-a-file.md) | the partial file is locked |
-| [environment beat an option](bug-environment-beat-an-option.md) | a command acted on another fleet |
-| [plug in results described wrongly](bug-plug-in-results-described-wrongly.md) | odd geometry, an infinite nodata, and XML in a band's name |
-| [read errors in a salvage](bug-read-errors-in-a-salvage.md) | a few failed reads in a hundred passed for damage, and cost products |
-| [an update forgot the cluster](bug-update-forgot-the-cluster.md) | its control sites, that it had run, and which keys were the operator's |
-| [a westward scene, and an untold key](bug-westward-scene-and-untold-key.md) | a mirrored scene was not shown; an order without an answer did not say its key |
 | [product sites did not hear a station](bug-product-sites-did-not-hear-a-station.md) | a product that is stuck goes by way of the leader |
 | [a raised spare share failed jobs](bug-raised-spare-share-failed-jobs.md) | a repair was held to the whole job's need |
-| [read errors lost the records](bug-read-errors-lost-the-records.md) | the sites made lasting damage out of errors that passed |
-| [unreadable files kept a launcher down](bug-unreadable-files-kept-a-launcher-down.md) | a cached table, a log, and nodes that were slow to salvage |
 | [kept without a start](bug-kept-without-a-start.md) | the record broke the contract, and the check counted an unreadable copy |
 | [learned for another figure](bug-learned-for-another-figure.md) | an old ratio was applied to a figure that had been corrected |
 | [a sound plan taken for broken](bug-sound-plan-taken-for-broken.md) | the estimate forgot that a station keeps what it passes on |
-| [tracebacks after Ctrl-C](bug-tracebacks-after-ctrl-c.md) | abandoned coroutines were closed twice |
 | [a test of Ctrl-C in a background shell](bug-ctrl-c-test-in-a-background-shell.md) | the study inherited an ignored SIGINT |
 | [a repair forgot a failed plug-in](bug-a-repair-forgot-a-failed-plug-in.md) | word of the failure came while its attempt was being replaced |
 | [every report redid the job](bug-every-report-redid-the-job.md) | three fixes went over the whole plan for each report, and a leader that was behind got more reports |
 | [doubts bred requests](bug-doubts-bred-requests.md) | each doubted answer had all the stations of its job asked again |
-| [a confirmation of another request](bug-confirmation-of-another-request.md) | any request with the question carried its try out, and got that try's answer |
-| [unconfirmed tries kept their turns](bug-unconfirmed-tries-kept-their-turns.md) | an analyst's client choked behind a load balancer |
 | [too many signs of life](bug-too-many-signs-of-life.md) | Node's `fetch` hung up on the `100 Continue` of a fifth question |
-| [one analyst stalled STAPI](bug-one-analyst-stalled-stapi.md) | intricate areas filled the one queue of the geometry worker |
-| [STAPI misdescribed some orders](bug-stapi-misdescribed-orders.md) | 404 after a restore, GeoJSON linked as a GeoTIFF, and planned times for real ones |
-| [change between unlike scenes](bug-change-between-unlike-scenes.md) | green was compared with near infrared |
-| [the clients guessed](bug-clients-guessed.md) | what `--since` meant and when now was; and a new key went untold |
-| [a repeat of the last outage](bug-repeat-of-the-last-outage.md) | it counted against the limit twice |
-| [one wrong read deleted a piece](bug-one-wrong-read-deleted-a-piece.md) | it is read three more times first |
-| [a clock ahead expired pieces](bug-a-clock-ahead-expired-pieces.md) | a satellite counts only the time that it has seen pass |
-| [archive cursors out of order](bug-archive-cursors-out-of-order.md) | after an accepted loss, a watcher missed jobs |
-| [restore misread the events](bug-restore-misread-the-events.md) | an analyst got 403, or another job's checksum |
-| [an old order was not known again](bug-old-order-not-known-again.md) | the same STAPI order now makes other steps |
-| [edited cluster files](bug-edited-cluster-files.md) | two sites on a host, another clock, and a token that outlived a renewal |
-| [passing errors emptied the event logs](bug-passing-errors-emptied-event-logs.md) | a restore did not read the logs that were set aside |
-| [a mask that was cut short was ignored](bug-mask-cut-short-was-ignored.md) | GDAL does without a mask that it cannot open |

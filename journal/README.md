@@ -270,3 +270,17 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [every report redid the job](bug-every-report-redid-the-job.md) | three fixes went over the whole plan for each report, and a leader that was behind got more reports |
 | [doubts bred requests](bug-doubts-bred-requests.md) | each doubted answer had all the stations of its job asked again |
 | [too many signs of life](bug-too-many-signs-of-life.md) | Node's `fetch` hung up on the `100 Continue` of a fifth question |
+| [one analyst stalled STAPI](bug-one-analyst-stalled-stapi.md) | intricate areas filled the one queue of the geometry worker |
+| [STAPI misdescribed some orders](bug-stapi-misdescribed-orders.md) | 404 after a restore, GeoJSON linked as a GeoTIFF, and planned times for real ones |
+| [change between unlike scenes](bug-change-between-unlike-scenes.md) | green was compared with near infrared |
+| [the clients guessed](bug-clients-guessed.md) | what `--since` meant and when now was; and a new key went untold |
+| [a repeat of the last outage](bug-repeat-of-the-last-outage.md) | it counted against the limit twice |
+| [one wrong read deleted a piece](bug-one-wrong-read-deleted-a-piece.md) | it is read three more times first |
+| [a clock ahead expired pieces](bug-a-clock-ahead-expired-pieces.md) | a satellite counts only the time that it has seen pass |
+| [archive cursors out of order](bug-archive-cursors-out-of-order.md) | after an accepted loss, a watcher missed jobs |
+| [restore misread the events](bug-restore-misread-the-events.md) | an analyst got 403, or another job's checksum |
+| [an old order was not known again](bug-old-order-not-known-again.md) | the same STAPI order now makes other steps |
+| [edited cluster files](bug-edited-cluster-files.md) | two sites on a host, another clock, and a token that outlived a renewal |
+| [passing errors emptied the event logs](bug-passing-errors-emptied-event-logs.md) | a restore did not read the logs that were set aside |
+| [a mask that was cut short was ignored](bug-mask-cut-short-was-ignored.md) | GDAL does without a mask that it cannot open |
+| [`change` looked back through a hole](bug-change-looked-back-through-a-hole.md) | cloud in a before or an after showed older changes |

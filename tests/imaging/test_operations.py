@@ -2,10 +2,12 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from overfly.imaging.clouds import cloud_percent, is_cloud
 from overfly.imaging.encoding import decode
 from overfly.imaging.grid import Bounds, grid_over, union
+from overfly.imaging.operations import Context, change, mosaic
 from overfly.imaging.raster import Raster, as_pixels
 from overfly.imaging.terrain import Terrain
 from tests.imaging.scenes import FARMLAND, capture, step
@@ -107,3 +109,30 @@ def test_tiles_on_opposite_sides_of_the_globe_both_show() -> None:
 def test_a_union_goes_the_short_way_round(spans: list[tuple[int, int]], expected: tuple[int, int]) -> None:
     area = union([Bounds(west, 0, east, 1) for west, east in spans])
     assert (area.west, area.east) == expected
+
+
+@pytest.mark.parametrize("apart_deg", [0, 0.02])
+@pytest.mark.parametrize("clouded", [0, 1], ids=["before", "after"])
+def test_change_of_two_captures_has_a_hole_where_either_has_one(clouded: int, apart_deg: float) -> None:
+    lat, lon = FARMLAND
+    tiles = [
+        decode(step("orthorectify", capture(lat, lon + apart_deg * hour, 3600 * hour))) for hour in (0, 1)
+    ]
+    tiles[clouded] = with_hole(tiles[clouded], np.s_[20:-20, 20:-20])
+    result = change(tiles, Context(tiles[0].words.size, Terrain()))
+    assert not result.has_data[25:-25, 30:-30].any()
+    assert result.has_data[:15].all()
+
+
+def test_change_looks_back_where_a_tile_overlaps_a_neighbour_that_has_a_hole() -> None:
+    lat, lon = FARMLAND
+    tiles = [decode(step("orthorectify", capture(lat + 0.18 * row, lon, 15 * row))) for row in (0, 1)]
+    clouded = [tiles[0], with_hole(tiles[1], np.s_[:])]
+    context = Context(2 * tiles[0].words.size, Terrain())
+    assert (change(clouded, context).has_data == mosaic(clouded, context).has_data).all()
+
+
+def with_hole(raster: Raster, hole: object) -> Raster:
+    pixels = raster.pixels.copy()
+    pixels[hole] = 0
+    return replace(raster, pixels=pixels)

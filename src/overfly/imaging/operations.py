@@ -6,6 +6,7 @@ check` runs it again, perhaps on another machine, and expects the same bytes.
 
 import math
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import combinations, product
 from typing import Any
 
 import numpy as np
@@ -14,9 +15,9 @@ from msgspec.structs import replace
 from numba import njit
 from numpy.typing import NDArray
 
-from overfly.imaging.camera import Earth, window_of
+from overfly.imaging.camera import TILE_DEG, Earth, window_of
 from overfly.imaging.clouds import WATER_INFRARED, without_clouds
-from overfly.imaging.grid import Bounds, Grid, grid_over, union
+from overfly.imaging.grid import Bounds, Grid, grid_over, lon_stretch, union, wrap_lon
 from overfly.imaging.packed import band, clamp, gather, mix, pixel, spread
 from overfly.imaging.raster import BANDS, Raster, Shot, Words, as_pixels, blank
 from overfly.imaging.rims import rim_of
@@ -30,6 +31,8 @@ GAINED, LOST = (30, 220, 90), (245, 60, 40)
 
 _MOST_ENLARGED = 32
 """One of several inputs of a mask is drawn with at most so many times its pixels, and not with those of them all."""
+_SAME_GROUND_DEG = 0.9 * TILE_DEG
+"""Captures whose centres are nearer than this both ways are of the same ground. Others at most share an edge."""
 _VEGETATION_SCALE = np.array([0, *(65536 // total for total in range(1, 511))], np.int32)
 
 
@@ -98,18 +101,22 @@ def change(inputs: Sequence[Raster], context: Context) -> Raster:
     """Show where vegetation has grown (green) or gone (red), over the land in grey and water in blue.
 
     At each pixel, the last input with data is compared with the previous one that has data there. If there is none,
-    it is compared with past imagery: see `_baseline`. The fourth band is the change of the vegetation index, NDVI.
+    it is compared with past imagery: see `_baseline`. That is not done where the inputs hold a before and an after of
+    their own, so a hole in either is a hole. The fourth band is the change of the vegetation index, NDVI.
     A capture that was too dark counts as having no data, since all of it would look bare.
     """
     area = union([raster.area for raster in inputs])
     grid = context.grid_over(area)
     shots = [shot for raster in inputs for shot in raster.shots]
     before, after, layer = _baseline(grid, shots, context.earth), blank(grid), blank(grid)
+    twice = _captured_twice(inputs, grid)
+    before[twice] = 0
     for raster in inputs:
         borrowed = paint(layer, grid, raster)
         if len(borrowed.pixels[0]):
             # These pixels do not show the ground at their centres, so the past is looked up where they do.
             past = _baseline(raster.grid, raster.shots, context.earth)[borrowed.sources]
+            past[twice[borrowed.pixels]] = 0
             before[borrowed.pixels] = np.where(after[borrowed.pixels], before[borrowed.pixels], past)
         for shot in context.unlit.intersection(raster.shots):
             for window in _covered_by(shot, grid):
@@ -127,6 +134,27 @@ def change(inputs: Sequence[Raster], context: Context) -> Raster:
     return Raster(
         as_pixels(_compare(before, after, rim)), grid, area, VEGETATION_CHANGE, scale=1 / 128, offset=-1.0
     )
+
+
+def _captured_twice(inputs: Sequence[Raster], grid: Grid) -> NDArray[np.bool_]:
+    """Return the pixels for which two of the inputs hold different captures of the same ground."""
+    held_by: dict[Shot, set[int]] = {}
+    for number, raster in enumerate(inputs):
+        for shot in raster.shots:
+            held_by.setdefault(shot, set()).add(number)
+    covered = {shot: list(_covered_by(shot, grid)) for shot in held_by}
+    twice = np.zeros((grid.height, grid.width), np.bool_)
+    for one, other in combinations(held_by, 2):
+        east_deg = wrap_lon(one.lon - other.lon) / lon_stretch(one.lat)
+        is_same_ground = max(abs(one.lat - other.lat), abs(east_deg)) < _SAME_GROUND_DEG
+        if is_same_ground and len(held_by[one] | held_by[other]) > 1:
+            for (rows, columns), (other_rows, other_columns) in product(covered[one], covered[other]):
+                twice[_overlap(rows, other_rows), _overlap(columns, other_columns)] = True
+    return twice
+
+
+def _overlap(one: slice, other: slice) -> slice:
+    return slice(max(one.start, other.start), min(one.stop, other.stop))
 
 
 def _baseline(grid: Grid, shots: Sequence[Shot], earth: Earth) -> Words:

@@ -284,3 +284,4 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [passing errors emptied the event logs](bug-passing-errors-emptied-event-logs.md) | a restore did not read the logs that were set aside |
 | [a mask that was cut short was ignored](bug-mask-cut-short-was-ignored.md) | GDAL does without a mask that it cannot open |
 | [`change` looked back through a hole](bug-change-looked-back-through-a-hole.md) | cloud in a before or an after showed older changes |
+| [a station could not read a product](bug-a-station-could-not-read-a-product.md) | it stayed one of its two sites, and repairs landed there again |

@@ -241,3 +241,38 @@ def test_a_piece_of_a_failed_product_that_cannot_be_read_just_then_is_kept_too(
     failing.clear()
     assert [machine.disk.get(UNCLAIMED, key) for key, _ in machine.disk.labels(UNCLAIMED)] == [data]
     assert machine.core.store.used_mb == 0
+
+
+@pytest.mark.parametrize("large_mb", [16, 0], ids=["sent", "fetched"])
+@pytest.mark.parametrize("shape", ["dense", "ground"])
+def test_a_product_is_delivered_though_one_of_its_two_sites_cannot_read_its_pieces(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, failing: list, large_mb: int, shape: str
+) -> None:
+    monkeypatch.setattr(fleet, "LARGE_REAL_MB", large_mb)
+    stage = Stage(tmp_path, chain(), shape=shape)
+    stage.until("booked")
+    stage.strike("reboot", stage.leader(), for_s=300)  # Of three sites, the next leader is one of the two.
+    stage.until("elected")
+    stage.until("computed", step="ortho")
+    plan, stations = stage.plan("a"), {station.name for station in stage.world.fleet.stations}
+    landings = {next((hop.to for hop in t.route if hop.to in stations), None) for t in plan.transfers}
+    sites = stage.ground_control.state.membership.product_sites("a", plan.sites)[:2]
+    site = next(site for site in reversed(sites) if site not in landings)
+    failing.append(lambda disk, bucket, _: disk is stage.world.machines[site].disk and bucket == PIECES)
+    stage.run(8 * HOUR_S)
+    assert stage.all("failure", kind="corrupt", node=site)
+    assert stage.record("a").status == "delivered" and None not in downloads(stage)
+
+
+@pytest.mark.parametrize("shape", ["dense", "five-sites", "ground"])
+def test_a_product_comes_down_elsewhere_if_its_station_cannot_read_it(
+    tmp_path: Path, failing: list, shape: str
+) -> None:
+    stage = Stage(tmp_path, chain(), shape=shape)
+    stage.until("booked")
+    fleet, product = stage.world.fleet, stage.plan("a").tasks[-1].output
+    hops = (hop for t in stage.plan("a").transfers if t.output == product for hop in t.route)
+    station = next(hop.to for hop in hops if fleet.is_station(hop.to))
+    failing.append(lambda disk, bucket, _: disk is stage.world.machines[station].disk and bucket == PIECES)
+    stage.run(8 * HOUR_S)
+    assert stage.all("failure", kind="corrupt", node=station) and stage.record("a").status == "delivered"

@@ -39,6 +39,8 @@ class JobTelemetry:
     """The latest report of each satellite."""
     stations: dict[str, StationReport] = field(default_factory=dict)
     """The latest report of each station that has received pieces of the product, or spare copies of others."""
+    unable: set[str] = field(default_factory=set)
+    """The stations that have had the whole product, and seemed unable to read it."""
     ends_s: dict[Output, float] = field(default_factory=dict)
     """The actual or expected end time of each step execution that has been reported as started."""
     made: set[Output] = field(default_factory=set)

@@ -19,6 +19,8 @@ STUCK_WALL_S = 5.0
 """If no site has gained a piece of a product for so long, its two sites may not hear the station that has it."""
 MAX_HURRIES = 2
 """How often a job may ask for confirmations between two of its turns."""
+UNREAD_WALL_S = 20.0
+"""After so long without a gain, a station that has every piece and gives no checksum may be unable to read them."""
 
 
 class Collection:
@@ -31,6 +33,7 @@ class Collection:
         self._hurried_s, self._hurries = -math.inf, 0
         """The date up to which confirmations have been asked for again, and how often that was out of turn."""
         self._pieces_at_sites, self._gained_s = 0, -math.inf
+        self._unable = telemetry.unable
 
     def add(self, report: StationReport) -> bool:
         """Take in a station's report. Return False, and ignore it, if a later one has overtaken it."""
@@ -81,6 +84,14 @@ class Collection:
         is_behind = state.membership.unread().reports_s > state.wall(CONFIRMATION_WALL_S / 2)
         if self.resend_s is None or pieces != self._pieces_at_sites or is_behind:
             self._pieces_at_sites, self._gained_s = pieces, now_s
+        if now_s > self._gained_s + state.wall(UNREAD_WALL_S):
+            self._unable.update(
+                report.station
+                for report in self._reports.values()
+                # A plain station gives no checksum anyway, and may only have a slow line.
+                if (report.station in state.fleet.sites or not (state.fleet.ground or pieces))
+                and any(len(a.pieces) == a.count and not a.whole for a in report.arrivals)
+            )
         is_due = self.resend_s is not None and now_s >= self.resend_s
         if is_due and not is_behind:
             is_at_sites = bool(
@@ -115,9 +126,11 @@ class Collection:
         it does hear them, and can pass the product on.
         """
         state = self._state
+        preferred = state.membership.product_sites(self._key, plan.sites)
+        sites = tuple(sorted(preferred, key=lambda site: site in self._unable)[:2])
         if not state.fleet.ground:
-            return (state.site,) if state.now_s > self._gained_s + state.wall(STUCK_WALL_S) else ()
-        sites = tuple(state.membership.product_sites(self._key, plan.sites)[:2])
+            is_stuck = state.now_s > self._gained_s + state.wall(STUCK_WALL_S)
+            return (*(sites if self._unable else ()), *([state.site] if is_stuck else ()))
         attempts = {arrival.output for report in self._reports.values() for arrival in report.arrivals}
         is_on_plan = set(sites) == set(plan.sites) and attempts == {plan.tasks[-1].output}
         return () if is_on_plan and state.now_s <= plan.delivery_s + ON_TIME_S else sites

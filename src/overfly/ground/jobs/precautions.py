@@ -24,10 +24,12 @@ class Precautions:
         self._is_trail_gone = False
 
     def to_avoid(self, live: LiveJob, blamed: set[str]) -> set[str]:
-        """Return the satellites to do without, now that the nodes in `blamed` have broken the plan."""
+        """Return the nodes to do without, now that those in `blamed` have broken the plan."""
         self._note_silent(live, blamed)
         self._note_full(live.plan)
-        return {*self._silent_s, *self._full_mb}
+        # A station that could not read the product, and has given it up, would do the same with the next copy.
+        unable = () if self._telemetry.is_product_on_ground(self._state) else self._telemetry.unable
+        return {*self._silent_s, *self._full_mb, *unable}
 
     def trusts_trail(self, plan: Plan, progress: Progress) -> bool:
         """Return whether a repair may count on the trail in `progress`.

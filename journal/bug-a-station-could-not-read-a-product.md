@@ -1,0 +1,13 @@
+# One station that could not read its pieces failed jobs
+
+**How it showed.** A station took a product's pieces and went on beating, but every read of them gave an error. The job failed four hours after its deadline, with the product whole at another site, or still in orbit.
+
+**Found by.** A tester of faults on real processes, reading the code. The second case by its mender, in the simulator.
+
+**Cause.** The station stayed one of the product's two sites, and the leader was no third if it was one of them itself. If the product had landed there, each repair sent it there again.
+
+**Fix.** A station that has every piece, and has led to neither a checksum nor a further copy for 20 s of wall time, counts as unable for that job. Other sites are preferred to it, and once it has given the pieces up, the job's repairs avoid it.
+
+**Tests.** `test_a_product_is_delivered_though_one_of_its_two_sites_cannot_read_its_pieces` and `test_a_product_comes_down_elsewhere_if_its_station_cannot_read_it`.
+
+**Cost.** A product whose checksum takes over 20 s may be sent to a further site. Where lines are limited, a plain station is never judged so, since it may only be slow.

@@ -42,6 +42,15 @@ def test_trouble_before_admission_is_logged_at_admission_if_the_plan_does_not_ma
     assert entries == [("admission_held_up", booked["t"], True)] * is_at_risk
 
 
+@pytest.mark.xfail(reason="a try that was lost leaves no trace", raises=AssertionError, strict=True)
+def test_a_job_whose_client_never_waited_is_not_named_for_trouble_before_it(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(deadline_s=1500))
+    stage.run(20)
+    stage.strike("reboot", stage.world.fleet.sites[-1], for_s=20)
+    stage.until("booked")
+    assert not stage.all("failure", kind="admission_held_up")
+
+
 def test_a_station_that_serves_no_clients_holds_up_no_admission(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain(deadline_s=1500), shape="dense")
     fleet = stage.world.fleet

@@ -24,7 +24,8 @@ Those three had each missed a booked contact, and were named then.
 
 - **Trouble before admission** cannot be seen: a try at a frozen site leaves no trace. Naming every job that is admitted after trouble
   would be the old list again. So a job is named, at admission, only if its plan would miss the deadline as counted from the
-  earliest possible first try. The check looks in the clients' history for a try that really failed.
+  earliest possible first try. The check looks in the clients' history for a try that really failed. So the event can name a job whose client never waited, which is
+  a known issue: the leader gets the same bytes whether or not an earlier try was lost at a site that was down.
 - **A delivery that is seen before it is logged.** Logging before the write would let a client see `downlinking` after the `delivered`
   event, which breaks promise 4. Hiding every delivery until a second write would give 503s in a calm run. So the write leaves a
   marker, which is deleted once the delivery is logged, and a site answers 503 only if it finds the marker after the deadline.

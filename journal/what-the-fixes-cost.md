@@ -33,3 +33,47 @@ Only the batteries' cost was measured in runs. The rest follows from the fixes.
 - **Records and files.** Live jobs, gauges, and the records of batteries and learned figures have new fields. A site's copy may have the file `rescued`, and a bundle has `credentials/sites.json`.
   The event log has `set_aside` and `read_again`, and new fields in `booked`, `delivered` and `ordered`. Products over a masked scene, or with an odd band name or `nodata`, may have other bytes.
 - **The API.** A change may get 428 if its client sends `Overfly-Confirm`, and otherwise gets the first bytes of its answer ahead. Another's STAPI order gets 403, and no longer 404.
+
+## The leader's loop
+
+`python -m benchmarks main_job` plays three busy hours of the reference day on real processes, and asks for speed 120. The simulator gives the same p95
+before and after the fixes, since its leader is never slow. Real processes on 32 cores did not:
+
+| code | host | speed reached | p95, min |
+|---|---|---|---|
+| `3e71279`, before the fixes | quiet | 118, 113, 111 | 69 |
+| `c43132e` | quiet | 82, 56, 75 | 77, 91, 81 |
+| `3e71279` | load average 56 to 85 | 113 | 69.2 |
+| with the first mend below | 60 to 67 | 82 | 78.4 |
+| `46dc529`, with all of them | 62 to 106 | 73 | 84.5 |
+
+The busy rows are single runs under a load that was not controlled. They do show that **on a busy host the main job still falls behind, where it used not to**.
+
+Three mistakes were found and mended.
+
+1. [Every report made the leader go over its whole job](bug-every-report-redid-the-job.md).
+2. [Requests for confirmations bred more of them](bug-doubts-bred-requests.md). In two hours on the busy host there were 186 before the fixes, 11,865 after
+   them, 5,194 with this mend, and 1,774 with the next one too.
+3. [Telemetry had the inbox's longer turn](bug-unread-reports.md) when it could have waited. From minute 50 to 130, deliveries were held up 6 to 32 times
+   in three runs before the fixes, 7 to 411 times in five runs with that turn, and 3 and 123 times in two without it. That is weak evidence, and the whole
+   run in the table's last row was no better for it.
+
+What remains is spread thinly. These are two busy hours in the simulator, with 1,054 jobs. Times are seconds of processor time, and include the counters' own.
+
+| | `3e71279` | `59ebd35` | `46dc529` |
+|---|--:|--:|--:|
+| time in the job controllers | 11.2 | 21.5 | 16.2 |
+| of that, on notices of lost holders | 0 | 4.3 | 1.9 |
+| time on opening and vetting telemetry | not measured | 1.0 | 1.0 |
+| estimates of jobs | 3,511 | 5,741 | 3,860 |
+| plans offered for commit | 1,602 | 1,625 | 1,626 |
+| writes to the records | 5,394 | 5,503 | 5,496 |
+| messages between stations | 80,602 | 85,095 | 84,607 |
+
+On real processes the leader had used 13 to 15 s of processor time after the first mission hour, against 11 s before the fixes. Vetting messages, holding
+reports against their jobs, telling of lost holders, answering as a witness and counting a new job's empty pixels each take 1 to 2% of its samples.
+A plan takes about as long as before.
+
+So little matters because there was little to spare. At the peak, planning fills about 60% of the planners' nine turns, and a turn is also held while its
+result waits for the leader's loop. On the busy host that wait rose from between 20 and 70 ms to about 150 ms. New jobs then queue until the clock is slowed.
+A delivery that waits 0.3 s blames its sites, which voids their confirmations for all other jobs. Both rules are older than the fixes.

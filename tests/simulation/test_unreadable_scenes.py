@@ -28,7 +28,10 @@ def over_a_scene(folder: Path, monkeypatch: pytest.MonkeyPatch) -> Stage:
 def fails_alone(stage: Stage) -> None:
     problems = stage.judge().problems
     assert stage.record("a").reason.startswith("step cap: the scene own.tif cannot be read")
-    assert stage.record("b").status == "delivered" and not stage.all("replanned", job="a")
+    assert stage.record("b").status == "delivered"
+    failures = [event["kind"] for event in stage.all("failure") if "a" in event["jobs"]]
+    assert failures.count("operation_failed") == 3
+    assert len(stage.all("started")) == len({event["node"] for event in stage.all("started")}) > 0
     # The check knows of no fault that could excuse the job.
     assert [problem for problem in problems if not problem.startswith(("calm:", "promise-5"))] == []
 
@@ -43,6 +46,20 @@ def test_a_scene_that_has_gone_fails_the_job_over_it_and_is_named(
     stage.until("failed", job="a")
     gone.rename(tmp_path / "own.tif")
     fails_alone(stage)
+
+
+@pytest.mark.parametrize("large_mb", [0, 16])
+def test_a_read_error_that_passes_costs_only_one_attempt(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, large_mb: int
+) -> None:
+    monkeypatch.setattr(fleet, "LARGE_REAL_MB", large_mb)
+    stage = over_a_scene(tmp_path, monkeypatch)
+    gone = (tmp_path / "own.tif").rename(tmp_path / "gone")
+    stage.until("failure", kind="operation_failed")
+    gone.rename(tmp_path / "own.tif")
+    problems = stage.judge().problems
+    assert stage.record("a").status == "delivered"
+    assert [problem for problem in problems if not problem.startswith(("calm:", "promise-5.set-back"))] == []
 
 
 def test_a_scene_fails_while_a_large_capture_that_has_ended_is_still_being_written(

@@ -33,7 +33,7 @@ from overfly.imaging.clouds import without_clouds
 from overfly.imaging.grid import Bounds, Grid
 from overfly.imaging.operations import VEGETATION_CHANGE
 from overfly.imaging.raster import BANDS, FULL_REFLECTANCE, NEAR_INFRARED, Raster, Words, blank
-from overfly.model.errors import InputError, OverflyError
+from overfly.model.errors import InputError, OverflyError, SceneUnreadable
 from overfly.model.job import beside
 
 _NAMES = ({"red", "b04"}, {"green", "b03"}, {"blue", "b02"}, {NEAR_INFRARED, "nir", "b08"})
@@ -136,7 +136,7 @@ class Scene:
                         yield masked
         except (*_GDAL_ERRORS, IndexError) as error:  # A file that has taken its place may lack a band.
             why = f"the scene {self.path.name} cannot be read. An operator must put a whole copy in its place"
-            raise OverflyError(why) from error
+            raise SceneUnreadable(why) from error
 
     def _degrees(self, file: rasterio.DatasetReader) -> tuple[float, float, float, float]:
         left, right = sorted(file.bounds[::2])  # Its columns may run westward.

@@ -9,6 +9,10 @@ class InputError(OverflyError):
     """A fleet file, job, workload or fault line is wrong."""
 
 
+class SceneUnreadable(OverflyError):
+    """One of the user's scenes could not be read. That may pass, or be so on only one host."""
+
+
 class Refused(OverflyError):
     """A request was refused: the job cannot be admitted, its key is taken, or its status does not allow the call."""
 

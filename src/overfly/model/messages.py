@@ -142,10 +142,11 @@ class Run(Struct, frozen=True, array_like=True):
 
 
 class StepError(Struct, frozen=True, array_like=True):
-    """The failure of a step's plug-in. It is not retried, since the same inputs would make it fail again."""
+    """The failure of a step. Unless it `may_pass` it is not retried, since the same inputs would make it fail again."""
 
     output: Output
     why: str
+    may_pass: bool = False
 
 
 class Sending(Struct, frozen=True, array_like=True):

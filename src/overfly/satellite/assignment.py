@@ -73,7 +73,11 @@ class Assignment:
 
     def _fail_again(self) -> None:
         """Fail each new attempt at a step that has failed here, without running it. Its plan had no word of that."""
-        why = {(e.output.step, e.output.attempt // REVISIONS_PER_JOB): e.why for e in self.errors}
+        why = {
+            (e.output.step, e.output.attempt // REVISIONS_PER_JOB): e.why
+            for e in self.errors
+            if not e.may_pass
+        }
         for task in self.to_run() if why else ():
             if (step := (task.output.step, task.output.attempt // REVISIONS_PER_JOB)) in why:
                 self.errors.append(StepError(task.output, why[step]))

@@ -190,7 +190,7 @@ class SatelliteCore(Worker):
                 return
             if spool.error:
                 del assignment.made[output]
-                self.failed(task, str(spool.error))
+                self.failed(task, spool.error)
                 return
             pieces = enumerate(spool.crcs.items())
             self.store.add_spools({key: replace(label, index=i, crc32c=crc) for i, (key, crc) in pieces})

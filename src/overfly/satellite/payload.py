@@ -53,8 +53,8 @@ class Owner(Protocol):
     def drop(self, task: Task, kind: str) -> None:
         """Record that this attempt of the task will never run, and log a `failure` event of the given `kind`."""
 
-    def failed(self, task: Task, why: str) -> None:
-        """Record that the task cannot succeed, as when its plug-in fails or a scene cannot be read."""
+    def failed(self, task: Task, error: OverflyError | str) -> None:
+        """Record that the task has failed, as when its plug-in fails or a scene cannot be read."""
 
     def measured(self, step: StepMeasurement) -> None: ...
     def passes_cloud_limit(self, task: Task, capture: bytes) -> bool:
@@ -195,7 +195,7 @@ class Camera:
             if isinstance(data, Spool) and data.error:
                 raise data.error
         except OverflyError as error:
-            self._owner.failed(task, str(error))
+            self._owner.failed(task, error)
             return
         angles = {"off_nadir_deg": shot.off_nadir_deg, "azimuth_deg": shot.azimuth_deg} | turn
         self._owner.made(
@@ -269,7 +269,7 @@ class Processor:
             try:
                 data, size_mb = step.result()
             except OverflyError as error:
-                self._owner.failed(task, str(error))
+                self._owner.failed(task, error)
                 return
             count = self._fleet.artifact(task.size_mb).piece_count
             if not can_travel(self._fleet, len(data), size_mb, count, is_product=product):

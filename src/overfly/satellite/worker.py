@@ -18,6 +18,7 @@ from overfly.dtn.store import Held, cut
 from overfly.imaging.imager import cloud_in
 from overfly.imaging.registry import BUILT_IN
 from overfly.model.bundles import Piece, SourceRoute
+from overfly.model.errors import OverflyError, SceneUnreadable
 from overfly.model.fleet import Fleet
 from overfly.model.messages import (
     EXPIRY_S,
@@ -302,8 +303,11 @@ class Worker(Agent):
     def booked_s(self, task: Task) -> float:
         return self._command_of(task).booked_s.get(task.output.step, task.issued_s)
 
-    def failed(self, task: Task, why: str) -> None:
-        self._assignments[task.output.job].errors.append(StepError(task.output, why[:ERROR_CHARACTERS]))
+    def failed(self, task: Task, error: OverflyError | str) -> None:
+        why, may_pass = str(error), isinstance(error, SceneUnreadable)
+        self._assignments[task.output.job].errors.append(
+            StepError(task.output, why[:ERROR_CHARACTERS], may_pass)
+        )
         self.drop(task, "operation_failed", why)
 
     def passes_cloud_limit(self, task: Task, capture: bytes) -> bool:

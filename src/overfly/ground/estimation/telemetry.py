@@ -16,6 +16,9 @@ from overfly.ground.network.messages import StationReport
 from overfly.model.messages import Detour, DetourKey, Holding, Report, Run, StepError, Telemetry
 from overfly.model.plan import Output, Task
 
+TRIES = 3
+"""A job fails once so many attempts at one step have met an error that may pass."""
+
 _REPEATS_MISSED = 2.5
 """A station's report expires once it should have been repeated this many times."""
 
@@ -65,6 +68,8 @@ class JobTelemetry:
     """The same, but without the contacts that pieces have missed only by being late."""
     errors: dict[str, StepError] = field(default_factory=dict)
     """The first failure of a plug-in that each node has reported. It counts even if a repair replaces that attempt."""
+    passing_errors: dict[str, dict[Output, StepError]] = field(default_factory=dict)
+    """By step, the failures that may pass. Only the last of `TRIES` counts among the `errors`."""
     cloudy: dict[Output, float] = field(default_factory=dict)
     """The captures that a mask has found too cloudy, and their cloud in per cent."""
     command_paths: dict[int, dict[str, tuple[str, ...]]] = field(default_factory=dict)
@@ -109,8 +114,12 @@ class JobTelemetry:
         for step, ran_s in report.cut_short_s.items():
             self.cut_short_s[step] = max(ran_s, self.cut_short_s.get(step, 0))
         self.cloudy.update(report.cloudy)
-        if report.errors:
-            self.errors.setdefault(telemetry.node, report.errors[0])
+        for error in report.errors:
+            if error.may_pass:
+                (tries := self.passing_errors.setdefault(error.output.step, {}))[error.output] = error
+                if len(tries) < TRIES:
+                    continue
+            self.errors.setdefault(telemetry.node, error)
         for detour in report.detours:
             if telemetry.boot_s > detour.issued_s:
                 # A satellite that has restarted knows nothing of the contacts that it missed meanwhile.

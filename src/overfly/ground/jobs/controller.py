@@ -357,6 +357,8 @@ class JobController:
             self._replanner.put_off(sure_s)
             return self._follow()
         reason = self._replanner.reason(decision, self.record, self.live)
+        for step, tries in list(self.telemetry.passing_errors.items())[:1]:
+            reason += f"; in an attempt at step {step}, {next(iter(tries.values())).why}"
         if keepers := self._landings.keepers():
             reason += f"; an operator may be able to reclaim its product from {', '.join(keepers)}"
         self._end(replace(self.record, status="failed", reason=reason))

@@ -23,7 +23,7 @@ import uvloop
 
 from overfly.aio.rpc import Channel, Message
 from overfly.imaging.imager import Imager
-from overfly.model.errors import OverflyError
+from overfly.model.errors import OverflyError, SceneUnreadable
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future
 from overfly.model.ports import PlugInCall
@@ -56,6 +56,7 @@ class _Done(Message, frozen=True):
     number: int
     output: bytes
     error: str | None = None
+    may_pass: bool = False
 
 
 class Forked(NamedTuple):
@@ -144,7 +145,7 @@ class StepProcesses:
             if done.error is None:
                 output.resolve(done.output)
             else:
-                output.fail(OverflyError(done.error))
+                output.fail((SceneUnreadable if done.may_pass else OverflyError)(done.error))
         raise OverflyError("a process that runs this station's steps has ended")
 
 
@@ -162,7 +163,7 @@ async def _serve(fleet: Fleet, connection: socket.socket) -> None:
         try:
             channel.send(_Done(number, running.pop(number).result()))
         except OverflyError as error:
-            channel.send(_Done(number, b"", str(error)))
+            channel.send(_Done(number, b"", str(error), isinstance(error, SceneUnreadable)))
 
     while (message := await channel.receive()) is not None:
         if isinstance(message, _Ping):

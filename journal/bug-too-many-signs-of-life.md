@@ -12,7 +12,10 @@ each lost swap of the tokens one.
 After a lost swap, the audit trail shows whose tokens were changed, and the client is asked again only if its subject's or its own was.
 
 A lock on the tokens would have let one stalled client hold up a revocation. No other interim answer is better, since Python's `http.client` skips only 100.
-So a fifth question still gets one. That now takes many changes to one token at once, or an order whose dry runs are turned away or overtaken.
+So a fifth question still gets one. That now takes many changes to one token at once, or an order that others overtake on several days.
+
+A tester of that fix found that a day whose dry run was turned away was still submitted, so two other dry runs were enough to bring the bug back.
+Such a dry run is now asked for again, for 30 s, and then the order gets 503: `test_a_day_whose_dry_run_is_turned_away_takes_no_signs_of_life`.
 
 **Tests.** `test_days_on_which_an_order_does_not_fit_take_no_signs_of_life`, `test_changes_to_different_tokens_at_once_ask_each_client_once`.
 

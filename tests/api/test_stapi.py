@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from datetime import timedelta
+from itertools import cycle
 from pathlib import Path
 from typing import Any
 
@@ -232,3 +233,17 @@ def test_only_an_order_that_was_never_admitted_is_not_found(site: Site) -> None:
         return [*reads, await site.order("k", 24, 72)]
 
     assert uvloop.run(codes()) == [403, 403, 404, 409]
+
+
+def test_a_day_whose_dry_run_is_turned_away_takes_no_signs_of_life(site: Site) -> None:
+    quote, is_busy = site.quote, cycle([True, True, False])
+
+    def now_and_then(*args: object) -> Future[Any]:
+        if not next(is_busy):
+            return quote(*args)
+        (busy := Future[Any]()).resolve(Answer(503, reason="other dry runs are being planned"))
+        return busy
+
+    site.quote = now_and_then
+    assert uvloop.run(site.order("k", 24, 24 * 4, geometry={"type": "Point", "coordinates": [18, 75]})) == 409
+    assert site.questions == 1

@@ -5,6 +5,7 @@ So does a job whose steps were lost with the records, since it may have been one
 
 import asyncio
 import re
+import time
 from collections import defaultdict
 from typing import Any
 
@@ -36,9 +37,10 @@ from overfly.api.stapi.requests import (
 from overfly.api.waiting import waiting_for
 from overfly.ground.service.jobs import DATED_WALL_S, JobService
 from overfly.model.history import JobHistory, PlacedStep
-from overfly.model.job import CAPTURE, UNDER_WAY, Answer, Job, Step
+from overfly.model.job import CAPTURE, UNDER_WAY, Answer, Job, Quote, Step
 from overfly.model.job_format import GEOJSON, fingerprint, planned_type
 from overfly.model.listing import PLACE_PATTERN, Query, place_of
+from overfly.model.principal import Principal
 from overfly.orders.areas import Tile
 from overfly.orders.recipes import TILE_MB, recipe_of
 from overfly.orders.stac import COG_TYPE
@@ -48,6 +50,8 @@ _PAGE_STEPS = 1000
 """A page of orders ends early once its jobs have this many steps in all, since the work grows with the steps."""
 _SAME_TIME_S = 120
 """How far a job's start and deadline may have slipped from an order's dates while it was submitted."""
+_PATIENCE_WALL_S, _AGAIN_WALL_S = 30.0, 0.02
+"""For how long a dry run that is turned away is asked for again, and how often."""
 
 _ENDINGS = {"delivered": Code.completed, "failed": Code.failed, "cancelled": Code.user_cancelled}
 _NOWHERE: dict[str, object] = {"type": "GeometryCollection", "geometries": []}
@@ -90,9 +94,9 @@ class Orders:
         who = holder_of(request)
         for start_s in starts_s(job, self._service, from_s, until_s):
             if refusals:
-                async with self._dry_runs[who.name]:
-                    raw = timed(job, self._service, start_s, until_s)
-                    quote = await awaited(self._service.quote(raw, who, DATED_WALL_S))
+                quote = await self._dry_run(job, who, start_s, until_s)
+                if _is_turned_away(quote):
+                    raise HTTPException(503, "its later days could not be tried just now; send it again")
                 if isinstance(quote, Answer) and did_not_fit(quote):
                     continue
             raw = timed(job, self._service, start_s, until_s)
@@ -101,6 +105,17 @@ class Orders:
                 return answer
             refusals.append(answer)
         return refusals[0] if refusals else Answer(409, reason="refused: its `datetime` has just passed")
+
+    async def _dry_run(self, job: Job, who: Principal, start_s: float, until_s: float) -> Quote | Answer:
+        """Try one start. While the leader turns that away, as it does when busy with other dry runs, ask again."""
+        async with self._dry_runs[who.name]:
+            last_s = time.monotonic() + _PATIENCE_WALL_S
+            while True:
+                raw = timed(job, self._service, start_s, until_s)
+                quote = await awaited(self._service.quote(raw, who, DATED_WALL_S))
+                if not _is_turned_away(quote) or time.monotonic() > last_s:
+                    return quote
+                await asyncio.sleep(_AGAIN_WALL_S)
 
     async def page(
         self, after: str | None, limit: int, request: Request
@@ -209,6 +224,10 @@ class Orders:
             ending, when = _ENDINGS[record.status], date_of(self._service, latest_s)
             statuses.append(OrderStatus(timestamp=when, status_code=ending, reason_text=record.reason))
         return statuses
+
+
+def _is_turned_away(quote: Quote | Answer) -> bool:
+    return isinstance(quote, Answer) and quote.code == 503
 
 
 def _end_s(task: PlacedStep) -> float:

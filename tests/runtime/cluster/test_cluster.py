@@ -200,6 +200,14 @@ def test_the_first_token_is_replaced_through_its_file_but_not_by_a_weak_one(bund
     assert not any(old in path.read_bytes() for path in bundle.folder.rglob("*") if path.is_file())
 
 
+def test_nor_can_the_sites_be_changed_in_a_bundle_of_an_earlier_version(bundle: HostBundle) -> None:
+    for path in list(bundle.folder.rglob("sites.json")):
+        path.unlink()
+    (bundle.folder / "fleet.toml").write_text(SMALL.read_text().replace('"oregon"', '"ohio"'))
+    with pytest.raises(InputError, match=r"cannot change; keep 2027.*oregon"):
+        credentials.update(bundle.folder, None)
+
+
 def test_no_site_is_new_in_bundles_that_were_issued_again(bundle: HostBundle) -> None:
     """The operator's bundle cannot know whether they have run, and the hosts' own copies are about to be replaced."""
     for host in credentials.update(bundle.folder, None).cluster.hosts:

@@ -83,8 +83,12 @@ class HostBundle(Struct, frozen=True):
         path = self.credentials / _SITES
         try:
             return msgspec.json.decode(path.read_bytes(), type=tuple[datetime, tuple[str, ...]])
-        except FileNotFoundError:  # It is from an earlier version.
-            return self.fleet.epoch, self.fleet.sites
+        except (
+            FileNotFoundError
+        ):  # It is from an earlier version. The operator's fleet file may have been edited.
+            copy = next(self.folder.glob(f"{HOSTS}/*/{FLEET}"), None)
+            fleet = load_fleet(copy) if copy else self.fleet
+            return fleet.epoch, fleet.sites
         except UNDECODABLE as error:
             raise InputError(f"{path}: is damaged ({error}); copy it from a host's bundle") from None
 

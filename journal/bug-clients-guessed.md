@@ -14,3 +14,6 @@ order twice. `--since 2027-06-21` meant midnight even if a product had that key.
 `test_a_key_that_looks_like_a_time_is_not_taken_for_one`, `test_the_changes_from_now_on_begin_at_the_call`.
 
 **Cost.** One more request for `--since TIME` and for `changes()`.
+
+**A repeat was refused.** A tester of that fix found that an order with one date as `--since` and `--key` could not be sent again. Such a `--since` is a time:
+`test_an_order_whose_key_is_its_since_can_be_repeated`.

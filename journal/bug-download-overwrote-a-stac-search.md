@@ -14,3 +14,5 @@
 
 The same tester found by reading that `download -o x.tif` replaced the user's own `x.png` if there was any `x.tif`. That must now be a product:
 `test_a_download_to_a_named_file_does_not_replace_the_picture_beside_it`.
+
+**Again.** A tester of that fix found that a user's collection of Overfly's items was still overwritten. The file is now parsed, and must itself be such an item. The same test shows it.

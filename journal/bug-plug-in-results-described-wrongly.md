@@ -11,3 +11,6 @@
 **Test.** `test_any_detections_that_are_accepted_have_a_quick_look`, `test_an_infinite_nodata_is_described_as_it_is` and `test_a_band_keeps_a_name_that_looks_like_xml`.
 
 **Cost.** Products with such a name or `nodata` have other bytes, and an earlier version cannot describe the latter.
+
+**Empty parts.** A tester of that fix found that an empty line, hole or member of a collection still broke the quick look, and so the download. Those are not drawn:
+`test_detections_with_empty_parts_have_a_quick_look`.

@@ -100,7 +100,7 @@ def files_for(key: str, to: AnyPath, media_type: str = GEOTIFF) -> Files:
             f"{product.parent}: cannot be made a folder ({error.strerror}); name another"
         ) from None
     # An area or a job file is often named after the key, as the STAC item is.
-    if is_foreign(files.stac, b'"overfly:attempts"'):
+    if os.path.lexists(files.stac) and not _is_own_item(files.stac):
         raise InputError(f"{files.stac}: the STAC item would overwrite it; download to another folder")
     is_named, is_others = (
         product == to and media_type == GEOTIFF,
@@ -111,6 +111,14 @@ def files_for(key: str, to: AnyPath, media_type: str = GEOTIFF) -> Files:
     if files.quicklook.exists() and not ((product.exists() and not is_others) or files.stac.exists()):
         raise InputError(f"{files.quicklook}: the quick look would overwrite it; download to another folder")
     return files
+
+
+def _is_own_item(path: Path) -> bool:
+    """Return whether the file is a STAC item of Overfly's. A user's file may merely have such items within it."""
+    try:
+        return "overfly:attempts" in json.loads(path.read_bytes())["properties"]
+    except (OSError, ValueError, LookupError, TypeError, RecursionError):
+        return False
 
 
 class _Confirming(httpx.Auth):

@@ -217,6 +217,10 @@ def test_a_download_replaces_an_earlier_stac_item_but_not_the_area_of_the_same_n
     site.script += [DELIVERED, (200, b"pixels"), *EXTRAS]
     assert overfly("download", "k", "--out", tmp_path).exit_code == 2 and "elsewhere" in area.read_text()
 
+    area.write_text('{"notes": "mine", "features": [{"properties": {"overfly:attempts": {}}}]}')
+    site.script[:] = [DELIVERED, (200, b"pixels"), *EXTRAS]
+    assert overfly("download", "k", "--out", tmp_path).exit_code == 2 and "mine" in area.read_text()
+
     site.script.clear()
     area.write_text('{"stac_version": "1.1.0", "properties": {"overfly:attempts": {}}}')
     site.script += [DELIVERED, (200, b"pixels"), *EXTRAS]
@@ -321,6 +325,11 @@ def test_a_key_that_looks_like_a_time_is_not_taken_for_one(site):
     assert result.exit_code == 2 and "both a time and a job's key" in result.stderr
     site.script[:] = [(404, {"reason": "never admitted"}), fleet, (201, record("accepted"))]
     assert overfly(*ORDER, "--since", "2026-06-21").exit_code == 0
+
+
+def test_an_order_whose_key_is_its_since_can_be_repeated(site):
+    site.script += [(200, record("accepted") | {"epoch": "2027-01-04T00:00:00Z", "resolution_m": {}})] * 3
+    assert overfly(*ORDER, "--since", "2026-06-21", "--key", "2026-06-21").exit_code == 0
 
 
 def test_the_changes_from_now_on_begin_at_the_call(site, tmp_path):

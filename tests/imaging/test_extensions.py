@@ -57,6 +57,13 @@ def odd_shapes(inputs, context):
     shapes = ("MultiPolygon", [[ring], []]), ("LineString", [[4.2, 45, 3], [4.21, 45]])
     return Detections([_at(0, 0) | {"geometry": {"type": t, "coordinates": c}} for t, c in shapes])
 
+def empty_parts(inputs, context):
+    ring = [[4.2, 45], [4.21, 45], [4.2, 45.01], [4.2, 45]]
+    parts = [{"type": "Point", "coordinates": ring[0]}, {"type": "Polygon", "coordinates": []}]
+    shapes = [{"type": "MultiLineString", "coordinates": [[], ring]}, {"type": "Polygon", "coordinates": [ring, []]}]
+    shapes.append({"type": "GeometryCollection", "geometries": parts})
+    return Detections([_at(0, 0) | {"geometry": shape} for shape in shapes])
+
 def odd_layers(inputs, context):
     values = np.where(inputs[0].has_data, 1, -np.inf).astype(np.float32)[..., None]
     return Layers(values, inputs[0].grid, (Band('a<b & "c" &lt;'),), -np.inf)
@@ -272,3 +279,9 @@ def test_a_band_keeps_a_name_that_looks_like_xml() -> None:
     product = run("odd_layers", step("orthorectify", capture(*FARMLAND)), yields="layers", product=True)
     with rasterio.MemoryFile(product) as memory, memory.open() as file:
         assert file.descriptions == ('a<b & "c" &lt;',)
+
+
+@pytest.mark.usefixtures("plug_ins")
+def test_detections_with_empty_parts_have_a_quick_look() -> None:
+    product = run("empty_parts", capture(*FARMLAND), yields="detections", product=True)
+    assert len(json.loads(product)["features"]) == 3 and quicklook(product)

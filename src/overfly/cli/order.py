@@ -121,7 +121,7 @@ def order(
         if resolution is not None:
             terms = client.at_resolution(resolution, recipe.value, terms)
         if since is not None:
-            terms = client.since(_time_or_key(client, since), terms)
+            terms = client.since(_time_or_key(client, since, key), terms)
         job = job_over(tiles, recipe.value, terms)
         hint = (
             ""
@@ -138,11 +138,13 @@ def order(
             raise
 
 
-def _time_or_key(client: "Client", since: str) -> datetime | str:
+def _time_or_key(client: "Client", since: str, own_key: str | None) -> datetime | str:
     try:
         time = datetime.fromisoformat(since)
     except ValueError:
         return since
+    if since == own_key:  # No job is compared with itself, and a repeat must not be refused.
+        return time
     try:
         client.status(since)
     except (NotFound, InputError):  # The second is for somebody else's job.

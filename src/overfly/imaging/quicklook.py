@@ -129,7 +129,8 @@ def _detections(product: bytes, about: Provenance, size: tuple[int, int]) -> _Dr
                 )
                 for lon, lat in shapely.get_coordinates(part)
             ]
-            pen.line(points, _FOUND, 2)
+            if points:
+                pen.line(points, _FOUND, 2)
             for x, y in points[:1]:
                 pen.ellipse((x - 2, y - 2, x + 2, y + 2), _FOUND)
     is_whole = product.endswith(b"]}\n")

@@ -175,3 +175,18 @@ def test_a_plug_in_runs_once_though_its_failure_is_heard_only_after_a_repair(
     stage.world.machines[node].core.report_setback("a")
     assert stage.until("failed", job="a")["reason"].startswith("step own: the plug-in for change failed")
     assert (plug_ins.runs, len(stage.all("failure", kind="operation_failed"))) == (1, 1)
+
+
+@pytest.mark.parametrize("limit", ["a radio", "a step"])
+def test_plug_ins_whose_growth_adds_up_to_too_much_fail_their_job_at_the_step_that_outgrows_it(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, limit: str
+) -> None:
+    compute, pieces = imager.Imager.compute, 1 if limit == "a radio" else 4
+    size_bytes = 33_000_000 if limit == "a radio" else 70_000_000
+
+    def grown(self: imager.Imager, op: str, *args: object, **more: object) -> bytes:
+        return compute(self, op, *args, **more) + bytes(size_bytes * (op == "cloud_mask"))
+
+    monkeypatch.setattr(imager.Imager, "compute", grown)
+    reason = Stage(tmp_path, chain(size_mb=400 * pieces)).until("failed")["reason"]
+    assert reason.startswith("step mask: its output has") and "`output_ratio`" in reason

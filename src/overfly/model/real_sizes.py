@@ -14,6 +14,8 @@ WAITING_BYTES = 128_000_000
 """A queue of messages that may be lost takes no more once it has this much."""
 
 _LABEL_BYTES = 16_000_000
+_HEADER_BYTES = 1_000_000
+"""What a bundle keeps for its piece's label and route."""
 _STEP_SLACK_BYTES = 64_000_000
 _GROWTH = 8
 """Data may be this many times its planned size."""
@@ -42,8 +44,8 @@ def job_bytes(fleet: Fleet, plan: Plan) -> float:
     return step_bytes(fleet.settings, sum(task.size_mb for task in plan.tasks))
 
 
-def can_travel(fleet: Fleet, size_bytes: int, size_mb: float, count: int, *, is_product: bool) -> bool:
-    """Return whether the stations would take an output that has `size_bytes` in `count` pieces."""
-    if is_product and size_bytes > WHOLE_BYTES and not fleet.settings.is_large(size_mb):
-        return False
-    return size_bytes / count <= _GROWTH * bundle_bytes(fleet.settings)
+def travelling_bytes(fleet: Fleet, node: str, size_mb: float, count: int, *, is_product: bool) -> int:
+    """Return the most that other nodes would take of an output that `node` makes in `count` pieces."""
+    bundle = bundle_bytes(fleet.settings)
+    in_pieces = count * (_GROWTH * bundle if fleet.is_station(node) else bundle - _HEADER_BYTES)
+    return min(in_pieces, WHOLE_BYTES) if is_product and not fleet.settings.is_large(size_mb) else in_pieces

@@ -19,7 +19,7 @@ from overfly.model.job_format import limited_mb
 from overfly.model.performance import StepMeasurement
 from overfly.model.plan import Target, Task
 from overfly.model.ports import SatelliteHost, StepCall, WorkerHost, start_early
-from overfly.model.real_sizes import can_travel
+from overfly.model.real_sizes import travelling_bytes
 from overfly.orbits.sky import Sky
 from overfly.satellite.attitude import Attitude
 from overfly.satellite.battery import Supply
@@ -30,6 +30,7 @@ TaskOutput = bytes | Spool
 """A task's bytes, either in memory or being written to the disk."""
 _PROMPT_S = 1
 """A capture has had to wait for a turn if that put it off by more than this."""
+_RAISE_RATIO = "raise the `output_ratio` of the plug-ins up to here that return more than it declares"
 _NO_CAMERA = hardware.Camera(max_off_nadir_deg=0, capture_s=math.inf)
 """What a relay has. It is given no capture, and could finish none in time."""
 
@@ -251,9 +252,7 @@ class Processor:
             return None
         input_mb, booked_s = sum(label.output_mb for label in labels), task.end_s - task.start_s
         if not self._can_hold(task, input_mb):
-            self._owner.failed(
-                task, f"its inputs are far larger than the fleet's figures for {task.op} foresee"
-            )
+            self._owner.failed(task, f"its inputs together are far larger than was planned; {_RAISE_RATIO}")
             return None
         if not self._supply.allows(execution):
             return None
@@ -271,9 +270,12 @@ class Processor:
             except OverflyError as error:
                 self._owner.failed(task, error)
                 return
-            count = self._fleet.artifact(task.size_mb).piece_count
-            if not can_travel(self._fleet, len(data), size_mb, count, is_product=product):
-                self._owner.failed(task, f"its output has {len(data):,} bytes, far more than was planned")
+            if len(data) > (most_bytes := self._most_to_write(task, size_mb)):
+                self._owner.failed(
+                    task,
+                    f"its output has {len(data):,} bytes, far more than was planned, and other nodes take at most "
+                    f"{most_bytes:,}; {_RAISE_RATIO}",
+                )
                 return
             self._owner.measured(
                 StepMeasurement.of(task.op, self._ops[task.op], input_mb, step.took_s(), size_mb)
@@ -298,6 +300,12 @@ class Processor:
         output_bytes = 1e6 * input_mb * ratio / self._fleet.settings.byte_scale
         input_bytes = sum(map(self._store.received_bytes, task.inputs))
         return input_bytes <= most_bytes(task.size_mb / ratio) and output_bytes <= most_bytes(task.size_mb)
+
+    def _most_to_write(self, task: Task, size_mb: float) -> int:
+        """Return the most bytes of output that other nodes would carry and read. A repair may have to move any."""
+        count, product = self._fleet.artifact(task.size_mb).piece_count, self._owner.is_product(task)
+        carried = travelling_bytes(self._fleet, self._host.name, size_mb, count, is_product=product)
+        return min(carried, int(self._host.computer.most_bytes(task.size_mb)))
 
     def may_start_early(self, task: Task) -> bool:
         """Return whether the store has room, outside all reservations, for this and the other early outputs."""

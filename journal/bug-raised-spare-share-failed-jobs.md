@@ -8,7 +8,8 @@ So it did with no tuning at all, once the fleet had learned that outputs were 5%
 **Cause.** A repair was held to admission's test of the whole job's largest need, whatever had been done already.
 
 **Fix.** A repair is searched for if that need fits a whole store, or the product is made. It books only what is left to do.
+If there is none, as when the job must begin again, it is searched for once more with the spare share open to it.
 
-**Test.** `test_a_repair_needs_no_room_for_what_is_done_though_the_job_would_no_longer_fit`.
+**Test.** `test_a_repair_needs_no_room_for_what_is_done_though_the_job_would_no_longer_fit`, `test_a_job_that_must_begin_again_may_use_spare_storage_if_it_no_longer_fits_without`.
 
-**Cost.** A search that may be in vain. A job that must begin again, and no longer fits beside the new share, still fails with that reason.
+**Cost.** Searches that may be in vain. A satellite that such a job fills has less room for detours than the new share asks, until the job ends.

@@ -244,3 +244,16 @@ def test_a_repair_needs_no_room_for_what_is_done_though_the_job_would_no_longer_
     copies = tuple(copy for copy in progress.copies if copy.ready_s <= request.now_s)
     repair = replace(request, progress=replace(progress, transfers=(), copies=copies))
     assert isinstance(bench.planner.plan(repair), Plan)
+
+
+def test_a_job_that_must_begin_again_may_use_spare_storage_if_it_no_longer_fits_without() -> None:
+    job, fleet = tiled("job", 1, size_mb=9000), small_with(storage_mb=20_000)
+    plan = (earlier := Bench(fleet)).admit(job)
+    bench = Bench(replace(fleet, settings=replace(fleet.settings, spare_storage_share=0.3)))
+    bench.ledger.apply([plan.reservations])
+    lost = {task.node for task in plan.tasks} & set(fleet.names[: len(fleet.satellites)])
+    progress = earlier.after_loss(plan, lost, 1)
+    mended = bench.planner.plan(PlanRequest(job, 1, 0, 12 * HOUR_S, frozenset(lost), progress))
+    assert isinstance(mended, Plan), mended
+    assert "cap0" in run_again(mended) and bench.ledger.fits([mended.reservations])
+    assert "all at once" in bench.submit(tiled("new", 1, size_mb=9000)).reason

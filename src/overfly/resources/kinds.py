@@ -5,7 +5,8 @@ keep their meaning whatever else the fleet contains. Numbers index arrays, and m
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from typing import NamedTuple
 
 import numpy as np
@@ -65,6 +66,19 @@ class Resources:
         """For each node, the whole seconds for which a capture reserves its camera."""
         self.parts_per_mb = FULL / np.array([fleet.plannable_storage_mb(name) for name in fleet.names])
         """For each node, the share of its plannable storage that one MB takes, in parts of `FULL`."""
+        self._plannable_share = 1 - fleet.settings.spare_storage_share
+
+    @contextmanager
+    def without_spare_storage(self) -> Iterator[None]:
+        """Open a block in which storage is booked as a share of the whole store, of which nothing is kept spare.
+
+        Such a booking and the usual ones together still never take more than the whole.
+        """
+        usual, self.parts_per_mb = self.parts_per_mb, self.parts_per_mb * self._plannable_share
+        try:
+            yield
+        finally:
+            self.parts_per_mb = usual
 
 
 @njit(cache=True, inline="always")

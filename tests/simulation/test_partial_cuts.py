@@ -11,7 +11,7 @@ from overfly.ground.network.messages import Offer, encode
 from overfly.model import fleet
 from overfly.model.plan import Output
 from overfly.simulation.machine import Machine
-from tests.simulation.stage import Stage, chain
+from tests.simulation.stage import Stage, chain, job
 
 HOUR_S = 3600
 
@@ -153,3 +153,20 @@ def test_a_product_is_delivered_though_its_two_sites_do_not_hear_the_station_tha
     assert stage.until("stored", node="punta-arenas", job="a")
     stage.run(HOUR_S)
     assert stage.record("a").status == "delivered"
+
+
+def test_a_product_is_delivered_over_limited_lines_though_its_two_sites_do_not_hear_its_station(
+    tmp_path: Path,
+) -> None:
+    near_punta_arenas = job("b", ("cap", "capture"), lon=-70)
+    near_punta_arenas["steps"][0]["lat"] = -50
+    stage = Stage(tmp_path, chain("first"), near_punta_arenas, shape="ground", gap_s=HOUR_S)
+    stage.until("delivered", job="first")
+    stage.strike("reboot", "svalbard", "oregon", for_s=600)  # So that another site leads.
+    stage.until("booked", job="b")
+    sites, deaf = stage.world.fleet.sites, stage.plan("b").sites
+    assert stage.leader() not in deaf
+    drop(stage, lambda sender, to: sender not in sites and to in deaf)
+    assert stage.until("stored", node="punta-arenas", job="b")
+    stage.run(HOUR_S)
+    assert stage.record("b").status == "delivered"

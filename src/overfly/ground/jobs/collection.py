@@ -17,6 +17,8 @@ CONFIRMATION_WALL_S = 0.5
 """A product counts as delivered only if two sites have confirmed, within this time, that it is on their disks."""
 STUCK_WALL_S = 5.0
 """If no site has gained a piece of a product for so long, its two sites may not hear the station that has it."""
+STUCK_ON_LINES_S = 600
+"""Where lines are limited it must be this long too, since a piece takes time there and may wait for its slot."""
 MAX_HURRIES = 2
 """How often a job may ask for confirmations between two of its turns."""
 UNREAD_WALL_S = 20.0
@@ -122,15 +124,19 @@ class Collection:
     def _sites_to_send_to(self, plan: Plan) -> tuple[str, ...]:
         """Return where the product should go in the lines' idle time. That is nowhere while it keeps to its slots.
 
-        Where lines are not limited, the stations choose the sites. If that gets nowhere, this site is named too, since
-        it does hear them, and can pass the product on.
+        Where lines are not limited, the stations choose the sites. If either way gets nowhere, this site is named too,
+        since it does hear them, and can pass the product on.
         """
         state = self._state
         preferred = state.membership.product_sites(self._key, plan.sites)
         sites = tuple(sorted(preferred, key=lambda site: site in self._unable)[:2])
+        patience_s = max(state.wall(STUCK_WALL_S), STUCK_ON_LINES_S if state.fleet.ground else 0)
+        is_stuck = state.now_s > self._gained_s + patience_s
         if not state.fleet.ground:
-            is_stuck = state.now_s > self._gained_s + state.wall(STUCK_WALL_S)
             return (*(sites if self._unable else ()), *([state.site] if is_stuck else ()))
+        # A repair may book the same way again, and so never be late.
+        if is_stuck and (plan.is_repaired or state.now_s > plan.delivery_s):
+            return tuple(dict.fromkeys((*sites, state.site)))
         attempts = {arrival.output for report in self._reports.values() for arrival in report.arrivals}
         is_on_plan = set(sites) == set(plan.sites) and attempts == {plan.tasks[-1].output}
         return () if is_on_plan and state.now_s <= plan.delivery_s + ON_TIME_S else sites

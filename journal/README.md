@@ -286,3 +286,4 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [`change` looked back through a hole](bug-change-looked-back-through-a-hole.md) | cloud in a before or an after showed older changes |
 | [a station could not read a product](bug-a-station-could-not-read-a-product.md) | it stayed one of its two sites, and repairs landed there again |
 | [plug-ins outgrew the radios](bug-plug-ins-outgrew-the-radios.md) | `size_limit` multiplies along a chain, and the job hung |
+| [a scene kept nodes from starting](bug-scene-kept-nodes-from-starting.md) | each node judged every scene as it started |

@@ -15,7 +15,7 @@ from rasterio.warp import transform
 from overfly.imaging.imager import Imager, check_ops
 from overfly.imaging.imagery import Scene
 from overfly.imaging.raster import Shot
-from overfly.model.errors import InputError, OverflyError
+from overfly.model.errors import InputError, OverflyError, SceneUnreadable
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import copy_fleet, load_fleet
 from overfly.model.job_format import job_to_json, parse_job
@@ -337,3 +337,48 @@ def test_a_mask_that_is_cut_short_is_never_ignored(tmp_path, is_inner, layout):
             Scene(path).check_end()
             with rasterio.open(path) as file:
                 assert (file.read_masks(1).astype(bool) == np.tri(100)).all()
+
+
+@pytest.mark.parametrize("left", [None, 0, 100, 3000])
+def test_a_node_starts_whatever_is_left_of_a_scene_and_uses_it_once_it_is_back(tmp_path, left):
+    write_scene(tmp_path / "own.tif", FOREST, FOREST)
+    write_scene(tmp_path / "scenes" / "2025-06-01.tif", FELLED, FELLED)
+    (tmp_path / "scenes" / "2026-06-01.tif").write_bytes(whole := picture(fleet_of(tmp_path, "own.tif")))
+    fleet, shot = fleet_of(tmp_path), Shot("a-000", *FARMLAND, 0, 35, 130)
+    right, scene = picture(fleet), Path(fleet.scenes[1])
+    scene.unlink() if left is None else os.truncate(scene, left)
+    imager = Imager(fleet)
+    with pytest.raises(SceneUnreadable, match=r"2026-06-01\.tif cannot be read"):
+        imager.capture(shot, 3000, product=True)
+    if left == 3000:  # Its header says where it lies.
+        assert imager.capture(Shot("a-000", 10, 10, 0, 35, 130), 3000, product=True)
+    scene.write_bytes(whole)
+    assert imager.capture(shot, 3000, product=True) == right
+
+
+@pytest.mark.parametrize("is_streamed", [False, True])
+def test_a_bright_mosaic_without_infrared_has_none_either(tmp_path, is_streamed):
+    field = (1750, 3400, 1250, 5750)
+    write_scene(tmp_path / "own.tif", field[:3], field[:3])
+    own = fleet_of(tmp_path, "own.tif")
+    streamed = Imager(own).stream(Shot("a-000", *FARMLAND, 0, 35, 130), 3000, product=True)
+    mosaic = b"".join(streamed.chunks) if is_streamed else picture(own)
+    write_scene(tmp_path / "scenes" / "2025-06-01.tif", field, field)
+    (tmp_path / "scenes" / "2026-06-01.tif").write_bytes(mosaic)
+    with pytest.raises(OverflyError, match=r"2026-06-01\.tif has no near infrared"):
+        ndvi_change(fleet_of(tmp_path))
+    write_scene(tmp_path / "scenes" / "2025-06-01.tif", field[:3], field[:3])
+    assert ndvi_change(fleet_of(tmp_path)) == pytest.approx([0, 0], abs=0.02)
+
+
+@pytest.mark.parametrize("year", [2024, 2026])
+@pytest.mark.parametrize("bands", [3, 4])
+def test_a_mosaic_of_both_kinds_of_scene_is_compared_with_neither(tmp_path, bands, year):
+    write_scene(tmp_path / "parts" / "2023-06-01.tif", FOREST[:3], (0, 0, 0))
+    write_scene(tmp_path / "parts" / "2023-06-02.tif", (0, 0, 0, 0), FOREST)
+    parts = fleet_of(tmp_path, "parts")
+    mosaic = Imager(parts).compute("mosaic", [picture(parts, product=False)], 3000, product=True)
+    write_scene(tmp_path / "scenes" / "2025-06-01.tif", FOREST[:bands], FOREST[:bands])
+    (tmp_path / "scenes" / f"{year}-06-01.tif").write_bytes(mosaic)
+    with pytest.raises(OverflyError, match=f"{year}-06-01.tif was made of scenes with and without"):
+        ndvi_change(fleet_of(tmp_path))

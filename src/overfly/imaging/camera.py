@@ -23,6 +23,9 @@ class Earth(Protocol):
     def earlier(self, grid: Grid, time_s: float) -> Words:
         """Return the cloudless ground that a capture of that time is compared with, unless it names a baseline."""
 
+    def tags(self, grid: Grid, time_s: float) -> dict[str, str]:
+        """Return what a product on `grid`, captured by that time, must say of its source."""
+
 
 class Framed(Protocol):
     """A tile's centre, and the outline of what is wanted of it, as a capture's step and its shot have them."""

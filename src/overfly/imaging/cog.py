@@ -36,11 +36,19 @@ _GEO_KEYS = [1, 1, 0, 3, 1024, 0, 1, 2, 1025, 0, 1, 1, 2048, 0, 1, 4326]
 """The GeoTIFF key directory. It says that coordinates are geographic, in EPSG:4326, and that a pixel is an area."""
 
 
-def write_cog(layers: Layers, lineage: bytes, epoch: datetime, *, sparse: bool = False) -> bytes:
+def write_cog(
+    layers: Layers,
+    lineage: bytes,
+    epoch: datetime,
+    *,
+    sparse: bool = False,
+    tags: dict[str, str] | None = None,
+) -> bytes:
     """Return `layers` as a Cloud Optimized GeoTIFF. The times of its shots count from `epoch`."""
     side = SPARSE_TILE if sparse else TILE
     levels = [_cut(values, layers.nodata, side, sparse=sparse) for values in _levels(layers)]
-    head = cog_head(layers, lineage, epoch, [[tile is not None for tile in tiles] for tiles in levels], side)
+    present = [[tile is not None for tile in tiles] for tiles in levels]
+    head = cog_head(layers, lineage, epoch, present, side, tags=tags)
     return b"".join([head, *(tile.data for tiles in reversed(levels) for tile in tiles if tile is not None)])
 
 
@@ -62,7 +70,13 @@ def tile_count(height: int, width: int) -> int:
 
 
 def cog_head(
-    layers: Layers, lineage: bytes, epoch: datetime, present: Sequence[Sequence[bool]], side: int = TILE
+    layers: Layers,
+    lineage: bytes,
+    epoch: datetime,
+    present: Sequence[Sequence[bool]],
+    side: int = TILE,
+    *,
+    tags: dict[str, str] | None = None,
 ) -> bytes:
     """Return the TIFF header and directories, which come before the pixel data and do not depend on its values.
 
@@ -75,7 +89,7 @@ def cog_head(
     ]
     big = sum(map(sum, sizes)) >= BIG_BYTES
     directories = [_image_fields(layers, *shape, side) for shape in shapes]
-    directories[0] |= _main_fields(layers, lineage, epoch)
+    directories[0] |= _main_fields(layers, lineage, epoch, tags or {})
 
     for fields, tiles in zip(directories, sizes, strict=True):
         fields[325] = "I", tiles  # TileByteCounts
@@ -156,7 +170,7 @@ def _image_fields(layers: Layers, height: int, width: int, side: int) -> dict[in
     return fields
 
 
-def _main_fields(layers: Layers, lineage: bytes, epoch: datetime) -> dict[int, _Field]:
+def _main_fields(layers: Layers, lineage: bytes, epoch: datetime, tags: dict[str, str]) -> dict[int, _Field]:
     grid, captured = layers.grid, epoch + timedelta(seconds=min(shot.time_s for shot in layers.shots))
     return {
         254: ("I", [0]),  # NewSubfileType: the image itself
@@ -165,18 +179,19 @@ def _main_fields(layers: Layers, lineage: bytes, epoch: datetime) -> dict[int, _
         33550: ("d", [grid.lon_per_column, -grid.lat_per_row, 0]),  # ModelPixelScale
         33922: ("d", [0, 0, 0, grid.lon, grid.lat, 0]),  # ModelTiepoint
         34735: ("H", _GEO_KEYS),  # GeoKeyDirectory
-        42112: ("B", _gdal_metadata(layers.bands)),  # GDAL_METADATA
+        42112: ("B", _gdal_metadata(layers.bands, tuple(tags.items()))),  # GDAL_METADATA
     }
 
 
 @lru_cache(maxsize=16)
-def _gdal_metadata(bands: tuple[Band, ...]) -> bytes:
+def _gdal_metadata(bands: tuple[Band, ...], tags: tuple[tuple[str, str], ...]) -> bytes:
     """GDAL unescapes each value twice."""
     items = "".join(
         f'<Item name="{role.upper()}" sample="{i}" role="{role}">{escape(escape(str(value)))}</Item>'
         for i, band in enumerate(bands)
         for role, value in (("description", band.name), ("scale", band.scale), ("offset", band.offset))
     )
+    items += "".join(f'<Item name="{name}">{escape(escape(value))}</Item>' for name, value in tags)
     return f"<GDALMetadata>{items}</GDALMetadata>\0".encode()
 
 

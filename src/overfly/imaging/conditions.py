@@ -39,7 +39,7 @@ class Conditions:
         self._is_dark_at_night = fleet.weather is not None and fleet.weather.dark
         # The weather's cloud replaces that of the synthetic Earth, and comes on top of any in the user's scenes.
         self._under_the_weather = ground.cloudless if self._cover and not fleet.scenes else ground.seen
-        self.cloudless, self.earlier = ground.cloudless, ground.earlier
+        self.cloudless, self.earlier, self.tags = ground.cloudless, ground.earlier, ground.tags
 
     def seen(self, grid: Grid, time_s: float) -> Words:
         words = np.array(self._under_the_weather(grid, time_s))

@@ -14,7 +14,6 @@ Built-in operations run in the caller's process. A plug-in is imported and run o
 
 from collections.abc import Callable, Collection, Sequence
 from functools import cache, partial
-from pathlib import Path
 from typing import Any
 
 from msgspec.structs import replace
@@ -176,9 +175,9 @@ class Imager:
             result = _clipped(result)
         if not product:
             return encode(result, lineage, sparse=sparse)
-        return write_cog(
-            result.layers if isinstance(result, Raster) else result, lineage, self._epoch, sparse=sparse
-        )
+        layers = result.layers if isinstance(result, Raster) else result
+        tags = self._earth.tags(layers.grid, max(shot.time_s for shot in layers.shots))
+        return write_cog(layers, lineage, self._epoch, sparse=sparse, tags=tags)
 
 
 def cloud_in(capture: bytes) -> float:
@@ -207,10 +206,10 @@ def check_ops(fleet: Fleet, *, stand_ins: bool = False) -> None:
                 "Mend or reinstall that package, or raise its limits."
             ) from None
     _earth_of(fleet)
-    for path in fleet.scenes:
-        from overfly.imaging.imagery import Scene  # loads GDAL, which other fleets can do without
+    if fleet.scenes:
+        from overfly.imaging.imagery import Imagery  # loads GDAL, which other fleets can do without
 
-        Scene(Path(path)).check_end()
+        Imagery(fleet.scenes, fleet.epoch).check()
 
 
 @cache

@@ -16,6 +16,7 @@ import warnings
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from datetime import UTC, datetime
+from functools import cached_property
 from pathlib import Path
 from xml.sax.saxutils import escape
 
@@ -42,8 +43,10 @@ _USUAL_SCALES = {"uint8": 1 / FULL_REFLECTANCE, "uint16": 1e-4, "int16": 1e-4, "
 """The reflectance of one count, in a file that gives no scale or offset."""
 _OVERFLIGHT_S = 3600
 """Scenes that are dated closer together than this are of one overflight, even on either side of midnight."""
-_CLOUD_GREEN = 128
-"""A pixel with this count of green may be cloud, which is as bright in the infrared."""
+_INFRARED_TAG = "OVERFLY_NEAR_INFRARED"
+"""The tag in which a product says that green has stood in for its near infrared."""
+_MEASURED, _GREEN, _MIXED = "measured", "green", "partly green"
+"""What a scene has for near infrared."""
 _TIFF_LAYOUTS = {
     b"II*\0": ("<H", "<I", 12),
     b"MM\0*": (">H", ">I", 12),
@@ -69,7 +72,8 @@ class Scene:
             ):
                 self._check(file)
                 self._bands = _bands_of(file)
-                self.has_infrared = self._bands[3] != self._bands[1] and not _repeats_green(file)
+                has_band = self._bands[3] != self._bands[1]
+                self.infrared: str = file.tags().get(_INFRARED_TAG, _MEASURED) if has_band else _GREEN
                 self._alpha = _alpha_of(file, self._bands)
                 usual = _USUAL_SCALES[file.dtypes[0]], 0.0
                 given = [(file.scales[band - 1], file.offsets[band - 1]) for band in self._bands]
@@ -87,6 +91,10 @@ class Scene:
         for mask in (Path(f"{self.path}{suffix}") for suffix in (".msk", ".MSK")):
             if mask.exists():
                 _check_end(mask, f"{self.place}: its mask {mask.name}")
+
+    def is_like(self, other: "Scene") -> bool:
+        """Return whether both scenes surely have the same for near infrared, wherever both have data."""
+        return self is other or self.infrared == other.infrared != _MIXED
 
     def overlaps(self, grid: Grid) -> bool:
         """Return whether the scene may have data within `grid`."""
@@ -135,8 +143,7 @@ class Scene:
                     with rasterio.open(_mask_as_nodata(file, self._nodata)) as masked:
                         yield masked
         except (*_GDAL_ERRORS, IndexError) as error:  # A file that has taken its place may lack a band.
-            why = f"the scene {self.path.name} cannot be read. An operator must put a whole copy in its place"
-            raise SceneUnreadable(why) from error
+            raise _unreadable(self.path) from error
 
     def _degrees(self, file: rasterio.DatasetReader) -> tuple[float, float, float, float]:
         left, right = sorted(file.bounds[::2])  # Its columns may run westward.
@@ -164,18 +171,50 @@ class Scene:
 
 
 class Imagery:
-    """The Earth as the user's scenes show it. Outside them there is no data."""
+    """The Earth as the user's scenes show it. Outside them there is no data.
+
+    Every node makes one as it starts, so making one never fails. A bad file fails the steps that need it.
+    """
 
     def __init__(self, paths: Sequence[str], epoch: datetime) -> None:
-        scenes = [Scene(Path(path)) for path in paths]
-        dated = [(_seconds(scene, epoch) if len(scenes) > 1 else -math.inf, scene) for scene in scenes]
-        self._epoch_s = epoch.timestamp()
-        self._latest_first = sorted(dated, key=lambda entry: -entry[0])
-        if (first := self._latest_first[-1])[0] > 0:
+        self._paths, self._epoch, self._epoch_s = [Path(path) for path in paths], epoch, epoch.timestamp()
+        with suppress(SceneUnreadable):
+            _ = self._latest_first  # Headers that are known spare other jobs, should a file be lost later.
+
+    def check(self) -> None:
+        """Raise InputError if a fleet should not start with these scenes."""
+        dated = [self._dated(path) for path in self._paths]
+        if (first := min(dated, key=lambda entry: entry[0]))[0] > 0:
             raise InputError(
                 f"{first[1].place} is the earliest scene, but is later than the fleet's `epoch`, so the first captures "
                 "would be empty. Move the epoch, or add an earlier scene."
             )
+        for _, scene in dated:
+            scene.check_end()
+
+    @cached_property
+    def _latest_first(self) -> list[tuple[float, Scene]]:
+        """The scenes and their times. One whose header cannot be read might lie anywhere, so none can do without it."""
+        dated = []
+        for path in self._paths:
+            try:
+                dated.append(self._dated(path))
+            except Exception as error:  # A damaged header may hold anything.
+                raise _unreadable(path) from error
+        return sorted(dated, key=lambda entry: -entry[0])
+
+    def _dated(self, path: Path) -> tuple[float, Scene]:
+        scene = Scene(path)
+        return _seconds(scene, self._epoch) if len(self._paths) > 1 else -math.inf, scene
+
+    def tags(self, grid: Grid, time_s: float) -> dict[str, str]:
+        """Every scene that may show in the product counts, even if later ones hide it."""
+        kinds = {
+            scene.infrared
+            for date_s, scene in self._latest_first
+            if date_s <= time_s and scene.overlaps(grid)
+        }
+        return {} if kinds <= {_MEASURED} else {_INFRARED_TAG: _GREEN if kinds == {_GREEN} else _MIXED}
 
     def seen(self, grid: Grid, time_s: float) -> Words:
         picture = blank(grid)
@@ -211,20 +250,26 @@ class Imagery:
                 return picture
         # Where there is nothing to look back to, two captures may still be compared, and they may show any scenes.
         here = [scene for _, scene in self._latest_first if scene.overlaps(grid)]
-        if any(scene.has_infrared for scene in here):
-            for scene in (scene for scene in here if not scene.has_infrared):
+        for scene in here:
+            if scene.infrared != _MEASURED and not all(map(scene.is_like, here)):
                 self._check_comparable(scene, -math.inf, grid, (picture == 0) & scene.read(grid).has_data)
         return picture
 
     def _check_comparable(self, scene: Scene, date_s: float, grid: Grid, taken: NDArray[np.bool_]) -> None:
-        """Raise OverflyError if, at any pixel that is `taken`, only one of `scene` and a later scene has infrared.
+        """Raise OverflyError if, at any pixel that is `taken`, `scene` is unlike a later scene in its infrared.
 
         Green would be compared with near infrared, and all vegetation would seem to have gone or grown.
         """
         for later_s, later in self._latest_first:
-            differs = later_s > date_s and later.has_infrared != scene.has_infrared
+            differs = later_s > date_s and not later.is_like(scene)
             if differs and later.overlaps(grid) and (later.read(grid).has_data & taken).any():
-                without, other = (later, scene) if scene.has_infrared else (scene, later)
+                is_later = scene.infrared == _MEASURED or later.infrared == _MIXED
+                without, other = (later, scene) if is_later else (scene, later)
+                if without.infrared == _MIXED:
+                    raise OverflyError(
+                        f"the scene {without.path.name} was made of scenes with and without near infrared, so it "
+                        f"cannot be compared with {other.path.name}. An operator must put those scenes in its place"
+                    )
                 raise OverflyError(
                     f"the scene {without.path.name} has no near infrared, so it cannot be compared with "
                     f"{other.path.name}. An operator must give both the same bands"
@@ -290,13 +335,10 @@ def _read_directories(path: Path) -> None:
             offset = number_at(offset + struct.calcsize(count) + number_at(offset, count) * entry_bytes, link)
 
 
-def _repeats_green(file: rasterio.DatasetReader) -> bool:
-    """Return whether the file is a mosaic of Overfly's in which green has stood in for infrared, over most ground."""
-    if file.descriptions[3:] != (NEAR_INFRARED,) or file.dtypes[0] != "uint8":
-        return False
-    green, infrared = file.read((2, 4), out_shape=(2, min(file.height, 256), min(file.width, 256)))
-    is_ground = (green > 0) & (green < _CLOUD_GREEN)
-    return bool(2 * (is_ground & (green == infrared)).sum() > is_ground.sum())
+def _unreadable(path: Path) -> SceneUnreadable:
+    return SceneUnreadable(
+        f"the scene {path.name} cannot be read. An operator must put a whole copy in its place"
+    )
 
 
 def _mask_as_nodata(file: rasterio.DatasetReader, nodata: float) -> str:

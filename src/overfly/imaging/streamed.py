@@ -78,6 +78,6 @@ def _tiled(earth: Earth, frame: Raster, time_s: float, epoch: datetime) -> Strea
                     yield tile.tobytes()
 
     present = [[True] * tile_count(*shape) for shape in shapes]
-    head = cog_head(frame.layers, b"", epoch, present)
+    head = cog_head(frame.layers, b"", epoch, present, tags=earth.tags(frame.grid, time_s))
     pixels = sum(tile_count(*shape) * int(np.prod(tile_shape(*shape))) for shape in shapes)
     return StreamedCapture(len(head) + pixels * BANDS, chain([head], tiles()))

@@ -76,6 +76,9 @@ class Terrain:
     def cloudless(self, grid: Grid, time_s: float) -> Words:
         return _render(grid, time_s, cloudy=False)
 
+    def tags(self, grid: Grid, time_s: float) -> dict[str, str]:
+        return {}
+
     def earlier(self, grid: Grid, time_s: float) -> Words:
         return self.cloudless(grid, time_s - ARCHIVE_AGE_S)
 

@@ -1,13 +1,18 @@
 """A leader that may have been deposed, or whose news is out of date, has nothing deleted."""
 
 from pathlib import Path
+from typing import Any
+from unittest.mock import patch
 
 import pytest
 
 from overfly.ground.jobs.copies import Copies
 from overfly.ground.jobs.events import NodeChanged
+from overfly.ground.jobs.runner import JobRunner
+from overfly.ground.network.messages import Downlinked, Message, StationReport
+from overfly.ground.uplink import Uplinks
 from overfly.model.messages import Release, Telecommand
-from tests.simulation.stage import Stage, early_and_late_capture
+from tests.simulation.stage import STEP_S, Stage, chain, early_and_late_capture
 
 HOUR_S = 3600
 
@@ -48,6 +53,38 @@ def test_a_leader_that_wakes_deposed_sends_no_order_that_was_due(
         old.jobs.handle(old.jobs.controllers["a"], NodeChanged(maker))
     stage.run(1800)
     assert not stage.all("released", node=maker, step="cap")
+
+
+def test_a_deposed_leader_passes_on_no_end_that_its_successor_has_not_logged(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage, tell = Stage(tmp_path, chain()), JobRunner.tell_in_turns
+    stage.run(60)
+    old, heard = stage.ground_control, list[Message]()
+    stage.strike("pause", stage.leader(), for_s=300)
+    stage.until("captured")
+    successor, handle = stage.ground_control, stage.ground_control.handle
+    monkeypatch.setattr(successor, "handle", lambda message: (heard.append(message), handle(message)))
+    while not stage.record("a").ended:
+        stage.world.timeline.run_until(stage.now_s + STEP_S)
+    assert not stage.all("delivered")
+
+    def tell_late(jobs: JobRunner, *news: Any) -> None:
+        stage.world.timeline.after(HOUR_S, lambda: tell(jobs, *news))
+
+    monkeypatch.setattr(JobRunner, "tell_in_turns", tell_late)
+    stage.strike("reboot", stage.leader(), for_s=300)
+    elected_s = stage.until("elected")["t"]
+    old.term.is_open = True  # It has not found out yet.
+    with patch.object(Uplinks, "send", autospec=True, side_effect=Uplinks.send) as send:
+        for message in heard:
+            if isinstance(message, StationReport | Downlinked):
+                old.handle(message)
+        stage.run(60)
+    assert not [call for call in send.call_args_list if call.args[2].ended]
+    logged_s = stage.until("delivered")["t"]
+    assert not [e for e in stage.all("released", step="ortho") if elected_s < e["t"] < logged_s]
+    stage.keeps_every_promise()
 
 
 @pytest.mark.parametrize("has_third_leader", [False, True])

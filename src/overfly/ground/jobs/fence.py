@@ -15,9 +15,9 @@ class OrderFence:
 
     def __init__(self, state: FleetState, writer: FencedWriter) -> None:
         self._state, self._writer = state, writer
-        self._waiting: list[Callable[[], None]] = []
+        self._waiting: list[Callable[[], object]] = []
 
-    def add(self, give: Callable[[], None]) -> None:
+    def add(self, give: Callable[[], object]) -> None:
         """Call `give` once the term is confirmed. If it cannot be, the leader resigns and `give` is never called."""
         self._waiting.append(give)
         if len(self._waiting) == 1:

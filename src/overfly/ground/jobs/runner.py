@@ -61,7 +61,7 @@ class JobRunner:
         self.movable = MovableJobs(self.controllers, self._log_error)
         self._unfollowed = Unfollowed(host, state, writer, committer, self.vacating, passes)
         self._dependents = Dependents()
-        self._fence = OrderFence(state, writer)
+        self.fence = OrderFence(state, writer)
         self._to_tell = InTurns(host, self._tell)
         self._endings: dict[str, Future[JobRecord]] = {}
         self._cancelled_by: dict[str, str] = {}
@@ -198,7 +198,7 @@ class JobRunner:
             case act.SendToStation():
                 self._uplinks.tell(action.station, action.message)
             case act.IfStillLeading():
-                self._fence.add(partial(self._perform_all, controller, action.actions))
+                self.fence.add(partial(self._perform_all, controller, action.actions))
             case act.Log():
                 self._host.log(action.event, job=key, **action.fields)
             case act.LogFailure():

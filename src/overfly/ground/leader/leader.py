@@ -389,11 +389,12 @@ class Leader:
     async def _tell_satellite_if_ended(self, telemetry: Telemetry, jobs: list[str]) -> None:
         """Tell a satellite which of `jobs` have ended, according to the replicated records.
 
-        This leader's own list is not enough, because a newer leader may have admitted jobs that it does not know.
+        This leader's own list is not enough, because a newer leader may have admitted jobs that it does not know. Such
+        a leader may also have written an end and not logged it, so the word goes only if there is none.
         """
         records = dict(zip(jobs, await self._registry.records(jobs), strict=True))
         if ended := [key for key, record in records.items() if record and self.jobs.may_tell_end(record)]:
-            self._uplinks.send(telemetry.node, Telecommand(ended=tuple(ended)))
+            self.jobs.fence.add(partial(self._uplinks.send, telemetry.node, Telecommand(ended=tuple(ended))))
         for report in telemetry.reports:
             if report.job in records and records[report.job] is None:
                 await self._strays.reported(report)
@@ -402,7 +403,8 @@ class Leader:
         if (record := await self._registry.record(report.job)) is None:
             await self._strays.reported(report)
         elif self.jobs.may_tell_end(record):
-            self._tell(station, msg.Ended(report.job, record.delivery, record.status == "failed"))
+            ended = msg.Ended(report.job, record.delivery, record.status == "failed")
+            self.jobs.fence.add(partial(self._tell, station, ended))
 
     def _hear(self, node: str, boot_s: float, at_s: float) -> bool:
         detector = self.state.detector

@@ -9,6 +9,7 @@ import pytest
 from overfly.model.variation import EXACT, Variation
 from overfly.orbits.sky import Sky
 from overfly.runtime.node.gauge import FileGauge
+from overfly.satellite.battery import Battery
 from overfly.workloads.faults import Fault
 from overfly.workloads.workload import Submission
 from tests.simulation.stage import Stage, job
@@ -255,3 +256,28 @@ def test_a_slow_step_in_the_shadow_is_booked_again_for_longer_and_costs_a_later_
     assert stage.keeps_every_promise().figures["delivered"] == 2
     named = [failure["jobs"] for failure in stage.all("failure", kind="battery_low")]
     assert 1 <= named.count(["a"]) == len(named) <= 3
+
+
+@pytest.mark.parametrize(
+    "is_cut_short",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                reason="each cut loses the step's work", raises=AssertionError, strict=True
+            ),
+        ),
+    ],
+)
+def test_an_idle_fleet_delivers_a_job_whose_slow_steps_need_more_than_a_battery_holds(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_cut_short: bool
+) -> None:
+    """The case without cuts shows that the batteries could bear the job."""
+    if not is_cut_short:
+        monkeypatch.setattr(Battery, "fits_the_margin", lambda *_: True)
+    steps = ("s0", "capture"), ("s1", "mosaic", "s0"), ("s2", "mosaic", "s1")
+    asked = job("a", *steps, size_mb=16_000, deadline_s=2 * HOUR_S)
+    stage = Timed(tmp_path, "hungry", [(200, asked)], variation=Variation(1, step_time=(3, 4)))
+    stage.run(7 * HOUR_S)
+    assert stage.all("delivered")

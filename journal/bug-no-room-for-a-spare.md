@@ -6,9 +6,23 @@
 **Found by.** The swarm, seed 13619319.
 
 **Cause.** The holder knew, and had 40 to 200 pieces in want of a spare. It offered the piece that we followed on each crosslink that came up, and eight offers were
-refused. A peer takes a spare only into the share of its store that no plan reserves. The passes went to pieces that had been in want for longer.
+refused. A peer takes a spare only into the share of its store that no plan reserves. The passes went to booked pieces, and to spares that were ahead of it.
 The check counts a contact as a chance if it had idle time, whether or not its peer had room.
 
-**Fix.** None yet. Letting a spare into reserved storage would take an admitted job's room, which breaks promise 5.
+**Fix.** Only in part. Pieces that were known to be alone were offered in the order of the store, so those that had lost a holder waited behind those that had never had one.
+They now go first. The rest is a lack of room: letting a spare into reserved storage would take an admitted job's room, which breaks promise 5.
+Keeping some of the share free was tried too. Each row is one run of the seed, with the change in force from the first loss:
 
-**Test.** `test_a_second_copy_is_made_in_time_when_an_overloaded_fleet_loses_half_its_satellites`, which is expected to fail.
+| change | times that an output was alone for over 1 h | 2 h | 3 h | longest |
+|---|---|---|---|---|
+| the new order | 41 | 8 | 2 | 3.24 h |
+| and a quarter of the share only for pieces that are known to have lost a holder | 46 | 5 | 1 | 3.11 h |
+| and half of it | 25 | 5 | 0 | 2.65 h |
+| and half of it closed to detours | 40 | 9 | 0 | 2.95 h |
+
+None of the last three was kept. The first two take room from the spares that are sent unasked, which are all there is while no site leads. The last is no better than chance.
+A whole fix would have ground control reserve storage for a spare that has been refused.
+
+**Test.** `test_scarce_room_goes_first_to_a_piece_that_has_lost_a_holder`, and `test_a_lone_piece_gets_a_spare_though_other_spares_fill_the_share_of_every_neighbour`, which is expected to fail.
+
+**Cost.** Where room is scarce, a piece that has never had a second holder waits longer for one.

@@ -225,3 +225,33 @@ def test_a_lone_piece_gets_a_spare_though_surplus_spares_have_come_first(tmp_pat
     machines["s-000"].core.store.take(*cut(output, b"1", 1, 100, {"cap": 1}, 9e4)[0], FAR_ORIGIN)
     stage.run(3 * 3600)
     assert len(stage.holders("a", "cap")) >= 2
+
+
+def test_scarce_room_goes_first_to_a_piece_that_has_lost_a_holder(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=20_000), shape="tight")
+    stage.until("booked")
+    core, output = stage.world.machines["s-000"].core, stage.plan("a").tasks[0].output
+    stage.strike("reboot", *(station.name for station in stage.world.fleet.stations), for_s=4 * 3600)
+    for piece, data in cut(Output("x", "cap", 1), bytes(30), 30, 3000, {"cap": 1}, 9e4):
+        core.store.take(piece, data, "")  # It was made here, and has had no other holder.
+    core.store.take(*cut(output, b"1", 1, 100, {"cap": 1}, 9e4)[0], FAR_ORIGIN)
+    core.obey(Telecommand(spare=(*core.store.holdings("x"), *core.store.holdings("a"))))
+    assert stage.until("stored", **{"from": "s-000"})["job"] == "a"
+    assert stage.until("stored", **{"from": "s-000"})["job"] == "x"
+
+
+@pytest.mark.xfail(reason="a spare may use only a share of a store", raises=AssertionError, strict=True)
+def test_a_lone_piece_gets_a_spare_though_other_spares_fill_the_share_of_every_neighbour(
+    tmp_path: Path,
+) -> None:
+    """None of those is surplus, and the rest of each store is empty and not booked."""
+    stage = Stage(tmp_path, chain(not_before_s=20_000), shape="tight")
+    stage.until("booked")
+    fleet, machines, output = stage.world.fleet, stage.world.machines, stage.plan("a").tasks[0].output
+    stage.strike("reboot", *(station.name for station in fleet.stations), for_s=4 * 3600)
+    for number, core in enumerate(machines[satellite.name].core for satellite in fleet.satellites):
+        for piece, data in cut(Output(f"x{number}", "cap", 1), bytes(4), 4, 400, {"cap": 1}, 9e4):
+            core.custody.spare_storage.add(core.store.take(piece, data, FAR_ORIGIN))
+    machines["s-000"].core.store.take(*cut(output, b"1", 1, 100, {"cap": 1}, 9e4)[0], FAR_ORIGIN)
+    stage.run(3 * 3600)
+    assert len(stage.holders("a", "cap")) >= 2

@@ -61,12 +61,6 @@ def test_every_promise_holds_in_a_world_that_varies(first: int) -> None:
     assert problems(range(first, first + BATCH)) == {}
 
 
-@pytest.mark.xfail(reason="no neighbour has spare storage left", raises=AssertionError, strict=False)
-def test_a_second_copy_is_made_in_time_when_an_overloaded_fleet_loses_half_its_satellites() -> None:
-    """The failure is not insisted on, since any change may move what this seed meets."""
-    assert play(13_619_319).problems == []
-
-
 @pytest.mark.parametrize("first", [FLIGHT_SEEDS.start, FLIGHT_SEEDS.start + len(FLIGHT_SEEDS) // 2])
 def test_every_promise_and_flight_limit_holds(first: int) -> None:
     assert problems(range(first, first + len(FLIGHT_SHAPES))) == {}

@@ -19,9 +19,12 @@ A failed contact casts no doubt on a piece that has reached a station, since gro
 But a station can lose its disk while no site leads, so it is believed no longer than a satellite is.
 
 A *spare* has no reservation. It is offered on every contact that comes up, until a peer takes it. It crosses in idle
-link time, into a station or the share of a satellite's store that plans leave free.
+link time, into a station or the share of a satellite's store that plans leave free. That room may be scarce, so it
+goes first to the pieces that are known to have lost their other holder, then to those that are known never to have had
+one, and then to the rest, by how long there has been no word.
 """
 
+import math
 from collections.abc import Callable, Iterable
 
 from overfly.dtn.custody import MAX_DETOURS, Custody
@@ -64,6 +67,8 @@ class CopyKeeper:
         self._stations = {GROUND, *(station.name for station in fleet.stations)}
         self._offered: dict[Contact, set[Held]] = {}
         """The pieces of which a spare has been offered, on each contact that is up."""
+        self._never_copied: set[Held] = set()
+        """Those of the pieces that are known to be alone which have had no other holder to lose."""
         self._is_short = False
         """Whether any piece wanted a spare at the last review."""
         self._crosslinked_s = 0.0
@@ -94,6 +99,8 @@ class CopyKeeper:
     def note_alone(self, holdings: Iterable[Holding]) -> None:
         """Take in that no other holder of these pieces is known."""
         for held in self._store.resting_among(holdings):
+            if not held.other_holder and held.other_holder_s > -math.inf:
+                self._never_copied.add(held)
             held.seen_alone()
         self.review()
 
@@ -104,8 +111,9 @@ class CopyKeeper:
             self.review()
 
     def review(self) -> None:
-        """Offer a spare of each piece that wants one on the contacts that are up, the longest in want first."""
-        wanting = sorted(self._wanting(), key=lambda held: held.other_holder_s)
+        """Offer a spare of each piece that wants one on the contacts that are up, the most in want first."""
+        self._never_copied = {h for h in self._never_copied if not h.other_holder and self._store.holds(h)}
+        wanting = sorted(self._wanting(), key=lambda held: (held.other_holder_s, held in self._never_copied))
         self._is_short = bool(wanting)
         self._offered = {c: self._offered.get(c, set()) for c in self._links.up.values()} if wanting else {}
         for contact in self._offered:

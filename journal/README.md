@@ -160,6 +160,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [restore misread the events](bug-restore-misread-the-events.md) | an analyst got 403, or another job's checksum |
 | [an old order was not known again](bug-old-order-not-known-again.md) | the same STAPI order now makes other steps |
 | [incidents out of order](bug-incidents-out-of-order.md) | an outage stayed open for good, and a withdrawn one took its jobs with it |
+| [`change` looked back through a hole](bug-change-looked-back-through-a-hole.md) | cloud in a before or an after showed older changes |
 
 ### Security holes, crashes and hangs
 
@@ -215,6 +216,8 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [tracebacks after Ctrl-C](bug-tracebacks-after-ctrl-c.md) | abandoned coroutines were closed twice |
 | [an update forgot the cluster](bug-update-forgot-the-cluster.md) | its control sites, that it had run, and which keys were the operator's |
 | [edited cluster files](bug-edited-cluster-files.md) | two sites on a host, another clock, and a token that outlived a renewal |
+| [plug-ins outgrew the radios](bug-plug-ins-outgrew-the-radios.md) | `size_limit` multiplies along a chain, and the job hung |
+| [a scene kept nodes from starting](bug-scene-kept-nodes-from-starting.md) | each node judged every scene as it started |
 
 ### Other broken promises
 
@@ -270,20 +273,4 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [every report redid the job](bug-every-report-redid-the-job.md) | three fixes went over the whole plan for each report, and a leader that was behind got more reports |
 | [doubts bred requests](bug-doubts-bred-requests.md) | each doubted answer had all the stations of its job asked again |
 | [too many signs of life](bug-too-many-signs-of-life.md) | Node's `fetch` hung up on the `100 Continue` of a fifth question |
-| [one analyst stalled STAPI](bug-one-analyst-stalled-stapi.md) | intricate areas filled the one queue of the geometry worker |
-| [STAPI misdescribed some orders](bug-stapi-misdescribed-orders.md) | 404 after a restore, GeoJSON linked as a GeoTIFF, and planned times for real ones |
-| [change between unlike scenes](bug-change-between-unlike-scenes.md) | green was compared with near infrared |
-| [the clients guessed](bug-clients-guessed.md) | what `--since` meant and when now was; and a new key went untold |
-| [a repeat of the last outage](bug-repeat-of-the-last-outage.md) | it counted against the limit twice |
-| [one wrong read deleted a piece](bug-one-wrong-read-deleted-a-piece.md) | it is read three more times first |
-| [a clock ahead expired pieces](bug-a-clock-ahead-expired-pieces.md) | a satellite counts only the time that it has seen pass |
-| [archive cursors out of order](bug-archive-cursors-out-of-order.md) | after an accepted loss, a watcher missed jobs |
-| [restore misread the events](bug-restore-misread-the-events.md) | an analyst got 403, or another job's checksum |
-| [an old order was not known again](bug-old-order-not-known-again.md) | the same STAPI order now makes other steps |
-| [edited cluster files](bug-edited-cluster-files.md) | two sites on a host, another clock, and a token that outlived a renewal |
-| [passing errors emptied the event logs](bug-passing-errors-emptied-event-logs.md) | a restore did not read the logs that were set aside |
-| [a mask that was cut short was ignored](bug-mask-cut-short-was-ignored.md) | GDAL does without a mask that it cannot open |
-| [`change` looked back through a hole](bug-change-looked-back-through-a-hole.md) | cloud in a before or an after showed older changes |
 | [a station could not read a product](bug-a-station-could-not-read-a-product.md) | it stayed one of its two sites, and repairs landed there again |
-| [plug-ins outgrew the radios](bug-plug-ins-outgrew-the-radios.md) | `size_limit` multiplies along a chain, and the job hung |
-| [a scene kept nodes from starting](bug-scene-kept-nodes-from-starting.md) | each node judged every scene as it started |

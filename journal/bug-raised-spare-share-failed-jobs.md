@@ -10,6 +10,7 @@ So it did with no tuning at all, once the fleet had learned that outputs were 5%
 **Fix.** A repair is searched for if that need fits a whole store, or the product is made. It books only what is left to do.
 If there is none, as when the job must begin again, it is searched for once more with the spare share open to it.
 
-**Test.** `test_a_repair_needs_no_room_for_what_is_done_though_the_job_would_no_longer_fit`, `test_a_job_that_must_begin_again_may_use_spare_storage_if_it_no_longer_fits_without`.
+**Test.** `test_a_repair_needs_no_room_for_what_is_done_though_the_job_would_no_longer_fit`, `test_a_job_that_must_begin_again_may_use_spare_storage_if_it_no_longer_fits_without`,
+`test_a_repair_may_book_the_spare_share_for_a_job_that_has_outgrown_the_rest`.
 
 **Cost.** Searches that may be in vain. A satellite that such a job fills has less room for detours than the new share asks, until the job ends.

@@ -257,3 +257,26 @@ def test_a_job_that_must_begin_again_may_use_spare_storage_if_it_no_longer_fits_
     assert isinstance(mended, Plan), mended
     assert "cap0" in run_again(mended) and bench.ledger.fits([mended.reservations])
     assert "all at once" in bench.submit(tiled("new", 1, size_mb=9000)).reason
+
+
+@pytest.mark.parametrize(("spare_share", "learned_ratio"), [(0.3, 1), (0.1, 1.4)])
+@pytest.mark.parametrize("is_captured", [True, False])
+def test_a_repair_may_book_the_spare_share_for_a_job_that_has_outgrown_the_rest(
+    spare_share: float, learned_ratio: float, is_captured: bool
+) -> None:
+    job, fleet = tiled("job", 1, size_mb=8000), small_with(storage_mb=20_000)
+    # With a limit on cloud, a capture that exists is not given up for a quicker one.
+    job = replace(job, steps=(replace(job.steps[0], max_cloud_percent=100), *job.steps[1:]))
+    plan = (earlier := Bench(fleet)).admit(job)
+    bench = Bench(replace(fleet, settings=replace(fleet.settings, spare_storage_share=spare_share)))
+    learned = Performance(output_size={"cloud_mask": Factor(learned_ratio, 0, 50)})
+    request = PlanRequest(job, tasks(plan)["cap0"].end_s + 1, 0, 12 * HOUR_S, performance=learned)
+    assert "all at once" in bench.planner.plan(request).reason
+    bench.ledger.apply([plan.reservations])
+    progress = earlier.after_loss(plan, set(), request.now_s)
+    copies = tuple(copy for copy in progress.copies if is_captured and copy.ready_s <= request.now_s)
+    sound = frozenset(copy.output.step for copy in copies)
+    repair = replace(request, progress=replace(progress, sound=sound, transfers=(), copies=copies))
+    assert isinstance(mended := bench.planner.plan(repair), Plan)
+    assert (tasks(mended)["cap0"] == tasks(plan)["cap0"]) == is_captured
+    assert bench.ledger.fits([mended.reservations])

@@ -20,3 +20,6 @@ object. The cases are in `test_a_bad_request_is_explained_and_never_reaches_the_
 A tester of the API then found that a change ignored its query: `POST /v1/jobs?dry_run=1` admitted the job. A change that takes no query now refuses one, and that test has the cases.
 STAPI also ignored the query of a search and a filter on its list of orders, gave an empty page for a garbled `next`, and took `true` for 1 in a
 `filter`: see `test_what_would_be_ignored_or_misread_is_refused`.
+Of a repeated parameter only the last value counted, so `DELETE /v1/outages?node=a&node=b` left the outages of `a`. That gets 422 too, as does a `next`
+for an order's statuses. Both tests have a case.
+A query on an order is refused in STAPI's own format: `test_a_query_on_an_order_is_refused_in_the_format_of_stapi`.

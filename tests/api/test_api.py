@@ -130,6 +130,7 @@ def test_a_bad_request_is_explained_and_never_reaches_the_service() -> None:
             (404, "GET", "/v1/jobs/", None, None),
             (422, "POST", "/v1/jobs?dry_run=1", b'{"key": "k"}', None),
             (422, "DELETE", "/v1/jobs/k?dry_run=1", None, None),
+            (422, "GET", "/v1/jobs?owner=a&owner=b", None, None),
             (422, "GET", "/v1/jobs?status=done", None, None),
             (422, "GET", "/v1/jobs?limit=0", None, None),
             (422, "GET", "/v1/jobs?staus=failed", None, None),
@@ -345,6 +346,15 @@ def test_a_stapi_body_with_an_unknown_field_is_refused() -> None:
                 f"{url}/v1/stapi/products/mosaic/{call}", json={"fliter": {}}
             ) as response:
                 assert response.status == 422 and "did you mean 'filter'?" in await response.text()
+
+    with_api(scenario)
+
+
+def test_a_query_on_an_order_is_refused_in_the_format_of_stapi() -> None:
+    async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
+        service.fleet = small()
+        async with session.post(f"{url}/v1/stapi/products/mosaic/orders?dry_run=1", json={}) as response:
+            assert response.status == 422 and "query" in (await response.json())["detail"][0]["msg"]
 
     with_api(scenario)
 

@@ -169,11 +169,12 @@ def test_what_would_be_ignored_or_misread_is_refused(site: Site) -> None:
             await site.post("opportunities", 24, 72, filter=cloud),
             await site.get("orders?status=failed"),
             await site.get("orders?next=zz"),
+            await site.get("orders/k/statuses?next=zz"),
             await site.get("orders?limit=1"),
         ]
         return [answer.status_code for answer in answers]
 
-    assert uvloop.run(codes()) == [422, 422, 422, 422, 200]
+    assert uvloop.run(codes()) == [422, 422, 422, 422, 422, 200]
 
 
 def test_days_on_which_an_order_does_not_fit_take_no_signs_of_life(site: Site) -> None:

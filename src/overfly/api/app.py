@@ -67,8 +67,8 @@ def _without_stray_input(site: ASGIApp) -> ASGIApp:
 
 
 def _takes_a_query(method: str, path: str) -> bool:
-    is_read = method in ("GET", "HEAD") or (path.startswith("/v1/stapi/") and path.endswith("/opportunities"))
-    return is_read or (method, path) == ("DELETE", "/v1/outages")
+    is_left_to_stapi = path.startswith("/v1/stapi/")  # It refuses one too, in a format of its own.
+    return method in ("GET", "HEAD") or is_left_to_stapi or (method, path) == ("DELETE", "/v1/outages")
 
 
 def make_api(service: JobService, tokens: Tokens, *more: APIRouter) -> ASGIApp:

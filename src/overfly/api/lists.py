@@ -38,7 +38,7 @@ def list_routes(service: JobService, cursors: Cursors) -> APIRouter:
         limit: Annotated[int, Parameter(ge=1, le=MAX_PER_PAGE)] = 100,
     ) -> Response:
         """List jobs, newest first. An analyst gets only their own. Ask for pages until `next` is null."""
-        refuse_other_parameters(request, _PARAMETERS)
+        refuse_other_parameters(request, _PARAMETERS, repeatable="status")
         since_s, until_s = -math.inf if since_s is None else since_s, math.inf if until_s is None else until_s
         query = Query(frozenset(status), priority, owner, since_s, until_s, after, limit)
         page = await awaited(service.list_jobs(query, who := holder_of(request)))

@@ -44,10 +44,16 @@ def segment_of(key: str) -> str:
     return quote(f"\x7f{key}" if key in _DOTS.values() else key, safe="").replace(".", "%2E")
 
 
-def refuse_other_parameters(request: Request, known: Sequence[str]) -> None:
-    """Raise a 422 if the query has an unknown parameter. If a misspelt filter were ignored, everything would match."""
+def refuse_other_parameters(request: Request, known: Sequence[str], repeatable: str = "") -> None:
+    """Raise a 422 if the query has an unknown parameter. If a misspelt filter were ignored, everything would match.
+
+    Only `repeatable` may be given twice, since of any other all values but the last would be ignored.
+    """
     if name := next((name for name in request.query_params if name not in known), None):
         raise HTTPException(422, f"query: there is no {name[:30]!r}; {suggestion(name, known)}")
+    for name in known:
+        if name != repeatable and len(request.query_params.getlist(name)) > 1:
+            raise HTTPException(422, f"query: {name!r} is given more than once; make one call for each value")
 
 
 async def json_body(request: Request) -> object:

@@ -32,7 +32,7 @@ def trail_routes(service: OperatorService) -> APIRouter:
         limit: Annotated[int, Query(ge=1, le=MAX_PER_PAGE)] = 100,
     ) -> Response:
         """Search the audit trail of who changed what, newest first. Ask for pages until `next` is null."""
-        refuse_other_parameters(request, TrailQuery.__struct_fields__)
+        refuse_other_parameters(request, TrailQuery.__struct_fields__, repeatable="action")
         since_s, until_s = -math.inf if since_s is None else since_s, math.inf if until_s is None else until_s
         query = TrailQuery(action, by, subject, since_s, until_s, after, limit)
         return respond(await awaited(service.trail(query)))

@@ -110,7 +110,7 @@ async def _vet(request: Request) -> bytes:
     except ValueError:
         raise HTTPException(400, "the Host header must be a host name, to make links from") from None
     if request.method != "POST":
-        if request.url.path.endswith("/orders"):
+        if request.url.path.endswith(("/orders", "/statuses")):
             refuse_other_parameters(request, ("next", "limit"))
         return b""
     if request.url.query:

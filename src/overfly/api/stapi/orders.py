@@ -143,6 +143,8 @@ class Orders:
         self, order_id: str, after: str | None, limit: int, request: Request
     ) -> ResultE[Maybe[tuple[list[OrderStatus], Maybe[str]]]]:
         """Return an order's statuses, newest first. There are few, so they all come on one page."""
+        if after:
+            raise HTTPException(422, "`next`: an order's statuses all come on one page; leave it out")
         history = await self._history(key_in(order_id), request)
         return Success(Some((self._statuses(history)[::-1], Nothing)) if history else Nothing)
 

@@ -11,3 +11,7 @@
 **Test.** `test_a_restore_tells_of_a_key_s_latest_job_alone` and `test_each_event_that_a_restore_reads_names_the_job_s_owner`.
 
 **Cost.** One more field in two events. Logs from before it still give an owner only in `admitted`.
+
+**Found later,** by reading the fix. If the backup itself had the earlier job of such a key, that job was restored, and the later job's client got its product.
+`admitted` and `booked` now have `submitted_s`, and a later job takes the key's place. The event's own time would not do, since a paused leader logs late.
+See `test_a_job_of_the_backup_is_not_restored_under_a_key_that_a_later_job_has_taken`. With older logs, or with `delivered` alone, the backup's job still stands.

@@ -169,6 +169,23 @@ def test_a_restore_tells_of_a_key_s_latest_job_alone(tmp_path: Path) -> None:
     assert not any("earlier" in record.reason for record in reused)
 
 
+@pytest.mark.parametrize("key", ["archived", "recent", "under way"])
+@pytest.mark.parametrize("is_reused", [True, False])
+def test_a_job_of_the_backup_is_not_restored_under_a_key_that_a_later_job_has_taken(
+    tmp_path: Path, key: str, is_reused: bool
+) -> None:
+    """Otherwise the event is of the backup's own job, and was logged late by a leader that had been paused."""
+    event = {"t": 30, "event": "admitted", "job": key, "owner": "bob", "submitted_s": 29 * is_reused}
+    (tmp_path / "events").mkdir()
+    (tmp_path / "events/site.jsonl").write_text(json.dumps(event))
+    backup = take_backup(Api(), tmp_path / "backup")
+    restored = restore_fleet(backup, SMALL, tmp_path / "data", (), read_later_events([tmp_path]))
+    record = record_in(SqliteDisk(tmp_path / "data/disks/nodes" / small().sites[0]).label, key, Head())
+    assert restored.admitted_later == (key,) * is_reused
+    assert (record.owner == "bob") == is_reused
+    assert (record.delivery is None) == (is_reused or key == "under way")
+
+
 def test_the_cursors_of_a_restored_archive_never_go_back(tmp_path: Path) -> None:
     """After an accepted loss, the records may have a job that ended before those of the archive."""
 

@@ -67,6 +67,13 @@ def test_each_event_that_a_restore_reads_names_the_job_s_owner(tmp_path: Path) -
     assert delivered["owner"] == stage.all("booked")[0]["owner"] == stage.all("admitted")[0]["owner"]
 
 
+def test_the_events_of_an_admission_tell_its_job_from_others_of_that_key(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain())
+    submitted_s = stage.until("booked")["submitted_s"]
+    record = stage.ask(stage.leader(), "status", "a").record
+    assert submitted_s == stage.all("admitted")[0]["submitted_s"] == record.submitted_s
+
+
 async def ignore(*_: object) -> None:
     pass
 

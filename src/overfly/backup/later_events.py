@@ -10,6 +10,7 @@ from msgspec import Struct
 
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError
+from overfly.model.job import JobRecord
 from overfly.runs.events import SET_ASIDE
 
 _GZIP_MAGIC = b"\x1f\x8b"
@@ -23,6 +24,8 @@ class JobEvent(Struct, frozen=True):
     priority: str = "routine"
     owner: str = ""
     sha256: str = ""
+    submitted_s: float = -math.inf
+    """It tells the jobs of one key apart, which `t` cannot: a paused leader logs late. `delivered` lacks it."""
 
 
 class LaterEvents(Struct):
@@ -31,6 +34,11 @@ class LaterEvents(Struct):
     delivered: dict[str, JobEvent] = {}
     """By key, the `delivered` event of its latest job."""
     last_s: float = -math.inf
+
+    def has_reused_key_of(self, record: JobRecord) -> bool:
+        """Return whether a later job has taken the key of `record`, which the fleet must then have forgotten."""
+        event = self.admitted.get(record.key)
+        return event is not None and event.submitted_s > record.submitted_s
 
 
 def read_later_events(folders: Sequence[Path]) -> LaterEvents:
@@ -50,7 +58,13 @@ def read_later_events(folders: Sequence[Path]) -> LaterEvents:
     for event in sorted(dict.fromkeys(events), key=lambda event: event.t):
         found.last_s, delivered = event.t, found.delivered.pop(event.job, None)
         follows_another_job = delivered is not None and delivered.sha256 != event.sha256
-        if event.event == "admitted" or event.job not in found.admitted or follows_another_job:
+        known = found.admitted.get(event.job)
+        if (
+            event.event == "admitted"
+            or not known
+            or follows_another_job
+            or event.submitted_s > known.submitted_s > -math.inf
+        ):
             found.admitted[event.job] = event
         if event.event == "delivered":
             found.delivered[event.job] = event

@@ -4,7 +4,7 @@ Nobody knows what the lost fleet did after the backup, so a restore assumes the 
 
 - **Any job that was under way may have been delivered and fetched.** Running it again would give other bytes, so it is
   marked as failed, and its key stays taken. The same goes for any job that the surviving event logs show was admitted
-  after the backup.
+  after the backup. If such a job has the key of one in the backup, whose loss was accepted, it takes that one's place.
 - **Any token may have been revoked.** None is restored unless the operator names it, and the fleet's first token is
   replaced. So no client can resubmit a job that the backup lacks until the operator has told it what happened and given
   it a token.
@@ -148,11 +148,17 @@ def _fill(
     Every site gets the whole archive and the records. Each product goes to two sites.
     """
     kept, dropped = _choose_tokens(backup.tokens(), keep_tokens)
-    recent = backup.recent_jobs()
+
+    def current(jobs: list[SavedJob]) -> list[SavedJob]:
+        return [job for job in jobs if not later.has_reused_key_of(job.history.record)]
+
+    recent = current(backup.recent_jobs())
     under_way = [job.history for job in recent if not job.history.record.ended]
     unknown = dict(later.admitted)
     sites = _Sites(backup, fleet, {site: SqliteDisk(folder) for site, folder in folders.items()})
-    for jobs in chain(backup.segments(), _in_segments([job for job in recent if job.history.record.ended])):
+    for jobs in chain(
+        map(current, backup.segments()), _in_segments([job for job in recent if job.history.record.ended])
+    ):
         sites.archive(jobs)
         for job in jobs:
             unknown.pop(job.history.record.key, None)
@@ -241,7 +247,7 @@ class _Sites:
         self.segments = self.products = self.last_cursor = 0
 
     def archive(self, jobs: list[SavedJob]) -> None:
-        if not jobs:  # The loss of this segment was accepted.
+        if not jobs:  # The loss of this segment's jobs was accepted.
             return
         for job in jobs:
             self._put_product(job.history.record)

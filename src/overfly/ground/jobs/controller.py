@@ -451,6 +451,7 @@ class JobController:
         fields: dict[str, object] = {
             "nodes": nodes,
             "owner": self.record.owner,
+            "submitted_s": self.record.submitted_s,
             "revision": plan.revision,
             "expected_s": plan.delivery_s,
             "likely_by_s": self.record.likely_by_s,

@@ -108,7 +108,13 @@ class JobRunner:
             await self._save(self._move(change.moved))
             raise
         await self._save(self._move(change.moved), (record, live))
-        self._host.log("admitted", job=record.key, priority=record.priority, owner=record.owner)
+        self._host.log(
+            "admitted",
+            job=record.key,
+            priority=record.priority,
+            owner=record.owner,
+            submitted_s=record.submitted_s,
+        )
         self._planners.note_saved(record.key)
         if controller := self.add(record, live):
             self.handle(controller, events.Started())

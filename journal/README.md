@@ -200,6 +200,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [the clock ran on without a frozen or slow host](bug-clock-runs-without-its-host.md) | the clock's lease, and its slow start |
 | [two seconds of a full disk ended `overfly up`](bug-full-disk-ends-the-launcher.md) | what a launcher does when it cannot write |
 | [a bad sector kept a node down](bug-bad-sector-kept-a-node-down.md) | a salvage goes on without it, and keeps what may be read later |
+| [a bad sector in a mapped contact table killed nodes again and again](bug-bad-sector-in-a-mapped-table.md) | the cache is checked again after a SIGBUS |
 | [one short write made a record unreadable](bug-short-write-in-a-record.md) | an event is written whole, or its writer is told |
 | [a start without what it found](bug-started-without-kept.md) | on a full disk, `started` was logged and its `kept` events were not |
 | [a run never ended if a station ran a plug-in when its disk was copied](bug-rollback-waits-for-plug-in.md) | the injector waits only for the processes that it has stopped |

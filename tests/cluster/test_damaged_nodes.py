@@ -1,6 +1,7 @@
 """`overfly up` on a folder in which bytes have gone bad: it starts, answers as before, and says what it found."""
 
 import json
+import os
 import random
 import shutil
 import sqlite3
@@ -155,6 +156,16 @@ def test_no_unreadable_file_of_the_launcher_keeps_the_fleet_from_starting(
     stopped.node("a-002").write_text("The launcher reads the log of a node that cannot start.")
     with running(stopped.fleet, stopped.data) as fleet:
         answers_as_before(fleet, stopped)
+
+
+def test_contact_tables_that_go_bad_while_they_are_mapped_are_made_again(stopped: Stopped) -> None:
+    """A mapped page past the end of its file gives SIGBUS, as one in a bad sector does."""
+    with running(stopped.fleet, stopped.data) as fleet:
+        tables = list(stopped.data.glob("disks/contacts/*/*.table"))
+        for table in tables:
+            os.truncate(table, 0)
+        assert fleet.ask("POST", "", JOB | {"key": "after"}).status_code in (200, 201)
+        assert fleet.product("after")
 
 
 @pytest.mark.parametrize("who", ["the sites", "all nodes"])

@@ -97,12 +97,17 @@ class ContactPlan:
                     path.unlink(missing_ok=True)
 
     def discard_damaged(self) -> None:
-        """Delete the cached contact tables that fail their checksums. Call this before any is mapped into memory."""
+        """Delete the cached contact tables that fail their checksums, and let go of all that are mapped.
+
+        Call this before any is mapped into memory, and after a SIGBUS, which is how a bad sector shows in one that is.
+        """
         if self._unlimited:
             self._unlimited.discard_damaged()
+        self._blocks.drop(lambda _: True)
+        self._tables.drop(lambda _: True)
         for path in self._folder.glob("*.table") if self._folder else ():
             if not is_intact(path):
-                path.unlink()
+                path.unlink(missing_ok=True)
 
     def of(self, node: str, start_s: float, end_s: float) -> list[Contact]:
         """Return the node's contacts that overlap the span, sorted by start."""

@@ -39,6 +39,7 @@ class Proposer:
         self._notice_s = self._policy.notice_s + fleet.settings.command_guard_s
         self._planner, self._router = Planner(fleet, contacts), Router(fleet, contacts)
         self.ledger = self._planner.ledger
+        self.discard_damaged_contacts = contacts.discard_damaged
 
     def propose(self, request: PlanRequest) -> Proposal:
         """Plan the job in `request`, and any jobs that make way for it. The ledger is left as it was."""

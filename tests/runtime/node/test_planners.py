@@ -6,6 +6,7 @@ import os
 import signal
 import socket
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -31,9 +32,17 @@ class EchoPlanner(dict[str, bytes]):
     def ledger(self) -> "EchoPlanner":
         return self
 
+    is_damaged = True
+
+    def discard_damaged_contacts(self) -> None:
+        self.is_damaged = False
+
     def propose(self, request: PlanRequest) -> Proposal:
         if request.job.key == "killed":
             os.kill(os.getpid(), signal.SIGKILL)
+        if request.job.key == "bad sector" and self.is_damaged:
+            signal.signal(signal.SIGBUS, signal.SIG_DFL)
+            os.kill(os.getpid(), signal.SIGBUS)
         if request.job.key == "endless":
             signal.pause()
         if request.job.key.startswith("/") and not Path(request.job.key).exists():
@@ -81,6 +90,16 @@ def test_every_worker_and_every_replacement_holds_what_is_booked() -> None:
         assert await replicas() == {Refusal("a b")}
 
     with_pool(3, scenario)
+
+
+def test_a_bad_sector_in_a_contact_table_does_not_kill_every_later_worker() -> None:
+    async def scenario(pool: PlannerPool) -> None:
+        answer = None
+        while answer is None:
+            with suppress(Unavailable):
+                answer = await awaited(pool.plan(request("bad sector")))
+
+    with_pool(1, scenario)
 
 
 def test_repairs_go_first_and_then_urgent_jobs() -> None:

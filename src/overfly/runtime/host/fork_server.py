@@ -108,7 +108,10 @@ class ForkServer:
                 if pid in self._children:
                     signal_group(pid, signal.SIGKILL)
                     _wait_for_all(-pid)
-                    self._supervisor.send(Exited(self._children.pop(pid), os.waitstatus_to_exitcode(status)))
+                    if (code := os.waitstatus_to_exitcode(status)) == -signal.SIGBUS:
+                        with contextlib.suppress(OSError):
+                            self._contacts.discard_damaged()
+                    self._supervisor.send(Exited(self._children.pop(pid), code))
 
 
 def _wait_for_all(which: int) -> None:

@@ -104,8 +104,10 @@ def start_fork_server(planner: Proposer) -> socket.socket:
         while descriptors := socket.recv_fds(theirs, 1, 1)[1]:
             with socket.socket(fileno=descriptors[0]) as connection:
                 fork("overfly planner", partial(_work, planner, connection))
-            while os.waitpid(-1, os.WNOHANG)[0]:
-                pass
+            while (ended := os.waitpid(-1, os.WNOHANG))[0]:
+                if os.waitstatus_to_exitcode(ended[1]) == -signal.SIGBUS:
+                    with contextlib.suppress(OSError):
+                        planner.discard_damaged_contacts()
 
     fork("overfly forks", serve)
     theirs.close()

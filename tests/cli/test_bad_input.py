@@ -118,7 +118,11 @@ READERS: dict[str, tuple[Callable[[Path], object], str]] = {
     ),
     "cluster": (
         lambda path: check_cluster(read_cluster(path), FLEET, path),
-        'speed = 1\nstarts = 2027-01-04T00:00:00Z\n[[host]]\nname = "h"\naddress = "h"\nfirst_port = 1\nnodes = ["a"]',
+        'speed = 1\nstarts = 2027-01-04T00:00:00Z\n[[host]]\nname = "h"\naddress = "h"\nfirst_port = 1\nnodes = ["a"]'
+        + "".join(
+            f'\n[[host]]\nname = "{site}"\naddress = "{site}"\nfirst_port = 1\nnodes = ["{site}"]'
+            for site in FLEET.sites
+        ),
     ),
     "study": (
         lambda path: make_variants(read_study(path, {})),
@@ -163,7 +167,8 @@ def attempt(name: str, text: str, folder: Path) -> None:
 @pytest.mark.parametrize("name", READERS)
 def test_the_unspoiled_inputs_are_valid(tmp_path: Path, name: str) -> None:
     read, text = READERS[name]
-    (tmp_path / "input").write_text(text.replace('["a"]', json.dumps(FLEET.names)))
+    others = [name for name in FLEET.names if name not in FLEET.sites]
+    (tmp_path / "input").write_text(text.replace('["a"]', json.dumps(others)))
     read(tmp_path / "input")
 
 

@@ -166,6 +166,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 
 | | |
 |---|---|
+| [pauses of the sites caused needless repairs](bug-needless-repairs-after-pauses.md) | each repair now has a lost pass behind it |
 | [lags of the sites caused a storm of repairs](bug-lags-that-lose-slots.md) | what is late on the ground finishes in idle time while stations lag |
 | [a leader behind with its reports fell further behind](bug-unread-reports.md) | it took landed products for lost, and asked for confirmations that it could not read in time |
 | [a site kept the memory of every term](bug-memory-of-ended-terms.md) | timers end with their term, and the garbage is then collected |

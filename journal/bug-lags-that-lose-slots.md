@@ -35,7 +35,7 @@ The repairs that are left are of steps in orbit, whose commands a lagging site h
 **Tests.** `test_sites_that_lag_again_and_again_cause_no_repair` and the two after it, in `tests/simulation/test_ground_processing.py`;
 `test_a_line_whose_ends_are_slow_to_answer_loses_only_that_time`; `test_a_few_lags_that_lose_a_station_its_slots_slow_the_clock`.
 The first used to stage its lags as pauses. A pause also breaks the site's passes, after which a repair is right, so it now holds up the sites'
-work for the same times without a fault.
+work for the same times without a fault. The pauses have [a test of their own](bug-needless-repairs-after-pauses.md).
 
 **Cost.** Heartbeats have a new field. While stations lag, a piece that finds no idle time on a full line waits up to half an hour for its
 repair. A station with work has one more timer, every 5 s. Such a fleet's clock is slowed sooner, so a busy host reaches a lower speed.

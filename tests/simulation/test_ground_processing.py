@@ -1,5 +1,6 @@
 """Jobs that finish on the ground, and what a station's faults cost them."""
 
+from collections.abc import Iterator
 from itertools import pairwise
 from pathlib import Path
 from unittest.mock import patch
@@ -11,14 +12,15 @@ from overfly.ground.computing import ComputingStation
 from overfly.ground.network.line import Line
 from overfly.ground.network.messages import Resend
 from overfly.model.future import Future, spawn
-from overfly.model.messages import Holding
-from overfly.model.plan import Task
+from overfly.model.messages import Holding, MissedContact, Telemetry
+from overfly.model.plan import Hop, Plan, Task
 from overfly.model.principal import FIRST_OPERATOR
 from overfly.workloads.faults import Fault, Kind
 from tests.simulation.own_fleet import OwnFleet
 from tests.simulation.stage import Stage, job
 from tests.swarm.fleets import ALL_SHAPES
 from tests.swarm.jobs import Json
+from tests.swarm.trial import Event
 
 
 def two_tiles(key: str = "a") -> Json:
@@ -190,15 +192,65 @@ def test_sites_that_lag_again_and_again_cause_no_repair(tmp_path: Path) -> None:
     assert len(stage.all("delivered")) == 6
 
 
-def test_sites_that_are_paused_again_and_again_cost_only_time(tmp_path: Path) -> None:
-    """Unlike a lag, a pause breaks the passes that plans rely on, so those plans are rightly repaired."""
-    stage = Stage(tmp_path, *(two_tiles(f"j{number}") for number in range(6)), shape="ground", gap_s=30)
+def passes_of(stage: Stage, plan: Plan) -> Iterator[tuple[str, Hop]]:
+    """Yield each hop by which `plan` brings pieces down, with its satellite."""
+    is_station = stage.world.fleet.is_station
+    for transfer in plan.transfers:
+        senders = transfer.source, *(hop.to for hop in transfer.route)
+        for sender, hop in zip(senders, transfer.route, strict=False):
+            if is_station(hop.to) and not is_station(sender):
+                yield sender, hop
+
+
+def has_lost_a_pass(stage: Stage, key: str, plan: Plan, since_s: float) -> bool:
+    """Whether the job's pieces have missed a pass `since_s`, or `plan` needs one that has failed.
+
+    A pass that is still to come counts as lost if its station has missed two.
+    """
+    fleet, misses = stage.world.fleet, stage.all("failure", kind="missed_contact")
+    if any(key in m["jobs"] and m["t"] > since_s and any(map(fleet.is_station, m["about"])) for m in misses):
+        return True
+    for satellite, hop in passes_of(stage, plan):
+        there = [miss for miss in misses if hop.to in miss["about"]]
+        if any(satellite in miss["about"] and hop.opens_s <= miss["t"] <= hop.end_s for miss in there):
+            return True
+        if hop.end_s > stage.now_s and len(there) >= 2:
+            return True
+    return False
+
+
+def test_sites_that_are_paused_again_and_again_cause_no_repair_but_for_a_lost_pass(tmp_path: Path) -> None:
+    """Unlike a lag, a pause breaks the site's passes. Its line and its steps only run late."""
+    keys = [f"j{number}" for number in range(6)]
+    stage = Stage(tmp_path, *map(two_tiles, keys), shape="ground", gap_s=30)
     stage.until("booked", job="j5")
+    plans, needless = {key: (stage.plan(key), stage.now_s) for key in keys}, []
+
+    def judge_repair(event: Event) -> None:
+        if event["event"] == "replanned":
+            key = event["job"]
+            if event["cause"] == "plan_broken" and not has_lost_a_pass(stage, key, *plans[key]):
+                needless.append((key, event["t"]))
+            plans[key] = stage.plan(key), stage.now_s
+
+    stage.listeners.append(judge_repair)
     for _ in range(120):
         stage.strike("pause", *stage.world.fleet.sites, for_s=25)
         stage.run(30)
-    assert any(missed["jobs"] for missed in stage.all("failure", kind="missed_contact"))
+    assert needless == []
     assert stage.keeps_every_promise().figures["delivered"] == 6
+
+
+def test_a_lagging_station_whose_passes_fail_keeps_the_steps_whose_inputs_have_landed(tmp_path: Path) -> None:
+    stage, join = merging_on_the_ground(tmp_path)
+    landed_s = max(hop.end_s for _, hop in passes_of(stage, stage.plan("a")))
+    lag_again_and_again(stage, int(landed_s - stage.now_s) // 30 + 2)
+    for witness in stage.world.fleet.satellites[:2]:
+        missed = MissedContact(join.node, stage.now_s)
+        stage.downlink(Telemetry(witness.name, 0, stage.now_s, (), (missed,)))
+    assert join.node in stage.ground_control.state.detector.down and not stage.all("delivered")
+    lag_again_and_again(stage, 30)
+    assert stage.all("delivered") and not stage.all("failure", kind="plan_broken")
 
 
 @pytest.mark.parametrize("kind", ["reboot", "dropout"])

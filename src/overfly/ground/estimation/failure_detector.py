@@ -19,7 +19,7 @@ have broken too, so it gets no new work until that contact's planned end.
 import copy
 import math
 from collections.abc import Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from overfly.ground.network.messages import Miss
@@ -221,6 +221,17 @@ class FailureDetector:
         supposed.down = down | self.down
         supposed._back_s = {name: back_s for name, back_s in self._back_s.items() if name not in down}
         return supposed
+
+    def excusing(self, names: set[str]) -> "FailureDetector":
+        """Return a read-only copy in which the nodes in `names` have not been out since they last started."""
+        excused = copy.copy(self)
+        excused.down = {name: since_s for name, since_s in self.down.items() if name not in names}
+        excused._nodes = self._nodes | {
+            name: replace(node, outages=[outage for outage in node.outages if outage.until_s <= node.boot_s])
+            for name in names
+            if (node := self._nodes.get(name))
+        }
+        return excused
 
     def heard_s(self, name: str) -> float:
         node = self._nodes.get(name)

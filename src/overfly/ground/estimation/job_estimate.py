@@ -10,6 +10,7 @@ the later steps and transfers, and breaks the plan only where a piece would not 
 Nor is lag a loss. A line never closes, and a station runs a late step in the first gap, so what has reached the ground
 goes on without its slots. While stations lag, a repair would only book slots that are lost in turn, and add to the lag.
 So a *patient* estimate takes such work to be on time, unless a station fails or the patience runs out.
+A station whose passes fail while its heartbeats still come has then lost those passes, and not its line or its steps.
 """
 
 import math
@@ -55,6 +56,11 @@ class JobEstimate:
             # Stations then have steps and data of their own, which are out of reach while they are silent.
             leaving = (leaving or {}) | state.silent_since_s()
         self._detector = state.detector.supposing(leaving) if leaving else state.detector
+        self._radios = self._detector
+        """Tells which stations cannot take a pass."""
+        if patience_s:
+            heard = {station.name for station in state.fleet.stations}.difference(leaving or ())
+            self._detector = self._radios.excusing(heard)
         self._on_ground = {} if state.fleet.ground else telemetry.on_ground(state)
         self._read_s = state.read_s
         self._reported_by_s = self._read_s - max(REPORT_PIECES_S + ON_TIME_S, state.wall(SILENT_WALL_S))
@@ -396,9 +402,10 @@ class JobEstimate:
         due_s = max(arrival_s + ON_TIME_S, self._needed_s(transfer))
         if self._allowance_s and self._now_s > due_s and not self._has_arrived(transfer):
             due_s = max(due_s, self._slowest_s(transfer, arrival_s))
+        late_s = arrival_s - transfer.arrival_s + self._allowance_s + ON_TIME_S
         for address, kept_s in transfer.arrivals_s(self._fleet).items():
-            if address != destination:  # A station keeps what it passes on.
-                self._expect(output, on_route, address, kept_s, due_s)
+            if address != destination:  # A station keeps what it passes on, and reports it as it lands.
+                self._expect(output, on_route, address, kept_s, min(due_s, kept_s + late_s))
         awaited = self._awaited_pieces(transfer, on_route) if self._patience_s else ()
         self._place(output, destination, dict.fromkeys(awaited, transfer.arrival_s))
         if not self._expect(output, [i for i in on_route if i not in awaited], destination, arrival_s, due_s):
@@ -501,6 +508,10 @@ class JobEstimate:
             if self._detector.was_out(holder, since_s, hop.end_s, as_relay=holder != transfer.source):
                 self.blamed.add(holder)
                 return False
+            is_pass = self._fleet.is_station(hop.to) and not self._fleet.is_station(holder)
+            if is_pass and self._radios.was_out(hop.to, hop.start_s, hop.end_s, as_relay=True):
+                self.blamed.add(hop.to)
+                return False
             holder, since_s = hop.to, hop.start_s
         if holder in self._unreachable or self._detector.was_out(holder, since_s, transfer.arrival_s):
             self.blamed.add(holder)
@@ -519,8 +530,8 @@ class JobEstimate:
         if node == GROUND:
             if self._read_s > due_s:
                 expected = self._on_ground.get(output, set()).intersection(pieces)
-        elif output == self._product and self._fleet.is_station(node) and self._reported_by_s > due_s:
-            # A site need have no command, and then says nothing unless the product comes.
+        elif self._fleet.is_station(node) and self._reported_by_s > due_s:
+            # A station need have no command, and then says nothing unless a piece comes.
             report = self._telemetry.satellites.get(node)
             expected = set(report.held.get(output, ()) if report else ()).intersection(pieces)
         elif (report := self._telemetry.satellites.get(node)) and (

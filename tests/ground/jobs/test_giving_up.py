@@ -121,7 +121,8 @@ def test_a_product_that_silent_stations_may_have_keeps_its_job_for_the_grace_and
 
 def test_a_job_whose_product_was_never_made_waits_for_no_station() -> None:
     job = Transcript().start()
-    assert while_silent(job, (STATION, SITE)) <= RECORD.due_s + POLICY.grace_s
+    assert while_silent(job, (STATION, SITE)) <= RECORD.due_s + POLICY.keep_trying_s + POLICY.retry_s
+    assert "reclaim" not in job.write.history.record.reason
 
 
 def test_a_station_that_is_back_has_time_to_report_the_product() -> None:

@@ -12,7 +12,8 @@ hundreds of measurements had outweighed the old ones.
 
 **Test.** `test_what_was_learned_is_not_applied_to_a_figure_that_has_since_been_corrected`.
 
-**A corrected `speedup` was missed,** as a tester of this fix saw by reading. The sum of the nodes' speeds is now saved too:
-`test_what_was_learned_is_not_applied_to_processors_whose_speed_has_since_been_corrected`.
+**A corrected `speedup` was missed,** as a tester of this fix saw by reading. Each node's speed is now saved too:
+`test_what_was_learned_is_not_applied_to_processors_whose_speed_has_since_been_corrected`. Their sum was tried first. It missed corrections that
+cancel out, and changed with each satellite that was added: `test_what_was_learned_outlasts_a_change_in_the_number_of_satellites`.
 
 **Cost.** One more field in that record, with a default. After such a change, the first jobs have no margins.

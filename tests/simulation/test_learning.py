@@ -1,11 +1,14 @@
 """Ground control learns how steps and links perform, plans with that, and tells operators and analysts."""
 
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from overfly.ground.leader.learning import Learning
 from overfly.ground.records.schema import LEARNED
+from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
 from overfly.model.performance import Comparison
 from overfly.model.variation import Variation
@@ -76,15 +79,32 @@ def test_what_was_learned_is_not_applied_to_a_figure_that_has_since_been_correct
     assert cost.mb_per_s / time.booked == pytest.approx(8)
 
 
-def test_what_was_learned_is_not_applied_to_processors_whose_speed_has_since_been_corrected(
-    tmp_path: Path,
-) -> None:
-    stage = Stage(tmp_path, chain(), variation=SLOW)
+def booked_after(folder: Path, change: Callable[[Fleet], Fleet]) -> float:
+    """Learn that steps are slow, and return the factor that a new leader books once the fleet has had this `change`."""
+    stage = Stage(folder, chain(), variation=SLOW)
     stage.until("delivered")
     stage.run(stage.ground_control.state.fleet.policy.learning.save_gap_s + 5)
-    leader, path = stage.ground_control, tmp_path / "fleet.toml"
-    path.write_text(path.read_text() + '\n[[variant]]\nsatellites = ["*"]\nspeedup = 0.67\n')
-    leader.state.fleet = load_fleet(path)
+    leader = stage.ground_control
+    leader.state.fleet = change(leader.state.fleet)
     successor = Learning(stage.world.machines[stage.leader()], leader.state, leader.writer)
     successor.recover(stage.world.cluster.get(LEARNED))
-    assert leader.state.performance.step_time["cloud_mask"].booked == 1
+    return leader.state.performance.step_time["cloud_mask"].booked
+
+
+@pytest.mark.parametrize("speedups", [{"*": 0.67}, {"s-000": 0.5, "s-001": 1.5}])
+def test_what_was_learned_is_not_applied_to_processors_whose_speed_has_since_been_corrected(
+    tmp_path: Path, speedups: dict[str, float]
+) -> None:
+    def corrected(_: Fleet) -> Fleet:
+        path = tmp_path / "fleet.toml"
+        variants = (
+            f'\n[[variant]]\nsatellites = ["{name}"]\nspeedup = {x}\n' for name, x in speedups.items()
+        )
+        path.write_text(path.read_text() + "".join(variants))
+        return load_fleet(path)
+
+    assert booked_after(tmp_path, corrected) == 1
+
+
+def test_what_was_learned_outlasts_a_change_in_the_number_of_satellites(tmp_path: Path) -> None:
+    assert booked_after(tmp_path, lambda fleet: replace(fleet, satellites=fleet.satellites[:-1])) > 1

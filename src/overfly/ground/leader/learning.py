@@ -89,8 +89,8 @@ class Learning:
         return encode(_Saved(self._estimator, self._state.slips, self._drifted, self._declared()))
 
     def _declared(self) -> dict[str, float]:
-        speedups = (node.speedup for node in self._state.fleet.capabilities.values())
-        return {key: declared for key, declared, *_ in self._figures()} | {"speedups": math.fsum(speedups)}
+        speedups = {f"speedup.{name}": node.speedup for name, node in self._state.fleet.capabilities.items()}
+        return {key: declared for key, declared, *_ in self._figures()} | speedups
 
     def _figures(self) -> Iterator[tuple[str, float, float, Factor]]:
         """Yield each figure's key, its declared and its observed value, and the factor that relates them."""

@@ -13,4 +13,7 @@ If there is none, as when the job must begin again, it is searched for once more
 **Test.** `test_a_repair_needs_no_room_for_what_is_done_though_the_job_would_no_longer_fit`, `test_a_job_that_must_begin_again_may_use_spare_storage_if_it_no_longer_fits_without`,
 `test_a_repair_may_book_the_spare_share_for_a_job_that_has_outgrown_the_rest`.
 
+**The reason could be untrue,** as a tester of this fix saw by reading: a job that lacked only a way down was told that it was too large.
+It now gets the search's own reason: `test_a_product_that_is_made_and_has_no_way_down_is_not_refused_for_the_size_of_its_job`.
+
 **Cost.** Searches that may be in vain. A satellite that such a job fills has less room for detours than the new share asks, until the job ends.

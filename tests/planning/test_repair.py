@@ -280,3 +280,18 @@ def test_a_repair_may_book_the_spare_share_for_a_job_that_has_outgrown_the_rest(
     assert isinstance(mended := bench.planner.plan(repair), Plan)
     assert (tasks(mended)["cap0"] == tasks(plan)["cap0"]) == is_captured
     assert bench.ledger.fits([mended.reservations])
+
+
+def test_a_product_that_is_made_and_has_no_way_down_is_not_refused_for_the_size_of_its_job() -> None:
+    job, fleet = tiled("job", 1, size_mb=9000), small_with(storage_mb=20_000)
+    plan = (bench := Bench(fleet)).admit(job)
+    learned = Performance(output_size={"cloud_mask": Factor(1.5, 0, 50)})
+    request = PlanRequest(job, tasks(plan)["change"].end_s + 1, 0, 12 * HOUR_S, performance=learned)
+    progress = bench.after_loss(plan, set(), request.now_s)
+    copies = tuple(copy for copy in progress.copies if copy.ready_s <= request.now_s)
+    repair = replace(
+        request,
+        progress=replace(progress, transfers=(), copies=copies),
+        avoid=frozenset(station.name for station in fleet.stations),
+    )
+    assert "all at once" not in bench.planner.plan(repair).reason

@@ -171,11 +171,12 @@ def test_a_restore_tells_of_a_key_s_latest_job_alone(tmp_path: Path) -> None:
 
 @pytest.mark.parametrize("key", ["archived", "recent", "under way"])
 @pytest.mark.parametrize("is_reused", [True, False])
+@pytest.mark.parametrize("kind", ["admitted", "delivered"])
 def test_a_job_of_the_backup_is_not_restored_under_a_key_that_a_later_job_has_taken(
-    tmp_path: Path, key: str, is_reused: bool
+    tmp_path: Path, key: str, is_reused: bool, kind: str
 ) -> None:
     """Otherwise the event is of the backup's own job, and was logged late by a leader that had been paused."""
-    event = {"t": 30, "event": "admitted", "job": key, "owner": "bob", "submitted_s": 29 * is_reused}
+    event = {"t": 30, "event": kind, "job": key, "owner": "bob", "submitted_s": 29 * is_reused}
     (tmp_path / "events").mkdir()
     (tmp_path / "events/site.jsonl").write_text(json.dumps(event))
     backup = take_backup(Api(), tmp_path / "backup")
@@ -184,6 +185,25 @@ def test_a_job_of_the_backup_is_not_restored_under_a_key_that_a_later_job_has_ta
     assert restored.admitted_later == (key,) * is_reused
     assert (record.owner == "bob") == is_reused
     assert (record.delivery is None) == (is_reused or key == "under way")
+
+
+@pytest.mark.parametrize(
+    ("fields", "is_told"), [({"submitted_s": 5.1}, True), ({"submitted_s": 2}, False), ({}, False)]
+)
+def test_a_job_of_the_backup_is_told_of_no_delivery_but_its_own(
+    tmp_path: Path, fields: dict[str, float], is_told: bool
+) -> None:
+    """Its key has had another job, and the log that would show that job's admission is gone."""
+    (tmp_path / "events").mkdir()
+    event = {"t": 50, "event": "delivered", "job": "under way", "sha256": "abc", **fields}
+    (tmp_path / "events" / "site.jsonl").write_text(json.dumps(event))
+    api = Api()
+    api.records["under way"] = replace(api.records["under way"], submitted_s=5.1)
+    restore_fleet(
+        take_backup(api, tmp_path / "backup"), SMALL, tmp_path / "data", (), read_later_events([tmp_path])
+    )
+    disk = SqliteDisk(tmp_path / "data/disks/nodes" / small().sites[0])
+    assert ("SHA-256 abc" in record_in(disk.label, "under way", Head()).reason) == is_told
 
 
 def test_the_cursors_of_a_restored_archive_never_go_back(tmp_path: Path) -> None:

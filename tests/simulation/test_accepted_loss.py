@@ -65,6 +65,7 @@ def test_each_event_that_a_restore_reads_names_the_job_s_owner(tmp_path: Path) -
     stage = Stage(tmp_path, chain())
     delivered = stage.until("delivered")
     assert delivered["owner"] == stage.all("booked")[0]["owner"] == stage.all("admitted")[0]["owner"]
+    assert delivered["submitted_s"] == stage.record("a").submitted_s
 
 
 def test_the_events_of_an_admission_tell_its_job_from_others_of_that_key(tmp_path: Path) -> None:

@@ -25,7 +25,7 @@ class JobEvent(Struct, frozen=True):
     owner: str = ""
     sha256: str = ""
     submitted_s: float = -math.inf
-    """It tells the jobs of one key apart, which `t` cannot: a paused leader logs late. `delivered` lacks it."""
+    """It tells the jobs of one key apart, which `t` cannot: a paused leader logs late. Older logs lack it."""
 
 
 class LaterEvents(Struct):

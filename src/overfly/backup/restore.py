@@ -224,14 +224,16 @@ def _history_from_log(event: JobEvent) -> JobHistory:
 
 
 def _fail(history: JobHistory, now_s: float, later: LaterEvents) -> JobHistory:
-    delivered = later.delivered.get(history.record.key)
-    sha256 = delivered.sha256 if delivered and delivered.t >= history.record.submitted_s else None
+    record, delivered = history.record, later.delivered.get(history.record.key)
+    # The logs tell of the key's latest job. A placeholder stands for that one, but a job of the backup may be another.
+    is_its_own = delivered and (not record.fingerprint or delivered.submitted_s == record.submitted_s)
+    sha256 = delivered.sha256 if delivered and is_its_own else None
     since = f"It was delivered later, with SHA-256 {sha256}" if sha256 else "It may have been delivered later"
     reason = (
         f"the fleet was restored from a backup that was taken before this job ended. {since}, and a product that "
         "you fetched then is still good. It will not run again; submit it under a new key"
     )
-    return replace(history, record=replace(history.record, status="failed", reason=reason, ended_s=now_s))
+    return replace(history, record=replace(record, status="failed", reason=reason, ended_s=now_s))
 
 
 def _in_segments(jobs: Sequence[SavedJob]) -> Iterator[list[SavedJob]]:

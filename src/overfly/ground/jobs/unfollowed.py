@@ -40,6 +40,7 @@ def end_fields(record: JobRecord) -> dict[str, object]:
         "sha256": delivery.sha256,
         "priority": record.priority,
         "owner": record.owner,
+        "submitted_s": record.submitted_s,
         "wait_s": wait_s,
     }
 

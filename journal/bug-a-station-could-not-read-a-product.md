@@ -10,4 +10,12 @@
 
 **Tests.** `test_a_product_is_delivered_though_one_of_its_two_sites_cannot_read_its_pieces` and `test_a_product_comes_down_elsewhere_if_its_station_cannot_read_it`.
 
-**Cost.** A product whose checksum takes over 20 s may be sent to a further site. Where lines are limited, a plain station is never judged so, since it may only be slow.
+**Cost.** A product whose checksum takes over 20 s may be sent to a further site.
+
+**Limited lines.** There a plain station was at first never judged so, since it may only be slow. In the simulator, the repair then sent the product to it again, and the job failed.
+It now counts as unable once no site has had a piece for 600 s of mission time as well. One that was only slow loses nothing by that, since it is avoided only when the product is no longer on the ground:
+`test_no_repair_over_limited_lines_goes_back_to_a_plain_station_that_could_not_read`.
+
+**Still open.** A holder in orbit that hears of the loss offers a spare on any contact, also to that station. If all pieces are back there before a repair is made, the wait begins again.
+That failed the job at two of seven places that we tried. A whole fix would plan around such a station while it still has the pieces. It is a known issue, and
+`test_a_product_is_delivered_though_its_spare_goes_to_the_station_that_could_not_read_it` is expected to fail.

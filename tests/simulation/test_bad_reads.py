@@ -276,3 +276,28 @@ def test_a_product_comes_down_elsewhere_if_its_station_cannot_read_it(
     failing.append(lambda disk, bucket, _: disk is stage.world.machines[station].disk and bucket == PIECES)
     stage.run(8 * HOUR_S)
     assert stage.all("failure", kind="corrupt", node=station) and stage.record("a").status == "delivered"
+
+
+def status_beside_a_plain_station_that_cannot_read(folder: Path, failing: list, lat: float) -> str:
+    near_punta_arenas = job("a", ("cap", "capture"), lon=-70, deadline_s=1500)
+    near_punta_arenas["steps"][0]["lat"] = lat
+    stage = Stage(folder, near_punta_arenas, shape="ground")
+    station = stage.world.machines["punta-arenas"]
+    failing.append(lambda disk, bucket, _: disk is station.disk and bucket == PIECES)
+    stage.until("failure", kind="corrupt", node=station.name)
+    stage.run(5 * HOUR_S)
+    return stage.record("a").status
+
+
+def test_no_repair_over_limited_lines_goes_back_to_a_plain_station_that_could_not_read(
+    tmp_path: Path, failing: list
+) -> None:
+    assert status_beside_a_plain_station_that_cannot_read(tmp_path, failing, lat=-50) == "delivered"
+
+
+@pytest.mark.xfail(reason="the new copy is waited for as long again", raises=AssertionError, strict=True)
+def test_a_product_is_delivered_though_its_spare_goes_to_the_station_that_could_not_read_it(
+    tmp_path: Path, failing: list
+) -> None:
+    """The holder in orbit has a pass over that station just as it gives the pieces up."""
+    assert status_beside_a_plain_station_that_cannot_read(tmp_path, failing, lat=-40) == "delivered"

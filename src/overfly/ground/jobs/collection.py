@@ -87,11 +87,12 @@ class Collection:
         if self.resend_s is None or pieces != self._pieces_at_sites or is_behind:
             self._pieces_at_sites, self._gained_s = pieces, now_s
         if now_s > self._gained_s + state.wall(UNREAD_WALL_S):
+            # A plain station gives no checksum anyway, so it is judged by whether any piece reaches a site.
+            is_stranded = not pieces and (not state.fleet.ground or now_s > self._gained_s + STUCK_ON_LINES_S)
             self._unable.update(
                 report.station
                 for report in self._reports.values()
-                # A plain station gives no checksum anyway, and may only have a slow line.
-                if (report.station in state.fleet.sites or not (state.fleet.ground or pieces))
+                if (report.station in state.fleet.sites or is_stranded)
                 and any(len(a.pieces) == a.count and not a.whole for a in report.arrivals)
             )
         is_due = self.resend_s is not None and now_s >= self.resend_s

@@ -10,4 +10,5 @@
 
 **Test.** `test_an_order_of_the_first_release_is_known_when_it_comes_again`.
 
-**Cost.** Such an old job kept no outline, so another polygon with the very same tiles passes for it. Its product covers those tiles whole.
+**Cost.** Such an old job kept no outline, so another polygon with the very same tiles passes for it. That breaks no promise: 0.1.0 made the very same job of both polygons, and
+its product covers those tiles whole.

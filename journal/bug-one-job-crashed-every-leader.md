@@ -23,3 +23,4 @@ once before they are written. A telecommand that cannot be sent counts as lost.
 (`ground/jobs/unfollowed.py`). Its satellites keep to the saved plan, and a later leader may take it on. Once its product is overdue it fails with that reason, and the stations keep the
 product: `test_a_job_that_a_new_leader_cannot_take_on_fails_with_that_reason`. Until then it cannot be cancelled, and a plan that could not be reserved may clash with new ones. A job whose status
 itself cannot be read is logged and left as it is, since it may have been delivered. No input is known that raises in any of these places, so the tests plant their errors.
+So these are no open bugs, but the bounds on what a future one could do.

@@ -11,3 +11,4 @@
 **Test.** `test_wrong_reads_in_orbit_delete_no_piece`.
 
 **Cost.** Three more reads of a damaged piece. Bytes that are wrong in the same way four times still count as damage, and for a small piece, which is in the database, the kernel's cache is not dropped. To keep such a piece too, a store would have to hold what it has logged as `released`.
+That breaks no promise: a node that keeps getting the same wrong bytes has a corrupt copy, which promise 2 lets go. It is logged as such, a saved piece has another holder, and any other is made again.

@@ -13,6 +13,8 @@ After a lost swap, the audit trail shows whose tokens were changed, and the clie
 
 A lock on the tokens would have let one stalled client hold up a revocation. No other interim answer is better, since Python's `http.client` skips only 100.
 So a fifth question still gets one. That now takes many changes to one token at once, or an order that others overtake on several days.
+It breaks no promise: HTTP has every client accept an interim answer, the reference warns of this one, and a client that hangs up has lost one try, as it might on any network.
+A client that sends `Overfly-Confirm` gets none.
 
 A tester of that fix found that a day whose dry run was turned away was still submitted, so two other dry runs were enough to bring the bug back.
 Such a dry run is now asked for again, for 30 s, and then the order gets 503: `test_a_day_whose_dry_run_is_turned_away_takes_no_signs_of_life`.

@@ -15,3 +15,4 @@ dropped step. It fails at the third such attempt at one step. If its time runs o
 **Tests.** `tests/simulation/test_unreadable_scenes.py`, and the two in `tests/imaging/test_imagery.py` of scenes that are refused at the start.
 
 **Cost.** A job over a scene that stays unreadable takes three attempts to fail. A plug-in that cannot read a scene is not tried again. `overfly check` knows of no such fault, and reports the job as unexcused.
+It is right to, since promise 5 allows only a node's fault, a plug-in and cloud. That is a known issue, and `test_a_scene_that_has_gone_breaks_no_promise` is expected to fail.

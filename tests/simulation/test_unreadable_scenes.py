@@ -75,3 +75,12 @@ def test_a_scene_fails_while_a_large_capture_that_has_ended_is_still_being_writt
     monkeypatch.setattr(imagery, "reproject", cannot_read)
     monkeypatch.setattr(spool, "call_next_turn", call_next_turn)
     fails_alone(stage)
+
+
+@pytest.mark.xfail(reason="a scene is no node, and no plug-in", raises=AssertionError, strict=True)
+def test_a_scene_that_has_gone_breaks_no_promise(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    stage = over_a_scene(tmp_path, monkeypatch)
+    gone = (tmp_path / "own.tif").rename(tmp_path / "gone")
+    stage.until("failed", job="a")
+    gone.rename(tmp_path / "own.tif")
+    stage.keeps_every_promise()

@@ -171,3 +171,11 @@ def test_a_station_that_comes_and_goes_does_not_keep_a_job_for_ever() -> None:
 )
 def test_a_product_is_not_given_up_while_its_last_holder_is_only_silent() -> None:
     assert while_silent(made_and_then_lost_from_orbit(), (STATION,), until_s=TOO_LATE_S) is None
+
+
+@pytest.mark.xfail(
+    reason="to end the job on time could throw its product away", raises=AssertionError, strict=True
+)
+def test_a_job_ends_within_its_grace_though_its_leader_has_only_just_taken_over() -> None:
+    job = taken_over(RECORD.due_s + POLICY.grace_s - 1)
+    assert while_silent(job, (STATION,)) <= RECORD.due_s + POLICY.grace_s + 1

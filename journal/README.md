@@ -180,6 +180,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [one job crashed every leader](bug-one-job-crashed-every-leader.md) | a long chain recursed too deeply, and nothing kept an exception to its job |
 | [a cloudy job that outlived its window](bug-cloudy-job-outlived-its-window.md) | it waited for days for a capture that could not come |
 | [looks that outgrew the records](bug-looks-outgrew-the-records.md) | a job that was cloudy for weeks made every leader resign |
+| [restore dropped a job for an earlier one](bug-restore-dropped-a-job-for-an-earlier-one.md) | the logs of an earlier lost fleet cost a delivered job its product |
 | [restore onto a full disk](bug-restore-onto-a-full-disk.md) | a restore onto a full disk printed a traceback |
 | [backup failed after a loss](bug-backup-failed-after-a-loss.md) | `backup` failed after `accept-loss` |
 | [lost archive stopped admission](bug-lost-archive-stopped-admission.md) | a lost archive could not be accepted |

@@ -26,6 +26,7 @@ from overfly.model.listing import Change
 from overfly.model.ports import PARTS
 from overfly.model.principal import Principal
 from overfly.model.trail import TrailEntry
+from overfly.runtime.layout import ARCHIVE
 from overfly.runtime.node.database import connect
 from overfly.runtime.node.disk import SqliteDisk
 from tests.fleets import SMALL, small
@@ -169,6 +170,36 @@ def test_a_restore_tells_of_a_key_s_latest_job_alone(tmp_path: Path) -> None:
     assert not any("earlier" in record.reason for record in reused)
 
 
+def log_admission(data: Path, key: str, at_s: float) -> None:
+    (data / "events").mkdir(parents=True)
+    event = {"t": at_s, "event": "admitted", "job": key, "submitted_s": at_s}
+    (data / "events/site.jsonl").write_text(json.dumps(event))
+
+
+@pytest.mark.parametrize("key", ["archived", "recent", "under way"])
+@pytest.mark.parametrize("has_own_log", [True, False])
+def test_a_restore_drops_no_job_of_the_backup_for_one_that_may_be_an_earlier_fleet_s(
+    tmp_path: Path, key: str, has_own_log: bool
+) -> None:
+    """Mission time went back when the backup's fleet was itself restored."""
+    lost, data = tmp_path / "lost", tmp_path / "data"
+    log_admission(lost / "first", key, 29)
+    log_admission(lost / "second", key if has_own_log else "another", 0)
+    backup = take_backup(Api(), tmp_path / "backup")
+    with pytest.raises(InputError, match=f"'{key}' in .*first.*leave"):
+        restore_fleet(backup, SMALL, data, (), read_later_events([lost]))
+    assert restore_fleet(backup, SMALL, data, (), read_later_events([lost / "second"])).products == 2
+
+
+def test_a_job_in_the_logs_that_is_earlier_than_the_backup_s_changes_nothing(tmp_path: Path) -> None:
+    api = Api()
+    api.records["recent"] = replace(api.records["recent"], submitted_s=4)
+    log_admission(tmp_path / "lost", "recent", 2)
+    backup = take_backup(api, tmp_path / "backup")
+    restored = restore_fleet(backup, SMALL, tmp_path / "data", (), read_later_events([tmp_path / "lost"]))
+    assert (restored.products, restored.admitted_later) == (2, ())
+
+
 @pytest.mark.parametrize("key", ["archived", "recent", "under way"])
 @pytest.mark.parametrize("is_reused", [True, False])
 @pytest.mark.parametrize("kind", ["admitted", "delivered"])
@@ -177,6 +208,7 @@ def test_a_job_of_the_backup_is_not_restored_under_a_key_that_a_later_job_has_ta
 ) -> None:
     """Otherwise the event is of the backup's own job, and was logged late by a leader that had been paused."""
     event = {"t": 30, "event": kind, "job": key, "owner": "bob", "submitted_s": 29 * is_reused}
+    log_admission(tmp_path / ARCHIVE, key, 0)
     (tmp_path / "events").mkdir()
     (tmp_path / "events/site.jsonl").write_text(json.dumps(event))
     backup = take_backup(Api(), tmp_path / "backup")

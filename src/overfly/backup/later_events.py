@@ -2,7 +2,7 @@
 
 import math
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 import msgspec
@@ -12,6 +12,7 @@ from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError
 from overfly.model.job import JobRecord
 from overfly.runs.events import SET_ASIDE
+from overfly.runtime.layout import ARCHIVE
 
 _GZIP_MAGIC = b"\x1f\x8b"
 _GZIP_STREAM = 16 + zlib.MAX_WBITS
@@ -33,12 +34,32 @@ class LaterEvents(Struct):
     """By key, its latest job's `admitted` event or, if the logs lack that, its `booked` or `delivered` event."""
     delivered: dict[str, JobEvent] = {}
     """By key, the `delivered` event of its latest job."""
+    folders: dict[tuple[str, float], set[Path]] = {}
+    """By a job's key and `submitted_s`, the data folders whose logs tell of it."""
     last_s: float = -math.inf
 
     def has_reused_key_of(self, record: JobRecord) -> bool:
-        """Return whether a later job has taken the key of `record`, which the fleet must then have forgotten."""
+        """Return whether a job of a later mission time has the key of `record`. Trust it only after `check_order`."""
         event = self.admitted.get(record.key)
         return event is not None and event.submitted_s > record.submitted_s
+
+    def check_order(self, records: Iterable[JobRecord]) -> None:
+        """Raise `InputError` if a job that seems to have reused the key of one of `records` may be the earlier.
+
+        Mission time can go back at a restore, but never within a data folder. So one folder must tell of both jobs.
+        """
+        doubts = []
+        for record in filter(self.has_reused_key_of, records):
+            folders = self.folders[record.key, self.admitted[record.key].submitted_s]
+            if folders.isdisjoint(self.folders.get((record.key, record.submitted_s), ())):
+                doubts.append(f"{record.key!r} in {' and '.join(map(str, sorted(folders)))}")
+        if doubts:
+            raise InputError(
+                "--events: the logs have another job under a key of the backup, and do not show which is the later, "
+                f"so nothing was restored: {', '.join(doubts)}. To keep the backup's job, leave out that folder, or "
+                "give a copy of it without the lines of that key. If the logs are of several hosts of one fleet, "
+                "copy them all into one `events` folder"
+            )
 
 
 def read_later_events(folders: Sequence[Path]) -> LaterEvents:
@@ -53,7 +74,12 @@ def read_later_events(folders: Sequence[Path]) -> LaterEvents:
         ]
         if not logs:
             raise InputError(f"--events: {folder} has no event logs; name the lost fleet's --data folder")
-        events += (event for log in logs for event in _job_events(log))
+        for log in logs:
+            above = log.parent.parent
+            data = above.parent if above.name == ARCHIVE else above
+            for event in _job_events(log):
+                events.append(event)
+                found.folders.setdefault((event.job, event.submitted_s), set()).add(data)
     # A log that was set aside shares lines with its copy.
     for event in sorted(dict.fromkeys(events), key=lambda event: event.t):
         found.last_s, delivered = event.t, found.delivered.pop(event.job, None)

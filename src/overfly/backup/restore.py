@@ -5,6 +5,7 @@ Nobody knows what the lost fleet did after the backup, so a restore assumes the 
 - **Any job that was under way may have been delivered and fetched.** Running it again would give other bytes, so it is
   marked as failed, and its key stays taken. The same goes for any job that the surviving event logs show was admitted
   after the backup. If such a job has the key of one in the backup, whose loss was accepted, it takes that one's place.
+  If the logs do not show that it is the later of the two, the restore is refused.
 - **Any token may have been revoked.** None is restored unless the operator names it, and the fleet's first token is
   replaced. So no client can resubmit a job that the backup lacks until the operator has told it what happened and given
   it a token.
@@ -148,6 +149,8 @@ def _fill(
     Every site gets the whole archive and the records. Each product goes to two sites.
     """
     kept, dropped = _choose_tokens(backup.tokens(), keep_tokens)
+    saved = chain(backup.recent_jobs(), chain.from_iterable(backup.segments()))
+    later.check_order(job.history.record for job in saved)
 
     def current(jobs: list[SavedJob]) -> list[SavedJob]:
         return [job for job in jobs if not later.has_reused_key_of(job.history.record)]

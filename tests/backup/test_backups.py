@@ -191,11 +191,15 @@ def test_a_restore_drops_no_job_of_the_backup_for_one_that_may_be_an_earlier_fle
     assert restore_fleet(backup, SMALL, data, (), read_later_events([lost / "second"])).products == 2
 
 
-def test_a_job_in_the_logs_that_is_earlier_than_the_backup_s_changes_nothing(tmp_path: Path) -> None:
+def test_a_job_in_the_logs_changes_nothing_only_once_they_show_that_it_is_earlier(tmp_path: Path) -> None:
+    """An older backup may have been restored meanwhile, so that the key's later job has the smaller mission time."""
     api = Api()
     api.records["recent"] = replace(api.records["recent"], submitted_s=4)
     log_admission(tmp_path / "lost", "recent", 2)
     backup = take_backup(api, tmp_path / "backup")
+    with pytest.raises(InputError, match=r"'recent' in .*lost"):
+        restore_fleet(backup, SMALL, tmp_path / "data", (), read_later_events([tmp_path / "lost"]))
+    log_admission(tmp_path / "lost" / ARCHIVE, "recent", 4)
     restored = restore_fleet(backup, SMALL, tmp_path / "data", (), read_later_events([tmp_path / "lost"]))
     assert (restored.products, restored.admitted_later) == (2, ())
 
@@ -228,6 +232,7 @@ def test_a_job_of_the_backup_is_told_of_no_delivery_but_its_own(
     """Its key has had another job, and the log that would show that job's admission is gone."""
     (tmp_path / "events").mkdir()
     event = {"t": 50, "event": "delivered", "job": "under way", "sha256": "abc", **fields}
+    log_admission(tmp_path / ARCHIVE, "under way", 5.1)
     (tmp_path / "events" / "site.jsonl").write_text(json.dumps(event))
     api = Api()
     api.records["under way"] = replace(api.records["under way"], submitted_s=5.1)

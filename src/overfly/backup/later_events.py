@@ -34,7 +34,7 @@ class LaterEvents(Struct):
     """By key, its latest job's `admitted` event or, if the logs lack that, its `booked` or `delivered` event."""
     delivered: dict[str, JobEvent] = {}
     """By key, the `delivered` event of its latest job."""
-    folders: dict[tuple[str, float], set[Path]] = {}
+    folders: dict[str, dict[float, set[Path]]] = {}
     """By a job's key and `submitted_s`, the data folders whose logs tell of it."""
     last_s: float = -math.inf
 
@@ -44,15 +44,19 @@ class LaterEvents(Struct):
         return event is not None and event.submitted_s > record.submitted_s
 
     def check_order(self, records: Iterable[JobRecord]) -> None:
-        """Raise `InputError` if a job that seems to have reused the key of one of `records` may be the earlier.
+        """Raise `InputError` if another job has the key of one of `records`, and either may be the later.
 
         Mission time can go back at a restore, but never within a data folder. So one folder must tell of both jobs.
         """
         doubts = []
-        for record in filter(self.has_reused_key_of, records):
-            folders = self.folders[record.key, self.admitted[record.key].submitted_s]
-            if folders.isdisjoint(self.folders.get((record.key, record.submitted_s), ())):
-                doubts.append(f"{record.key!r} in {' and '.join(map(str, sorted(folders)))}")
+        for record in records:
+            jobs = self.folders.get(record.key, {})
+            own = jobs.get(record.submitted_s, ())
+            # A placeholder has neither a product nor its job's own `submitted_s`, and older logs have none either.
+            since_s = -math.inf if record.fingerprint else record.submitted_s
+            for submitted_s, folders in jobs.items():
+                if submitted_s > since_s and folders.isdisjoint(own):
+                    doubts.append(f"{record.key!r} in {' and '.join(map(str, sorted(folders)))}")
         if doubts:
             raise InputError(
                 "--events: the logs have another job under a key of the backup, and do not show which is the later, "
@@ -79,7 +83,7 @@ def read_later_events(folders: Sequence[Path]) -> LaterEvents:
             data = above.parent if above.name == ARCHIVE else above
             for event in _job_events(log):
                 events.append(event)
-                found.folders.setdefault((event.job, event.submitted_s), set()).add(data)
+                found.folders.setdefault(event.job, {}).setdefault(event.submitted_s, set()).add(data)
     # A log that was set aside shares lines with its copy.
     for event in sorted(dict.fromkeys(events), key=lambda event: event.t):
         found.last_s, delivered = event.t, found.delivered.pop(event.job, None)

@@ -14,3 +14,5 @@ memory would be certain, but a site's database need not fit there.
 **Test.** `test_a_few_reads_in_a_hundred_that_fail_throughout_a_salvage_lose_no_row`.
 
 **Cost.** A database that really has a bad page is scanned eleven times, where it was twice. A node stays down for as long as its device keeps failing reads at random.
+The fault check measured that: with one read in 200 failing at all five sites, and all five killed, none could start for the 70 s that the errors lasted. They were ready
+21 s after, and nothing was lost. Such a start ended with a traceback, and now ends with one plain line: `test_a_node_that_cannot_open_its_disk_says_so_plainly`.

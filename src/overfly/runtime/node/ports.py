@@ -5,6 +5,7 @@ import ctypes
 import hmac
 import os
 import shutil
+import sqlite3
 import sys
 import traceback
 from collections.abc import Callable, Iterator, Mapping
@@ -17,6 +18,7 @@ from overfly.contacts.plan import ContactPlan
 from overfly.imaging.computer import OnBoardComputer
 from overfly.model.bundles import Bundle
 from overfly.model.contact import Contact
+from overfly.model.inventory import Damaged
 from overfly.model.ports import Clock, Planners, PlugIns, Records, Room, Witnessing
 from overfly.model.real_sizes import message_bytes
 from overfly.runtime.clock import MissionClock
@@ -56,7 +58,11 @@ class ProcessHost:
         self.name, self._folder = name, folders.node(name)
         self.clock = MissionClock.open(folders.clock)
         self.link_faults = LinkFaults(folders.link_faults, fleet)
-        self.disk = SqliteDisk(folders.node(name), self._stop_for_damage)
+        try:
+            self.disk = SqliteDisk(folders.node(name), self._stop_for_damage)
+        except (Damaged, OSError, sqlite3.Error) as error:
+            print(f"{name} restarts, since it cannot open its disk: {error}.", file=sys.stderr, flush=True)
+            os._exit(1)
         self._events = folders.open_events(name)
         self._held_back: list[tuple[float, str, str, Mapping[str, object]]] | None = None
         self.listeners: list[Callable[[str, Mapping[str, Any]], None]] = []

@@ -10,9 +10,14 @@
 the scene's name, as a plug-in's error does. That holds for `change` too, and for a large capture that is still being written.
 
 **A passing error failed a job for good.** A tester of that fix found it, reading the code. A report now says that such an error may pass, and the job is repaired as for any
-dropped step. It fails at the third such attempt at one step. If its time runs out sooner, its reason names the scene too: `test_a_read_error_that_passes_costs_only_one_attempt`.
+dropped step. It fails at the eighth such attempt at one step. If its time runs out sooner, its reason names the scene too: `test_a_read_error_that_passes_costs_only_one_attempt`.
+
+**Every attempt went to the same satellite.** A tester of that fix found it, on real processes: one of two hosts had a bad copy, and half the jobs failed within three minutes.
+Repairs knew nothing of these errors, and chose the quickest node again. From a job's second such error, they now avoid the nodes that had one, unless that leaves no plan.
+A step has eight attempts in place of three, since neighbours often share a host: `test_a_step_that_keeps_failing_to_read_a_scene_is_tried_on_other_satellites`.
 
 **Tests.** `tests/simulation/test_unreadable_scenes.py`, and the two in `tests/imaging/test_imagery.py` of scenes that are refused at the start.
 
-**Cost.** A job over a scene that stays unreadable takes three attempts to fail. A plug-in that cannot read a scene is not tried again. `overfly check` knows of no such fault, and reports the job as unexcused.
+**Cost.** A job over a scene that stays unreadable takes eight attempts to fail, which may be hours. Data on an avoided node is made again. Ground control does not know which nodes
+share a host, so all eight may still fall on one. A new leader forgets where they failed. A plug-in that cannot read a scene is not tried again. `overfly check` knows of no such fault, and reports the job as unexcused.
 It is right to, since promise 5 allows only a node's fault, a plug-in and cloud. That is a known issue, and `test_a_scene_that_has_gone_breaks_no_promise` is expected to fail.

@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 from rasterio.errors import RasterioIOError
 
+from overfly.ground.estimation.fleet_state import FleetState
 from overfly.imaging import imager, imagery
 from overfly.imaging.imagery import Imagery
 from overfly.model import fleet
@@ -30,7 +31,7 @@ def fails_alone(stage: Stage) -> None:
     assert stage.record("a").reason.startswith("step cap: the scene own.tif cannot be read")
     assert stage.record("b").status == "delivered"
     failures = [event["kind"] for event in stage.all("failure") if "a" in event["jobs"]]
-    assert failures.count("operation_failed") == 3
+    assert failures.count("operation_failed") == 8
     assert len(stage.all("started")) == len({event["node"] for event in stage.all("started")}) > 0
     # The check knows of no fault that could excuse the job.
     assert [problem for problem in problems if not problem.startswith(("calm:", "promise-5"))] == []
@@ -84,3 +85,29 @@ def test_a_scene_that_has_gone_breaks_no_promise(tmp_path: Path, monkeypatch: py
     stage.until("failed", job="a")
     gone.rename(tmp_path / "own.tif")
     stage.keeps_every_promise()
+
+
+def test_a_step_that_keeps_failing_to_read_a_scene_is_tried_on_other_satellites(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage = over_a_scene(tmp_path, monkeypatch)
+    (tmp_path / "own.tif").unlink()
+    stage.until("failed", job="a")
+    nodes = [event["node"] for event in stage.all("failure", kind="operation_failed")]
+    assert len(set(nodes)) == len(nodes) - 1 > 3, "only the first satellite gets a second try"
+
+
+def test_a_satellite_that_could_not_read_a_scene_is_tried_again_if_there_is_no_other(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage = over_a_scene(tmp_path, monkeypatch)
+    gone = (tmp_path / "own.tif").rename(tmp_path / "gone")
+    node = stage.until("failure", kind="operation_failed")["node"]
+
+    def all_others(state: FleetState) -> frozenset[str]:
+        return frozenset(n for n in state.fleet.names if n != node and not state.fleet.is_station(n))
+
+    monkeypatch.setattr(FleetState, "to_avoid", all_others)
+    assert stage.until("failure", kind="operation_failed")["node"] == node
+    gone.rename(tmp_path / "own.tif")
+    stage.until("delivered", job="a")

@@ -16,8 +16,8 @@ from overfly.ground.network.messages import StationReport
 from overfly.model.messages import Detour, DetourKey, Holding, Report, Run, StepError, Telemetry
 from overfly.model.plan import Output, Task
 
-TRIES = 3
-"""A job fails once so many attempts at one step have met an error that may pass."""
+TRIES = 8
+"""A job fails once so many attempts at one step have met an error that may pass. Several nodes may share a host."""
 
 _REPEATS_MISSED = 2.5
 """A station's report expires once it should have been repeated this many times."""
@@ -70,6 +70,8 @@ class JobTelemetry:
     """The first failure of a plug-in that each node has reported. It counts even if a repair replaces that attempt."""
     passing_errors: dict[str, dict[Output, StepError]] = field(default_factory=dict)
     """By step, the failures that may pass. Only the last of `TRIES` counts among the `errors`."""
+    failed_on: dict[Output, str] = field(default_factory=dict)
+    """The node on which each of those attempts ran."""
     cloudy: dict[Output, float] = field(default_factory=dict)
     """The captures that a mask has found too cloudy, and their cloud in per cent."""
     command_paths: dict[int, dict[str, tuple[str, ...]]] = field(default_factory=dict)
@@ -116,6 +118,7 @@ class JobTelemetry:
         self.cloudy.update(report.cloudy)
         for error in report.errors:
             if error.may_pass:
+                self.failed_on[error.output] = telemetry.node
                 (tries := self.passing_errors.setdefault(error.output.step, {}))[error.output] = error
                 if len(tries) < TRIES:
                     continue

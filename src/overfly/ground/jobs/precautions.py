@@ -22,6 +22,8 @@ class Precautions:
         self._guessed: set[tuple[Output, str]] = set()
         """The copies in relays' trails that repairs have been offered."""
         self._is_trail_gone = False
+        self._errors_overlooked = 1
+        """So many errors that may pass cause no node to be avoided. After the first, the same node is the cheapest."""
 
     def to_avoid(self, live: LiveJob, blamed: set[str]) -> set[str]:
         """Return the nodes to do without, now that those in `blamed` have broken the plan."""
@@ -29,7 +31,19 @@ class Precautions:
         self._note_full(live.plan)
         # A station that could not read the product, and has given it up, would do the same with the next copy.
         unable = () if self._telemetry.is_product_on_ground(self._state) else self._telemetry.unable
-        return {*self._silent_s, *self._full_mb, *unable}
+        return {*self._silent_s, *self._full_mb, *unable, *self._failing()}
+
+    def relent(self) -> bool:
+        """Allow one more try on the nodes that could not read a scene. Return whether any were being avoided."""
+        if not self._failing():
+            return False
+        self._errors_overlooked = len(self._telemetry.failed_on)
+        return True
+
+    def _failing(self) -> set[str]:
+        """Return the nodes to avoid because they could not read a scene, which may be so only on their hosts."""
+        failed_on = self._telemetry.failed_on
+        return set(failed_on.values()) if len(failed_on) > self._errors_overlooked else set()
 
     def trusts_trail(self, plan: Plan, progress: Progress) -> bool:
         """Return whether a repair may count on the trail in `progress`.

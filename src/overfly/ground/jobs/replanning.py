@@ -396,6 +396,8 @@ class Replanner:
             self._wait(self._policy.retry_s, then_review=True)
             return None
         now_s, stall, is_broken = self._state.now_s, self._stall, asked.cause in ("plan_broken", "cloudy")
+        if is_broken and self._precautions.relent():
+            return asked
         if is_broken and not asked.settle:
             rescue = self._with_rescue(asked, live) if asked.basis is live.plan else None
             if decision := rescue or self._out_of_looks(asked, record, live):

@@ -255,3 +255,24 @@ def test_a_lone_piece_gets_a_spare_though_other_spares_fill_the_share_of_every_n
     machines["s-000"].core.store.take(*cut(output, b"1", 1, 100, {"cap": 1}, 9e4)[0], FAR_ORIGIN)
     stage.run(3 * 3600)
     assert len(stage.holders("a", "cap")) >= 2
+
+
+def test_after_a_restart_spares_go_first_to_an_output_that_has_had_a_second_holder(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=20_000), shape="tight")
+    stage.until("booked")
+    machines, output = stage.world.machines, stage.plan("a").tasks[0].output
+    stage.strike("reboot", *(station.name for station in stage.world.fleet.stations), for_s=4 * 3600)
+    core = machines["s-000"].core
+    core.store.add(cut(Output("x", "cap", 1), bytes(30), 30, 3000, {"cap": 1}, 9e4))  # This never leaves.
+    stage.run(10)
+    core.store.add(cut(output, b"1", 1, 100, {"cap": 1}, 9e4))
+    core.obey(Telecommand(spare=core.store.holdings("a")))
+    taker = stage.until("stored", **{"from": "s-000"})["node"]
+    stage.run(10)
+    stage.strike("dropout", taker, for_s=4 * 3600)
+    stage.strike("reboot", "s-000", for_s=BELIEVE_S + 60)
+    back_s = stage.until("started", node="s-000")["t"]
+    stage.run(1800)
+    spares = [event["job"] for event in stage.all("stored", **{"from": "s-000"}) if event["t"] > back_s]
+    assert "a" in spares[:4]  # Four of them fill the share of one neighbour.
+    assert "x" in spares

@@ -490,6 +490,8 @@ class Custody:
         A piece whose copy may have been lost meanwhile gets a spare, and the output is saved once that is confirmed.
         """
         output = held.piece.output
+        if output not in self._copied and not self._on_ground:
+            self._write_other_holder(held)
         copied = self._copied.setdefault(output, {})
         copied[held.piece.index] = _Copy(tuple(hop.to for hop in source_route.route), held.other_holder_s)
         if output in self._saved or len(copied) < held.piece.count or self._store.label(output) is None:
@@ -502,6 +504,15 @@ class Custody:
             self._saved.add(output)
             self._host.log("saved", job=output.job, step=output.step, attempt=output.attempt)
             self._owner.saved(output)
+
+    def _write_other_holder(self, held: Held) -> None:
+        """Put a piece's other holder on disk, so that its output is known after a restart to have left this node.
+
+        The routes that start here stay unwritten, as in `send`.
+        """
+        relayed = [route for route in held.source_routes if route.origin != self._host.name]
+        self._store.relabel(replace(held, source_routes=relayed))
+        self._host.disk.sync()
 
     def _is_worthwhile(self, source_route: SourceRoute, route: Route) -> bool:
         """Return whether a piece should take the detour `route` instead of waiting for ground control to replan.

@@ -60,6 +60,11 @@ class Held(Struct, array_like=True, eq=False):
         self.other_holder, self.other_holder_s = "", -math.inf
 
     @property
+    def is_as_made(self) -> bool:
+        """Whether the piece was made here, and there has been no word of another holder, nor that it has none."""
+        return not self.other_holder and self.other_holder_s > -math.inf
+
+    @property
     def is_in_trail(self) -> bool:
         return not self.resting and not self.source_routes
 

@@ -21,7 +21,8 @@ But a station can lose its disk while no site leads, so it is believed no longer
 A *spare* has no reservation. It is offered on every contact that comes up, until a peer takes it. It crosses in idle
 link time, into a station or the share of a satellite's store that plans leave free. That room may be scarce, so it
 goes first to the pieces that are known to have lost their other holder, then to those that are known never to have had
-one, and then to the rest, by how long there has been no word.
+one, and then to the rest, by how long there has been no word. Last come the outputs that show no sign of having left
+the satellite that made them. Most of those want a spare only since a restart has made it unsure of that.
 """
 
 import math
@@ -113,11 +114,18 @@ class CopyKeeper:
     def review(self) -> None:
         """Offer a spare of each piece that wants one on the contacts that are up, the most in want first."""
         self._never_copied = {h for h in self._never_copied if not h.other_holder and self._store.holds(h)}
-        wanting = sorted(self._wanting(), key=lambda held: (held.other_holder_s, held in self._never_copied))
+        wanting = self._in_order(self._wanting())
         self._is_short = bool(wanting)
         self._offered = {c: self._offered.get(c, set()) for c in self._links.up.values()} if wanting else {}
         for contact in self._offered:
             self._offer(contact, wanting)
+
+    def _in_order(self, wanting: list[Held]) -> list[Held]:
+        outputs = {held.piece.output for held in wanting}
+        last = {o for o in outputs if all(held.is_as_made for held in self._store.pieces(o).values())}
+        return sorted(
+            wanting, key=lambda h: (h.piece.output in last, h.other_holder_s, h in self._never_copied)
+        )
 
     def _wanting(self) -> list[Held]:
         now_s = self._host.now()

@@ -205,7 +205,7 @@ def passes_of(stage: Stage, plan: Plan) -> Iterator[tuple[str, Hop]]:
 def has_lost_a_pass(stage: Stage, key: str, plan: Plan, since_s: float) -> bool:
     """Whether the job's pieces have missed a pass `since_s`, or `plan` needs one that has failed.
 
-    A pass that is still to come counts as lost if its station has missed two.
+    A pass that is still to come counts as lost if its station has missed two, and is taken to be down.
     """
     fleet, misses = stage.world.fleet, stage.all("failure", kind="missed_contact")
     if any(key in m["jobs"] and m["t"] > since_s and any(map(fleet.is_station, m["about"])) for m in misses):
@@ -214,7 +214,7 @@ def has_lost_a_pass(stage: Stage, key: str, plan: Plan, since_s: float) -> bool:
         there = [miss for miss in misses if hop.to in miss["about"]]
         if any(satellite in miss["about"] and hop.opens_s <= miss["t"] <= hop.end_s for miss in there):
             return True
-        if hop.end_s > stage.now_s and len(there) >= 2:
+        if hop.end_s > stage.now_s and len(there) >= 2 and hop.to in stage.ground_control.state.detector.down:
             return True
     return False
 

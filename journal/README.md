@@ -221,6 +221,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [edited cluster files](bug-edited-cluster-files.md) | two sites on a host, another clock, and a token that outlived a renewal |
 | [plug-ins outgrew the radios](bug-plug-ins-outgrew-the-radios.md) | `size_limit` multiplies along a chain, and the job hung |
 | [a scene kept nodes from starting](bug-scene-kept-nodes-from-starting.md) | each node judged every scene as it started |
+| [an older mosaic passed for measured](bug-older-mosaic-passed-for-measured.md) | it had no tag to say that green stood in for its infrared |
 
 ### Other broken promises
 

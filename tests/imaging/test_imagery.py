@@ -382,3 +382,31 @@ def test_a_mosaic_of_both_kinds_of_scene_is_compared_with_neither(tmp_path, band
     (tmp_path / "scenes" / f"{year}-06-01.tif").write_bytes(mosaic)
     with pytest.raises(OverflyError, match=f"{year}-06-01.tif was made of scenes with and without"):
         ndvi_change(fleet_of(tmp_path))
+
+
+FIELD, SNOW = (1750, 3400, 1250, 5750), (9000, 9000, 9000, 8000)
+
+
+@pytest.mark.parametrize(
+    ("north", "south", "refusal"),
+    [
+        (FOREST[:3], FOREST[:3], "has no near infrared"),
+        (FIELD[:3], FIELD[:3], "has no near infrared"),
+        (FIELD[:3], FOREST, "was made of scenes with and without"),
+        (SNOW, FOREST, None),
+        ((25, 25, 25, 25), FOREST, None),
+    ],
+)
+def test_a_mosaic_without_the_tag_is_judged_by_its_pixels(tmp_path, monkeypatch, north, south, refusal):
+    write_scene(tmp_path / "parts" / "2023-06-01.tif", north, [0] * len(north))
+    write_scene(tmp_path / "parts" / "2023-06-02.tif", [0] * len(south), south)
+    with monkeypatch.context() as earlier_version:
+        earlier_version.setattr("overfly.imaging.imagery.Imagery.tags", lambda *_: {})
+        mosaic = picture(fleet_of(tmp_path, "parts"))
+    write_scene(tmp_path / "scenes" / "2025-06-01.tif", FOREST, FOREST)
+    (tmp_path / "scenes" / "2026-06-01.tif").write_bytes(mosaic)
+    if refusal is None:
+        assert ndvi_change(fleet_of(tmp_path))[1] == pytest.approx(0, abs=0.02)
+    else:
+        with pytest.raises(OverflyError, match=f"2026-06-01.tif {refusal}"):
+            ndvi_change(fleet_of(tmp_path))

@@ -22,6 +22,7 @@ from xml.sax.saxutils import escape
 
 import numpy as np
 import rasterio
+from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 from rasterio._err import CPLE_BaseError
 from rasterio.dtypes import dtype_rev, typename_fwd
@@ -47,6 +48,10 @@ _INFRARED_TAG = "OVERFLY_NEAR_INFRARED"
 """The tag in which a product says that green has stood in for its near infrared."""
 _MEASURED, _GREEN, _MIXED = "measured", "green", "partly green"
 """What a scene has for near infrared."""
+_SAMPLE_SIDE, _PATCH_SIDE = 256, 8
+"""A mosaic without the tag is sampled this finely. In a square patch of samples, two bands are not equal by chance."""
+_DARKEST_GREEN = 8
+"""Below this count, as by night, measured bands are equal too."""
 _TIFF_LAYOUTS = {
     b"II*\0": ("<H", "<I", 12),
     b"MM\0*": (">H", ">I", 12),
@@ -73,7 +78,9 @@ class Scene:
                 self._check(file)
                 self._bands = _bands_of(file)
                 has_band = self._bands[3] != self._bands[1]
-                self.infrared: str = file.tags().get(_INFRARED_TAG, _MEASURED) if has_band else _GREEN
+                is_mosaic = file.descriptions[3:] == (NEAR_INFRARED,) and file.dtypes[0] == "uint8"
+                untagged = None if is_mosaic else _MEASURED
+                self._stated_infrared = file.tags().get(_INFRARED_TAG, untagged) if has_band else _GREEN
                 self._alpha = _alpha_of(file, self._bands)
                 usual = _USUAL_SCALES[file.dtypes[0]], 0.0
                 given = [(file.scales[band - 1], file.offsets[band - 1]) for band in self._bands]
@@ -84,6 +91,18 @@ class Scene:
                 self.date = _date_in(path.stem) or _date_in(file.tags().get("TIFFTAG_DATETIME", ""))
         except _GDAL_ERRORS as error:
             raise InputError(f"{self.place} cannot be read ({error}). Name a GeoTIFF.") from error
+
+    @cached_property
+    def infrared(self) -> str:
+        """What the scene has for near infrared. Of a mosaic that is older than the tag, only the pixels tell."""
+        return self._stated_infrared or _infrared_in(self._sample())
+
+    def _sample(self) -> Raster:
+        with self._opened() as file:
+            height, width = min(file.height, _SAMPLE_SIDE), min(file.width, _SAMPLE_SIDE)
+            pixels = np.dstack(list(file.read(self._bands, out_shape=(BANDS, height, width))))
+        grid = Grid(width, height, 0, 0, 1, -1)  # Where the samples lie does not matter.
+        return Raster(np.ascontiguousarray(pixels), grid, self.bounds)
 
     def check_end(self) -> None:
         """Raise InputError if the scene or its mask is cut short. GDAL would silently do without such a mask."""
@@ -261,8 +280,8 @@ class Imagery:
         Green would be compared with near infrared, and all vegetation would seem to have gone or grown.
         """
         for later_s, later in self._latest_first:
-            differs = later_s > date_s and not later.is_like(scene)
-            if differs and later.overlaps(grid) and (later.read(grid).has_data & taken).any():
+            differs = later_s > date_s and later.overlaps(grid) and not later.is_like(scene)
+            if differs and (later.read(grid).has_data & taken).any():
                 is_later = scene.infrared == _MEASURED or later.infrared == _MIXED
                 without, other = (later, scene) if is_later else (scene, later)
                 if without.infrared == _MIXED:
@@ -333,6 +352,18 @@ def _read_directories(path: Path) -> None:
         while offset not in seen:
             seen.add(offset)
             offset = number_at(offset + struct.calcsize(count) + number_at(offset, count) * entry_bytes, link)
+
+
+def _infrared_in(sample: Raster) -> str:
+    """Return what a mosaic has for near infrared, by where that band repeats its green on clear ground."""
+    green, infrared = sample.pixels[..., 1], sample.pixels[..., 3]
+    is_ground = (without_clouds(sample) != 0) & (green >= _DARKEST_GREEN)
+    repeats = is_ground & (green == infrared)
+    if repeats.any() and (repeats == is_ground).all():
+        return _GREEN
+    patch = min(_PATCH_SIDE, green.shape[0]), min(_PATCH_SIDE, green.shape[1])
+    patches = sliding_window_view(repeats & (green < 255), patch)  # Bands that are both full tell nothing.
+    return _MIXED if patches.all(axis=(2, 3)).any() else _MEASURED
 
 
 def _unreadable(path: Path) -> SceneUnreadable:

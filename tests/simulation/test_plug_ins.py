@@ -190,3 +190,19 @@ def test_plug_ins_whose_growth_adds_up_to_too_much_fail_their_job_at_the_step_th
     monkeypatch.setattr(imager.Imager, "compute", grown)
     reason = Stage(tmp_path, chain(size_mb=400 * pieces)).until("failed")["reason"]
     assert reason.startswith("step mask: its output has") and "`output_ratio`" in reason
+
+
+@pytest.mark.xfail(reason="an output is judged as if it had to travel", raises=AssertionError, strict=True)
+def test_an_output_that_no_radio_takes_fails_no_job_if_it_is_shrunk_where_it_was_made(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    compute, growth = imager.Imager.compute, bytes(33_000_000)
+
+    def grown(self: imager.Imager, op: str, inputs: list[bytes], *args: object, **more: object) -> bytes:
+        shrunk = [bytes(data).removesuffix(growth) for data in inputs]
+        return compute(self, op, shrunk, *args, **more) + growth * (op == "cloud_mask")
+
+    monkeypatch.setattr(imager.Imager, "compute", grown)
+    stage = Stage(tmp_path, chain(size_mb=400))
+    stage.judge()
+    assert stage.record("a").status == "delivered"

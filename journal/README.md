@@ -82,6 +82,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | | |
 |---|---|
 | [ready with one copy](bug-ready-with-one-copy.md) | a site that heard no other said that it was ready |
+| [restore dropped a job for an earlier one](bug-restore-dropped-a-job-for-an-earlier-one.md) | the logs of an earlier lost fleet cost a delivered job its product |
 | [a corrupt product found late](bug-corrupt-product-found-late.md) | in a large archive it could wait for days |
 | [one product at a time](bug-one-product-at-a-time.md) | each lost message held up the repair of all other products |
 | [no copy over a slow network](bug-no-copy-over-a-slow-network.md) | heartbeats waited behind a product, so its fetch was cancelled |
@@ -154,6 +155,8 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [a confirmation of another request](bug-confirmation-of-another-request.md) | any request with the question carried its try out, and got that try's answer |
 | [STAPI misdescribed some orders](bug-stapi-misdescribed-orders.md) | 404 after a restore, GeoJSON linked as a GeoTIFF, and planned times for real ones |
 | [change between unlike scenes](bug-change-between-unlike-scenes.md) | green was compared with near infrared |
+| [an older mosaic passed for measured](bug-older-mosaic-passed-for-measured.md) | it had no tag to say that green stood in for its infrared |
+| [a restore guessed the later job](bug-restore-guessed-the-later-job.md) | mission time ordered two fleets' jobs of a key that the backup lacked |
 | [the clients guessed](bug-clients-guessed.md) | what `--since` meant and when now was; and a new key went untold |
 | [a repeat of the last outage](bug-repeat-of-the-last-outage.md) | it counted against the limit twice |
 | [archive cursors out of order](bug-archive-cursors-out-of-order.md) | after an accepted loss, a watcher missed jobs |
@@ -180,7 +183,6 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [one job crashed every leader](bug-one-job-crashed-every-leader.md) | a long chain recursed too deeply, and nothing kept an exception to its job |
 | [a cloudy job that outlived its window](bug-cloudy-job-outlived-its-window.md) | it waited for days for a capture that could not come |
 | [looks that outgrew the records](bug-looks-outgrew-the-records.md) | a job that was cloudy for weeks made every leader resign |
-| [restore dropped a job for an earlier one](bug-restore-dropped-a-job-for-an-earlier-one.md) | the logs of an earlier lost fleet cost a delivered job its product |
 | [restore onto a full disk](bug-restore-onto-a-full-disk.md) | a restore onto a full disk printed a traceback |
 | [backup failed after a loss](bug-backup-failed-after-a-loss.md) | `backup` failed after `accept-loss` |
 | [lost archive stopped admission](bug-lost-archive-stopped-admission.md) | a lost archive could not be accepted |
@@ -222,7 +224,6 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [plug-ins outgrew the radios](bug-plug-ins-outgrew-the-radios.md) | `size_limit` multiplies along a chain, and the job hung |
 | [an output that stayed failed its job](bug-output-that-stayed-failed-its-job.md) | open: it is judged as if it had to travel |
 | [a scene kept nodes from starting](bug-scene-kept-nodes-from-starting.md) | each node judged every scene as it started |
-| [an older mosaic passed for measured](bug-older-mosaic-passed-for-measured.md) | it had no tag to say that green stood in for its infrared |
 
 ### Other broken promises
 

@@ -44,11 +44,14 @@ before and after the fixes, since its leader is never slow. Real processes on 32
 |---|---|---|---|
 | `3e71279`, before the fixes | quiet | 118, 113, 111 | 69 |
 | `c43132e` | quiet | 82, 56, 75 | 77, 91, 81 |
+| `b5f10d3`, with the first two mends below | quiet | 77, 92, 100 | 84, 77, 75 |
+| `46dc529`, with all three | quiet | 83, 71, 107 | 79, 84, 71 |
 | `3e71279` | load average 56 to 85 | 113 | 69.2 |
 | with the first mend below | 60 to 67 | 82 | 78.4 |
 | `46dc529`, with all of them | 62 to 106 | 73 | 84.5 |
 
-The busy rows are single runs under a load that was not controlled. They do show that **on a busy host the main job still falls behind, where it used not to**.
+The busy rows are single runs under a load that was not controlled. **Even on a quiet host the main job now falls behind speed 120, where it nearly kept up.**
+Every promise held in every quiet run, and no job failed. The third mend makes no difference that these runs can show.
 
 Three mistakes were found and mended.
 

@@ -191,6 +191,18 @@ def test_a_restore_drops_no_job_of_the_backup_for_one_that_may_be_an_earlier_fle
     assert restore_fleet(backup, SMALL, data, (), read_later_events([lost / "second"])).products == 2
 
 
+def test_a_restore_does_not_guess_the_later_job_of_a_key_that_the_backup_lacks(tmp_path: Path) -> None:
+    lost, data = tmp_path / "lost", tmp_path / "data"
+    log_admission(lost / "first", "new", 29)
+    log_admission(lost / "second", "new", 7)
+    backup = take_backup(Api(), tmp_path / "backup")
+    with pytest.raises(InputError, match=r"'new' in .*first and .*second.*leave"):
+        restore_fleet(backup, SMALL, data, (), read_later_events([lost]))
+    assert restore_fleet(backup, SMALL, data, (), read_later_events([lost / "second"])).admitted_later == (
+        "new",
+    )
+
+
 def test_a_job_in_the_logs_changes_nothing_only_once_they_show_that_it_is_earlier(tmp_path: Path) -> None:
     """An older backup may have been restored meanwhile, so that the key's later job has the smaller mission time."""
     api = Api()

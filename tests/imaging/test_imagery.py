@@ -410,3 +410,20 @@ def test_a_mosaic_without_the_tag_is_judged_by_its_pixels(tmp_path, monkeypatch,
     else:
         with pytest.raises(OverflyError, match=f"2026-06-01.tif {refusal}"):
             ndvi_change(fleet_of(tmp_path))
+
+
+@pytest.mark.xfail(reason="only a patch shows that two bands are not equal by chance", strict=True)
+def test_a_narrow_strip_of_green_in_a_mosaic_without_the_tag_is_not_compared(tmp_path, monkeypatch):
+    write_scene(tmp_path / "parts" / "2023-06-01.tif", FOREST, FOREST)
+    with monkeypatch.context() as earlier_version:
+        earlier_version.setattr("overfly.imaging.imagery.Imagery.tags", lambda *_: {})
+        mosaic = picture(fleet_of(tmp_path, "parts"))
+    write_scene(tmp_path / "scenes" / "2025-06-01.tif", FOREST, FOREST)
+    with rasterio.MemoryFile(mosaic) as memory, memory.open() as file:
+        planes, middle = file.read(), file.height // 2
+        planes[3, middle : middle + 2] = planes[1, middle : middle + 2]
+        with rasterio.open(tmp_path / "scenes" / "2026-06-01.tif", "w", **file.meta) as scene:
+            scene.descriptions, scene.scales = file.descriptions, file.scales
+            scene.write(planes)
+    with pytest.raises(OverflyError, match="was made of scenes with and without"):
+        ndvi_change(fleet_of(tmp_path))

@@ -3,6 +3,7 @@
 import math
 import zlib
 from collections.abc import Iterable, Iterator, Sequence
+from itertools import combinations
 from pathlib import Path
 
 import msgspec
@@ -44,23 +45,27 @@ class LaterEvents(Struct):
         return event is not None and event.submitted_s > record.submitted_s
 
     def check_order(self, records: Iterable[JobRecord]) -> None:
-        """Raise `InputError` if another job has the key of one of `records`, and either may be the later.
+        """Raise `InputError` if a key has two jobs, in the logs or in `records`, and either may be the later.
 
         Mission time can go back at a restore, but never within a data folder. So one folder must tell of both jobs.
         """
-        doubts = []
+        doubts, unsaved = [], dict(self.folders)
         for record in records:
-            jobs = self.folders.get(record.key, {})
+            jobs = unsaved.pop(record.key, {})
             own = jobs.get(record.submitted_s, ())
             # A placeholder has neither a product nor its job's own `submitted_s`, and older logs have none either.
             since_s = -math.inf if record.fingerprint else record.submitted_s
             for submitted_s, folders in jobs.items():
                 if submitted_s > since_s and folders.isdisjoint(own):
                     doubts.append(f"{record.key!r} in {' and '.join(map(str, sorted(folders)))}")
+        for key, jobs in unsaved.items():
+            dated = [folders for submitted_s, folders in jobs.items() if submitted_s > -math.inf]
+            if any(one.isdisjoint(other) for one, other in combinations(dated, 2)):
+                doubts.append(f"{key!r} in {' and '.join(map(str, sorted(set().union(*dated))))}")
         if doubts:
             raise InputError(
-                "--events: the logs have another job under a key of the backup, and do not show which is the later, "
-                f"so nothing was restored: {', '.join(doubts)}. To keep the backup's job, leave out that folder, or "
+                "--events: a key has had two jobs, and the logs do not show which is the later, "
+                f"so nothing was restored: {', '.join(doubts)}. To forget a job, leave out its folder, or "
                 "give a copy of it without the lines of that key. If the logs are of several hosts of one fleet, "
                 "copy them all into one `events` folder"
             )

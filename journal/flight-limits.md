@@ -84,7 +84,7 @@ The targets were a p95 of 180 min, at most 2% refused and none failed, on the re
 | with the two rules kept below, read at 24 h, when all were submitted | | | 188 | 4 so far | | |
 | after the fixes of many bugs (`c43132e`), stopped unchecked at 21:18, when 7,796 were submitted | | | 1,132 | 0 so far | | |
 
-Of those 1,132, 1,048 were refused for room that is kept for urgent jobs, smaller jobs and repairs. Which fix refuses so many more has not been traced.
+Of those 1,132, 1,048 were refused for room that is kept for urgent jobs, smaller jobs and repairs. That is [the price of reserving room until the data expires](#the-stores-are-full-on-paper).
 
 **The cameras are full.** The night's orders all start at dawn. At the busiest place 1,350 captures then wait for cameras that take about
 95 an hour. Over the four busiest places an overflight takes 5.4 captures, 21 s apart, and 511 of their jobs are refused or take over 180 min on
@@ -109,6 +109,35 @@ That last one was a wrong measure. The backlog looks three hours ahead. Jobs tha
 tomorrow's fill all of it, so the same traffic looked about four times as heavy.
 
 Each failure whose reason we read needed a capture again after sunset, and the next daylight came after the time at which a job is given up.
+
+## The stores are full on paper
+
+Nine in ten of the refusals at `c43132e` were of jobs that would have started after 21:18. So we booked only such jobs on paper, the 3,264 that were submitted by then,
+with flight limits and no faults. The variants put back one or both of the shorter reservations that [a fix took away](bug-stranded-data-took-booked-room.md).
+
+| code | refused by 15:00, of 1,346 | by 21:18, of 3,264 | ms a plan, just before 15:00 |
+|---|--:|--:|--:|
+| `3e71279`, before the fixes | 0 | 58 | 137 |
+| with the fixes | 39 | stopped at 15:23, with 80 | 1,136 |
+| but a relay's room ends when the pieces have left (B7) | 8 | stopped at 15:14, with 9 | 415 |
+| but room that is booked far ahead ends an hour after the delivery (B8) | 0 | 61 | 152 |
+| but both | 0 | 59 | 163 |
+| with the fixes, and stores twice as large | 0 | stopped at 16:33, with 0 | 179 |
+| the simulated day at `c43132e`, counting the same jobs | 5 | 1,025 | |
+
+Each is one run on a busy host. On paper the refusals begin about an hour sooner than in the simulator, and we do not know why.
+
+**It is the fix of B8.** Without it alone, all the other fixes together refuse 3 more jobs than before, and 966 of those 1,025 are admitted. A job's room is now reserved until
+six hours after its deadline, which is 11.5 hours at the median. A job that starts at once gives it back at its delivery. But those that wait for dawn are all booked before any has been delivered,
+so they must fit together. At 14:35 each held 26 GB, of which 11 were on relays, which is how the fix of B7 adds to it. The median store was then booked to 68% at its fullest,
+and a tenth of them to the 90% that routine jobs may book.
+
+**The refusals are true of the reservations, and not of the bytes.** What these jobs lack is storage: all 80 were admitted with larger stores, and also with the shorter reservations.
+Their reason is right, but names cameras and processors too. Unless a fault stranded data, the room that they were refused would stand empty.
+
+**It is the price of the promise, and no mistake that we could find.** A fault can keep saved data in a store until it expires, and no satellite may delete it. Any earlier end
+lets one job's fault take another's room, which was B8. [Storage](storage.md) had seen these stores fill before. A fleet that takes so many orders for the next morning needs larger stores.
+Refusing fewer in the same stores would take a new design, such as routes that are booked over fewer relays, or data that expires sooner. Neither has been tried.
 
 ## Cost
 

@@ -10,7 +10,10 @@ The reference day with its churn, one run each. `overfly check` passed on both.
 | `ececc37`, with most of them | simulated | 37.6 / 63.0 / 87.3 | 13, 0, 0 |
 
 - **Room that stays reserved** until its data expires is dear where jobs wait long in small stores. On paper, with quarter-size stores and every fourth job of
-  the day in daylight for eight hours, p95 rose from 79.5 to 112.7 min. The whole day in daylight, and twice the load, have not been played since.
+  the day in daylight for eight hours, p95 rose from 79.5 to 112.7 min. Twice the load has not been played since.
+  **On the day in daylight it refuses about six times as many jobs**: 1,132 by 21:18, where 188 were refused in 24 hours. [Booking on paper](flight-limits.md#the-stores-are-full-on-paper) traced that to
+  room that is booked far ahead: of the 3,264 jobs that wait, 61 are refused without that one change, and 58 before all the fixes. As the stores fill, a plan also takes about eight times as long.
+  A shorter reservation would let one job's fault take another's room, so the fix stays.
 - **Processor time.** A small fleet on real processes took 15 to 23% more when idle, and about a third more in one overloaded run. That has not been traced.
 - **Availability.** A fleet with one control site is refused. With `[ground]`, no job is admitted while a site that lost its disk is short of line time.
 - **Formats.** Messages between nodes have changed, so all hosts must be upgraded together. A data folder that holds outputs of steps must be drained first.

@@ -13,9 +13,10 @@
 **Cost.** A product whose checksum takes over 20 s may be sent to a further site.
 
 **Limited lines.** There a plain station was at first never judged so, since it may only be slow. In the simulator, the repair then sent the product to it again, and the job failed.
-It now counts as unable once no site has had a piece for 600 s of mission time as well. One that was only slow loses nothing by that, since it is avoided only when the product is no longer on the ground:
+It now counts as unable once no site has had a piece for 600 s of mission time as well. One that was only slow keeps its pieces, and is avoided only when the plan can do without them:
 `test_no_repair_over_limited_lines_goes_back_to_a_plain_station_that_could_not_read`.
 
-**Still open.** A holder in orbit that hears of the loss offers a spare on any contact, also to that station. If all pieces are back there before a repair is made, the wait begins again.
-That failed the job at two of seven places that we tried. A whole fix would plan around such a station while it still has the pieces. It is a known issue, and
-`test_a_product_is_delivered_though_its_spare_goes_to_the_station_that_could_not_read_it` is expected to fail.
+**It landed there again.** A tester of this fix, on real processes with limited lines, saw the product go back to that station each time that it was given up, and the job fail. Repairs kept the station
+while it had the pieces, and a holder in orbit offers a spare on any contact. Now a repair avoids it at once if satellites still hold every piece:
+`test_a_product_is_delivered_though_its_spare_goes_to_the_station_that_could_not_read_it`. If the station was only slow, that costs a second downlink.
+Where lines are not limited, no repair is made until the station gives the pieces up, after half an hour and two minutes of wall time. With one such station, the job was delivered in each of 54 simulated runs, with and without limited lines.

@@ -295,7 +295,6 @@ def test_no_repair_over_limited_lines_goes_back_to_a_plain_station_that_could_no
     assert status_beside_a_plain_station_that_cannot_read(tmp_path, failing, lat=-50) == "delivered"
 
 
-@pytest.mark.xfail(reason="the new copy is waited for as long again", raises=AssertionError, strict=True)
 def test_a_product_is_delivered_though_its_spare_goes_to_the_station_that_could_not_read_it(
     tmp_path: Path, failing: list
 ) -> None:

@@ -25,13 +25,21 @@ class Precautions:
         self._errors_overlooked = 1
         """So many errors that may pass cause no node to be avoided. After the first, the same node is the cheapest."""
 
-    def to_avoid(self, live: LiveJob, blamed: set[str]) -> set[str]:
+    def to_avoid(self, live: LiveJob, blamed: set[str], progress: Progress) -> set[str]:
         """Return the nodes to do without, now that those in `blamed` have broken the plan."""
         self._note_silent(live, blamed)
         self._note_full(live.plan)
-        # A station that could not read the product, and has given it up, would do the same with the next copy.
-        unable = () if self._telemetry.is_product_on_ground(self._state) else self._telemetry.unable
-        return {*self._silent_s, *self._full_mb, *unable, *self._failing()}
+        return {*self._silent_s, *self._full_mb, *self._unable(progress), *self._failing()}
+
+    def _unable(self, progress: Progress) -> set[str]:
+        """Return the stations that could not read the product, unless the plan may need the pieces that they have."""
+        state, unable = self._state, self._telemetry.unable
+        if not unable or not self._telemetry.is_product_on_ground(state):
+            return unable
+        copies = [copy for copy in progress.copies if copy.output == progress.plan.tasks[-1].output]
+        in_orbit = (c for c in copies if not state.fleet.is_on_ground(c.node) and c.ready_s <= state.now_s)
+        spare = {piece for copy in in_orbit for piece in copy.pieces}
+        return unable if spare and all(spare.issuperset(copy.pieces) for copy in copies) else set()
 
     def relent(self) -> bool:
         """Allow one more try on the nodes that could not read a scene. Return whether any were being avoided."""

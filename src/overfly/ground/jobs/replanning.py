@@ -326,7 +326,7 @@ class Replanner:
         if not self._precautions.trusts_trail(live.plan, progress):
             progress = replace(progress, trail=())
         avoid = (self._state.to_avoid() - in_use).union(
-            leaving, self._precautions.to_avoid(live, self._planned_around)
+            leaving, self._precautions.to_avoid(live, self._planned_around, progress)
         )
         contacts = self._state.detector.broken_contacts(from_s)
         broken = frozenset(c for c in contacts if avoid.isdisjoint((c.witness, c.peer)))

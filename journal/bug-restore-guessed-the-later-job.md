@@ -1,14 +1,14 @@
 # A restore guessed which job of a key was the later
 
 **How it showed.** One backup was restored twice, and each of the two lost fleets had a job under a key that the backup lacked. Given both fleets' logs, the restore kept the
-earlier job's owner and checksum.
+earlier job's owner and checksum. A job that `accept-loss` had found again was also taken for the later, and its key gave its product.
 
 **Found by.** A tester of [an earlier fix](bug-restore-dropped-a-job-for-an-earlier-one.md), on real processes.
 
-**Cause.** That fix distrusted mission time only for the keys of the backup.
+**Cause.** That fix distrusted mission time only for the jobs that the backup had whole.
 
 **Fix.** Any two jobs of one key must be in the logs of one data folder. Otherwise the restore is refused, and names the key and the folders.
 
-**Test.** `test_a_restore_does_not_guess_the_later_job_of_a_key_that_the_backup_lacks`.
+**Test.** `test_a_restore_does_not_guess_the_later_job_of_a_key_that_the_backup_lacks` and `test_a_restore_does_not_guess_that_a_job_which_was_found_again_is_the_later`.
 
 **Cost.** The operator must say which job to keep, by leaving the other's lines out.

@@ -203,6 +203,22 @@ def test_a_restore_does_not_guess_the_later_job_of_a_key_that_the_backup_lacks(t
     )
 
 
+def test_a_restore_does_not_guess_that_a_job_which_was_found_again_is_the_later(tmp_path: Path) -> None:
+    """After an accepted loss, such a job has its product, but neither its steps nor its own `submitted_s`."""
+    api, lost, data = Api(), tmp_path / "lost", tmp_path / "data"
+    api.records["recent"] = replace(api.records["recent"], fingerprint="", submitted_s=9)
+    log_admission(lost / "first", "recent", 4)
+    log_admission(lost / "second", "recent", 2)
+    backup = take_backup(api, tmp_path / "backup")
+    with pytest.raises(InputError, match=r"'recent' in .*first and .*second"):
+        restore_fleet(backup, SMALL, data, (), read_later_events([lost]))
+    event = {"t": 3, "event": "delivered", "job": "recent", "sha256": "another", "submitted_s": 2}
+    (lost / "second/events/other.jsonl").write_text(json.dumps(event))
+    with pytest.raises(InputError, match=r"'recent' in .*second"):
+        restore_fleet(backup, SMALL, data, (), read_later_events([lost / "second"]))
+    assert restore_fleet(backup, SMALL, data, (), read_later_events([lost / "first"])).products == 2
+
+
 def test_a_job_in_the_logs_changes_nothing_only_once_they_show_that_it_is_earlier(tmp_path: Path) -> None:
     """An older backup may have been restored meanwhile, so that the key's later job has the smaller mission time."""
     api = Api()

@@ -49,26 +49,36 @@ class LaterEvents(Struct):
 
         Mission time can go back at a restore, but never within a data folder. So one folder must tell of both jobs.
         """
-        doubts, unsaved = [], dict(self.folders)
+        doubts = {key: set().union(*jobs.values()) for key, jobs in self.folders.items() if _are_apart(jobs)}
         for record in records:
-            jobs = unsaved.pop(record.key, {})
-            own = jobs.get(record.submitted_s, ())
-            # A placeholder has neither a product nor its job's own `submitted_s`, and older logs have none either.
-            since_s = -math.inf if record.fingerprint else record.submitted_s
-            for submitted_s, folders in jobs.items():
-                if submitted_s > since_s and folders.isdisjoint(own):
-                    doubts.append(f"{record.key!r} in {' and '.join(map(str, sorted(folders)))}")
-        for key, jobs in unsaved.items():
-            dated = [folders for submitted_s, folders in jobs.items() if submitted_s > -math.inf]
-            if any(one.isdisjoint(other) for one, other in combinations(dated, 2)):
-                doubts.append(f"{key!r} in {' and '.join(map(str, sorted(set().union(*dated))))}")
+            if folders := self._rivals_of(record):
+                doubts[record.key] = folders
+            elif record.fingerprint:  # Every job in the logs is this one, or known to be earlier or later.
+                doubts.pop(record.key, None)
         if doubts:
+            places = (f"{key!r} in {' and '.join(map(str, sorted(doubts[key])))}" for key in doubts)
             raise InputError(
                 "--events: a key has had two jobs, and the logs do not show which is the later, "
-                f"so nothing was restored: {', '.join(doubts)}. To forget a job, leave out its folder, or "
+                f"so nothing was restored: {', '.join(places)}. To forget a job, leave out its folder, or "
                 "give a copy of it without the lines of that key. If the logs are of several hosts of one fleet, "
                 "copy them all into one `events` folder"
             )
+
+    def _rivals_of(self, record: JobRecord) -> set[Path]:
+        """Return the folders that tell of another job under the key of `record`, and not of its own."""
+        jobs, delivered = self.folders.get(record.key, {}), self.delivered.get(record.key)
+        own = jobs.get(record.submitted_s, ())
+        # A job without its steps has lost its own `submitted_s` too. If it has a product, that tells it apart.
+        is_another = record.delivery and delivered and delivered.sha256 != record.delivery.sha256
+        since_s = -math.inf if record.fingerprint or is_another else record.submitted_s
+        others = (folders for submitted_s, folders in jobs.items() if submitted_s > since_s)
+        return set().union(*(folders for folders in others if folders.isdisjoint(own)))
+
+
+def _are_apart(jobs: dict[float, set[Path]]) -> bool:
+    """Return whether two of a key's jobs share no folder. Older logs cannot tell jobs apart."""
+    dated = (folders for submitted_s, folders in jobs.items() if submitted_s > -math.inf)
+    return any(one.isdisjoint(other) for one, other in combinations(dated, 2))
 
 
 def read_later_events(folders: Sequence[Path]) -> LaterEvents:

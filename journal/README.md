@@ -156,6 +156,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [STAPI misdescribed some orders](bug-stapi-misdescribed-orders.md) | 404 after a restore, GeoJSON linked as a GeoTIFF, and planned times for real ones |
 | [change between unlike scenes](bug-change-between-unlike-scenes.md) | green was compared with near infrared |
 | [an older mosaic passed for measured](bug-older-mosaic-passed-for-measured.md) | it had no tag to say that green stood in for its infrared |
+| [a measured mosaic passed for partly green](bug-measured-mosaic-passed-for-green.md) | it had no tag either, and a lake's two bands were equal |
 | [a restore guessed the later job](bug-restore-guessed-the-later-job.md) | mission time ordered two fleets' jobs of a key that the backup lacked |
 | [the clients guessed](bug-clients-guessed.md) | what `--since` meant and when now was; and a new key went untold |
 | [a repeat of the last outage](bug-repeat-of-the-last-outage.md) | it counted against the limit twice |

@@ -11,5 +11,5 @@ on all clear ground, however bright, it has none. If it does so throughout some 
 
 **Test.** `test_a_mosaic_without_the_tag_is_judged_by_its_pixels`.
 
-**Cost.** A mosaic with measured infrared has no tag either, so a step over one reads up to 256 by 256 samples more. If its two bands are truly equal throughout a patch,
+**Cost.** An older mosaic with measured infrared has no tag either ([a new one has](bug-measured-mosaic-passed-for-green.md)), so a step over one reads up to 256 by 256 samples more. If its two bands are truly equal throughout a patch,
 a job that compares it fails. In an older mosaic of both kinds, a strip of green that is narrower than a patch goes unseen.

@@ -384,6 +384,14 @@ def test_a_mosaic_of_both_kinds_of_scene_is_compared_with_neither(tmp_path, band
         ndvi_change(fleet_of(tmp_path))
 
 
+def test_a_mosaic_with_measured_infrared_is_not_judged_by_its_pixels(tmp_path):
+    lake = (375, 500, 625, 500)  # Its near infrared equals its green.
+    write_scene(tmp_path / "scenes" / "2025-06-01.tif", lake, FOREST)
+    mosaic = picture(fleet_of(tmp_path))
+    (tmp_path / "scenes" / "2026-06-01.tif").write_bytes(mosaic)
+    assert ndvi_change(fleet_of(tmp_path))[1] == pytest.approx(0, abs=0.02)
+
+
 FIELD, SNOW = (1750, 3400, 1250, 5750), (9000, 9000, 9000, 8000)
 
 

@@ -45,7 +45,7 @@ _USUAL_SCALES = {"uint8": 1 / FULL_REFLECTANCE, "uint16": 1e-4, "int16": 1e-4, "
 _OVERFLIGHT_S = 3600
 """Scenes that are dated closer together than this are of one overflight, even on either side of midnight."""
 _INFRARED_TAG = "OVERFLY_NEAR_INFRARED"
-"""The tag in which a product says that green has stood in for its near infrared."""
+"""The tag in which a product says whether green has stood in for its near infrared."""
 _MEASURED, _GREEN, _MIXED = "measured", "green", "partly green"
 """What a scene has for near infrared."""
 _SAMPLE_SIDE, _PATCH_SIDE = 256, 8
@@ -233,7 +233,7 @@ class Imagery:
             for date_s, scene in self._latest_first
             if date_s <= time_s and scene.overlaps(grid)
         }
-        return {} if kinds <= {_MEASURED} else {_INFRARED_TAG: _GREEN if kinds == {_GREEN} else _MIXED}
+        return {_INFRARED_TAG: kinds.pop() if len(kinds) == 1 else _MIXED} if kinds else {}
 
     def seen(self, grid: Grid, time_s: float) -> Words:
         picture = blank(grid)

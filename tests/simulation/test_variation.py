@@ -62,6 +62,13 @@ def test_steps_that_are_a_little_slow_cause_no_repair_and_no_blame(tmp_path: Pat
     assert not stage.all("replanned")
 
 
+@pytest.mark.xfail(reason="a repair leaves a late step no slack", raises=AssertionError, strict=True)
+def test_a_job_is_not_planned_again_for_each_slip_of_a_processor_that_is_behind(tmp_path: Path) -> None:
+    variation = Variation(1, step_time=(3, 3))
+    stage = Stage(tmp_path, *map(chain, "abcdef"), shape="sparse", gap_s=30, variation=variation)
+    stage.keeps_every_promise()
+
+
 @pytest.mark.parametrize("factor", [4, 12])
 def test_a_job_that_fails_for_an_oversize_output_says_so_and_names_no_node(
     tmp_path: Path, factor: float

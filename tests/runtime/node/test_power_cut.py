@@ -110,3 +110,37 @@ for _ in range(2):
 def test_a_file_is_durable_under_its_name_when_write_durably_returns(root: Path) -> None:
     script = "write_durably(folder, b'state'); promise()"
     assert [at_risk for step, at_risk in moments(root, script) if step == "promise"] == [set()]
+
+
+def killed_with_a_commit_that_is_not_synced(root: Path) -> None:
+    script = """
+disk = SqliteDisk(folder)
+disk._db.execute("PRAGMA synchronous = OFF")
+disk.put("products", "a", b"", b"the product")
+disk.sync()
+os._exit(0)
+"""
+    subprocess.run([sys.executable, "-c", PREAMBLE + script, root], check=True)
+
+
+def test_a_commit_that_was_not_synced_is_written_again_before_a_restarted_node_counts_on_it(
+    root: Path,
+) -> None:
+    killed_with_a_commit_that_is_not_synced(root)
+    seen = dict(moments(root, "disk = SqliteDisk(folder); promise(); os._exit(0)"))
+    assert b"the product" in (root / "node" / "disk.sqlite").read_bytes()
+    assert "write disk.sqlite" in seen and seen["promise"] == set()
+
+
+def test_a_disk_does_not_open_while_its_log_cannot_be_synced(root: Path) -> None:
+    killed_with_a_commit_that_is_not_synced(root)
+    failing = ["strace", "-P", root / "node" / "disk.sqlite-wal", "-e", "inject=fsync,fdatasync:error=EIO"]
+    script = """
+disk = SqliteDisk(folder)
+os.write(1, disk.get("products", "a"))
+assert not (folder / "damaged").exists()
+"""
+    command = [sys.executable, "-c", PREAMBLE + script, str(root)]
+    refused = subprocess.run([*map(str, failing), *command], capture_output=True, check=False)
+    assert refused.stdout == b"" and b"disk I/O error" in refused.stderr
+    assert subprocess.check_output(command) == b"the product"

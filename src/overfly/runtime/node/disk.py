@@ -86,13 +86,17 @@ class SqliteDisk:
         with self._guarded():
             self._db = connect(folder / DATABASE)
         self._counter = os.open(folder / COMMITS, os.O_WRONLY | os.O_CREAT, 0o600)
+        self._checkpointed = 0
+        """The count of commits when the log was last emptied."""
+        # The last commit may be only in the kernel's cache, if its sync failed or was cut short by a kill. Another sync
+        # would not do, since Linux marks pages as clean when it has failed to write them. So they are written again.
+        with self._guarded():
+            self._empty_log()
         self._count_commits()
         self._unnamed: list[str] = []
         self._unlink([path.name for path in self._files.iterdir() if path.name not in named])
         self._inodes = self._inodes_now()
         self._to_scrub: Iterator[tuple[str, str]] = iter(())
-        self._checkpointed = 0
-        """The count of commits when the log was last emptied by a scrub."""
         self._structure = _StructureCheck(folder)
 
     def put(self, bucket: str, key: str, label: bytes, data: bytes) -> None:
@@ -177,12 +181,7 @@ class SqliteDisk:
         with self._guarded():
             if self._inodes_now() != self._inodes:
                 raise Damaged("one of its files is missing")
-            if self._checkpointed != self._commits:
-                # Empty the write-ahead log, since one bad byte there would lose all later commits. The commit after the
-                # checkpoint makes SQLite start the log afresh.
-                self._db.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchall()
-                self._commit()
-                self._checkpointed = self._commits
+            self._empty_log()  # One bad byte there would lose all later commits.
             with closing(open_from_outside(self._folder, timeout_s=30)) as db:
                 if _totals_of(db) != (self._commits, self._inventory.total):
                     raise Damaged("its latest writes are missing")
@@ -246,6 +245,13 @@ class SqliteDisk:
                 self._db.execute(query, (*new, bucket, key))
                 self._inventory.remove(old)
                 self._enter(new)
+
+    def _empty_log(self) -> None:
+        """Copy the write-ahead log into the database, durably. The commit after that makes SQLite start a new log."""
+        if self._checkpointed != self._commits:
+            self._db.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchall()
+            self._commit()
+            self._checkpointed = self._commits
 
     def _commit(self) -> None:
         self._commits += 1

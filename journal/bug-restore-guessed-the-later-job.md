@@ -7,7 +7,8 @@ earlier job's owner and checksum. A job that `accept-loss` had found again was a
 
 **Cause.** That fix distrusted mission time only for the jobs that the backup had whole.
 
-**Fix.** Any two jobs of one key must be in the logs of one data folder. Otherwise the restore is refused, and names the key and the folders.
+**Fix.** Any two jobs of one key must be in the logs of one data folder. Otherwise the restore is refused, and names the key and the folders. A job that was found again is
+known in the logs only by the checksum of its delivery. Another tester showed that a later job need not have been delivered to be mistaken for it.
 
 **Test.** `test_a_restore_does_not_guess_the_later_job_of_a_key_that_the_backup_lacks` and `test_a_restore_does_not_guess_that_a_job_which_was_found_again_is_the_later`.
 

@@ -212,10 +212,16 @@ def test_a_restore_does_not_guess_that_a_job_which_was_found_again_is_the_later(
     backup = take_backup(api, tmp_path / "backup")
     with pytest.raises(InputError, match=r"'recent' in .*first and .*second"):
         restore_fleet(backup, SMALL, data, (), read_later_events([lost]))
+    with pytest.raises(InputError, match=r"'recent' in .*second"):
+        restore_fleet(backup, SMALL, data, (), read_later_events([lost / "second"]))
     event = {"t": 3, "event": "delivered", "job": "recent", "sha256": "another", "submitted_s": 2}
     (lost / "second/events/other.jsonl").write_text(json.dumps(event))
     with pytest.raises(InputError, match=r"'recent' in .*second"):
         restore_fleet(backup, SMALL, data, (), read_later_events([lost / "second"]))
+    delivery = api.records["recent"].delivery
+    assert delivery
+    event |= {"t": 5, "sha256": delivery.sha256, "submitted_s": 4}
+    (lost / "first/events/other.jsonl").write_text(json.dumps(event))
     assert restore_fleet(backup, SMALL, data, (), read_later_events([lost / "first"])).products == 2
 
 

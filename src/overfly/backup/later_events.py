@@ -69,8 +69,8 @@ class LaterEvents(Struct):
         jobs, delivered = self.folders.get(record.key, {}), self.delivered.get(record.key)
         own = jobs.get(record.submitted_s, ())
         # A job without its steps has lost its own `submitted_s` too. If it has a product, that tells it apart.
-        is_another = record.delivery and delivered and delivered.sha256 != record.delivery.sha256
-        since_s = -math.inf if record.fingerprint or is_another else record.submitted_s
+        may_be_another = record.delivery and not (delivered and delivered.sha256 == record.delivery.sha256)
+        since_s = -math.inf if record.fingerprint or may_be_another else record.submitted_s
         others = (folders for submitted_s, folders in jobs.items() if submitted_s > since_s)
         return set().union(*(folders for folders in others if folders.isdisjoint(own)))
 

@@ -18,4 +18,4 @@ ground, and it was always wrong over part of a mosaic of both kinds. So a produc
 `test_a_mosaic_of_both_kinds_of_scene_is_compared_with_neither`.
 
 **Cost.** Such a job also fails if the unlike scene is still in its future, or if it is a plug-in that looks back and needs no infrared.
-A mosaic counts as of both kinds even if one kind hid the other. One without the tag is [judged by its pixels](bug-older-mosaic-passed-for-measured.md).
+A mosaic counts as of both kinds even if one kind hid the other. One without the tag is [compared with no other scene](bug-older-mosaic-passed-for-measured.md).

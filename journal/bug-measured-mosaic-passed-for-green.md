@@ -11,4 +11,4 @@ that the mosaic was made of scenes with and without near infrared. Ordering the 
 
 **Test.** `test_a_mosaic_with_measured_infrared_is_not_judged_by_its_pixels`.
 
-**Cost.** The checksums of those products differ from an earlier version's. If a strip of green in an older mosaic goes unseen, a mosaic that is made of that one says `measured` too.
+**Cost.** The checksums of those products differ from an earlier version's.

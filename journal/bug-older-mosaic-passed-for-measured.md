@@ -6,10 +6,12 @@
 
 **Cause.** [That fix](bug-change-between-unlike-scenes.md) trusted a new tag alone, and no mosaic that had been delivered until then has it.
 
-**Fix.** A mosaic without the tag is judged by a sample of its pixels, when a step first needs to know, and never as a node starts. If its infrared repeats its green
-on all clear ground, however bright, it has none. If it does so throughout some patch of 8 by 8 samples, it is of both kinds.
+**Fix.** A mosaic without the tag is compared with no other scene, and the job's reason says how to give it one. A sidecar does that, so the fleet's world stays the same.
 
-**Test.** `test_a_mosaic_without_the_tag_is_judged_by_its_pixels`.
+The first fix judged such a mosaic by a sample of its pixels, and missed a narrow strip of green. No look at the pixels can be sure: measured bands may be equal, and resampling blends
+a thin strip with its neighbours until they are not.
 
-**Cost.** An older mosaic with measured infrared has no tag either ([a new one has](bug-measured-mosaic-passed-for-green.md)), so a step over one reads up to 256 by 256 samples more. If its two bands are truly equal throughout a patch,
-a job that compares it fails. In an older mosaic of both kinds, a strip of green that is narrower than a patch goes unseen.
+**Tests.** `test_a_mosaic_without_the_tag_is_compared_only_once_it_has_been_given_one`, `test_a_narrow_strip_of_green_in_a_mosaic_without_the_tag_is_not_compared`,
+`test_a_mosaic_of_a_mosaic_without_the_tag_does_not_pass_for_measured`.
+
+**Cost.** `change` over a sound older mosaic fails until an operator has tagged it. So it does over a mosaic of the synthetic Earth, and over any 8-bit scene whose fourth and last band is described as `near infrared`.

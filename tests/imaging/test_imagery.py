@@ -395,37 +395,62 @@ def test_a_mosaic_with_measured_infrared_is_not_judged_by_its_pixels(tmp_path):
 FIELD, SNOW = (1750, 3400, 1250, 5750), (9000, 9000, 9000, 8000)
 
 
+def untagged_mosaic(folder: Path, monkeypatch) -> bytes:
+    with monkeypatch.context() as earlier_version:
+        earlier_version.setattr("overfly.imaging.imagery.Imagery.tags", lambda *_: {})
+        return picture(fleet_of(folder, "parts"))
+
+
+def say_of(scene: Path, infrared: str) -> None:
+    """Give a mosaic the tag in the way that the guide tells."""
+    Path(f"{scene}.aux.xml").write_text(
+        f'<PAMDataset><Metadata><MDI key="OVERFLY_NEAR_INFRARED">{infrared}</MDI></Metadata></PAMDataset>'
+    )
+
+
 @pytest.mark.parametrize(
-    ("north", "south", "refusal"),
+    ("north", "south", "infrared", "refusal"),
     [
-        (FOREST[:3], FOREST[:3], "has no near infrared"),
-        (FIELD[:3], FIELD[:3], "has no near infrared"),
-        (FIELD[:3], FOREST, "was made of scenes with and without"),
-        (SNOW, FOREST, None),
-        ((25, 25, 25, 25), FOREST, None),
+        (FOREST[:3], FOREST[:3], "green", "has no near infrared"),
+        (FIELD[:3], FIELD[:3], "green", "has no near infrared"),
+        (FIELD[:3], FOREST, "partly green", "was made of scenes with and without"),
+        (FOREST, FOREST, "mesured", "does not say whether"),
+        (SNOW, FOREST, "measured", None),
+        ((25, 25, 25, 25), FOREST, "measured", None),
     ],
 )
-def test_a_mosaic_without_the_tag_is_judged_by_its_pixels(tmp_path, monkeypatch, north, south, refusal):
+def test_a_mosaic_without_the_tag_is_compared_only_once_it_has_been_given_one(
+    tmp_path, monkeypatch, north, south, infrared, refusal
+):
     write_scene(tmp_path / "parts" / "2023-06-01.tif", north, [0] * len(north))
     write_scene(tmp_path / "parts" / "2023-06-02.tif", [0] * len(south), south)
-    with monkeypatch.context() as earlier_version:
-        earlier_version.setattr("overfly.imaging.imagery.Imagery.tags", lambda *_: {})
-        mosaic = picture(fleet_of(tmp_path, "parts"))
     write_scene(tmp_path / "scenes" / "2025-06-01.tif", FOREST, FOREST)
-    (tmp_path / "scenes" / "2026-06-01.tif").write_bytes(mosaic)
+    (scene := tmp_path / "scenes" / "2026-06-01.tif").write_bytes(untagged_mosaic(tmp_path, monkeypatch))
+    with pytest.raises(OverflyError, match=r"2026-06-01\.tif does not say whether"):
+        ndvi_change(fleet := fleet_of(tmp_path))
+    world = describe_world(fleet)
+    say_of(scene, infrared)
+    fleet = fleet_of(tmp_path)
+    assert difference(world, describe_world(fleet)) is None
     if refusal is None:
-        assert ndvi_change(fleet_of(tmp_path))[1] == pytest.approx(0, abs=0.02)
+        assert ndvi_change(fleet)[1] == pytest.approx(0, abs=0.02)
     else:
         with pytest.raises(OverflyError, match=f"2026-06-01.tif {refusal}"):
-            ndvi_change(fleet_of(tmp_path))
+            ndvi_change(fleet)
 
 
-@pytest.mark.xfail(reason="only a patch shows that two bands are not equal by chance", strict=True)
+def test_a_mosaic_of_a_mosaic_without_the_tag_does_not_pass_for_measured(tmp_path, monkeypatch):
+    write_scene(tmp_path / "parts" / "2023-06-01.tif", FOREST, FOREST)
+    (tmp_path / "parts" / "2024-06-01.tif").write_bytes(untagged_mosaic(tmp_path, monkeypatch))
+    write_scene(tmp_path / "scenes" / "2025-06-01.tif", FOREST, FOREST)
+    (tmp_path / "scenes" / "2026-06-01.tif").write_bytes(picture(fleet_of(tmp_path, "parts")))
+    with pytest.raises(OverflyError, match=r"2026-06-01\.tif does not say whether"):
+        ndvi_change(fleet_of(tmp_path))
+
+
 def test_a_narrow_strip_of_green_in_a_mosaic_without_the_tag_is_not_compared(tmp_path, monkeypatch):
     write_scene(tmp_path / "parts" / "2023-06-01.tif", FOREST, FOREST)
-    with monkeypatch.context() as earlier_version:
-        earlier_version.setattr("overfly.imaging.imagery.Imagery.tags", lambda *_: {})
-        mosaic = picture(fleet_of(tmp_path, "parts"))
+    mosaic = untagged_mosaic(tmp_path, monkeypatch)
     write_scene(tmp_path / "scenes" / "2025-06-01.tif", FOREST, FOREST)
     with rasterio.MemoryFile(mosaic) as memory, memory.open() as file:
         planes, middle = file.read(), file.height // 2
@@ -433,5 +458,5 @@ def test_a_narrow_strip_of_green_in_a_mosaic_without_the_tag_is_not_compared(tmp
         with rasterio.open(tmp_path / "scenes" / "2026-06-01.tif", "w", **file.meta) as scene:
             scene.descriptions, scene.scales = file.descriptions, file.scales
             scene.write(planes)
-    with pytest.raises(OverflyError, match="was made of scenes with and without"):
+    with pytest.raises(OverflyError, match="does not say whether its near infrared was measured"):
         ndvi_change(fleet_of(tmp_path))

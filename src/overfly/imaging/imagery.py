@@ -22,7 +22,6 @@ from xml.sax.saxutils import escape
 
 import numpy as np
 import rasterio
-from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 from rasterio._err import CPLE_BaseError
 from rasterio.dtypes import dtype_rev, typename_fwd
@@ -46,12 +45,8 @@ _OVERFLIGHT_S = 3600
 """Scenes that are dated closer together than this are of one overflight, even on either side of midnight."""
 _INFRARED_TAG = "OVERFLY_NEAR_INFRARED"
 """The tag in which a product says whether green has stood in for its near infrared."""
-_MEASURED, _GREEN, _MIXED = "measured", "green", "partly green"
-"""What a scene has for near infrared."""
-_SAMPLE_SIDE, _PATCH_SIDE = 256, 8
-"""A mosaic without the tag is sampled this finely. In a square patch of samples, two bands are not equal by chance."""
-_DARKEST_GREEN = 8
-"""Below this count, as by night, measured bands are equal too."""
+_MEASURED, _GREEN, _MIXED, _UNKNOWN = "measured", "green", "partly green", "unknown"
+"""What a scene has for near infrared. Pixels cannot tell: measured bands may be equal, and resampling blends a copy."""
 _TIFF_LAYOUTS = {
     b"II*\0": ("<H", "<I", 12),
     b"MM\0*": (">H", ">I", 12),
@@ -79,8 +74,9 @@ class Scene:
                 self._bands = _bands_of(file)
                 has_band = self._bands[3] != self._bands[1]
                 is_mosaic = file.descriptions[3:] == (NEAR_INFRARED,) and file.dtypes[0] == "uint8"
-                untagged = None if is_mosaic else _MEASURED
-                self._stated_infrared = file.tags().get(_INFRARED_TAG, untagged) if has_band else _GREEN
+                untagged = _UNKNOWN if is_mosaic else _MEASURED
+                stated = file.tags().get(_INFRARED_TAG, untagged) if has_band else _GREEN
+                self.infrared = stated if stated in (_MEASURED, _GREEN, _MIXED) else _UNKNOWN
                 self._alpha = _alpha_of(file, self._bands)
                 usual = _USUAL_SCALES[file.dtypes[0]], 0.0
                 given = [(file.scales[band - 1], file.offsets[band - 1]) for band in self._bands]
@@ -92,18 +88,6 @@ class Scene:
         except _GDAL_ERRORS as error:
             raise InputError(f"{self.place} cannot be read ({error}). Name a GeoTIFF.") from error
 
-    @cached_property
-    def infrared(self) -> str:
-        """What the scene has for near infrared. Of a mosaic that is older than the tag, only the pixels tell."""
-        return self._stated_infrared or _infrared_in(self._sample())
-
-    def _sample(self) -> Raster:
-        with self._opened() as file:
-            height, width = min(file.height, _SAMPLE_SIDE), min(file.width, _SAMPLE_SIDE)
-            pixels = np.dstack(list(file.read(self._bands, out_shape=(BANDS, height, width))))
-        grid = Grid(width, height, 0, 0, 1, -1)  # Where the samples lie does not matter.
-        return Raster(np.ascontiguousarray(pixels), grid, self.bounds)
-
     def check_end(self) -> None:
         """Raise InputError if the scene or its mask is cut short. GDAL would silently do without such a mask."""
         _check_end(self.path, self.place)
@@ -113,7 +97,7 @@ class Scene:
 
     def is_like(self, other: "Scene") -> bool:
         """Return whether both scenes surely have the same for near infrared, wherever both have data."""
-        return self is other or self.infrared == other.infrared != _MIXED
+        return self is other or (self.infrared == other.infrared and self.infrared in (_MEASURED, _GREEN))
 
     def overlaps(self, grid: Grid) -> bool:
         """Return whether the scene may have data within `grid`."""
@@ -233,7 +217,9 @@ class Imagery:
             for date_s, scene in self._latest_first
             if date_s <= time_s and scene.overlaps(grid)
         }
-        return {_INFRARED_TAG: kinds.pop() if len(kinds) == 1 else _MIXED} if kinds else {}
+        if len(kinds) > 1:
+            return {_INFRARED_TAG: _UNKNOWN if _UNKNOWN in kinds else _MIXED}
+        return {_INFRARED_TAG: kinds.pop()} if kinds else {}
 
     def seen(self, grid: Grid, time_s: float) -> Words:
         picture = blank(grid)
@@ -282,17 +268,7 @@ class Imagery:
         for later_s, later in self._latest_first:
             differs = later_s > date_s and later.overlaps(grid) and not later.is_like(scene)
             if differs and (later.read(grid).has_data & taken).any():
-                is_later = scene.infrared == _MEASURED or later.infrared == _MIXED
-                without, other = (later, scene) if is_later else (scene, later)
-                if without.infrared == _MIXED:
-                    raise OverflyError(
-                        f"the scene {without.path.name} was made of scenes with and without near infrared, so it "
-                        f"cannot be compared with {other.path.name}. An operator must put those scenes in its place"
-                    )
-                raise OverflyError(
-                    f"the scene {without.path.name} has no near infrared, so it cannot be compared with "
-                    f"{other.path.name}. An operator must give both the same bands"
-                )
+                raise OverflyError(_why_unlike(later, scene))
 
     def _layers(self, grid: Grid, time_s: float) -> Iterator[tuple[float, Scene, Raster]]:
         for date_s, scene in self._latest_first:
@@ -354,16 +330,22 @@ def _read_directories(path: Path) -> None:
             offset = number_at(offset + struct.calcsize(count) + number_at(offset, count) * entry_bytes, link)
 
 
-def _infrared_in(sample: Raster) -> str:
-    """Return what a mosaic has for near infrared, by where that band repeats its green on clear ground."""
-    green, infrared = sample.pixels[..., 1], sample.pixels[..., 3]
-    is_ground = (without_clouds(sample) != 0) & (green >= _DARKEST_GREEN)
-    repeats = is_ground & (green == infrared)
-    if repeats.any() and (repeats == is_ground).all():
-        return _GREEN
-    patch = min(_PATCH_SIDE, green.shape[0]), min(_PATCH_SIDE, green.shape[1])
-    patches = sliding_window_view(repeats & (green < 255), patch)  # Bands that are both full tell nothing.
-    return _MIXED if patches.all(axis=(2, 3)).any() else _MEASURED
+def _why_unlike(one: Scene, other: Scene) -> str:
+    """Return why two scenes cannot be compared, which is for the one of which less is known."""
+    order = _UNKNOWN, _MIXED, _GREEN, _MEASURED
+    scene, other = sorted((one, other), key=lambda scene: order.index(scene.infrared))
+    trouble, remedy = {
+        _UNKNOWN: (
+            "does not say whether its near infrared was measured",
+            f"give it the tag {_INFRARED_TAG} (see docs/extending.md), or put its sources in its place",
+        ),
+        _MIXED: ("was made of scenes with and without near infrared", "put those scenes in its place"),
+        _GREEN: ("has no near infrared", "give both the same bands"),
+    }[scene.infrared]
+    return (
+        f"the scene {scene.path.name} {trouble}, so it cannot be compared with {other.path.name}. "
+        f"An operator must {remedy}"
+    )
 
 
 def _unreadable(path: Path) -> SceneUnreadable:

@@ -222,6 +222,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [unconfirmed tries kept their turns](bug-unconfirmed-tries-kept-their-turns.md) | an analyst's client choked behind a load balancer |
 | [tracebacks after Ctrl-C](bug-tracebacks-after-ctrl-c.md) | abandoned coroutines were closed twice |
 | [an update forgot the cluster](bug-update-forgot-the-cluster.md) | its control sites, that it had run, and which keys were the operator's |
+| [other sites on old folders](bug-other-sites-on-old-folders.md) | an older bundle's copies were all edited, or the cluster was made anew |
 | [edited cluster files](bug-edited-cluster-files.md) | two sites on a host, another clock, and a token that outlived a renewal |
 | [plug-ins outgrew the radios](bug-plug-ins-outgrew-the-radios.md) | `size_limit` multiplies along a chain, and the job hung |
 | [an output that stayed failed its job](bug-output-that-stayed-failed-its-job.md) | open: it is judged as if it had to travel |

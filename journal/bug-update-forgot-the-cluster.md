@@ -15,4 +15,4 @@
 **Tests.** `test_the_sites_and_the_epoch_cannot_be_changed_in_the_bundle_s_own_file_either`, `test_no_site_is_new_in_bundles_that_were_issued_again` and `test_an_update_keeps_the_operator_s_own_keys`.
 
 **Cost.** A cluster that is updated before its very first start needs those notes deleted, as the command says, or one `overfly accept-loss`. A bundle from an earlier version gets `sites.json` only with its next update.
-Until then its hosts' copies of the fleet file serve: `test_nor_can_the_sites_be_changed_in_a_bundle_of_an_earlier_version`.
+Until then [a copy of the fleet file that is not edited](bug-other-sites-on-old-folders.md) serves: `test_nor_can_the_sites_be_changed_in_a_bundle_of_an_earlier_version`.

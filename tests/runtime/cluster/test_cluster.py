@@ -208,6 +208,46 @@ def test_nor_can_the_sites_be_changed_in_a_bundle_of_an_earlier_version(bundle: 
         credentials.update(bundle.folder, None)
 
 
+@pytest.mark.parametrize("copies", ["edited", "moved"])
+@pytest.mark.parametrize("edit", [('"oregon"', '"ohio"'), ("2027-01-04", "2027-01-05")])
+def test_an_older_bundle_takes_no_other_sites_though_no_copy_has_the_earlier_ones(
+    bundle: HostBundle, tmp_path: Path, copies: str, edit: tuple[str, str]
+) -> None:
+    for path in list(bundle.folder.rglob("sites.json")):
+        path.unlink()
+    if copies == "moved":
+        (bundle.folder / "hosts").rename(tmp_path / "hosts")
+    for path in bundle.folder.rglob("fleet.toml"):
+        path.write_text(SMALL.read_text().replace(*edit))
+    with pytest.raises(InputError, match=r"undo that edit.*--fleet"):
+        credentials.update(bundle.folder, None)
+    (bundle.folder / "fleet.toml").write_text(SMALL.read_text())
+    assert credentials.update(bundle.folder, None).founded_with() == (FLEET.epoch, FLEET.sites)
+
+
+def test_a_damaged_copy_in_an_older_bundle_stops_no_update(bundle: HostBundle) -> None:
+    for path in list(bundle.folder.rglob("sites.json")):
+        path.unlink()
+    for path in bundle.folder.glob("hosts/*/fleet.toml"):
+        path.write_text("[")
+    assert credentials.update(bundle.folder, None).fleet.sites == FLEET.sites
+
+
+@pytest.mark.parametrize("edit", [('"oregon"', '"ohio"'), ("2027-01-04", "2027-01-05")])
+def test_a_host_refuses_a_folder_of_a_cluster_with_other_sites_or_another_epoch(
+    bundle: HostBundle, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, edit: tuple[str, str]
+) -> None:
+    """An operator whose update is refused may try `overfly cluster init` with the old folders."""
+    monkeypatch.setattr(hosting, "prepare_machine", lambda *_: pytest.fail("the host has started"))
+    (data := tmp_path / "data").mkdir()
+    hosting.prepare_restored_host(data, bundle, 0)
+    (other := tmp_path / "other.toml").write_text(SMALL.read_text().replace(*edit))
+    cluster = replace(bundle.cluster, hosts=place(load_fleet(other), ORBIT, GROUND))
+    credentials.create(tmp_path / "anew", other, cluster)
+    with pytest.raises(InputError, match=r"belongs to a cluster with .*2027-01-04.*restore"):
+        hosting.host(tmp_path / "anew/hosts/g0", data, hosting.HostOptions((), None, 1, False), print)
+
+
 def test_no_site_is_new_in_bundles_that_were_issued_again(bundle: HostBundle) -> None:
     """The operator's bundle cannot know whether they have run, and the hosts' own copies are about to be replaced."""
     for host in credentials.update(bundle.folder, None).cluster.hosts:

@@ -83,14 +83,24 @@ class HostBundle(Struct, frozen=True):
         path = self.credentials / _SITES
         try:
             return msgspec.json.decode(path.read_bytes(), type=tuple[datetime, tuple[str, ...]])
-        except (
-            FileNotFoundError
-        ):  # It is from an earlier version. The operator's fleet file may have been edited.
-            copy = next(self.folder.glob(f"{HOSTS}/*/{FLEET}"), None)
-            fleet = load_fleet(copy) if copy else self.fleet
+        except FileNotFoundError:  # The bundle is from an earlier version.
+            fleet = self._unedited_fleet()
             return fleet.epoch, fleet.sites
         except UNDECODABLE as error:
             raise InputError(f"{path}: is damaged ({error}); copy it from a host's bundle") from None
+
+    def _unedited_fleet(self) -> Fleet:
+        """Return a copy of the fleet that still has the epoch and the stations that the keys were issued for."""
+        issued_for = self.issued_for()
+        for path in (*sorted(self.folder.glob(f"{HOSTS}/*/{FLEET}")), self.folder / FLEET):
+            with suppress(InputError):
+                world = describe_world(fleet := load_fleet(path))
+                if not issued_for or all(world[key] == issued_for.get(key) for key in ("epoch", "stations")):
+                    return fleet
+        raise InputError(
+            f"{self.folder / FLEET}: its epoch or stations have been edited, and nothing else in this bundle says "
+            "which control sites the cluster has; undo that edit, and give the new file with --fleet"
+        )
 
     def has_started(self, site: str) -> bool:
         return (self.folder / f"{site}{_STARTED}").exists()

@@ -75,6 +75,8 @@ class Status(Struct, frozen=True):
     """When the cluster was last restored from a backup, according to the cluster file that this host started with."""
     world: WorldDescription | None = None
     """The world that the host ran in. It is None in a folder from version 0.1.0."""
+    sites: tuple[str, ...] | None = None
+    """The cluster's control sites, which share its records and products. An earlier version left them out."""
 
 
 def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callable[[Status], None]) -> None:
@@ -130,7 +132,8 @@ def prepare_restored_host(data: Path, bundle: HostBundle, from_s: float) -> None
 
     The host will then start on this folder only with a bundle from the same restore as `bundle`.
     """
-    status = Status(from_s, 0, [], [], [], 0, bundle.cluster.restored, describe_world(bundle.fleet))
+    fleet = bundle.fleet
+    status = Status(from_s, 0, [], [], [], 0, bundle.cluster.restored, describe_world(fleet), fleet.sites)
     write_with_spare(data / STATUS, msgspec.json.encode(status) + b"\n")
     mark_format(data)
 
@@ -160,8 +163,8 @@ def _deploy(bundle: HostBundle, folders: Folders, names: Sequence[str]) -> Deplo
 def _last_status(path: Path, bundle: HostBundle) -> Status | None:
     """Return the host's status when it last stopped, from the file at `path`, or None if there is none.
 
-    Raises `InputError` if the file is damaged, if it and `bundle` are from different restores, or if the fleet has
-    changed while jobs were under way.
+    Raises `InputError` if the file is damaged, if it and `bundle` are from different restores or differ in their
+    control sites or epoch, or if the fleet has changed while jobs were under way.
     """
     mend_from_spare(path)
     if not path.exists():
@@ -176,7 +179,15 @@ def _last_status(path: Path, bundle: HostBundle) -> Status | None:
             "data of jobs that the fleet has forgotten; use the newest bundle, and move the folder aside"
         )
     if status.world is not None:
-        changed = difference(status.world, describe_world(bundle.fleet))
+        world, sites = describe_world(bundle.fleet), status.sites or bundle.fleet.sites
+        epoch = status.world.get("epoch", world["epoch"])
+        if epoch != world["epoch"] or set(sites) != set(bundle.fleet.sites):
+            raise InputError(
+                f"{path.parent}: belongs to a cluster with the epoch {epoch} and the control sites {', '.join(sites)}, "
+                "which cannot change; start it with that cluster's bundle, or give this one a new folder. To take jobs "
+                "and products to other control sites, use `overfly backup` and `overfly restore`"
+            )
+        changed = difference(status.world, world)
     else:
         changed = "the bundle is newer than the folder" if bundle.issued_for() else None
     if changed and set(status.busy) & set(bundle.fleet.sites):
@@ -222,7 +233,8 @@ class _HostRun:
         busy = [name for name in counted if stats[name, Stat.JOBS]]
         now_s = supervisor.clock.now()
         crashes, restored = supervisor.crashes, self._bundle.cluster.restored
-        return Status(now_s, len(names), down, serving, busy, crashes, restored, self._world)
+        sites = self._bundle.fleet.sites
+        return Status(now_s, len(names), down, serving, busy, crashes, restored, self._world, sites)
 
     async def _log_usage(self) -> None:
         """Log a `usage` event at intervals, with the host's peak memory and its CPU time since the previous event.

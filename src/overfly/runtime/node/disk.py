@@ -24,7 +24,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing, contextmanager, nullcontext, suppress
 from itertools import islice
 from pathlib import Path
-from typing import NoReturn
+from typing import Literal, NoReturn
 
 from overfly.model.errors import Unavailable, Unreadable
 from overfly.model.inventory import Damaged, Inventory, KeyRange, Row
@@ -90,8 +90,13 @@ class SqliteDisk:
         """The count of commits when the log was last emptied."""
         # The last commit may be only in the kernel's cache, if its sync failed or was cut short by a kill. Another sync
         # would not do, since Linux marks pages as clean when it has failed to write them. So they are written again.
+        # Nor may later commits follow it in the same log, as they would unless all who read that log have finished.
         with self._guarded():
-            self._empty_log()
+            is_emptied = self._empty_log("RESTART")
+        if not is_emptied:
+            self._db.close()
+            os.close(self._counter)
+            raise OSError("another process is reading its database, and does not finish")
         self._count_commits()
         self._unnamed: list[str] = []
         self._unlink([path.name for path in self._files.iterdir() if path.name not in named])
@@ -181,7 +186,7 @@ class SqliteDisk:
         with self._guarded():
             if self._inodes_now() != self._inodes:
                 raise Damaged("one of its files is missing")
-            self._empty_log()  # One bad byte there would lose all later commits.
+            self._empty_log("PASSIVE")  # One bad byte there would lose all later commits.
             with closing(open_from_outside(self._folder, timeout_s=30)) as db:
                 if _totals_of(db) != (self._commits, self._inventory.total):
                     raise Damaged("its latest writes are missing")
@@ -246,12 +251,18 @@ class SqliteDisk:
                 self._inventory.remove(old)
                 self._enter(new)
 
-    def _empty_log(self) -> None:
-        """Copy the write-ahead log into the database, durably. The commit after that makes SQLite start a new log."""
+    def _empty_log(self, mode: Literal["PASSIVE", "RESTART"]) -> bool:
+        """Copy the write-ahead log into the database, durably. The commit after that makes SQLite start a new log.
+
+        Return False if a reader is in the way. Only the mode `RESTART` waits for readers.
+        """
         if self._checkpointed != self._commits:
-            self._db.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchall()
+            [(is_busy, pages, copied)] = self._db.execute(f"PRAGMA wal_checkpoint({mode})").fetchall()
+            if is_busy or copied != pages:
+                return False
             self._commit()
             self._checkpointed = self._commits
+        return True
 
     def _commit(self) -> None:
         self._commits += 1

@@ -82,6 +82,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | | |
 |---|---|
 | [a failed sync counted after a restart](bug-failed-sync-counted-after-a-restart.md) | a job was delivered with one durable copy |
+| [hidden pieces overfilled a store](bug-hidden-pieces-overfilled-a-store.md) | they came back after others had taken their room |
 | [a reader kept the old log](bug-a-reader-kept-the-old-log.md) | a disk opened without writing its last commit again |
 | [ready with one copy](bug-ready-with-one-copy.md) | a site that heard no other said that it was ready |
 | [restore dropped a job for an earlier one](bug-restore-dropped-a-job-for-an-earlier-one.md) | the logs of an earlier lost fleet cost a delivered job its product |

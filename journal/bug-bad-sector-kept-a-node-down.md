@@ -27,6 +27,4 @@ reads fail, so we also failed chosen sectors in the C library. Without the new c
 opened, and each had all its bytes back once the sectors could be read.
 
 **Cost.** About 25 s before the node goes on. `unreadable/` takes the room of two databases, and holds on to the files that the node had, until the last sector
-has been read or an operator deletes it. The node's file system must have hard links. A satellite whose pieces come back after it has filled their room holds more
-than its store, until their jobs have ended or their surplus is deleted. That is a known issue, since any piece that it dropped might be the last copy:
-`test_pieces_that_a_bad_sector_hid_fit_the_store_when_they_come_back` is expected to fail.
+has been read or an operator deletes it. The node's file system must have hard links. Pieces that came back could [overfill a store](bug-hidden-pieces-overfilled-a-store.md).

@@ -8,7 +8,6 @@ from overfly.dtn.signatures import Signer
 from overfly.dtn.store import cut
 from overfly.model.plan import Output, Refusal, Reservations, Task
 from overfly.model.policy import RepairPolicy
-from overfly.model.ports import PIECES
 from overfly.planning.planner import Planner
 from overfly.satellite.core import SatelliteCore
 from overfly.workloads.faults import Fault
@@ -246,26 +245,3 @@ def test_a_satellite_that_has_emptied_its_store_is_used_again_though_its_report_
     assert not core.store.jobs and maker in stage.ground_control.state.to_avoid()
     stage.run(3600)
     assert maker not in stage.ground_control.state.to_avoid()
-
-
-@pytest.mark.xfail(reason="either piece may be the last copy", raises=AssertionError, strict=True)
-def test_pieces_that_a_bad_sector_hid_fit_the_store_when_they_come_back(tmp_path: Path) -> None:
-    """The test does to the disk what the two salvages do."""
-    stage = Stage(tmp_path, job("a", ("cap", "capture"), size_mb=3000), shape="tight")
-    maker = stage.until("captured")["node"]
-    machine = stage.world.machines[maker]
-    hidden = [(key, label, machine.disk.get(PIECES, key)) for key, label in machine.disk.labels(PIECES)]
-    for key, *_ in hidden:
-        machine.disk.delete(PIECES, key)
-    machine.disk.sync()
-    stage.strike("reboot", maker, for_s=1)
-    stage.until("started", node=maker)
-    machine = stage.world.machines[maker]
-    if machine.core.make_room("b", 3000):
-        machine.core.store.add(cut(Output("b", "cap", 1), b"1", 1, 3000, {"cap": 1}, 99_000))
-    for key, label, data in hidden:
-        machine.disk.put(PIECES, str(1000 + int(key)), label, data)
-    machine.disk.sync()
-    stage.strike("reboot", maker, for_s=1)
-    stage.until("started", node=maker)
-    assert held_mb(stage, maker) <= stage.world.fleet.satellite.storage_mb

@@ -91,6 +91,11 @@ def is_of_product(label: bytes) -> bool:
     return _decode(label).piece.is_product
 
 
+def size_mb_of(label: bytes) -> float:
+    """Return how much of its store the piece takes that has `label` on a disk."""
+    return _decode(label).piece.size_mb
+
+
 def is_intact(piece: Piece, data: bytes) -> bool:
     return bool(google_crc32c.value(data) == piece.crc32c)
 

@@ -173,6 +173,34 @@ def test_a_piece_comes_back_though_its_number_has_gone_to_another(tmp_path: Path
         assert (store.read_whole(first), store.read_whole(second)) == (b"first", b"second")
 
 
+@pytest.mark.parametrize("piece_bytes", [10, LARGE_BYTES + 1])
+def test_pieces_that_a_bad_sector_hid_fit_the_store_when_they_come_back(
+    tmp_path: Path, bad: Sectors, piece_bytes: int
+) -> None:
+    first, second = Output("a", "cap", 1), Output("b", "cap", 1)
+    hidden = random.Random(0).randbytes(3 * piece_bytes)
+    with closing(SqliteDisk(tmp_path)) as disk:
+        Node(disk).store().add(cut(first, hidden, 3, 3000, {}, 9e4))
+    spoil(tmp_path, bad, sectors_of(tmp_path / DATABASE))
+    with closing(start(tmp_path)) as disk:
+        Node(disk).store().add(cut(second, b"second", 2, 3000, {}, 9e4))
+    bad.clear()
+    SqliteDisk(tmp_path, storage_mb=4000).close()
+    (tmp_path / DAMAGE_FOUND).write_text("other damage, while they wait")
+    with closing(SqliteDisk(tmp_path, storage_mb=4000)) as disk:
+        store = Node(disk).store()
+        assert store.used_mb == 4000 and store.read_whole(second) == b"second"
+        disk.scrub()
+        store.release_job("b")
+        with pytest.raises(Damaged, match="now fit"):
+            disk.scrub()
+    with closing(SqliteDisk(tmp_path, storage_mb=4000)) as disk:
+        store = Node(disk).store()
+        assert store.used_mb == 3000 and store.read_whole(first) == hidden
+        disk.scrub()
+    assert not list((tmp_path / UNREADABLE).iterdir())
+
+
 @pytest.mark.parametrize("has_bad_sector", [False, True])
 def test_a_salvage_that_is_cut_off_at_any_rename_loses_nothing(
     tmp_path: Path, bad: Sectors, monkeypatch: pytest.MonkeyPatch, has_bad_sector: bool

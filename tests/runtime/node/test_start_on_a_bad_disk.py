@@ -3,7 +3,7 @@
 import errno
 import os
 import sys
-from unittest.mock import Mock
+from unittest.mock import MagicMock, Mock
 
 import pytest
 
@@ -20,5 +20,5 @@ def test_a_node_that_cannot_open_its_disk_says_so_plainly(
     monkeypatch.setattr(ports, "SqliteDisk", Mock(side_effect=error))
     monkeypatch.setattr(os, "_exit", sys.exit)
     with pytest.raises(SystemExit, match="1"):
-        ports.ProcessHost(Mock(), "north", Mock())
+        ports.ProcessHost(MagicMock(), "north", Mock())
     assert capsys.readouterr().err == f"north restarts, since it cannot open its disk: {error}.\n"

@@ -4,11 +4,14 @@ A read error may pass, so a node first fails at a few starts. It is then salvage
 place of those sectors. Nothing is destroyed for that: the original files, that copy and the blobs' files all get a
 second name in a folder under `UNREADABLE`. The sectors are read again and again, and any that yields is filled into
 the copy. The disk is then marked as damaged, so that the next salvage brings back what the copy has gained.
+
+A satellite may have filled the room of the pieces that it missed. Those that do not fit its store wait in the copy,
+where they have been all along, and the disk is marked again once they do.
 """
 
 import os
 import shutil
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -23,6 +26,7 @@ FAILED_STARTS = 8
 """At how many starts a node fails for read errors before it goes on without those sectors. That takes about 25 s."""
 SECTOR_BYTES = 4096
 READ_AGAIN = "sectors that were unreadable can be read again"
+HAS_ROOM = "pieces that a bad sector had hidden now fit the store"
 _FAILED = "failed-starts"
 """A file that is as many bytes long as starts have failed since the last salvage."""
 _NOTES = "notes"
@@ -36,6 +40,8 @@ class Notes(Struct):
     holes: Holes
     taken: set[int]
     """A digest of each blob that a salvage has had from the copy. None is taken twice, as it may have been deleted."""
+    waiting_mb: float = 0.0
+    """The size of the pieces in the copy for which the store had no room at the last salvage."""
 
 
 @dataclass(slots=True)
@@ -120,6 +126,19 @@ def read_again(folder: Path) -> bool:
                 remains.save()
                 has_gained = True
     return has_gained
+
+
+def stop_waiting(folder: Path, has_room: Callable[[float], bool]) -> bool:
+    """If the pieces that wait in a copy fit by now, mark the disk in `folder` to be salvaged, and return True."""
+    for remains in all_remains(folder):
+        if remains.notes.waiting_mb and has_room(remains.notes.waiting_mb):
+            write_durably(folder / DAMAGE_FOUND, HAS_ROOM.encode())
+            remains.notes.waiting_mb = (
+                0.0  # A copy that has gone bad too must not stop the node again and again.
+            )
+            remains.save()
+            return True
+    return False
 
 
 def forget_failed_starts(folder: Path) -> None:

@@ -13,6 +13,7 @@
   `DiskReader`, `holds`, `corrupt` and `copy_synced` do that, and never wait for the node.
 """
 
+import math
 import os
 import random
 import secrets
@@ -29,7 +30,7 @@ from typing import Literal, NoReturn
 from overfly.model.errors import Unavailable, Unreadable
 from overfly.model.inventory import Damaged, Inventory, KeyRange, Row
 from overfly.runtime.durable import read_if_readable, sync_folder, write_durably
-from overfly.runtime.node.bad_sectors import READ_AGAIN, read_again
+from overfly.runtime.node.bad_sectors import HAS_ROOM, READ_AGAIN, read_again, stop_waiting
 from overfly.runtime.node.database import (
     BLOBS,
     COMMITS,
@@ -45,7 +46,7 @@ from overfly.runtime.node.database import (
     open_from_outside,
     tables_of,
 )
-from overfly.runtime.node.salvage import salvage
+from overfly.runtime.node.salvage import room_mb, salvage
 
 LARGE_BYTES = 256 * 1024
 """Blobs larger than this are stored in files of their own.
@@ -72,8 +73,14 @@ def _raise(finding: str) -> NoReturn:
 
 
 class SqliteDisk:
-    def __init__(self, folder: Path, stop: Callable[[str], NoReturn] = _raise) -> None:
-        """Open the disk, and salvage it first if it is damaged. `stop` is called for damage that is found later."""
+    def __init__(
+        self, folder: Path, stop: Callable[[str], NoReturn] = _raise, storage_mb: float = math.inf
+    ) -> None:
+        """Open the disk, and salvage it first if it is damaged. `stop` is called for damage that is found later.
+
+        `storage_mb` is the size of a satellite's store, which a salvage does not overfill.
+        """
+        self._storage_mb = storage_mb
         self._folder, self._files, self._stop = folder, folder / BLOBS, stop
         self._files.mkdir(parents=True, exist_ok=True)
         sync_folder(folder.parent)
@@ -81,7 +88,7 @@ class SqliteDisk:
         try:
             self._inventory, self._commits, named = _verify_all(folder)
         except (Damaged, *ERRORS) as error:
-            salvage(folder, _note_damage(folder, error))
+            salvage(folder, _note_damage(folder, error), storage_mb)
             self._inventory, self._commits, named = _verify_all(folder)
         with self._guarded():
             self._db = connect(folder / DATABASE)
@@ -196,6 +203,8 @@ class SqliteDisk:
                 for bucket, start in step:
                     self._read(db, bucket, self._inventory.range_of(bucket, start))
             self._structure.step()
+            if stop_waiting(self._folder, self._has_room):
+                raise Damaged(HAS_ROOM)
 
     def close(self) -> None:
         """Close the disk. What was not synced is lost, as it is when a node is killed."""
@@ -209,6 +218,9 @@ class SqliteDisk:
             yield
         except (Damaged, *ERRORS) as error:
             self._stop(_note_damage(self._folder, error))
+
+    def _has_room(self, size_mb: float) -> bool:
+        return min(size_mb, self._storage_mb) <= room_mb(self._db, self._storage_mb)
 
     def _find(self, bucket: str, key: str) -> Row | None:
         """Return a verified row, or None only if there really is no such row."""

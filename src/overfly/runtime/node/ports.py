@@ -59,7 +59,9 @@ class ProcessHost:
         self.clock = MissionClock.open(folders.clock)
         self.link_faults = LinkFaults(folders.link_faults, fleet)
         try:
-            self.disk = SqliteDisk(folders.node(name), self._stop_for_damage)
+            self.disk = SqliteDisk(
+                folders.node(name), self._stop_for_damage, fleet.capabilities[name].storage_mb
+            )
         except (Damaged, OSError, sqlite3.Error) as error:
             print(f"{name} restarts, since it cannot open its disk: {error}.", file=sys.stderr, flush=True)
             os._exit(1)

@@ -11,6 +11,7 @@ read after all, a later salvage brings back the job data and the segments that t
 else: a node works out all its other rows again, and old ones could mislead it.
 """
 
+import math
 import os
 import secrets
 import shutil
@@ -21,6 +22,7 @@ from contextlib import closing, contextmanager
 from itertools import islice
 from pathlib import Path
 
+from overfly.dtn.store import size_mb_of
 from overfly.model.inventory import Row, damage_row
 from overfly.model.ports import DAMAGE, PARTS, PIECES, PRODUCTS, SEGMENTS, UNCLAIMED
 from overfly.runtime.durable import sync_folder
@@ -64,14 +66,16 @@ No query needs more reads than the check that follows its round. So whatever sha
 that the query fails and the check passes is at most a quarter, and under one in a million that they always do.
 """
 _IRREPLACEABLE = (PIECES, PRODUCTS, PARTS, UNCLAIMED, SEGMENTS)
+_ROUNDING_MB = 1e-6
 
 _Blob = tuple[Row, bytes | None]
 
 
-def salvage(folder: Path, finding: str) -> None:
+def salvage(folder: Path, finding: str, storage_mb: float = math.inf) -> None:
     """Rebuild the damaged disk in `folder` from its intact rows.
 
-    `finding` describes the damage. It is stored under `DAMAGE` on the new disk, for the node to act on.
+    `finding` describes the damage. It is stored under `DAMAGE` on the new disk, for the node to act on. `storage_mb`
+    is the size of the node's store, which pieces that come back must fit.
     """
     aside = folder / SET_ASIDE
     shutil.rmtree(aside, ignore_errors=True)
@@ -83,7 +87,7 @@ def salvage(folder: Path, finding: str) -> None:
     with _replacement(folder) as new:
         taken: set[int] = set()
         _fill(new, (b for b in _gather(aside, taken) if b[0].file is None or b[0].file in files))
-        gone_through = [remains for remains in all_remains(folder) if _bring_back(remains, folder, new)]
+        gone_through = [old for old in all_remains(folder) if _bring_back(old, folder, new, storage_mb)]
         (kept,) = new.execute("SELECT count(*) FROM blobs WHERE bucket != ?", (DAMAGE,)).fetchone()
         _fill(new, [(damage_row(finding, kept), b"")])
         unnamed = files - {file for (file,) in new.execute("SELECT file FROM blobs")}
@@ -92,12 +96,19 @@ def salvage(folder: Path, finding: str) -> None:
     for name in unnamed:
         (folder / BLOBS / name).replace(aside / BLOBS / name)
     for remains in gone_through:
-        if remains.notes.holes:
+        if remains.notes.holes or remains.notes.waiting_mb:
             remains.save()
         else:
             shutil.rmtree(remains.folder)
     forget_failed_starts(folder)
     (folder / DAMAGE_FOUND).unlink(missing_ok=True)
+
+
+def room_mb(db: sqlite3.Connection, storage_mb: float) -> float:
+    """Return how much the pieces in `db` leave free of a store of `storage_mb`."""
+    rows = db.execute(f"SELECT {ROW} FROM blobs WHERE bucket = ?", (PIECES,)).fetchall()
+    used_mb = sum(size_mb_of(row.label) for row in map(Row._make, rows) if row.is_intact())
+    return max(storage_mb - used_mb, 0) + _ROUNDING_MB
 
 
 def _gather(folder: Path, taken: set[int]) -> Iterator[_Blob]:
@@ -122,15 +133,17 @@ def _digest(row: Row, data: bytes | None) -> int:
     return row.checksum ^ zlib.crc32(data or b"")
 
 
-def _bring_back(remains: Remains, folder: Path, db: sqlite3.Connection) -> bool:
+def _bring_back(remains: Remains, folder: Path, db: sqlite3.Connection, storage_mb: float) -> bool:
     """Add to `db` what `remains` have gained since the last salvage, and return whether all of it could be read.
 
-    Nothing that the node has written since is replaced, but a blob that it got with zeros in its data is.
+    Nothing that the node has written since is replaced, but a blob that it got with zeros in its data is. A piece
+    for which there is no room is left for a later salvage.
     """
     query = f"SELECT {ROW}, data FROM blobs WHERE bucket = ? AND key = ?"
     had = remains.notes.taken.copy()
     (serial,) = db.execute("SELECT max(0 + key) FROM blobs WHERE bucket = ?", (PIECES,)).fetchone()
     serial = serial or 0
+    free_mb, remains.notes.waiting_mb = room_mb(db, storage_mb), 0.0
     try:
         for row, data in _gather(remains.folder, remains.notes.taken):
             if row.bucket not in _IRREPLACEABLE or (
@@ -143,7 +156,12 @@ def _bring_back(remains: Remains, folder: Path, db: sqlite3.Connection) -> bool:
                     continue
                 key = str(serial + 1)  # Its number has gone to another piece.
             if row.bucket == PIECES:
-                serial = max(serial, int(key))
+                size_mb = 0.0 if found and key == row.key else size_mb_of(row.label)
+                if size_mb > free_mb:
+                    remains.notes.waiting_mb += size_mb
+                    remains.notes.taken.remove(_digest(row, data))
+                    continue
+                serial, free_mb = max(serial, int(key)), free_mb - size_mb
             if file := row.file and secrets.token_hex(16):
                 os.link(remains.folder / BLOBS / str(row.file), folder / BLOBS / file)
             _fill(db, [(Row.of(row.bucket, key, row.label, file), data)])

@@ -59,9 +59,10 @@ class LaterEvents(Struct):
             places = (f"{key!r} in {' and '.join(map(str, sorted(doubts[key])))}" for key in doubts)
             raise InputError(
                 "--events: a key has had two jobs, and the logs do not show which is the later, "
-                f"so nothing was restored: {', '.join(places)}. To forget a job, leave out its folder, or "
-                "give a copy of it without the lines of that key. If the logs are of several hosts of one fleet, "
-                "copy them all into one `events` folder"
+                f"so nothing was restored: {', '.join(places)}. To forget a job, give a copy of its folder without "
+                "the lines of that key, or leave out the folder, which forgets its other later jobs too. If the logs "
+                "are of several hosts of one fleet, copy all that are in `events` and `archive/events` into one "
+                "`events` folder, under their own names"
             )
 
     def _rivals_of(self, record: JobRecord) -> set[Path]:
@@ -127,7 +128,10 @@ def _job_events(log: Path) -> Iterator[JobEvent]:
     try:
         text = zlib.decompressobj(_GZIP_STREAM).decompress(data) if data.startswith(_GZIP_MAGIC) else data
     except zlib.error as error:
-        raise InputError(f"{log}: is damaged ({error}); move it out of the folder") from None
+        raise InputError(
+            f"{log}: is damaged ({error}); put in its place what `zcat` can read of it. "
+            "A later job that no log tells of is forgotten"
+        ) from None
     for line in text.splitlines():
         if b'"admitted"' in line or b'"booked"' in line or b'"delivered"' in line:
             try:

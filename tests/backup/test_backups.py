@@ -2,10 +2,12 @@
 
 import hashlib
 import json
+import re
 import shutil
 import sqlite3
+import time
 from collections.abc import Callable, Iterator
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import pytest
@@ -13,7 +15,7 @@ from msgspec.structs import replace
 
 from overfly.backup.folder import Backup, DamagedBackup, write_manifest
 from overfly.backup.later_events import LaterEvents, read_later_events
-from overfly.backup.restore import restore_fleet
+from overfly.backup.restore import restore_cluster, restore_fleet
 from overfly.backup.take import take_backup
 from overfly.client import Client
 from overfly.ground.records.archive import record_in, summaries_in
@@ -26,6 +28,9 @@ from overfly.model.listing import Change
 from overfly.model.ports import PARTS
 from overfly.model.principal import Principal
 from overfly.model.trail import TrailEntry
+from overfly.runtime.cluster import credentials
+from overfly.runtime.cluster.file import Cluster, Host
+from overfly.runtime.cluster.placement import place
 from overfly.runtime.layout import ARCHIVE
 from overfly.runtime.node.database import connect
 from overfly.runtime.node.disk import SqliteDisk
@@ -302,6 +307,19 @@ def test_a_restore_with_bad_input_says_what_is_wrong_and_writes_nothing(tmp_path
     with pytest.raises(InputError, match="no event logs"):
         read_later_events([backup.folder])
     assert list(tmp_path.iterdir()) == [Backup.verified(backup.folder).folder]
+
+
+def test_a_cluster_whose_bundles_were_lost_is_restored_as_the_refusal_says(tmp_path: Path) -> None:
+    """It was made with `--start-in`, so in the new bundles its mission time has only just begun."""
+    backup, bundles, data = take_backup(Api(), tmp_path / "backup"), tmp_path / "bundles", tmp_path / "data"
+    hosts = place(small(), [Host(f"h{i}", f"192.0.2.{i + 1}") for i in range(5)])
+    credentials.create(bundles, SMALL, Cluster(2, datetime.now(UTC) + timedelta(hours=1), hosts))
+    with pytest.raises(InputError, match="mission time would go back") as refusal:
+        restore_cluster(backup, bundles, data, (), LaterEvents())
+    [advice], file = re.findall(r"`(starts = .*)`", str(refusal.value)), bundles / "cluster.toml"
+    file.write_text(re.sub(r"starts = .*", advice, file.read_text()))
+    assert restore_cluster(backup, bundles, data, (), LaterEvents()).products == 2
+    assert credentials.HostBundle.open(bundles / "hosts/h0").cluster.mission_s(time.time()) >= 10
 
 
 def test_a_job_that_has_no_history_since_a_loss_is_backed_up_and_restored(tmp_path: Path) -> None:

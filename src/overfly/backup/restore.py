@@ -22,6 +22,7 @@ import sqlite3
 import time
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from datetime import timedelta
 from itertools import chain
 from pathlib import Path
 
@@ -88,9 +89,10 @@ def restore_cluster(
 ) -> Restored:
     """Restore `backup` for a cluster, into one folder under `data` for each host that runs a control site.
 
-    The host bundles in `bundles_folder` are reissued with new keys and a new token.
+    The host bundles in `bundles_folder` are reissued with new keys and a new token. Every node then starts anew, so
+    this is the one time at which the cluster file's `speed` and `starts` may differ from what the keys were issued for.
     """
-    bundle = credentials.HostBundle.open(bundles_folder)
+    bundle = credentials.HostBundle.open(bundles_folder, any_clock=True)
     if not (bundles_folder / ENDPOINTS).exists():
         raise InputError(
             f"--bundles: {bundles_folder} is a host's bundle; name the folder that `overfly cluster init` wrote"
@@ -98,10 +100,11 @@ def restore_cluster(
     _check_fleet(backup, bundle.fleet, bundles_folder)
     now_s = bundle.cluster.mission_s(time.time())
     if now_s < backup.manifest.mission_s:
+        starts = backup.manifest.taken - timedelta(seconds=backup.manifest.mission_s / bundle.cluster.speed)
         raise InputError(
             f"{bundles_folder / credentials.CLUSTER}: mission time would go back from "
-            f"{backup.manifest.mission_s:.0f} s to {now_s:.0f} s; "
-            "check this machine's clock, and give `speed` and `starts` their earlier values"
+            f"{backup.manifest.mission_s:.0f} s to {now_s:.0f} s; check this machine's clock. If this cluster was "
+            f"made anew, write `starts = {starts.isoformat(timespec='seconds')}` in that file, and restore again"
         )
     hosts = {
         node: host.name for host in bundle.cluster.hosts for node in host.nodes if node in bundle.fleet.sites

@@ -55,13 +55,12 @@ class HostBundle(Struct, frozen=True):
     fleet: Fleet
 
     @classmethod
-    def open(cls, folder: Path) -> Self:
+    def open(cls, folder: Path, *, any_clock: bool = False) -> Self:
         cluster, fleet = read_cluster(folder / CLUSTER), load_fleet(folder / FLEET)
         check_cluster(cluster, fleet, folder / CLUSTER)
         bundle = cls(folder.absolute(), cluster, fleet)
-        if (issued_for := bundle.issued_for()) and (
-            changed := difference(issued_for, _world(fleet, cluster))
-        ):
+        issued_for, excused = bundle.issued_for(), _clock(cluster) if any_clock else {}
+        if issued_for and (changed := difference(issued_for | excused, _world(fleet, cluster))):
             raise InputError(
                 f"{folder}: is not the cluster that its keys were issued for ({changed}); copy this bundle "
                 "again, or make the change for all hosts with `overfly cluster update`"
@@ -175,7 +174,7 @@ def update(folder: Path, fleet_path: Path | None) -> HostBundle:
 
 def renew_for_restore(folder: Path) -> HostBundle:
     """Reissue all host bundles with new keys and a new token, which locks out the nodes from before a restore."""
-    cluster = replace(HostBundle.open(folder).cluster, restored=datetime.now(UTC))
+    cluster = replace(HostBundle.open(folder, any_clock=True).cluster, restored=datetime.now(UTC))
     return _issue(folder, folder / FLEET, cluster, new_token())
 
 

@@ -82,6 +82,8 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | | |
 |---|---|
 | [a failed sync counted after a restart](bug-failed-sync-counted-after-a-restart.md) | a job was delivered with one durable copy |
+| [the coasts were mapped](bug-coasts-were-mapped.md) | damage to their cache changed products, or killed nodes |
+| [a disk's errors were crashes](bug-disk-errors-were-crashes.md) | a full disk, or a mapped file that was cut short, was taken for a bug |
 | [hidden pieces overfilled a store](bug-hidden-pieces-overfilled-a-store.md) | they came back after others had taken their room |
 | [a reader kept the old log](bug-a-reader-kept-the-old-log.md) | a disk opened without writing its last commit again |
 | [ready with one copy](bug-ready-with-one-copy.md) | a site that heard no other said that it was ready |

@@ -47,3 +47,17 @@ def test_a_damaged_cache_of_the_coasts_changes_no_picture(tmp_path: Path) -> Non
         [sys.executable, "-c", script], env=cached, cwd=Path(__file__).parents[2]
     )
     assert int(printed) == ground(48.85, 2.35, 0.003).sum()
+
+
+@pytest.mark.parametrize("damage", ["kept.write_bytes(b'')", "kept.write_bytes(bytes(kept.stat().st_size))"])
+def test_damage_to_the_cache_of_the_coasts_harms_no_process_that_has_read_it(
+    tmp_path: Path, damage: str
+) -> None:
+    draw = "from tests.imaging.test_terrain import Path, ground; print(ground(48.85, 2.35, 0.003).sum())"
+    kept = f"kept = Path({str(tmp_path / 'overfly' / 'land-17280.npy')!r})"
+    cached = os.environ | {"XDG_CACHE_HOME": str(tmp_path)}
+    made, read = (
+        subprocess.check_output([sys.executable, "-c", script], env=cached, cwd=Path(__file__).parents[2])
+        for script in (draw, f"{draw}; {kept}; {damage}; {draw}")
+    )
+    assert read == 2 * made

@@ -25,6 +25,7 @@ from overfly.runtime.clock import MissionClock
 from overfly.runtime.host import kernels
 from overfly.runtime.host.contact_cache import FIRST_AHEAD_S, maintain_contact_cache
 from overfly.runtime.layout import Deployment
+from overfly.runtime.node.disk_errors import ending_for_disk_errors
 from overfly.runtime.node.process import NodeProcess
 from overfly.runtime.overrun import guarded_for
 from overfly.runtime.supervision import CONTACT_CACHE, Exited, Start, Started, signal_group
@@ -99,7 +100,8 @@ class ForkServer:
         if name == CONTACT_CACHE:
             maintain_contact_cache(self._contacts, MissionClock.open(self._deployment.folders.clock))
         else:
-            NodeProcess(self._deployment, name, self._contacts).run(self._planner, founding=founding)
+            with ending_for_disk_errors(name):
+                NodeProcess(self._deployment, name, self._contacts).run(self._planner, founding=founding)
 
     def _reap(self) -> None:
         with contextlib.suppress(ChildProcessError):

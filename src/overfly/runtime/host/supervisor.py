@@ -24,6 +24,7 @@ from overfly.runtime.clock import NOTICE_WALL_S, MissionClock
 from overfly.runtime.durable import read_if_readable
 from overfly.runtime.layout import Deployment
 from overfly.runtime.node.database import DAMAGE_FOUND
+from overfly.runtime.node.disk_errors import DISK_ERROR
 from overfly.runtime.node.gauge import FileGauge
 from overfly.runtime.node.operator_log import OPERATOR_LOG, OperatorLog
 from overfly.runtime.overrun import ROUND_WALL_S, Governor
@@ -38,6 +39,11 @@ RENEW_WALL_S = 0.1
 STARTS_AWAITED = 4
 """The fleet stops waiting for a node that has exited this many times before it was ready."""
 
+_ALARMS: dict[int, tuple[str, str]] = {
+    DISK_ERROR: ("cannot_write", "its disk is full or gives errors"),
+    -signal.SIGBUS: ("damaged", "a file that it had mapped into memory was cut short or cannot be read"),
+}
+"""The kind and the reason of the alarm for each exit code of a process that a disk has ended."""
 _FORK_SERVER = "_fork_server"
 _ONE_THREAD = dict.fromkeys(("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "NUMBA_NUM_THREADS"), "1")
 _NO_HUGE_PAGES = {"NUMPY_MADVISE_HUGEPAGE": "0"}
@@ -52,6 +58,7 @@ class _Child:
         self.started_wall_s = 0.0
         self.restart_wall_s = FIRST_RESTART_WALL_S
         self.false_starts = 0
+        self.last_code = 0
 
 
 class Supervisor:
@@ -234,9 +241,23 @@ class Supervisor:
             if child.wanted and not self._launched:
                 self._note_false_start(report.name)
             if child.wanted:
+                self._explain(report)
                 self._crashes += 1
                 self._tasks.create_task(self._restart(report.name))
         raise self._failure(_FORK_SERVER, "ended")
+
+    def _explain(self, report: Exited) -> None:
+        """Raise the alarm for a node that a disk has ended, but not again while its restarts end likewise."""
+        child = self._children[report.name]
+        lasted = time.monotonic() - child.started_wall_s > LAST_RESTART_WALL_S
+        if (
+            report.name in self.names
+            and report.code in _ALARMS
+            and (lasted or report.code != child.last_code)
+        ):
+            kind, reason = _ALARMS[report.code]
+            self.alarm(kind, [report.name], f"{report.name} restarts, since {reason}.")
+        child.last_code = report.code
 
     def _note_false_start(self, name: str) -> None:
         self._children[name].false_starts += 1

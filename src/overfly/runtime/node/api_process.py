@@ -32,6 +32,7 @@ from overfly.runtime.etcd.records import EtcdRecords
 from overfly.runtime.etcd.witnesses import Witness, Witnesses
 from overfly.runtime.layout import Deployment
 from overfly.runtime.node.disk import DiskReader, read_labels
+from overfly.runtime.node.disk_errors import end_if_disk_error
 from overfly.runtime.node.ports import crash_on_loop_errors
 from overfly.runtime.node.records_proxy import RecordsServer
 from overfly.runtime.node.terrestrial import Terrestrial
@@ -55,7 +56,8 @@ async def run_api_process(
     `connection` leads to the site's main process, and `listener` accepts clients. Requests that this process cannot
     answer itself are forwarded to the Unix socket `relay`.
     """
-    crash_on_loop_errors(_crash)
+    crash = partial(_crash, name)
+    crash_on_loop_errors(crash)
     site = RecordsServer(await asyncio.open_unix_connection(sock=connection))
     folder, reject = deployment.folders.node(name), Rejections(site.log)
     identity = Identity(deployment.credentials, name, reject)
@@ -82,13 +84,11 @@ async def run_api_process(
     behind = with_acceptance(relay_to(relay), member.loss, member.accept_loss)
     front = make_front(behind, records, archived, Tokens(records, deployment.token), reject)
     front = witnessed(front, member.tell_witness)
-    api = serve(
-        explaining_loss(front, member.is_lost), listener, _crash, identity if deployment.tls else None
-    )
+    api = serve(explaining_loss(front, member.is_lost), listener, crash, identity if deployment.tls else None)
     try:
         await asyncio.gather(member.run(), site.run(records, member.sealed_mark), api)
     except Exception as error:
-        _crash(error)
+        crash(error)
 
 
 def _witnesses(
@@ -114,7 +114,10 @@ def _after_loss(deployment: Deployment, folder: Path) -> AfterLoss:
     return AfterLoss(lambda: msgpack.encode(remains_in(partial(read_labels, folder))), mend)
 
 
-def _crash(error: BaseException) -> NoReturn:
+def _crash(name: str, error: BaseException) -> NoReturn:
     """End this process. The site then crashes too, and the supervisor restarts both."""
-    traceback.print_exception(error)
-    os._exit(1)
+    end_if_disk_error(name, error)
+    try:
+        traceback.print_exception(error)
+    finally:
+        os._exit(1)

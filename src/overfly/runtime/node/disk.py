@@ -81,6 +81,8 @@ class SqliteDisk:
         `storage_mb` is the size of a satellite's store, which a salvage does not overfill.
         """
         self._storage_mb = storage_mb
+        self.on_error: Callable[[Exception], None] = lambda _: None
+        """Called with an error that is no damage, such as that of a full disk, before it is raised."""
         self._folder, self._files, self._stop = folder, folder / BLOBS, stop
         self._files.mkdir(parents=True, exist_ok=True)
         sync_folder(folder.parent)
@@ -115,7 +117,8 @@ class SqliteDisk:
         file = None
         if len(data) > LARGE_BYTES:
             file = secrets.token_hex(16)
-            write_durably(self._files / file, data)
+            with self._guarded():
+                write_durably(self._files / file, data)
         row = Row.of(bucket, key, label, file)
         with self._guarded():
             self._forget(bucket, key)
@@ -216,7 +219,9 @@ class SqliteDisk:
     def _guarded(self) -> Iterator[None]:
         try:
             yield
-        except (Damaged, *ERRORS) as error:
+        except (Damaged, OSError, *ERRORS) as error:
+            if not (isinstance(error, Damaged) or is_damage(error)):
+                self.on_error(error)
             self._stop(_note_damage(self._folder, error))
 
     def _has_room(self, size_mb: float) -> bool:
@@ -282,7 +287,7 @@ class SqliteDisk:
             totals = (self._commits, str(self._inventory.total))
             self._db.execute("UPDATE totals SET commits = ?, checksum = ?", totals)
             self._db.commit()
-        self._count_commits()
+            self._count_commits()
 
     def _count_commits(self) -> None:
         """Write the number of commits to the `COMMITS` file.

@@ -10,6 +10,7 @@ import sys
 import traceback
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
+from functools import partial
 from typing import Any, NoReturn
 
 import psutil
@@ -25,6 +26,7 @@ from overfly.runtime.clock import MissionClock
 from overfly.runtime.etcd.witnesses import SatelliteWitness, Witness
 from overfly.runtime.layout import Deployment
 from overfly.runtime.node.disk import SqliteDisk
+from overfly.runtime.node.disk_errors import end_if_disk_error, ending_for_disk_errors
 from overfly.runtime.node.gauge import FileGauge
 from overfly.runtime.node.operator_log import OPERATOR_LOG, OperatorLog
 from overfly.runtime.node.plug_ins import ForkedPlugIns
@@ -65,6 +67,7 @@ class ProcessHost:
         except (Damaged, OSError, sqlite3.Error) as error:
             print(f"{name} restarts, since it cannot open its disk: {error}.", file=sys.stderr, flush=True)
             os._exit(1)
+        self.disk.on_error = partial(end_if_disk_error, name)
         self._events = folders.open_events(name)
         self._held_back: list[tuple[float, str, str, Mapping[str, object]]] | None = None
         self.listeners: list[Callable[[str, Mapping[str, Any]], None]] = []
@@ -107,7 +110,11 @@ class ProcessHost:
         if self._held_back is not None:
             self._held_back.append((self.clock.now(), self.name, event, fields))
             return
-        self._events.write(self.clock.now(), self.name, event, fields)
+        try:
+            self._events.write(self.clock.now(), self.name, event, fields)
+        except OSError as error:
+            end_if_disk_error(self.name, error)
+            raise
         for listener in self.listeners:
             listener(event, fields)
 
@@ -119,7 +126,8 @@ class ProcessHost:
             yield
         finally:
             self._held_back = None
-        self._events.write_together(events)
+        with ending_for_disk_errors(self.name):
+            self._events.write_together(events)
         for _, _, event, fields in events:
             for listener in self.listeners:
                 listener(event, fields)
@@ -146,6 +154,7 @@ class ProcessHost:
 
     def crash(self, error: BaseException) -> NoReturn:
         """Log a bug and end the process. Its state in memory may be wrong now, so the node restarts from its disk."""
+        end_if_disk_error(self.name, error)
         try:
             print(f"{self.name} crashed at {self.now():.1f} s:", file=sys.stderr)
             traceback.print_exception(error)

@@ -7,11 +7,14 @@ being killed, and every restart is a crash recovery (Candea and Fox, "Crash-Only
 import asyncio
 import gc
 import itertools
+import os
+import signal
 import socket
 from collections.abc import Callable, Coroutine, Mapping
 from functools import partial
 from typing import Any
 
+import psutil
 import uvloop
 
 from overfly.aio.bridge import awaited
@@ -30,6 +33,7 @@ from overfly.runtime.clock import hold_sigcont
 from overfly.runtime.etcd.copies import RECORDS_FOLDER, note_first_start
 from overfly.runtime.etcd.links import make_socket_folder
 from overfly.runtime.layout import Deployment
+from overfly.runtime.node.disk_errors import DISK_ERROR, ending_for_disk_errors
 from overfly.runtime.node.inbox import Inbox
 from overfly.runtime.node.lending import Borrower, Lender, lenders
 from overfly.runtime.node.planners import PlannerPool, start_fork_server
@@ -56,6 +60,8 @@ SATELLITE_SCRUB_WALL_S = 20.0
 
 Stations do so more often, every `SCRUB_WALL_S`. Satellites are many, and keep no data for long.
 """
+_ENDING_WALL_S = 5.0
+"""How long a site waits for the exit code of an API process that has hung up."""
 
 
 class NodeProcess:
@@ -107,10 +113,11 @@ class NodeProcess:
         def work() -> None:
             from overfly.runtime.node.api_process import run_api_process
 
-            uvloop.run(run_api_process(deployment, name, theirs, listener, path, founding))
+            with ending_for_disk_errors(name):
+                uvloop.run(run_api_process(deployment, name, theirs, listener, path, founding))
 
         with listener, theirs:
-            fork("overfly api", work)
+            self._api_pid = fork("overfly api", work)
         return ours, relay
 
     async def _as_site(
@@ -129,11 +136,23 @@ class NodeProcess:
         host.network.on_stream = lender.lend
         await _or_crash(
             host,
-            proxy.run(host.log),
+            self._hear_api_process(proxy, host),
             steps.collect(),
             pool.run(deployment.planner_workers),
             self._control(host, pool, relay, is_new=is_new),
         )
+
+    async def _hear_api_process(self, proxy: RecordsProxy, host: SiteProcessHost) -> None:
+        """If a disk has ended the API process, end in the same way, so that the supervisor learns the cause."""
+        try:
+            await proxy.run(host.log)
+        except EOFError:
+            code = psutil.Process(self._api_pid).wait(_ENDING_WALL_S)
+            if code == DISK_ERROR:
+                os._exit(code)
+            if code == -signal.SIGBUS:
+                signal.raise_signal(signal.SIGBUS)
+            raise
 
     def _note_loss(self, event: str, fields: Mapping[str, Any]) -> None:
         if event == "failure" and fields["kind"] == "records_lost":

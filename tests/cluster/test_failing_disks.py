@@ -1,0 +1,59 @@
+"""A disk that fails under a running node restarts it with an alarm. That is no crash, and costs no job."""
+
+import json
+import os
+import resource
+import signal
+from pathlib import Path
+
+import psutil
+import pytest
+
+from tests.cluster.fleets import events, eventually, family, survivors, three_site_fleet
+from tests.cluster.test_up import JOB, Up, up
+
+
+def alarms(data: Path, kind: str) -> list[list[str]]:
+    lines = map(json.loads, (data / "overfly.log").read_text().split("\n")[:-1])
+    return [line["about"] for line in lines if line.get("kind") == kind and line["node"] == "_supervisor"]
+
+
+def api_process(fleet: Up, site: str) -> psutil.Process:
+    [process] = [p for p in fleet.named("overfly api") if p.parent().name() == site]
+    return process
+
+
+def goes_on_without_a_crash(fleet: Up, data: Path) -> None:
+    assert fleet.ask("POST", "", JOB).status_code in (200, 201)
+    assert fleet.product(JOB["key"]).startswith(b"II")
+    assert not [event for event in events(data, "failure") if event["kind"] in ("crash", "internal_error")]
+    assert not [log.name for log in data.glob("logs/*") if "Traceback" in log.read_text()]
+
+
+def test_nodes_that_cannot_write_restart_with_an_alarm(tmp_path: Path) -> None:
+    data = tmp_path / "data"
+    with up(three_site_fleet(tmp_path), data) as fleet:
+        names = [folder.name for folder in data.glob("disks/nodes/*") if not folder.name.startswith("a-")]
+        nodes = [process for process in survivors(family(fleet.launcher)) if process.name() in names]
+        for node in nodes:
+            node.rlimit(resource.RLIMIT_FSIZE, (2000, 2000))
+        assert fleet.ask("POST", "", JOB).status_code in (200, 201)
+        eventually(lambda: len(survivors(nodes)) < len(nodes), fleet.launcher)
+        goes_on_without_a_crash(fleet, data)
+        assert alarms(data, "cannot_write")
+
+
+@pytest.mark.parametrize("who", ["site", "API process"])
+def test_a_site_whose_index_of_its_log_is_cut_short_restarts_with_an_alarm(tmp_path: Path, who: str) -> None:
+    """SQLite maps that file, so whichever process touches it first gets SIGBUS."""
+    data = tmp_path / "data"
+    with up(three_site_fleet(tmp_path), data) as fleet:
+        site = eventually(lambda: events(data, "elected"), fleet.launcher)[-1]["node"]
+        api = api_process(fleet, site)
+        if who == "site":
+            os.truncate(data / "disks" / "nodes" / site / "disk.sqlite-shm", 0)
+        else:
+            api.send_signal(signal.SIGBUS)
+        eventually(lambda: not survivors([api]), fleet.launcher)
+        goes_on_without_a_crash(fleet, data)
+        assert alarms(data, "damaged") == [[site]]

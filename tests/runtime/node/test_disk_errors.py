@@ -1,0 +1,63 @@
+"""A disk's error ends its node where it arises. A core would take it for a bug, and refuse or fail a job."""
+
+import errno
+import os
+import sqlite3
+import sys
+from collections.abc import Iterator
+from contextlib import closing
+from pathlib import Path
+from unittest.mock import MagicMock, Mock
+
+import pytest
+
+from overfly.runtime.node import ports
+from overfly.runtime.node.disk import LARGE_BYTES
+
+FULL = OSError(errno.ENOSPC, "No space left on device")
+
+
+@pytest.fixture
+def host(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[ports.ProcessHost]:
+    for part in ("MissionClock", "LinkFaults", "Identity", "Radio"):
+        monkeypatch.setattr(ports, part, Mock())
+    ports.MissionClock.open().now.return_value = 0.0
+    monkeypatch.setattr(os, "_exit", sys.exit)
+    deployment = MagicMock()
+    deployment.folders.record, deployment.folders.node.return_value = None, tmp_path
+    deployment.folders.open_events().write.side_effect = FULL
+    with closing((host := ports.ProcessHost(deployment, "north", Mock())).disk):
+        yield host
+
+
+def test_an_event_that_cannot_be_written_ends_the_node(
+    host: ports.ProcessHost, capsys: pytest.CaptureFixture[str]
+) -> None:
+    with pytest.raises(SystemExit, match=str(os.EX_IOERR)):
+        host.log("refused", job="a")
+    assert capsys.readouterr().err == f"north restarts, since its disk fails: {FULL}.\n"
+
+
+@pytest.mark.parametrize("size", [LARGE_BYTES, LARGE_BYTES + 1], ids=["in the database", "in a file"])
+def test_a_blob_that_cannot_be_written_ends_the_node(
+    host: ports.ProcessHost, monkeypatch: pytest.MonkeyPatch, size: int
+) -> None:
+    host.disk._db.execute("PRAGMA max_page_count = 10")
+    monkeypatch.setattr(os, "fsync", Mock(side_effect=FULL))
+    with pytest.raises(SystemExit, match=str(os.EX_IOERR)):
+        host.disk.put("products", "a", b"", bytes(size))
+
+
+@pytest.mark.parametrize(
+    "bug", [KeyError("a"), FileNotFoundError(errno.ENOENT, "a"), sqlite3.ProgrammingError()]
+)
+def test_any_other_error_is_still_a_crash(
+    host: ports.ProcessHost,
+    capsys: pytest.CaptureFixture[str],
+    monkeypatch: pytest.MonkeyPatch,
+    bug: Exception,
+) -> None:
+    monkeypatch.setattr(host, "log", log := Mock())
+    with pytest.raises(SystemExit, match=r"^1$"):
+        host.crash(bug)
+    assert "north crashed" in capsys.readouterr().err and log.call_args.kwargs["kind"] == "crash"

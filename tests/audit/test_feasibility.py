@@ -100,6 +100,30 @@ def test_a_fault_at_a_holder_of_the_data_is_an_excuse(draft: Draft) -> None:
     draft.passes()
 
 
+@pytest.mark.parametrize(
+    ("events", "is_excuse"),
+    [
+        ([("set_aside", 1000)], False),
+        ([("set_aside", 500)], True),
+        ([("set_aside", 500), ("released", 500)], True),
+        ([("set_aside", 1000), ("read_again", 1000)], True),
+        ([("set_aside", 1000), ("read_again", 1000), ("set_aside", 1000)], False),
+        ([("set_aside", 1000), ("stored", 1000)], True),
+        ([("set_aside", 1000), ("stored", 1000), ("released", 1000)], False),
+    ],
+)
+def test_a_copy_that_is_set_aside_makes_no_holder_whose_fault_is_an_excuse(
+    draft: Draft, events: list[tuple[str, float]], is_excuse: bool
+) -> None:
+    make_late(draft)
+    draft.event("booked")["spans"] = {CAMERA: [10, 205]}
+    for number, (event, size_mb) in enumerate(events):
+        draft.piece(210 + 5 * number, CAMERA, event, "cap", size_mb=size_mb, **{"from": WORKER})
+    draft.fault(250, "blackout", CAMERA, 20)
+    blame(draft, 280, CAMERA)
+    assert draft.verdict().counts[Rule.LATE] == (not is_excuse)
+
+
 def test_a_fresh_fault_at_a_holder_is_no_excuse_once_the_product_is_down(draft: Draft) -> None:
     make_late(draft)
     draft.fault(300, "blackout", CAMERA, 30)

@@ -196,3 +196,16 @@ def test_a_large_output_that_was_never_stored_excuses_a_job_only_if_it_found_no_
         assert draft.passes().figures["late"] == 1
     else:
         draft.breaks(Rule.LATE, "was not logged while what it names was in the way")
+
+
+@pytest.mark.parametrize("is_set_aside", [False, True])
+def test_a_large_output_that_is_set_aside_is_in_nobodys_way(draft: Draft, is_set_aside: bool) -> None:
+    vary(draft, output_size=1.2)
+    for line in draft.events:
+        if line.get("step") == "mask" and "size_mb" in line:
+            line["size_mb"] = 720
+    make_late(draft)
+    if is_set_aside:
+        draft.piece(236, WORKER, "set_aside", "mask", size_mb=720)
+    held_up(draft, 305, LARGE_OUTPUT)
+    assert draft.verdict().counts[Rule.LATE] == is_set_aside

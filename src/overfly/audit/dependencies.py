@@ -6,7 +6,8 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from overfly.audit.context import Audit
-from overfly.audit.events import Booked, Kept, Ordered, Released, Replanned, Stored
+from overfly.audit.events import Booked, Ordered, Replanned, Stored
+from overfly.audit.holdings import usable_changes
 from overfly.audit.job_log import ANSWERED, JobLog
 from overfly.audit.outages import KILLS, ONE_SHOT, STOPS, Outage
 from overfly.audit.tolerance import SIZE_MB, SKEW_S
@@ -120,16 +121,16 @@ class Dependencies:
                 self._booked[node].append(Span(min(from_s, plan.t) if node in given_up else from_s, until_s))
 
     def _follow_data(self) -> None:
-        """Collect the spans in which each node held some of the job's data."""
+        """Collect the spans in which each node held some of the job's data, and had not set it aside."""
         held_mb: defaultdict[str, float] = defaultdict(float)
         since_s: dict[str, float] = {}
-        for event in self._log.events:
+        for event, change_mb in usable_changes(self._log.events):
             node = event.node
-            if isinstance(event, Stored | Kept):
-                held_mb[node] += event.size_mb if isinstance(event, Stored) else 0
+            if change_mb >= 0:
+                held_mb[node] += change_mb
                 since_s.setdefault(node, event.t)
-            elif isinstance(event, Released) and node in since_s:
-                held_mb[node] -= event.size_mb
+            elif node in since_s:
+                held_mb[node] += change_mb
                 if held_mb[node] <= SIZE_MB:
                     self._held[node].append(Span(since_s.pop(node), event.t))
         for node, from_s in since_s.items():

@@ -8,7 +8,7 @@ but it still takes room.
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from itertools import pairwise
 from typing import Literal
 
@@ -215,6 +215,28 @@ def _damaged(audit: Audit, since: PieceEvent, time_s: float) -> bool:
         and (type(since) is Kept or since.t <= outage.begin_s + SKEW_S)
         for outage in audit.outages.of(since.node)
     )
+
+
+def usable_changes(events: Iterable[object]) -> Iterator[tuple[PieceEvent, float]]:
+    """Yield each event about a piece, with the MB that it adds to what its node can use, or takes from that.
+
+    A copy that is set aside is taken off just once. `kept` adds only what had been set aside.
+    """
+    aside: list[SetAside] = []
+    for event in (event for event in events if isinstance(event, PieceEvent)):
+        named = [
+            old
+            for old in aside
+            if (old.node, old.output) == (event.node, event.output)
+            and 0 <= old.offset_mb + old.size_mb / 2 - event.offset_mb <= event.size_mb
+        ]
+        aside = [old for old in aside if old not in named] + ([event] if type(event) is SetAside else [])
+        aside_mb = sum(old.size_mb for old in named)
+        if isinstance(event, Released | SetAside):
+            if not named or event.size_mb - aside_mb > SIZE_MB:
+                yield event, aside_mb - event.size_mb
+        else:
+            yield event, aside_mb if type(event) is Kept else event.size_mb
 
 
 def piece_named(event: PieceEvent) -> str:

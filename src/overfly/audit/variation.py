@@ -10,7 +10,8 @@ import math
 
 from overfly.audit.context import Audit
 from overfly.audit.dependencies import Dependencies
-from overfly.audit.events import Failure, Kept, Ordered, Released, Stored
+from overfly.audit.events import Failure, Kept, Ordered
+from overfly.audit.holdings import usable_changes
 from overfly.audit.tolerance import SIZE_MB, SKEW_S
 from overfly.audit.verdict import Rule
 from overfly.model.job import CAPTURE, Job
@@ -94,14 +95,15 @@ def _span_s(audit: Audit, failure: Failure) -> tuple[float, float]:
             if start_s <= until_s + SKEW_S:
                 until_s = max(until_s, end_s)
         return failure.start, until_s
-    held = [e for e in events if isinstance(e, Stored | Kept | Released) and e.step == failure.step]
+    held = [(e, change_mb) for e, change_mb in usable_changes(events) if e.step == failure.step]
     if not held:
         # An output that has found no room was never stored. It was in the way just as its step was dropped for that.
         dropped = ((f.kind, f.node, f.step, f.t) for f in audit.setbacks[job.key])
         times_s = [t for *what, t in dropped if what == ["store_full", node, failure.step]]
         return next(((t, t) for t in times_s if abs(t - failure.t) <= SKEW_S), never)
-    left_mb = sum(-e.size_mb if isinstance(e, Released) else e.size_mb for e in held)
-    until_s = held[-1].t if left_mb <= SIZE_MB else math.inf
+    left_mb = sum(e.size_mb if isinstance(e, Kept) else change_mb for e, change_mb in held)
+    first_s, last_s = held[0][0].t, held[-1][0].t
+    until_s = last_s if left_mb <= SIZE_MB else math.inf
     # A piece that has crossed a contact leaves the pieces behind it late for the rest of that contact.
     crossed = audit.contact_from.get((node, failure.peer, failure.start))
-    return held[0].t, max(until_s, crossed.end_s) if crossed and until_s >= crossed.start_s else until_s
+    return first_s, max(until_s, crossed.end_s) if crossed and until_s >= crossed.start_s else until_s

@@ -30,10 +30,10 @@ def goes_on_without_a_crash(fleet: Up, data: Path) -> None:
     assert not [log.name for log in data.glob("logs/*") if "Traceback" in log.read_text()]
 
 
-def test_nodes_that_cannot_write_restart_with_an_alarm(tmp_path: Path) -> None:
+def test_sites_that_cannot_write_restart_with_an_alarm(tmp_path: Path) -> None:
     data = tmp_path / "data"
     with up(three_site_fleet(tmp_path), data) as fleet:
-        names = [folder.name for folder in data.glob("disks/nodes/*") if not folder.name.startswith("a-")]
+        names = [folder.parent.name for folder in data.glob("disks/nodes/*/etcd")]
         nodes = [process for process in survivors(family(fleet.launcher)) if process.name() in names]
         for node in nodes:
             node.rlimit(resource.RLIMIT_FSIZE, (2000, 2000))

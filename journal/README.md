@@ -172,6 +172,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [an old order was not known again](bug-old-order-not-known-again.md) | the same STAPI order now makes other steps |
 | [incidents out of order](bug-incidents-out-of-order.md) | an outage stayed open for good, and a withdrawn one took its jobs with it |
 | [`change` looked back through a hole](bug-change-looked-back-through-a-hole.md) | cloud in a before or an after showed older changes |
+| [cloud beside the order](bug-cloud-beside-the-order.md) | it counted towards a capture's cloud, and so did clear ground there |
 
 ### Security holes, crashes and hangs
 

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from overfly.imaging.clouds import cloud_percent, is_cloud
 from overfly.imaging.encoding import decode
-from overfly.imaging.grid import Bounds, grid_over, union
+from overfly.imaging.grid import Bounds, Grid, union
 from overfly.imaging.operations import Context, change, mosaic
 from overfly.imaging.raster import Raster, as_pixels
 from overfly.imaging.terrain import Terrain
@@ -68,7 +68,7 @@ def test_cloud_is_judged_against_the_clear_ground_of_its_own_scene(
     """No fixed threshold serves both: this forest's haze index is higher than that of the cloud over this desert."""
     pixels = np.full((100, 100, 4), ground) + np.random.default_rng(1).integers(-1, 2, (100, 100, 4))
     pixels[:20, :20] = thin_cloud
-    scene = Raster(pixels.astype(np.uint8), grid_over(area := Bounds(0, 0, 1, 1), 10_000), area)
+    scene = Raster(pixels.astype(np.uint8), Grid(100, 100, 0, 1, 0.01, -0.01), Bounds(0, 0, 1, 1))
     assert is_cloud(scene)[:20, :20].all() and cloud_percent(scene) == 4
 
 

@@ -1,14 +1,17 @@
 import hashlib
+import io
 import json
 from importlib.resources import files
 
 import jsonschema
+import numpy as np
 import pytest
+import tifffile
 from msgspec.structs import replace
 from pystac.validation import JsonSchemaSTACValidator
 from shapely.geometry import Point, shape
 
-from overfly.imaging.imager import Imager
+from overfly.imaging.imager import Imager, cloud_in
 from overfly.imaging.product import HEAD_BYTES, describe
 from overfly.imaging.quicklook import quicklook
 from overfly.imaging.raster import Shot
@@ -66,6 +69,36 @@ def test_an_item_has_the_cloud_of_its_captures_unless_they_were_too_dark_to_tell
     assert noon["properties"]["eo:cloud_cover"] == pytest.approx(50, abs=2)
     assert [round(c["cloud_cover"], -1) for c in noon["properties"]["overfly:captures"]] == [100, 0]
     assert "eo:cloud_cover" not in night["properties"] and "/eo/" not in str(night["stac_extensions"])
+
+
+TRIANGLE = (((23.55, 37.92), (23.71, 37.92), (23.55, 38.08)),)
+
+
+@pytest.mark.parametrize("west", [23.25, 23.42])
+@pytest.mark.parametrize("outline", [(), TRIANGLE])
+@pytest.mark.parametrize("view", [(0, 0), (55, 45), (55, 90)])
+def test_the_cloud_of_a_capture_is_that_over_the_ground_that_was_ordered(tmp_path, view, outline, west):
+    """A slanted view covers much more ground than its product shows."""
+    percent = np.zeros((4, 8))
+    percent[1:3, 3:5] = 100
+    grib = write_grib(tmp_path / "w.grib2", dict.fromkeys((0, 24), percent), (west, 37.85, west + 0.8, 38.25))
+    imager = Imager(replace(small(), weather=Weather(grib=str(grib))))
+    capture = imager.capture(Shot("a-001", 38, 23.6, 36_000, *view, outline), 30_000, product=False)
+    whole, masked = (imager.compute(op, [capture], 30_000, product=True) for op in ("mosaic", "cloud_mask"))
+    left = np.count_nonzero(tifffile.imread(io.BytesIO(masked))) / np.count_nonzero(
+        tifffile.imread(io.BytesIO(whole))
+    )
+    assert (
+        describe(whole).shots[0].cloud_percent == cloud_in(capture) == pytest.approx(100 - 100 * left, abs=4)
+    )
+
+
+def test_a_capture_counts_towards_the_cloud_of_an_item_by_the_ground_within_its_outline(tmp_path):
+    overcast = dict.fromkeys((0, 24), [100] * 4 + [0] * 4)
+    weather = Weather(grib=str(write_grib(tmp_path / "w.grib2", overcast, (20, 30, 28, 46))))
+    sliver = (((22.9, 37.91), (23.1, 38.09), (23.09, 38.09)),)
+    shots = Shot("a-001", 38, 23, 36_000, 12, 80, sliver), Shot("a-001", 38, 25, 36_000, 12, 80)
+    assert item_of(*shots, weather=weather)[0]["properties"]["eo:cloud_cover"] == pytest.approx(2, abs=2)
 
 
 def test_the_head_of_a_large_product_tells_as_much_as_the_whole():

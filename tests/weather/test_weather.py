@@ -6,10 +6,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from overfly.imaging.encoding import decode
+from overfly.imaging.encoding import decode, encode
 from overfly.imaging.imager import Imager, check_ops, cloud_in
 from overfly.imaging.raster import Shot
-from overfly.model.errors import InputError
+from overfly.model.errors import InputError, OverflyError
 from overfly.model.fleet import Fleet, Weather
 from overfly.model.fleet_file import copy_fleet, load_fleet
 from overfly.weather.forecast import Forecast
@@ -70,6 +70,13 @@ def test_the_mask_finds_the_weathers_cloud_in_a_capture() -> None:
         cloud_in(capture(fleet, *at)) for at in zip(LAT[points], LON[points], TIME_S[points], strict=True)
     ]
     assert np.abs(found - 100 * SeededCover(5).at(LAT, LON, TIME_S)[points]).mean() < 6
+
+
+def test_a_capture_whose_grid_has_been_changed_to_nothing_costs_only_its_job() -> None:
+    raster = decode(capture(with_weather(), 38, 23, 0))
+    forged = encode(replace(raster, grid=replace(raster.grid, lon_per_column=0, lon_per_row=0)), b"")
+    with pytest.raises(OverflyError, match="cannot be measured"):
+        cloud_in(forged)
 
 
 def test_a_capture_at_night_is_dark_only_if_the_fleet_says_so() -> None:

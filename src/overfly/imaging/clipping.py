@@ -10,10 +10,13 @@ from numpy.typing import NDArray
 
 from overfly.imaging.camera import rings_of, window_of
 from overfly.imaging.grid import Grid
-from overfly.imaging.raster import Shot
+from overfly.imaging.raster import Raster, Shot
 from overfly.imaging.rims import rim_of
 from overfly.imaging.warp import windows
 from overfly.model.job import beside
+
+_Corners = list[tuple[float, float]]
+"""A ring, as columns and rows."""
 
 
 def ordered(grid: Grid, shots: Sequence[Shot]) -> NDArray[np.bool_]:
@@ -30,13 +33,41 @@ def ordered(grid: Grid, shots: Sequence[Shot]) -> NDArray[np.bool_]:
     return inside
 
 
+def ordered_in_capture(capture: Raster) -> NDArray[np.bool_]:
+    """Return which pixels of a raw capture, whose grid is skewed, have their centres on the ground that was ordered.
+
+    If an outline is too narrow to hold any, its box counts.
+    """
+    grid, area = capture.grid, capture.area
+    scale = grid.lon_per_column * grid.lat_per_row - grid.lon_per_row * grid.lat_per_column
+
+    def in_pixels(ring: Sequence[tuple[float, float]]) -> _Corners:
+        away = [(beside(lon, area.west) - grid.lon, lat - grid.lat) for lon, lat in ring]
+        return [
+            (
+                (east * grid.lat_per_row - north * grid.lon_per_row) / scale,
+                (north * grid.lon_per_column - east * grid.lat_per_column) / scale,
+            )
+            for east, north in away
+        ]
+
+    if (inside := _within(grid, [in_pixels(ring) for shot in capture.shots for ring in shot.outline])).any():
+        return inside
+    box = (area.west, area.south), (area.east, area.south), (area.east, area.north), (area.west, area.north)
+    return _within(grid, [in_pixels(box)])
+
+
 def _filled(grid: Grid, shot: Shot) -> NDArray[np.bool_]:
-    """Fill the shot's outline. A pixel is inside it if an odd number of edges cross its row to its left."""
-    crossings = np.zeros((grid.height, grid.width + 1), np.bool_)
+    """Fill the shot's outline on a north-up grid."""
     corner, size = (beside(grid.lon, shot.lon), grid.lat), (grid.lon_per_column, grid.lat_per_row)
+    return _within(grid, [((np.array(ring) - corner) / size).tolist() for ring in rings_of(shot)])
+
+
+def _within(grid: Grid, rings: Sequence[_Corners]) -> NDArray[np.bool_]:
+    """Return the pixels within `rings`, which are those whose row an odd number of edges cross to their left."""
+    crossings = np.zeros((grid.height, grid.width + 1), np.bool_)
     centres = np.arange(grid.height) + 0.5
-    for ring in rings_of(shot):
-        corners = ((np.array(ring) - corner) / size).tolist()
+    for corners in rings:
         for (x0, y0), (x1, y1) in zip(corners, corners[1:] + corners[:1], strict=True):
             [rows] = np.nonzero((centres < y0) != (centres < y1))
             xs = x0 + (centres[rows] - y0) * (x1 - x0) / (y1 - y0)

@@ -12,6 +12,7 @@ import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
+from overfly.imaging.clipping import ordered_in_capture
 from overfly.imaging.packed import band
 from overfly.imaging.raster import Raster, Words
 
@@ -35,8 +36,9 @@ def is_cloud(raster: Raster) -> NDArray[np.bool_]:
 
 
 def cloud_percent(raster: Raster) -> float:
-    """Return the share of the raster's data that is cloud, from 0 to 100."""
-    return 100 * int(is_cloud(raster).sum()) / max(int(raster.has_data.sum()), 1)
+    """Return the share of a capture's data that is cloud, from 0 to 100. Only the ground that was ordered counts."""
+    shown = raster.has_data & ordered_in_capture(raster)
+    return 100 * int(np.count_nonzero(is_cloud(raster) & shown)) / max(int(np.count_nonzero(shown)), 1)
 
 
 def without_clouds(raster: Raster) -> Words:

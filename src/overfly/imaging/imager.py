@@ -183,7 +183,10 @@ class Imager:
 def cloud_in(capture: bytes) -> float:
     """Return the share of a capture that the mask finds to be cloud, to a tenth of a per cent."""
     raster = decode(capture)
-    return round(cloud_percent(raster), 1) if isinstance(raster, Raster) else 0.0
+    try:
+        return round(cloud_percent(raster), 1) if isinstance(raster, Raster) else 0.0
+    except (ArithmeticError, IndexError, ValueError) as error:  # Any holder may have changed its grid.
+        raise OverflyError(f"the cloud in its input cannot be measured: {error!r}") from error
 
 
 def check_ops(fleet: Fleet, *, stand_ins: bool = False) -> None:

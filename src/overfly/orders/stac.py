@@ -5,13 +5,18 @@ for only one satellite and one viewing angle, but each tile of a product has its
 view furthest off nadir, and `overfly:captures` lists every tile's.
 """
 
+import math
 from datetime import timedelta
 from statistics import fmean
 
-from overfly.imaging.camera import window_of
+import shapely
+
+from overfly.imaging.camera import rings_of, window_of
 from overfly.imaging.footprints import footprint
+from overfly.imaging.grid import lon_stretch
 from overfly.imaging.product import describe
 from overfly.imaging.provenance import Provenance
+from overfly.imaging.raster import Shot
 from overfly.model.fleet import Fleet
 from overfly.model.job import JobRecord
 from overfly.model.job_format import GEOJSON
@@ -80,12 +85,16 @@ def _grid_properties(shown: Provenance) -> dict[str, object]:
 
 def _cloud_cover(shown: Provenance) -> dict[str, object]:
     """Return the property for the cloud that the mask found in the product's captures, or none if any is unknown."""
-    known = [
-        (shot.cloud_percent, window_of(shot).ground) for shot in shown.shots if shot.cloud_percent is not None
-    ]
+    known = [(shot.cloud_percent, _ground(shot)) for shot in shown.shots if shot.cloud_percent is not None]
     if len(known) < len(shown.shots):
         return {}
     return {"eo:cloud_cover": round(fmean(*zip(*known, strict=True)), 1)}
+
+
+def _ground(shot: Shot) -> float:
+    """Return about how much ground a capture shows. Holes are not taken off, which tangled rings would make slow."""
+    within = sum(shapely.Polygon(ring).area for ring in rings_of(shot)) / lon_stretch(shot.lat)
+    return min(within or math.inf, window_of(shot).ground)
 
 
 def _properties(fleet: Fleet, shown: Provenance, created_s: float) -> dict[str, object]:

@@ -312,8 +312,12 @@ class Worker(Agent):
 
     def passes_cloud_limit(self, task: Task, capture: bytes) -> bool:
         limit = self._command_of(task).cloud_limits.get(task.output.step)
-        if limit is None or (percent := cloud_in(capture)) <= limit.most_percent:
-            return True
+        try:
+            if limit is None or (percent := cloud_in(capture)) <= limit.most_percent:
+                return True
+        except OverflyError as error:
+            self.failed(task, error)
+            return False
         [source], job = task.inputs, task.output.job
         assignment, found = self._assignments[job], {"step": source.step, "attempt": source.attempt}
         self.host.log("failure", kind="cloudy", about=[], jobs=[job], **found, cloud_percent=percent)

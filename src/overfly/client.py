@@ -116,7 +116,7 @@ def files_for(key: str, to: AnyPath, media_type: str = GEOTIFF) -> Files:
 def _is_own_item(path: Path) -> bool:
     """Return whether the file is a STAC item of Overfly's. A user's file may merely have such items within it."""
     try:
-        return "overfly:attempts" in json.loads(path.read_bytes())["properties"]
+        return isinstance(json.loads(path.read_bytes())["properties"]["overfly:attempts"], dict)
     except (OSError, ValueError, LookupError, TypeError, RecursionError):
         return False
 

@@ -221,6 +221,10 @@ def test_a_download_replaces_an_earlier_stac_item_but_not_the_area_of_the_same_n
     site.script[:] = [DELIVERED, (200, b"pixels"), *EXTRAS]
     assert overfly("download", "k", "--out", tmp_path).exit_code == 2 and "mine" in area.read_text()
 
+    area.write_text('{"properties": "mine, not overfly:attempts"}')
+    site.script[:] = [DELIVERED, (200, b"pixels"), *EXTRAS]
+    assert overfly("download", "k", "--out", tmp_path).exit_code == 2 and "mine" in area.read_text()
+
     site.script.clear()
     area.write_text('{"stac_version": "1.1.0", "properties": {"overfly:attempts": {}}}')
     site.script += [DELIVERED, (200, b"pixels"), *EXTRAS]

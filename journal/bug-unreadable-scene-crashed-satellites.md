@@ -16,9 +16,12 @@ dropped step. It fails at the eighth such attempt at one step. If its time runs 
 Repairs knew nothing of these errors, and chose the quickest node again. From a job's second such error, they now avoid the nodes that had one, unless that leaves no plan.
 A step has eight attempts in place of three, since neighbours often share a host: `test_a_step_that_keeps_failing_to_read_a_scene_is_tried_on_other_satellites`.
 
+**A plug-in was blamed.** The same tester read that such an error within a plug-in became the plug-in's own, and failed its job for good. It now keeps its kind:
+`test_a_plug_in_is_not_blamed_for_a_scene_that_cannot_be_read`.
+
 **Tests.** `tests/simulation/test_unreadable_scenes.py`, and the two in `tests/imaging/test_imagery.py` of scenes that are refused at the start.
 
 **Cost.** A job over a scene that stays unreadable takes eight attempts to fail, which may be hours. Data on an avoided node is made again. Ground control does not know which nodes
 share a host, so all eight may still fall on one. A repair prefers a late plan to another try on a node that failed: after a brief error in a scene, a tester saw five of six
-jobs arrive about 20 minutes late. A new leader forgets where the attempts failed. A plug-in that cannot read a scene is not tried again. `overfly check` knows of no such fault, and reports the job as unexcused.
+jobs arrive about 20 minutes late. A new leader forgets where the attempts failed. `overfly check` knows of no such fault, and reports the job as unexcused.
 It is right to, since promise 5 allows only a node's fault, a plug-in and cloud. That is a known issue, and `test_a_scene_that_has_gone_breaks_no_promise` is expected to fail.

@@ -25,13 +25,14 @@ from overfly.imaging.product import describe
 from overfly.imaging.quicklook import quicklook
 from overfly.imaging.raster import Shot
 from overfly.imaging.registry import GROUP, find_operation, installed_plug_ins
-from overfly.model.errors import InputError, OverflyError
+from overfly.model.errors import InputError, OverflyError, SceneUnreadable
 from overfly.model.fleet import OpCost
 from overfly.model.job import Delivery, JobRecord
 from overfly.model.job_format import parse_job
 from overfly.orders.stac import stac_item
 from tests.fleets import EXAMPLES, small
 from tests.imaging.scenes import FARMLAND, IMAGER, capture, fleet_with, step
+from tests.imaging.test_imagery import FOREST, write_scene
 
 EXAMPLE = EXAMPLES / "ndvi"
 FAULTY = """
@@ -41,6 +42,7 @@ from overfly.imaging.raster import Band, Detections, Layers
 def raises(inputs, context): return 1 / 0
 def array(inputs, context): return inputs[0].pixels
 def floats(inputs, context): return replace(inputs[0], pixels=inputs[0].pixels / 2)
+def looks_back(inputs, context): context.earth.cloudless(inputs[0].grid, 0); return inputs[0]
 def unchanged(inputs, context): return inputs[0]
 def bad_nodata(inputs, context): return replace(inputs[0].layers, nodata=-1)
 def not_features(inputs, context): return Detections([{"type": "Point", "coordinates": [4.2, 45]}])
@@ -109,6 +111,16 @@ def test_the_example_plug_in_computes_ndvi_and_keeps_the_provenance() -> None:
     expected = 128 + 127 * (infrared - red) / (infrared + red)
     assert index.pixels[index.has_data][:, 3] == pytest.approx(expected, abs=1)
     assert describe(step("ndvi", masked, product=True)).shots == scene.shots
+
+
+@pytest.mark.usefixtures("plug_ins")
+def test_a_plug_in_is_not_blamed_for_a_scene_that_cannot_be_read(tmp_path: Path) -> None:
+    """Its step is then tried again, as a built-in one is."""
+    scene = write_scene(tmp_path / "own.tif", FOREST, FOREST)
+    imager = Imager(replace(fleet_with("looks_back"), scenes=(str(scene),)), stand_ins=())
+    scene.unlink()
+    with pytest.raises(SceneUnreadable, match=r"^the scene own\.tif cannot be read"):
+        imager.compute("looks_back", [capture(*FARMLAND)], 3000, product=False)
 
 
 @pytest.mark.usefixtures("plug_ins")

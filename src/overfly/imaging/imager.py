@@ -33,7 +33,7 @@ from overfly.imaging.raster import BANDS, Detections, Layers, Raster, Result, Sh
 from overfly.imaging.registry import BUILT_IN, find_operation, not_installed
 from overfly.imaging.streamed import StreamedCapture, stream_capture
 from overfly.imaging.terrain import Terrain
-from overfly.model.errors import InputError, OverflyError
+from overfly.model.errors import InputError, OverflyError, SceneUnreadable
 from overfly.model.fleet import Fleet, Yield
 from overfly.model.future import Future
 from overfly.model.ports import PlugInCall
@@ -133,6 +133,8 @@ class Imager:
             operation = find_operation(call.op)
             try:
                 result: object = operation(inputs, context)
+            except SceneUnreadable:  # That is not the plug-in's fault, and may pass.
+                raise
             except Exception as error:
                 raise OverflyError(f"the plug-in for {call.op} failed: {error!r}") from error
             return checked(call.op, result, cost, context, _shots_of(inputs), input_bytes)

@@ -31,7 +31,7 @@ from typing import NamedTuple, NoReturn
 
 import psutil
 
-from overfly.model.errors import OverflyError
+from overfly.model.errors import OverflyError, SceneUnreadable
 from overfly.processes.forks import adopt_orphans, fork, outlive_parent
 
 MAX_PROCESSES = 32
@@ -46,7 +46,7 @@ A longer interval means that the monitor was starved of CPU or its machine was f
 _NICENESS = 5
 _ACTIVE = (psutil.STATUS_RUNNING, psutil.STATUS_DISK_SLEEP)
 """The states in which a thread is not asleep: it is running, or waiting for a processor or a disk."""
-_RETURNED, _RAISED, _MISBEHAVED = b"[returned]", b"[raised]", b"[misbehaved]"
+_RETURNED, _RAISED, _UNREADABLE, _MISBEHAVED = b"[returned]", b"[raised]", b"[unreadable]", b"[misbehaved]"
 """Tags that say how the function ended. The in-memory file that holds its outcome begins with one of them."""
 
 
@@ -103,8 +103,9 @@ class LimitedProcess:
             os.waitpid(self._pid, 0)
             if (data := _read(self._outcome, _RETURNED)) is not None:
                 return data
-            if (data := _read(self._outcome, _RAISED)) is not None:
-                raise OverflyError(data.decode(errors="replace"))
+            for tag, error in ((_RAISED, OverflyError), (_UNREADABLE, SceneUnreadable)):
+                if (data := _read(self._outcome, tag)) is not None:
+                    raise error(data.decode(errors="replace"))
             data = _read(self._outcome, _MISBEHAVED) or b"lost the process that monitors it"
             raise Misbehaved(data.decode(errors="replace"))
 
@@ -172,7 +173,7 @@ def _monitor(
             _write(outcome, _MISBEHAVED, str(error).encode())
             return
         _end_descendants()
-        if _has(outcome, _RETURNED, _RAISED, _MISBEHAVED):
+        if _has(outcome, _RETURNED, _RAISED, _UNREADABLE, _MISBEHAVED):
             return
         # The kernel's out-of-memory killer may pick a worker that kept its limits, so a killed worker is retried once.
         if code != -signal.SIGKILL or is_last_try:
@@ -334,7 +335,10 @@ def _work(work: Callable[[], bytes], line: socket.socket, outcome: int) -> NoRet
     try:
         data = work()
     except OverflyError as error:
-        end(_RAISED, str(error).encode(errors="replace"))
+        end(
+            _UNREADABLE if isinstance(error, SceneUnreadable) else _RAISED,
+            str(error).encode(errors="replace"),
+        )
     except BaseException as error:
         end(_MISBEHAVED, f"failed: {error!r}".encode(errors="replace"))
     end(_RETURNED, data)

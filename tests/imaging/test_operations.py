@@ -7,8 +7,8 @@ from msgspec.structs import replace
 from overfly.imaging.clouds import cloud_percent, is_cloud
 from overfly.imaging.encoding import decode
 from overfly.imaging.grid import Bounds, Grid, union
-from overfly.imaging.operations import Context, change, mosaic
-from overfly.imaging.raster import Raster, as_pixels
+from overfly.imaging.operations import Context, change, cloud_mask, mosaic
+from overfly.imaging.raster import Band, Raster, as_pixels
 from overfly.imaging.terrain import Terrain
 from tests.imaging.scenes import FARMLAND, capture, step
 
@@ -70,6 +70,34 @@ def test_cloud_is_judged_against_the_clear_ground_of_its_own_scene(
     pixels[:20, :20] = thin_cloud
     scene = Raster(pixels.astype(np.uint8), Grid(100, 100, 0, 1, 0.01, -0.01), Bounds(0, 0, 1, 1))
     assert is_cloud(scene)[:20, :20].all() and cloud_percent(scene) == 4
+
+
+def flat(west: float, count: int, *measure: object) -> Raster:
+    """Return a square degree whose fourth band has one count. `measure` is its name, scale and offset."""
+    pixels, area = np.full((64, 64, 4), (30, 60, 200, count), np.uint8), Bounds(west, 0, west + 1, 1)
+    raster = Raster(pixels, Grid(64, 64, west, 1, 1 / 64, -1 / 64), area)
+    return replace(raster, **dict(zip(("measure", "scale", "offset"), measure, strict=False)))
+
+
+def test_a_mosaic_keeps_the_values_of_inputs_whose_scales_differ() -> None:
+    joined = mosaic(
+        [flat(0, 250, "heat", 0.002, 0), flat(1, 250, "heat", 0.0008, -0.1)], Context(0, Terrain())
+    )
+    values = joined.pixels[10, [0, -1], 3] * joined.scale + joined.offset
+    assert joined.measure == "heat" and values == pytest.approx([0.5, 0.1], abs=0.002)
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_mosaic_of_unlike_measures_does_not_pass_one_off_as_the_other(order: int) -> None:
+    joined = mosaic([flat(0, 200, "NDVI", 1 / 127, -1), flat(1, 200)][::order], Context(0, Terrain()))
+    assert joined.layers.bands[3] == Band("unlike measures") and joined.has_data.mean() > 0.98
+
+
+def test_neither_change_nor_the_mask_takes_another_measure_for_near_infrared() -> None:
+    index = replace(decode(step("orthorectify", capture(*FARMLAND))), measure="NDVI")
+    assert not change([index], Context(0, Terrain())).has_data.any()
+    assert not cloud_mask([flat(0, 200)], Context(0, Terrain())).has_data.any()
+    assert cloud_mask([flat(0, 200, "NDVI")], Context(0, Terrain())).has_data.all()
 
 
 def test_a_second_look_fills_the_holes_of_the_first() -> None:

@@ -11,7 +11,7 @@ from typing import Any
 
 import numpy as np
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 from numba import njit
 from numpy.typing import NDArray
 
@@ -19,11 +19,13 @@ from overfly.imaging.camera import TILE_DEG, Earth, window_of
 from overfly.imaging.clouds import WATER_INFRARED, without_clouds
 from overfly.imaging.grid import Bounds, Grid, grid_over, lon_stretch, union, wrap_lon
 from overfly.imaging.packed import band, clamp, gather, mix, pixel, spread
-from overfly.imaging.raster import BANDS, Raster, Shot, Words, as_pixels, blank
+from overfly.imaging.raster import BANDS, NEAR_INFRARED, Band, Raster, Shot, Words, as_pixels, blank
 from overfly.imaging.rims import rim_of
 from overfly.imaging.warp import paint, resample, windows
 
 VEGETATION_CHANGE = "vegetation change"
+UNLIKE_MEASURES = "unlike measures"
+"""The name of a mosaic's fourth band if those of its inputs measure different things."""
 CHANGE_THRESHOLD = 32
 """The least change of the vegetation index that is reported, in 256ths."""
 GAINED, LOST = (30, 220, 90), (245, 60, 40)
@@ -70,10 +72,32 @@ def _joined(inputs: Sequence[Raster], pictures: Iterable[Raster], context: Conte
     """Return the mosaic of `pictures`, one of each input. Only one at a time need be in memory."""
     area = union([raster.area for raster in inputs])
     grid = context.grid_over(area)
-    canvas = blank(grid)
+    canvas, (measure, scale, offset) = blank(grid), astuple(_shared_measure(inputs))
+    is_scaled = measure not in (NEAR_INFRARED, UNLIKE_MEASURES)
     for raster in pictures:
-        paint(canvas, grid, raster)
-    return replace(inputs[-1], pixels=as_pixels(canvas), grid=grid, area=area)
+        paint(canvas, grid, _rescaled(raster, scale, offset) if is_scaled else raster)
+    return Raster(as_pixels(canvas), grid, area, measure, inputs[-1].shots, scale, offset)
+
+
+def _shared_measure(inputs: Sequence[Raster]) -> Band:
+    """Return the fourth band of a mosaic. If only their scales differ, it spans the values of all the inputs."""
+    last = inputs[-1]
+    if any(raster.measure != last.measure for raster in inputs):
+        return Band(UNLIKE_MEASURES)
+    if last.measure == NEAR_INFRARED or len({(raster.scale, raster.offset) for raster in inputs}) == 1:
+        return Band(last.measure, last.scale, last.offset)
+    ends = [raster.offset + count * raster.scale for raster in inputs for count in (1, 255)]
+    scale = (max(ends) - min(ends)) / 254 or 1.0
+    return Band(last.measure, scale, min(ends) - scale)
+
+
+def _rescaled(raster: Raster, scale: float, offset: float) -> Raster:
+    if (raster.scale, raster.offset) == (scale, offset):
+        return raster
+    counts = ((np.arange(256) * raster.scale + raster.offset - offset) / scale).round().clip(1, 255)
+    counts[0], pixels = 0, raster.pixels.copy()
+    pixels[..., 3] = counts.astype(np.uint8)[pixels[..., 3]]
+    return replace(raster, pixels=pixels)
 
 
 def orthorectify(inputs: Sequence[Raster], context: Context) -> Raster:
@@ -93,7 +117,8 @@ def _masked(raster: Raster, context: Context, most_enlarged: float) -> Raster:
     if grid.width * grid.height > (most_pixels := most_enlarged * raster.words.size):
         grid = grid.resized(round(most_pixels))
     # Clouds are found first, since resampling blends bright land and blue water into the colour of haze.
-    clear = replace(raster, pixels=as_pixels(without_clouds(raster)))
+    is_picture = raster.measure == NEAR_INFRARED  # In any other raster, cloud cannot be told.
+    clear = replace(raster, pixels=as_pixels(without_clouds(raster))) if is_picture else raster
     return replace(raster, pixels=as_pixels(resample(clear, grid)), grid=grid)
 
 
@@ -103,10 +128,12 @@ def change(inputs: Sequence[Raster], context: Context) -> Raster:
     At each pixel, the last input with data is compared with the previous one that has data there. If there is none,
     it is compared with past imagery: see `_baseline`. That is not done where the inputs hold a before and an after of
     their own, so a hole in either is a hole. The fourth band is the change of the vegetation index, NDVI.
-    A capture that was too dark counts as having no data, since all of it would look bare.
+    A capture that was too dark counts as having no data, since all of it would look bare. So does an input whose
+    fourth band is not near infrared.
     """
     area = union([raster.area for raster in inputs])
     grid = context.grid_over(area)
+    inputs = [raster for raster in inputs if raster.measure == NEAR_INFRARED]
     shots = [shot for raster in inputs for shot in raster.shots]
     before, after, layer = _baseline(grid, shots, context.earth), blank(grid), blank(grid)
     twice = _captured_twice(inputs, grid)

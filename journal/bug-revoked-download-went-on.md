@@ -12,3 +12,6 @@ look, or a backup's snapshot.
 **Test.** `test_an_answer_that_is_sent_whole_stops_once_its_token_is_revoked`.
 
 **Cost.** A site that cannot read the tokens breaks off any answer of over 64 KB, as it did a stream. The client goes on elsewhere.
+
+**Again.** A tester of the clients' tools got a whole small product long after the revocation. It had been on its way from another site, and an answer of one part was never checked.
+The answer to a read is now checked as it begins, and becomes a 401, or a 503 if the tokens cannot be read: `test_an_answer_that_was_long_in_the_making_is_not_given_to_a_revoked_token`.

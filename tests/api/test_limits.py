@@ -185,7 +185,21 @@ def test_a_request_that_waits_for_its_turn_ends_if_its_token_is_revoked() -> Non
         await asyncio.wait(flood, return_when=asyncio.FIRST_COMPLETED)
         await site.tokens.revoke("ada")
         site.may_answer.set()
-        assert (await asyncio.gather(*flood)).count(200) == len(site.asked) == at_site
+        assert 200 not in await asyncio.gather(*flood) and len(site.asked) == at_site
+
+    with_site(scenario)
+
+
+def test_an_answer_that_was_long_in_the_making_is_not_given_to_a_revoked_token() -> None:
+    async def scenario(site: Site, session: aiohttp.ClientSession) -> None:
+        site.may_answer.clear()
+        code = asyncio.create_task(
+            code_of(session, f"{site.url}/v1/jobs/k/product", await site.analyst("ada"))
+        )
+        await until(lambda: site.asked)
+        await site.tokens.revoke("ada")
+        site.may_answer.set()
+        assert await code == 401
 
     with_site(scenario)
 

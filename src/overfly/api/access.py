@@ -43,8 +43,18 @@ def guard(app: ASGIApp, public: ASGIApp, tokens: Tokens, reject: Rejections) -> 
         on_token(scope["holder"].name)
         if scope["holder"].is_read_only and scope["method"] != "GET":
             return await as_json(403, {"reason": "an observer's token may only read"})(scope, receive, send)
+        send_on = _while_valid(_token_in(scope), tokens, send)
+
+        async def begin_if_valid(message: Message) -> None:
+            """The answer to a read may have been long in the making, as when a product comes from another site."""
+            is_start = scope["method"] == "GET" and message.get("status", 503) != 503
+            if is_start and (refusal := await _authenticate({**scope}, tokens, reject, FRESH_WALL_S)):
+                await refusal(scope, receive, send)
+                raise _StreamRevoked
+            await send_on(message)
+
         with suppress(_StreamRevoked):
-            await app(scope, receive, _while_valid(_token_in(scope), tokens, send))
+            await app(scope, receive, begin_if_valid)
 
     return guarded
 
@@ -96,7 +106,7 @@ def _token_in(scope: Scope) -> bytes:
 def _while_valid(token: bytes, tokens: Tokens, send: Send) -> Send:
     """Wrap `send` so that a body goes out in parts, and ends before the next once `token` is not valid.
 
-    A body that is one part goes unchecked, so that an operator who revokes their own token hears of it.
+    A body that is one part goes unchecked here, so that an operator who revokes their own token hears of it.
     """
     has_length = has_begun = False
 

@@ -173,6 +173,8 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [incidents out of order](bug-incidents-out-of-order.md) | an outage stayed open for good, and a withdrawn one took its jobs with it |
 | [`change` looked back through a hole](bug-change-looked-back-through-a-hole.md) | cloud in a before or an after showed older changes |
 | [cloud beside the order](bug-cloud-beside-the-order.md) | it counted towards a capture's cloud, and so did clear ground there |
+| [measures were mixed up](bug-measures-mixed-up.md) | built-in steps took every fourth band for near infrared, or for the last input's |
+| [an offer of HTTP/2 lost the body](bug-offer-of-http-2-lost-the-body.md) | a valid job got 422 |
 
 ### Security holes, crashes and hangs
 
@@ -229,6 +231,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [unconfirmed tries kept their turns](bug-unconfirmed-tries-kept-their-turns.md) | an analyst's client choked behind a load balancer |
 | [tracebacks after Ctrl-C](bug-tracebacks-after-ctrl-c.md) | abandoned coroutines were closed twice |
 | [an update forgot the cluster](bug-update-forgot-the-cluster.md) | its control sites, that it had run, and which keys were the operator's |
+| [drawing detections starved a site](bug-drawing-detections-starved-a-site.md) | one analyst's quick looks held up the leader's loop |
 | [other sites on old folders](bug-other-sites-on-old-folders.md) | an older bundle's copies were all edited, or the cluster was made anew |
 | [edited cluster files](bug-edited-cluster-files.md) | two sites on a host, another clock, and a token that outlived a renewal |
 | [plug-ins outgrew the radios](bug-plug-ins-outgrew-the-radios.md) | `size_limit` multiplies along a chain, and the job hung |

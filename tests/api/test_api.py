@@ -19,6 +19,9 @@ from overfly.api import answer_relayed, make_api, make_front, relay_to, serve
 from overfly.api.replies import BODY_BYTES, segment_of
 from overfly.client import Client
 from overfly.ground.network.tickets import IsWaiting
+from overfly.imaging.feature_collection import write_collection
+from overfly.imaging.quicklook import quicklook
+from overfly.imaging.raster import Detections, Shot
 from overfly.model.errors import NotFound
 from overfly.model.future import Future, spawn
 from overfly.model.job import Answer, JobRecord
@@ -90,6 +93,26 @@ def test_any_key_reaches_the_service_as_it_is() -> None:
                 for kind in ("status", "product", "cancel"):
                     await awaited(call("site", Call(kind, key)))
                     assert service.asked.pop() == (kind, key)
+
+    with_api(scenario)
+
+
+@pytest.mark.parametrize(
+    "framing", [b"Content-Length: 12\r\n\r\n%s", b"Transfer-Encoding: chunked\r\n\r\nc\r\n%s\r\n0\r\n\r\n"]
+)
+def test_an_offer_of_another_protocol_is_ignored_and_the_body_is_read(framing: bytes) -> None:
+    """Java's client and `curl --http2` make such an offer."""
+
+    async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
+        reader, writer = await asyncio.open_connection(LOOPBACK, int(url.rpartition(":")[2]))
+        head = b"POST /v1/jobs HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer secret\r\n"
+        for _ in range(2):
+            writer.write(head + b"Connection: Upgrade\r\nUpgrade: h2c\r\n" + framing % b'{"key": "k"}')
+            assert (await reader.readuntil(b"}")).startswith(b"HTTP/1.1 200")
+        assert len(service.asked) == 2 and "key" in str(service.asked[0])
+        writer.write(b"CONNECT /v1/jobs HTTP/1.1\r\nHost: h\r\n\r\n")
+        assert b"HTTP/1.1 400" in await reader.read()
+        writer.close()
 
     with_api(scenario)
 
@@ -365,6 +388,22 @@ def test_the_keys_that_browsers_tidy_away_have_an_address() -> None:
             assert unquote(segment_of(key)) not in (".", "..")
             async with session.get(f"{url}/v1/jobs/{segment_of(key)}/history"):
                 assert service.asked.pop() == ("history", key)
+
+    with_api(scenario)
+
+
+def test_detections_are_drawn_outside_the_site_s_process(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Drawing thousands holds the interpreter's lock for so long that a leader would lose its lease."""
+    point = {"type": "Feature", "geometry": {"type": "Point", "coordinates": [4.2, 45]}}
+    product = write_collection(Detections([point], (Shot("a-000", 45, 4.2, 0, 0, 0),)), b"")
+    picture = quicklook(product)
+    monkeypatch.setattr("overfly.imaging.quicklook._detections", None)
+
+    async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
+        for body, code in ((product.replace(b"Point", b"Pint"), 409), (product, 200)):
+            service.answer = Answer(200, RECORD, body=body)
+            async with session.get(f"{url}/v1/jobs/k/quicklook") as response:
+                assert response.status == code and (code != 200 or await response.read() == picture)
 
     with_api(scenario)
 

@@ -1,9 +1,13 @@
-"""Serves a product's STAC item and its quick look. Both are made on request, in a thread."""
+"""Serves a product's STAC item and its quick look. Both are made on request, in a thread.
+
+Detections are drawn in a worker process instead. That is Python's own work, so a thread would starve the site's loop.
+"""
 
 import asyncio
 from collections.abc import Callable
-from functools import partial
-from typing import TypeVar
+from functools import cache, partial
+from importlib import import_module
+from typing import TYPE_CHECKING, TypeVar
 
 from fastapi import APIRouter, Request, Response
 from starlette.exceptions import HTTPException
@@ -13,8 +17,13 @@ from overfly.api.access import holder_of
 from overfly.api.replies import as_json, key_in, respond
 from overfly.ground.service.jobs import JobService
 from overfly.imaging.product import HEAD_BYTES
+from overfly.model.errors import InputError, Unavailable
 from overfly.model.future import spawn
 from overfly.model.job import Answer, JobRecord
+from overfly.model.job_format import GEOJSON, product_type
+
+if TYPE_CHECKING:
+    from overfly.api.stapi.geometry import GeometryWorker
 
 _T = TypeVar("_T")
 
@@ -65,6 +74,23 @@ def product_routes(service: JobService) -> APIRouter:
 
         return quicklook(head)
 
+    @cache
+    def drawer() -> "GeometryWorker":
+        from overfly.api.stapi.geometry import DRAWING_LIMITS, GeometryWorker
+
+        return GeometryWorker(DRAWING_LIMITS)
+
+    async def drawn(head: bytes, by: str) -> bytes:
+        if product_type(head) != GEOJSON:
+            return await _made(partial(png_of, head))
+        await _made(partial(import_module, "overfly.api.stapi.geometry"))
+        try:
+            return await drawer().quicklook(head, by)
+        except (Unavailable, OSError) as error:
+            raise HTTPException(503, f"this site cannot draw the product just now ({error})") from None
+        except InputError as error:
+            raise HTTPException(409, f"the product cannot be drawn ({error})") from None
+
     @routes.get("/stac")
     async def stac(request: Request, key: str) -> Response:
         """Get the product's STAC item: satellites, capture times, view angles, checksum and accepted attempts."""
@@ -81,6 +107,6 @@ def product_routes(service: JobService) -> APIRouter:
         answer = await head_of(request, key)
         if answer.body is None:
             return respond(answer)
-        return Response(await _made(partial(png_of, answer.body)), media_type="image/png")
+        return Response(await drawn(answer.body, holder_of(request).name), media_type="image/png")
 
     return routes

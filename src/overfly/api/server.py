@@ -12,6 +12,7 @@ from functools import partial
 from http import HTTPStatus
 from typing import cast
 
+import httptools
 import msgspec
 import uvicorn
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
@@ -160,7 +161,23 @@ class _Connection(HttpToolsProtocol):
             elif len(self.pipeline) > MAX_PIPELINED:
                 self.transport.abort()
             else:
-                super().data_received(part)
+                self._parse(bytes(part))
+
+    def _parse(self, data: bytes) -> None:
+        """The parser skips the body of a request that offers another protocol, so that is parsed again without it."""
+        self._unset_keepalive_if_required()
+        while True:
+            try:
+                return self.parser.feed_data(data)
+            except httptools.HttpParserError:
+                return self._reject(400, "this is not a valid HTTP/1.1 request")
+            except httptools.HttpParserUpgrade as offer:
+                version = self.parser.get_http_version().encode()
+                lines = [b"%s %s HTTP/%s" % (self.parser.get_method(), self.url, version)]
+                lines += [b"%s: %s" % header for header in self.headers if header[0] != b"upgrade"]
+                data = b"\r\n".join([*lines, b"", data[offer.args[0] :]])
+                self.parser = httptools.HttpRequestParser(self)
+                self.parser.set_dangerous_leniencies(lenient_data_after_close=True)  # as uvicorn does
 
     def on_message_begin(self) -> None:
         self._arriving_s = self._arriving_s or 0.0
@@ -174,16 +191,19 @@ class _Connection(HttpToolsProtocol):
             super().on_header(name, value)
 
     def on_headers_complete(self) -> None:
+        if self.parser.should_upgrade():
+            if self.parser.get_method() == b"CONNECT":
+                raise ValueError("there is no tunnel")  # This stops the parser.
+            return
         # The exact limit on a body is in `limits.py`. This one also covers a body that nobody reads, and framing.
         self._in_body, self._room_bytes = True, 8 * BODY_BYTES
         super().on_headers_complete()
 
     def on_message_complete(self) -> None:
+        if self.parser.should_upgrade():
+            return
         self._in_body, self._room_bytes, self._arriving_s = False, HEAD_BYTES, None
         super().on_message_complete()
-
-    def send_400_response(self, msg: str) -> None:
-        self._reject(400, "this is not a valid HTTP/1.1 request")
 
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)

@@ -1,4 +1,4 @@
-"""Cuts STAPI areas into tiles, and outlines tiles, in a worker process with hard limits on time and memory.
+"""Cuts STAPI areas into tiles, outlines tiles and draws detections, in a worker process with limited time and memory.
 
 How long GEOS takes, and how much memory, can grow with the square of an area's positions, and a thread cannot be
 stopped. So a site starts one worker when it is first needed, and gives it one area at a time. The kernel ends a
@@ -40,6 +40,8 @@ class Limits(NamedTuple):
 
 
 LIMITS = Limits(cpu_s=2.0, memory_mb=256)
+DRAWING_LIMITS = Limits(cpu_s=30.0, memory_mb=2048)
+"""Those of a second worker, which draws detections. Nobody can simplify a product."""
 REST_PER_CPU_S = 3.0
 """The wall time for which a holder rests for each second of the worker's processor time."""
 _UNRESTED_WALL_S = 2.0
@@ -59,6 +61,13 @@ class _Cut(Message, frozen=True):
 
 class _Outline(Message, frozen=True):
     tiles: Sequence[Tile]
+
+
+class _Draw(Message, frozen=True):
+    product: bytes
+
+
+_Request = _Cut | _Outline | _Draw
 
 
 class _Answer(Message, frozen=True):
@@ -94,13 +103,16 @@ class GeometryWorker:
     async def footprint(self, tiles: Sequence[Tile], by: str = "") -> dict[str, object]:
         return dict(await self._ask(_Outline(tiles), by))
 
-    async def _ask(self, request: _Cut | _Outline, by: str) -> Any:
+    async def quicklook(self, product: bytes, by: str = "") -> bytes:
+        return bytes(await self._ask(_Draw(product), by))
+
+    async def _ask(self, request: _Request, by: str) -> Any:
         holder = self._holders[by]
         async with holder.turn:
             await asyncio.sleep(max(holder.rested_wall_s - _UNRESTED_WALL_S - time.monotonic(), 0))
             return await self._ask_worker(request, holder)
 
-    async def _ask_worker(self, request: _Cut | _Outline, holder: _Holder) -> Any:
+    async def _ask_worker(self, request: _Request, holder: _Holder) -> Any:
         async with self._turn:
             began_wall_s = time.monotonic()
             if self._worker is None or self._worker[0].poll() is not None:
@@ -141,16 +153,12 @@ def _work(cpu_s: str, memory_mb: str) -> None:
     max_bytes = psutil.Process().memory_info().vms + int(limits.memory_mb * 1e6)
     resource.setrlimit(resource.RLIMIT_AS, (max_bytes, max_bytes))
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-    site = BlockingChannel[_Cut | _Outline](socket.socket(fileno=sys.stdin.fileno()), _Cut | _Outline)
+    site = BlockingChannel[_Request](socket.socket(fileno=sys.stdin.fileno()), _Request)
     while request := site.receive():
         signal.setitimer(signal.ITIMER_PROF, limits.cpu_s)  # SIGPROF ends the process, even within GEOS.
         began_s = time.process_time()
         try:
-            result = (
-                tiles_of(msgspec.json.decode(request.geojson))
-                if isinstance(request, _Cut)
-                else footprint(request.tiles)
-            )
+            result = _result_of(request)
             site.send(_Answer(result, None, time.process_time() - began_s))
         except InputError as error:
             site.send(_Answer(None, str(error), time.process_time() - began_s))
@@ -158,3 +166,18 @@ def _work(cpu_s: str, memory_mb: str) -> None:
             if isinstance(error, MemoryError) or "bad_alloc" in str(error):
                 os._exit(3)
             raise
+
+
+def _result_of(request: _Request) -> object:
+    match request:
+        case _Cut(geojson):
+            return tiles_of(msgspec.json.decode(geojson))
+        case _Outline(tiles):
+            return footprint(tiles)
+        case _Draw(product):
+            from overfly.imaging.quicklook import quicklook  # loads Pillow, which areas can do without
+
+            try:
+                return quicklook(product)
+            except Exception as error:  # Its bytes are whatever a satellite sent.
+                raise InputError(repr(error)) from None

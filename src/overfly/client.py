@@ -49,7 +49,7 @@ from overfly.model.pause import AdmissionStatus
 from overfly.model.performance import Comparison
 from overfly.model.principal import Principal, QuotaChange
 from overfly.model.trail import MAX_PER_PAGE, TrailEntry, TrailPage, TrailQuery
-from overfly.orders.recipes import DEFAULT_TERMS, TILE_MB, Terms, write_job
+from overfly.orders.recipes import DEFAULT_TERMS, TILE_MB, Look, Terms, write_job
 
 T = TypeVar("T")
 AnyPath = str | PathLike[str]
@@ -217,13 +217,19 @@ class Client:
 
     def since(self, earlier: datetime | str, terms: Terms = DEFAULT_TERMS) -> Terms:
         """Return `terms` with which a "change" goes back to a time, or to the capture of the product with that key."""
+        captures = []
         if isinstance(earlier, str):
-            item = self._read_product(earlier, "stac").json()
-            earlier = datetime.fromisoformat(item["properties"]["datetime"])
+            said = self._read_product(earlier, "stac").json()["properties"]
+            earlier, captures = datetime.fromisoformat(said["datetime"]), said.get("overfly:captures", [])
         epoch = self._ask(_FleetFacts, "GET", "/v1/fleet").epoch
-        return replace(
-            terms, baseline_s=(earlier.replace(tzinfo=earlier.tzinfo or UTC) - epoch).total_seconds()
+
+        def seconds(time: datetime) -> float:
+            return (time.replace(tzinfo=time.tzinfo or UTC) - epoch).total_seconds()
+
+        looks = (
+            Look(it["lat"], it["lon"], seconds(datetime.fromisoformat(it["datetime"]))) for it in captures
         )
+        return replace(terms, baseline_s=seconds(earlier), earlier=tuple(looks))
 
     def quote(self, job: object) -> Quote:
         """Do a dry run of `submit`. It reserves nothing, and raises `Refused` if the job does not fit."""

@@ -17,6 +17,8 @@ from overfly.model.errors import InputError, NoAnswer
 from overfly.model.incident import Failure, Incident, Incidents
 from overfly.model.job import Quote
 from overfly.model.performance import Comparison
+from overfly.orders.areas import Tile
+from overfly.orders.recipes import job_over
 from overfly.runtime.node.operator_log import OPERATOR_LOG, OperatorLog
 from tests.fleets import EXAMPLES
 
@@ -334,6 +336,18 @@ def test_a_key_that_looks_like_a_time_is_not_taken_for_one(site):
 def test_an_order_whose_key_is_its_since_can_be_repeated(site):
     site.script += [(200, record("accepted") | {"epoch": "2027-01-04T00:00:00Z", "resolution_m": {}})] * 3
     assert overfly(*ORDER, "--since", "2026-06-21", "--key", "2026-06-21").exit_code == 0
+
+
+def test_each_tile_looks_back_to_when_the_earlier_product_captured_it(site, tmp_path):
+    looks = [(51, 179.99, "01"), (51.2, 179.99, "05"), (51.4, 179.99, "02"), (51.4, 179.99, "03")]
+    captures = [{"lat": lat, "lon": lon, "datetime": f"2027-01-04T00:00:{at}Z"} for lat, lon, at in looks]
+    site.script += [(200, {"properties": {"datetime": "2027-01-04T00:00:01Z", "overfly:captures": captures}})]
+    site.script += [(200, {"epoch": "2027-01-04T00:00:00Z", "resolution_m": {}})]
+    with Client.from_folder(tmp_path) as client:
+        job = job_over(
+            [Tile(51, 179.99), Tile(51.21, -179.99), Tile(51.4, 179.99)], "change", client.since("k")
+        )
+    assert [step.baseline_s for step in job.steps if step.op == "capture"] == [1, 5, 3]
 
 
 def test_the_changes_from_now_on_begin_at_the_call(site, tmp_path):

@@ -3,17 +3,18 @@
 Every recipe captures each tile, masks its clouds and rectifies it, and then joins the tiles with its own steps.
 """
 
+import math
 import secrets
 from collections.abc import Iterable
 from datetime import datetime
-from typing import TYPE_CHECKING, Literal
+from typing import TYPE_CHECKING, Literal, NamedTuple
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from overfly.model.errors import InputError
 from overfly.model.fields import suggestion
-from overfly.model.job import CAPTURE, CLOUD_MASK, DOWNLINK, IfCloudy, Job, Start, Step
+from overfly.model.job import CAPTURE, CLOUD_MASK, DOWNLINK, IfCloudy, Job, Start, Step, beside
 from overfly.model.job_format import DAYLIGHT_DEG, DEFAULT_DEADLINE_S
 
 if TYPE_CHECKING:
@@ -47,6 +48,14 @@ RECIPES = {
 }
 
 
+class Look(NamedTuple):
+    """Where and when a tile of an earlier product was captured."""
+
+    lat: float
+    lon: float
+    time_s: float
+
+
 class Terms(Struct, frozen=True, kw_only=True):
     """The options of an order, besides its recipe and area. The fields are those of a job and its captures."""
 
@@ -65,6 +74,17 @@ class Terms(Struct, frozen=True, kw_only=True):
     tile_mb: float = TILE_MB
     """The size of a capture of a whole tile. One of a part of a tile is smaller in proportion."""
     baseline_s: float | None = None
+    earlier: tuple[Look, ...] = ()
+    """The captures of an earlier product. Each tile then looks back to the nearest, and not to `baseline_s`."""
+
+    def baseline_of(self, tile: "Tile") -> float | None:
+        """Return the time that `change` looks back to in a tile. Of two captures of one place, the later counts."""
+
+        def remoteness(look: Look) -> tuple[float, float]:
+            east_deg = (beside(look.lon, tile.lon) - tile.lon) * math.cos(math.radians(tile.lat))
+            return round(math.hypot(look.lat - tile.lat, east_deg), 6), -look.time_s
+
+        return min(self.earlier, key=remoteness).time_s if self.earlier else self.baseline_s
 
 
 DEFAULT_TERMS = Terms()
@@ -88,15 +108,16 @@ def job_over(tiles: Iterable["Tile"], recipe: str, terms: Terms) -> Job:
     capture = Step(
         "",
         CAPTURE,
-        baseline_s=terms.baseline_s,
         min_sun_elevation_deg=terms.min_sun_elevation_deg,
         window=terms.window,
         max_off_nadir_deg=terms.max_off_nadir_deg,
         max_cloud_percent=terms.max_cloud_percent,
     )
     for number, tile in enumerate(tiles):
-        size_mb = terms.tile_mb * round(tile.share, 12)
-        steps.append(replace(capture, id=f"cap{number}", size_mb=size_mb, **tile._asdict()))
+        size_mb, baseline_s = terms.tile_mb * round(tile.share, 12), terms.baseline_of(tile)
+        steps.append(
+            replace(capture, id=f"cap{number}", size_mb=size_mb, baseline_s=baseline_s, **tile._asdict())
+        )
         for name, op in _FOR_EACH_TILE.items():
             steps.append(Step(f"{name}{number}", op, (steps[-1].id,)))
         ends.append(steps[-1].id)

@@ -282,3 +282,23 @@ def test_no_run_of_leaders_supersedes_the_clearest_look_that_is_saved(tmp_path: 
         assert holders_of(stage, best)
     stage.keeps_every_promise()
     assert stage.all("delivered")
+
+
+@pytest.mark.parametrize("leaders", [1, 30])
+def test_a_new_leader_knows_of_a_cloudy_look_that_led_to_no_plan(tmp_path: Path, leaders: int) -> None:
+    """No leader lasts long enough to give the job up, and the satellite forgets its verdict."""
+    stage = under(tmp_path, OVERCAST, asking(order(), window=window(0, 0.5)) | {"deadline_s": HOUR_S})
+    stage.until("booked")
+    stage.strike("reboot", stage.leader(), for_s=60)
+    camera = stage.until("failure", kind="cloudy")["node"]
+    while not stage.ground_control.jobs.controllers["a"].telemetry.cloudy:
+        stage.run(10)
+    stage.strike("reboot", camera, for_s=60)
+    for _ in range(leaders):
+        stage.run(200)
+        stage.strike("reboot", stage.leader(), for_s=60)
+        stage.until("elected")
+        stage.run(500)
+    stage.keeps_every_promise()
+    assert stage.record("a").reason.startswith("too cloudy: 'cap' had 100% cloud at best, in 1 capture,")
+    assert not stage.all("replanned")

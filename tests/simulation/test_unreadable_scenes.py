@@ -111,3 +111,16 @@ def test_a_satellite_that_could_not_read_a_scene_is_tried_again_if_there_is_no_o
     assert stage.until("failure", kind="operation_failed")["node"] == node
     gone.rename(tmp_path / "own.tif")
     stage.until("delivered", job="a")
+
+
+def test_a_new_leader_knows_of_the_attempts_that_could_not_read_a_scene(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Their satellites forget them. The job would try those again, and use up its repairs."""
+    stage = over_a_scene(tmp_path, monkeypatch)
+    (tmp_path / "own.tif").unlink()
+    nodes = {stage.until("failure", kind="operation_failed")["node"] for _ in range(5)}
+    stage.until("replanned", job="a")
+    stage.strike("reboot", stage.leader(), *sorted(nodes - stage.plan("a").nodes()), for_s=20)
+    assert stage.until("failed", job="a")["reason"].startswith("step cap: the scene own.tif cannot be read")
+    assert len(stage.all("failure", kind="operation_failed")) == 8

@@ -1,6 +1,8 @@
 """All that has been reported of one job, by satellites and by stations.
 
 The reports are kept in memory only. A new leader sends every command again, and rebuilds them from the answers.
+That does not do for *verdicts*, which are cloudy looks and errors that may pass. A satellite forgets those when it
+restarts, and no plan need use it again. So they are written to the job's entry in the records.
 """
 
 import math
@@ -18,6 +20,7 @@ from overfly.model.plan import Output, Task
 
 TRIES = 8
 """A job fails once so many attempts at one step have met an error that may pass. Several nodes may share a host."""
+_TRIES_SAVED = 8 * TRIES
 
 _REPEATS_MISSED = 2.5
 """A station's report expires once it should have been repeated this many times."""
@@ -74,6 +77,7 @@ class JobTelemetry:
     """The node on which each of those attempts ran."""
     cloudy: dict[Output, float] = field(default_factory=dict)
     """The captures that a mask has found too cloudy, and their cloud in per cent."""
+    _verdicts_saved: int = 0
     command_paths: dict[int, dict[str, tuple[str, ...]]] = field(default_factory=dict)
     """The nodes that carried each command, by plan revision and satellite.
 
@@ -117,12 +121,7 @@ class JobTelemetry:
             self.cut_short_s[step] = max(ran_s, self.cut_short_s.get(step, 0))
         self.cloudy.update(report.cloudy)
         for error in report.errors:
-            if error.may_pass:
-                self.failed_on[error.output] = telemetry.node
-                (tries := self.passing_errors.setdefault(error.output.step, {}))[error.output] = error
-                if len(tries) < TRIES:
-                    continue
-            self.errors.setdefault(telemetry.node, error)
+            self.add_error(telemetry.node, error)
         for detour in report.detours:
             if telemetry.boot_s > detour.issued_s:
                 # A satellite that has restarted knows nothing of the contacts that it missed meanwhile.
@@ -132,6 +131,26 @@ class JobTelemetry:
             if self.is_new(detour):
                 self.detours[detour.key] = detour
         return True
+
+    def add_error(self, node: str, error: StepError) -> None:
+        if error.may_pass:
+            self.failed_on[error.output] = node
+            (tries := self.passing_errors.setdefault(error.output.step, {}))[error.output] = error
+            if len(tries) < TRIES:
+                return
+        self.errors.setdefault(node, error)
+
+    def failed_tries(self) -> tuple[tuple[str, StepError], ...]:
+        """Return the latest errors that may pass, each with its node, for the next leader."""
+        latest = list(self.failed_on.items())[-_TRIES_SAVED:]
+        return tuple((node, self.passing_errors[output.step][output]) for output, node in latest)
+
+    @property
+    def has_unsaved_verdicts(self) -> bool:
+        return len(self.cloudy) + len(self.failed_on) > self._verdicts_saved
+
+    def note_verdicts_saved(self) -> None:
+        self._verdicts_saved = len(self.cloudy) + len(self.failed_on)
 
     def free(self, node: str, holdings: Iterable[Holding], by_s: float) -> None:
         """Note that a satellite has been told to delete these pieces by `by_s`, so that nothing counts on them."""

@@ -131,6 +131,9 @@ class JobController:
             live,
             planners_are_behind,
         )
+        for node, error in live.failed_tries:
+            self.telemetry.add_error(node, error)
+        self.telemetry.note_verdicts_saved()
         self._credence = Credence(fleet_state.fleet, live)
         self._is_cancelled = False
         self._has_unreviewed_change = False
@@ -355,7 +358,7 @@ class JobController:
             return self._evaluate()
         if self._fleet_state.now_s < (sure_s := self._sure_s()):
             self._replanner.put_off(sure_s)
-            return self._follow()
+            return self._decide(self._replanner.keep_verdicts(self.record, self.live))
         reason = self._replanner.reason(decision, self.record, self.live)
         for step, tries in list(self.telemetry.passing_errors.items())[:1]:
             reason += f"; in an attempt at step {step}, {next(iter(tries.values())).why}"
@@ -389,8 +392,14 @@ class JobController:
 
     def _save_extension(self, plan: Plan) -> None:
         """Save a plan that differs only in its storage reservations. It is no repair, so nothing is said of it."""
-        record, looks = replace(self.record, setback=self._setbacks.latest), self._replanner.retakes.to_save()
-        self._enter(State.SAVING_STORAGE, act.Save(record, replace(self.live, plan=plan, looks=looks)))
+        record = replace(self.record, setback=self._setbacks.latest)
+        self._enter(State.SAVING_STORAGE, act.Save(record, replace(self._with_verdicts(), plan=plan)))
+
+    def _with_verdicts(self) -> LiveJob:
+        """Return the job's entry with the cloudy looks and failed tries that are known by now. It must be saved."""
+        looks, tries = self._replanner.retakes.to_save(), self.telemetry.failed_tries()
+        self.telemetry.note_verdicts_saved()
+        return replace(self.live, looks=looks, failed_tries=tries)
 
     def _save_plan(self, plan: Plan, cause: Cause, settle: frozenset[str] = frozenset()) -> None:
         live, chosen = self.live, {task.output for task in plan.tasks}
@@ -406,11 +415,10 @@ class JobController:
         # Only a failure counts towards giving the job up, and mere lateness blames nobody.
         is_rerun = self._attempts.replan(live.plan, plan) and (cause == "moved" or bool(revision.about))
         live = replace(
-            live,
+            self._with_verdicts(),
             plan=plan,
             relied_on=live.relied_on | plan.nodes(),
             reruns=live.reruns + (is_rerun and cause != "cloudy"),
-            looks=self._replanner.retakes.to_save(),
             revivable=self._attempts.revival.to_save(plan),
             rescued=self._attempts.revival.rescued,
             settled=live.settled | self._replanner.retakes.settled_by(plan, settle, self.record),

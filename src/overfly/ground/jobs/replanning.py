@@ -170,6 +170,10 @@ class Replanner:
         """
         if self._state.term.listening_s > record.due_s and self._state.now_s >= self._settled_s:
             self._if_broken(record, live)
+        if tiles := self.retakes.too_cloudy(live):
+            # The mask has broken the plan at nodes that are well.
+            self.blamed = [node for node in self.blamed if node in self._state.detector.down]
+            return GiveUp(self.retakes.reason(live, tiles), names_its_cause=not self.blamed)
         return GiveUp(f"still not delivered {self._policy.grace_s / 3600:.0f} hours after its deadline")
 
     def put_off(self, until_s: float) -> None:
@@ -177,6 +181,14 @@ class Replanner:
         now_s = self._state.now_s
         next_s = self._settled_s if now_s < self._settled_s else now_s + self._policy.retry_s
         self._not_before_s, self.needs_review = min(until_s, next_s), True
+
+    def keep_verdicts(self, record: JobRecord, live: LiveJob) -> ExtendStorage | None:
+        """Return an action that saves the new verdicts of a job that waits to be given up, if there are any.
+
+        A job's entry is written only with a new revision of its plan.
+        """
+        is_worthwhile = self._telemetry.has_unsaved_verdicts and self._state.now_s < record.due_s + EXPIRY_S
+        return self._extend_storage(record, live) if is_worthwhile else None
 
     @property
     def _settled_s(self) -> float:
@@ -464,11 +476,11 @@ class Replanner:
     def _extend_storage(self, record: JobRecord, live: LiveJob) -> ExtendStorage | None:
         """Return an action that extends the storage reservations for the job's data while it waits for a repair.
 
-        Return None if the last extension covers all of that data.
+        Return None if the last extension covers all of that data, and no verdict waits to be saved with one.
         """
         progress = self._progress(live)
         copies = frozenset((copy.output, copy.node) for copy in (*progress.copies, *progress.leftovers))
-        if copies <= self._stall.extended:
+        if copies <= self._stall.extended and not self._telemetry.has_unsaved_verdicts:
             return None
         self._stall.extended = copies
         return ExtendStorage(progress, record.due_s + EXPIRY_S)

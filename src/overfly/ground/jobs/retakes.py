@@ -7,8 +7,8 @@ allows, it *settles* for the tile's clearest look that still exists. The mask th
 A look that the job may settle for cannot be taken again, so its satellite saves it with a spare copy. A tile keeps its
 two clearest looks, and the others are superseded once the clearest is saved.
 
-The tiles that were settled for are saved with each plan, so a new leader knows them. So are a few looks of each tile,
-but not all, since a job can have thousands.
+The tiles that were settled for are saved with each plan, so a new leader knows them. A few looks of each tile are
+saved whether or not a plan follows them, but not all, since a job can have thousands.
 """
 
 import math

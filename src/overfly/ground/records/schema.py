@@ -29,7 +29,7 @@ from msgspec.structs import replace
 from overfly.model.fleet import Fleet
 from overfly.model.history import JobHistory, PlacedStep, Revision, placed_steps, planned_transfers
 from overfly.model.job import Job, JobRecord
-from overfly.model.messages import CloudLimit, Run
+from overfly.model.messages import CloudLimit, Run, StepError
 from overfly.model.pause import Pause
 from overfly.model.plan import REVISIONS_PER_JOB, Plan, Refusal, Task
 from overfly.model.ports import PAGE_BYTES, Entry, Records
@@ -80,7 +80,7 @@ class Look(Struct, frozen=True):
     number: int = 0
     """How many cloudy looks its tile had had with this one."""
     holders: int = 1
-    """How many satellites had all of it when the job was last planned. It is 1 if that was not known."""
+    """How many satellites had all of it when the job was last written. It is 1 if that was not known."""
 
 
 class LiveJob(Struct, frozen=True):
@@ -104,7 +104,7 @@ class LiveJob(Struct, frozen=True):
     rebooked_s: dict[str, float] = {}
     """For each step whose task has changed since the first plan, when its present slot was booked."""
     looks: tuple[Look, ...] = ()
-    """The captures that had turned out too cloudy when this plan was made, and still matter: see `jobs/retakes.py`."""
+    """The captures that had turned out too cloudy when this was written, and still matter: see `jobs/retakes.py`."""
     settled: frozenset[str] = frozenset()
     """The captures whose limit on cloud has been lifted, so that the job delivers its best."""
     waits_for_captures: bool = False
@@ -121,6 +121,8 @@ class LiveJob(Struct, frozen=True):
     """The attempt of each step that was last taken up again although an earlier leader may have superseded it."""
     seal: bytes = b""
     """As in `Command.seal`."""
+    failed_tries: tuple[tuple[str, StepError], ...] = ()
+    """The latest attempts that have met an error which may pass, each with its node."""
 
     def revised(self, revision: Revision) -> tuple[Revision, ...]:
         """Return `revisions` with a new one, and without the oldest repairs if they are too many."""

@@ -10,7 +10,9 @@ from msgspec.structs import replace
 from overfly.ground.network.messages import Offer, encode
 from overfly.model import fleet
 from overfly.model.plan import Output
+from overfly.model.principal import FIRST_OPERATOR
 from overfly.simulation.machine import Machine
+from overfly.simulation.records import ONE_WAY_S
 from tests.simulation.stage import Stage, chain, job
 
 HOUR_S = 3600
@@ -139,6 +141,54 @@ def test_the_last_leader_is_not_elected_if_all_restart_and_its_clock_is_ahead(
     stage.run(HOUR_S)
     assert stage.ask(others[0], "status", "a").record.status == "accepted"
     assert [event["node"] for event in stage.all("elected")[1:]] == [stage.leader()] != [last]
+
+
+@pytest.mark.parametrize("struck", ["leader", "follower", "all"])
+def test_a_site_whose_clock_is_set_back_gives_no_job_a_start_that_has_passed(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, struck: str
+) -> None:
+    """Its clock stands for 15 s of wall time, and is that far behind afterwards."""
+    now, at, stands_s, back_s, slow = Machine.now, Machine.at, 1000, 1800, set()
+
+    def its_time(machine: Machine) -> float:
+        true_s = now(machine)
+        return max(min(true_s, stands_s), true_s - back_s) if machine.name in slow else true_s
+
+    def at_its_time(machine: Machine, time_s: float, callback: Callable[[], None]) -> None:
+        # Neither a message nor an answer from the records waits for a clock.
+        if isinstance(callback, partial) and getattr(callback.func, "__name__", "") == "hear":
+            return at(machine, time_s, callback)
+        if time_s == machine.now() + ONE_WAY_S:
+            return at(machine, now(machine) + ONE_WAY_S, callback)
+
+        def fire() -> None:
+            if machine.name in slow and time_s > stands_s:
+                return at(machine, time_s + back_s, callback)
+            callback()
+
+        at(machine, max(time_s, now(machine)), fire)
+
+    monkeypatch.setattr(Machine, "now", its_time)
+    monkeypatch.setattr(Machine, "at", at_its_time)
+    stage, sites = led(tmp_path)
+    stage.run(stands_s - stage.now_s)
+    site = sites[struck == "follower"]
+    slow.update([station.name for station in stage.world.fleet.stations] if struck == "all" else [site])
+    for name in slow:
+        stage.world.machines[name].core.membership.set_back_s = lambda: stands_s + 3
+    core = stage.world.machines[site].core
+    for after_s in (30, 600, back_s + 30):
+        stage.run(stands_s + after_s - stage.now_s)
+        answer = core.service.submit(chain("b"), FIRST_OPERATOR)
+        stage.run(30)
+        assert answer.done and answer.result().code == 503
+        assert not core.serving and not core.leads
+    stage.run(1200)
+    assert [record.key for record in stage.records()] == ["a"]
+    assert len(stage.all("elected")) == 1 + (struck != "follower")
+    assert core.serving == (struck == "all") != core.membership.has_wrong_clock
+    stage.world.machines[sites[2]].core.service.submit(chain("b"), FIRST_OPERATOR)
+    stage.until("admitted", job="b")
 
 
 @pytest.mark.parametrize("large_mb", [16, 0], ids=["sent", "fetched"])

@@ -57,6 +57,8 @@ def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
     @routes.get("/clock")
     async def tell_time() -> Response:
         """Get the mission time and the speed of the clock. Any token may call this."""
+        if site.membership.has_wrong_clock:
+            return as_json(503, {"reason": "this site's clock has been set back, or is wrong; ask another"})
         return as_json(200, clock())
 
     @routes.get("/overview", dependencies=[OBSERVERS_TOO])

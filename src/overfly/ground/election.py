@@ -14,7 +14,8 @@ touch with, both ways.
 
 - A site passes on the claim that it hears, so one that cannot hear the claimant itself still waits.
 - A site stands only if it reaches a majority. One that hears nobody would otherwise depose every leader.
-- Nor does it stand if its clock is far ahead. The others shut it out, but after a start its reach shows that too late.
+- Nor does it stand if its clock is wrong. It is then out of touch, but after a start its reach shows that too late.
+- A leader whose clock is set back resigns. Its timers would not fire, and it would plan for a time that has passed.
 - A site that has for some seconds reached more than the claimant takes over. Reach is bounded, so that settles.
 """
 
@@ -79,6 +80,8 @@ class Election:
     @property
     def leader(self) -> Leader | None:
         """The `Leader` if this site currently leads, or else None."""
+        if self._leader and self._leader.term.since_s <= self._membership.set_back_s():
+            self._leader.term.resign()
         return self._leader if self._leader and self._leader.term.is_open else None
 
     def hear(self, beat: Heartbeat) -> None:
@@ -143,7 +146,7 @@ class Election:
         # The fleet's first site gets the first chance to lead, so that operators can predict the leader.
         holder, seen = (entry.value.decode(), entry.revision) if entry else (self._fleet.sites[0], 0)
         may_stand = holder == name or self._has_lapsed(holder, seen) or self._outreached_term() == seen
-        is_fit = 2 * self._membership.reach > len(self._fleet.sites) and not self._membership.is_ahead_of_most
+        is_fit = 2 * self._membership.reach > len(self._fleet.sites) and not self._membership.has_wrong_clock
         if not (may_stand and is_fit):
             return
         term = await self._host.records.commit({LEADER: seen}, {LEADER: name.encode()})

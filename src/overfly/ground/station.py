@@ -63,8 +63,6 @@ class StationCore(Agent):
         self._frozen_s, self._thawed_s = host.frozen_s, -math.inf
         self._to_forward = InTurns[str](host, lambda job: self._forward(self.store.of_job(job)))
         self._to_report_holdings = InTurns(host, self._report_holdings)
-        self._ahead: set[str] = set()
-        """The stations whose clocks are ahead of this one's."""
         self._held_up: set[str] = set()
         """The jobs whose products have been logged as held up here for lack of a leader, since one was last heard."""
 
@@ -92,15 +90,15 @@ class StationCore(Agent):
             return None
         if isinstance(message, msg.Heartbeat):
             self._compare_clocks(message)
-        return message if sender not in self._ahead and self.awaits(sender, message) else None
+        return message if sender not in self.membership.ahead and self.awaits(sender, message) else None
 
     def _compare_clocks(self, beat: msg.Heartbeat) -> None:
         """Shut a station out while its clock is ahead. The times that it tells would hide all earlier ones."""
         ahead_s = max(beat.boot_s, beat.linked_s, beat.sent_s) - self.host.now()
         if ahead_s <= max(AHEAD_S, SILENT_WALL_S * self.host.speed):
-            self._ahead.discard(beat.station)
-        elif beat.station not in self._ahead:
-            self._ahead.add(beat.station)
+            self.membership.ahead.discard(beat.station)
+        elif beat.station not in self.membership.ahead:
+            self.membership.ahead.add(beat.station)
             self.host.reject("terrestrial", beat.station, f"its clock is {ahead_s:.0f} s ahead of this one's")
 
     def awaits(self, sender: str, message: msg.Message) -> bool:
@@ -160,7 +158,7 @@ class StationCore(Agent):
         """Send a new leader the messages queued while there was none, and a report on each job with pieces here."""
         if self.membership.leader != self.host.name:
             # A plain station's heartbeats go only to the leader, so none would show that its clock was put right.
-            self._ahead &= set(self.fleet.sites)
+            self.membership.ahead &= set(self.fleet.sites)
         self.send_heartbeat()
         if (leader := self.membership.leader) is not None:
             while self._unsent:

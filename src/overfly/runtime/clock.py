@@ -7,7 +7,7 @@
 - That process and the control sites may hold the clock on a *lease*, which any of them renews. If they all fail to, as
   when the whole host is frozen, the clock stands until that process lets it go on.
 - In a cluster of several hosts, that process keeps the clock aligned with the wall clock instead. Mission time then
-  does jump if the wall clock steps forward.
+  does jump if the wall clock steps forward. If that is set back, mission time stands, and `set_back_s` says so.
 - Timers fire in order of time, and then in the order in which they were set. They never fire early and never busy-wait:
   the event loop's timers count whole milliseconds and may wake early, so a wait is rounded up and checked on waking.
 - The clock also measures how long a process was frozen. A process that was stopped receives SIGCONT, and was frozen for
@@ -27,6 +27,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Self
 
+from overfly.model.messages import SKEW_S
+
 TICK_WALL_S = 0.001
 """The resolution of the event loop's timers."""
 NOTICE_WALL_S = 0.025
@@ -44,8 +46,9 @@ _RATE = struct.Struct("dddd")
 _NUMBER = struct.Struct("d")
 _PACE_AT = _HEAD.size + 2 * _RATE.size
 """Where the file has the speed at which the clock runs, or will run once it is no longer stopped."""
+_SET_BACK_AT = _PACE_AT + _NUMBER.size
 _HOLDERS = 8
-_LEASES, _LEASES_AT = struct.Struct(f"{_HOLDERS}d"), _PACE_AT + _NUMBER.size
+_LEASES, _LEASES_AT = struct.Struct(f"{_HOLDERS}d"), _SET_BACK_AT + _NUMBER.size
 """The monotonic time until which each holder has let the clock run. The first is the process that controls it."""
 
 
@@ -60,7 +63,7 @@ def hold_sigcont() -> None:
 
 def _standing(speed: float, start_s: float) -> bytes:
     rates, leases = 2 * _RATE.pack(0, start_s, 0, 0), _LEASES.pack(math.inf, *[0] * (_HOLDERS - 1))
-    return _HEAD.pack(speed, start_s, 0) + rates + _NUMBER.pack(speed) + leases
+    return _HEAD.pack(speed, start_s, 0) + rates + _NUMBER.pack(speed) + _NUMBER.pack(-math.inf) + leases
 
 
 class MissionClock:
@@ -133,8 +136,15 @@ class MissionClock:
         change_wall_s, change_s, _, after = self._rate()
         off_s = change_s + (wall_s - change_wall_s) * after - reference_s
         if not after or abs(off_s) > 2 * TICK_WALL_S * after:
-            now_s = self.now()
+            now_s, notice_s = self.now(), NOTICE_WALL_S * self._full_speed
+            # Before its start, a cluster's clock waits at 0. Other processes may have read a little more than `now_s`.
+            if now_s > 0 and now_s - reference_s > max(SKEW_S, notice_s):
+                self._store(_SET_BACK_AT, now_s + notice_s)
             self._set_rate(wall_s + (now_s - reference_s) / self._full_speed, now_s, 0, self._full_speed)
+
+    def set_back_s(self) -> float:
+        """Return the time up to which this clock's readings say nothing, since it stood for a wall clock set back."""
+        return float(_NUMBER.unpack_from(self._page, _SET_BACK_AT)[0])
 
     @property
     def running(self) -> bool:

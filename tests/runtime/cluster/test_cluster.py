@@ -128,6 +128,19 @@ def test_the_clock_follows_a_step_forward_and_stands_through_a_step_back(
     assert seen_s == [0, 0, 0, 10, 100, 110, 120, 120, 120, 125]
 
 
+@pytest.mark.parametrize(
+    ("start_s", "reference_s", "is_set_back"), [(0, -500, False), (100, 99, False), (100, 50, True)]
+)
+def test_the_clock_tells_every_process_that_it_stands_for_a_step_back(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, start_s: float, reference_s: float, is_set_back: bool
+) -> None:
+    """The wait for a cluster's start is no such step, and nor is one within what clocks may differ by."""
+    monkeypatch.setattr(time, "monotonic", lambda: 7.0)
+    MissionClock.create(tmp_path / "clock", 10, start_s).align(lambda: reference_s)
+    other = MissionClock.open(tmp_path / "clock")
+    assert (other.now() <= other.set_back_s()) == is_set_back
+
+
 @pytest.mark.parametrize("name", ["cluster.toml", "fleet.toml"])
 def test_bundles_that_cannot_be_issued_to_the_end_keep_the_operator_s_files(
     bundle: HostBundle, monkeypatch: pytest.MonkeyPatch, name: str

@@ -6,6 +6,9 @@ fenced.
 To be in touch, two stations must each hear the other. So every heartbeat names the control sites that its sender does
 not hear, and a site that goes on being named in a station's heartbeats counts that station as silent. A control site
 that hears no other counts as silent everywhere.
+
+A clock that has been set back stands for a while, and then nothing would ever grow old. So whatever was heard until it
+runs again is old at once. The station hears nobody meanwhile, and afterwards it is as if it had been paused.
 """
 
 import hashlib
@@ -51,6 +54,8 @@ class Membership:
         """Since when each station's heartbeats have said that it does not hear this one."""
         self._far_behind: set[str] = set()
         """The stations whose last heartbeats bore a time far behind this one's."""
+        self.ahead: set[str] = set()
+        """The stations whose clocks are ahead of this one's, and that it has shut out."""
         self._started_s = host.now()
         self.lead: Heartbeat | None = None
         """The latest heartbeat of the latest leader."""
@@ -63,6 +68,8 @@ class Membership:
         """Whether this is the first start of a new fleet, and nothing has disturbed it. Only the driver can set it."""
         self.unread: Callable[[], Unread] = Unread
         """A driver that queues reports tells through this how far behind it is."""
+        self.set_back_s: Callable[[], float] = lambda: -math.inf
+        """A driver whose clock can be set back tells through this at what time it has last stood for that."""
 
     def hear(self, beat: Heartbeat) -> None:
         now_s = self._host.now()
@@ -132,9 +139,13 @@ class Membership:
         )
 
     @property
-    def is_ahead_of_most(self) -> bool:
-        """Whether this station's clock is far ahead of those of most control sites."""
-        return 2 * len(self._far_behind.intersection(self._sites)) >= len(self._sites)
+    def has_wrong_clock(self) -> bool:
+        """Whether this station's clock stands, or is far ahead of or behind those of most control sites.
+
+        So it is just after it has stood, until heartbeats have shown how it compares.
+        """
+        differing = (self._far_behind | self.ahead).intersection(self._sites)
+        return 2 * len(differing) >= len(self._sites) or self._is_within_silence(self.set_back_s())
 
     def missed(self, station: str) -> None:
         """Record lost or late messages as a fault at both `station` and this one, as either may have been cut off."""
@@ -201,6 +212,9 @@ class Membership:
         return sorted(filter(self.hears, self._sites), key=lambda site: site == self.leader)
 
     def _is_recent(self, time_s: float) -> bool:
+        return self._is_within_silence(time_s) and time_s > self.set_back_s()
+
+    def _is_within_silence(self, time_s: float) -> bool:
         return self._host.now() - time_s < SILENT_WALL_S * self._host.speed
 
 

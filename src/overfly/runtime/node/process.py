@@ -210,6 +210,7 @@ class NodeProcess:
         if isinstance(host, StationProcessHost) and isinstance(core, StationCore):
             self._inbox = Inbox(core.read, core.handle, host.now)
             core.membership.unread = self._inbox.unread
+            core.membership.set_back_s = host.clock.set_back_s
             host.network.start(self._inbox.hear)
         core.start()
         await host.radio.start(core)

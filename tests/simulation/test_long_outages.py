@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 from overfly.backup.unclaimed import reclaim_product
+from overfly.ground.network.messages import Arrival, StationReport
 from overfly.model.ports import UNCLAIMED
 from overfly.runtime.node.disk import SqliteDisk
 from overfly.workloads.faults import Kind
@@ -124,3 +125,28 @@ def test_leaders_that_come_and_go_do_not_keep_a_job_for_ever(
         stage.strike("reboot", stage.leader(), for_s=60)
         stage.until("elected")
     assert back_s + HOUR_S <= stage.all("failed")[0]["t"]
+
+
+@pytest.mark.parametrize("has_product", [False, True])
+def test_a_mere_change_of_leader_keeps_a_job_past_its_grace_only_while_the_next_one_listens(
+    tmp_path: Path, has_product: bool
+) -> None:
+    """A station is gone for good, or reports a product that gets to no site. The last leader had waited for hours."""
+    job = chain(deadline_s=HOUR_S)
+    job["steps"][0] |= {"window": ["2027-01-04T00:00:00Z", "2027-01-04T00:10:00Z"]}
+    stage = Stage(tmp_path, job)
+    fleet, policy = stage.world.fleet, stage.world.fleet.policy.repair
+    camera = stage.until("captured")["node"]
+    product, station = stage.plan("a").tasks[-1], fleet.stations[-1].name
+    stage.strike("dropout", camera, station, stage.leader())
+    over_s = stage.record("a").due_s + policy.grace_s
+    stage.run(over_s - 300 - stage.now_s)
+    stage.strike("reboot", stage.leader(), for_s=60)
+    elected_s = stage.until("elected")["t"]
+    # Any leader collects a product for that long after the grace.
+    last_s = (over_s if has_product else elected_s) + policy.listen_wall_s * stage.world.timeline.speed
+    while stage.now_s < last_s + 120:
+        arrivals = (Arrival(product.output, (0,), 1, None),) * has_product
+        stage.ground_control.handle(StationReport(station, "a", stage.now_s, arrivals, (), 1))
+        stage.run(30)
+    assert stage.record("a").status == "failed" and stage.record("a").ended_s >= last_s - 1

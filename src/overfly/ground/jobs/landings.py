@@ -12,8 +12,9 @@ bound. A station that comes back after that keeps the product for an operator.
 Those waits can begin again and again, and a station can report a product that never gets to two sites. So all of them
 end `grace_s` after the deadline, but for the `listen_wall_s` in which a product that has just turned up is collected.
 Only if no leader had heard the stations by then does the job get more time, counted from the first *hearing* after it
-(`leader/hearings.py`): `absent_station_s` for silent stations, and `grace_s` for a product that is reported. A later
-hearing has at least `listen_wall_s`, unless there have been `max_hearings` already.
+(`leader/hearings.py`): `absent_station_s` for silent stations, and `grace_s` for a product that is reported. Those
+make up for an outage of ground control, so they count from its end if that was earlier. Any hearing has at least
+`listen_wall_s`, unless there have been `max_hearings` already.
 """
 
 import math
@@ -63,13 +64,17 @@ class Landings:
         return sorted(self._awaited.union(filter(self._has_reported, self._telemetry.stations)))
 
     def _latest_s(self, record: JobRecord, wait_s: float) -> float:
-        """Return the end of the job's grace or, if no leader had listened by then, `wait_s` after one began."""
+        """Return the end of the job's grace or, if no leader had listened by then, of the time that one needs.
+
+        That is `wait_s` after ground control was back, and at least enough to listen.
+        """
         state, policy = self._state, self._policy
         over_s, listen_s = record.due_s + policy.grace_s, state.wall(policy.listen_wall_s)
         late_s = {at_s for at_s in (*state.term.hearings_s, state.hearing_s) if at_s + listen_s > over_s}
         if not 0 < len(late_s) <= policy.max_hearings:
             return over_s
-        return max(min(late_s) + wait_s, max(late_s) + listen_s)
+        back_s = max(state.membership.served_since_s, state.term.resumed_s)
+        return max(min(*late_s, back_s) + wait_s, max(late_s) + listen_s)
 
     def _silent_holders(self, record: JobRecord, live: LiveJob) -> set[str]:
         """Return the silent stations that may have the product.

@@ -29,6 +29,8 @@ FIRST_BEAT_WALL_S = 3.0
 """Two sites that have both been up for this long, and have yet to hear each other, are cut off."""
 FAR_BEHIND_WALL_S = 20.0
 """A heartbeat that seems this old when it comes shows that two clocks differ, unless it has waited out a pause."""
+HANDOVER_WALL_S = 4.0
+"""A mere change of leader takes less than this, and a leader that lasts so long has had time to deliver products."""
 
 
 class Unread(NamedTuple):
@@ -59,7 +61,7 @@ class Membership:
         self._started_s = host.now()
         self.lead: Heartbeat | None = None
         """The latest heartbeat of the latest leader."""
-        self._led_s = -math.inf
+        self._led_s = self._served_since_s = self._term_since_s = -math.inf
         self._ticked_s = host.now()
         self.woke_s = -math.inf
         """When this station last woke from a pause."""
@@ -97,7 +99,21 @@ class Membership:
             elif self.leader is None or (self.lead and self.lead.term != beat.term):
                 undecided_s = self.lead.undecided_s if self.lead else math.inf
                 self.first_tries.leaderless(max(0.0, min(self._led_s, undecided_s)))
+            self._note_service(beat.term)
             self.lead, self._led_s = beat, now_s
+
+    def _note_service(self, term: int) -> None:
+        now_s, self._served_since_s = self._host.now(), self.served_since_s
+        if self.lead is None or self.lead.term != term:
+            if self._led_s < self._term_since_s + HANDOVER_WALL_S * self._host.speed:
+                self._served_since_s = now_s
+            self._term_since_s = now_s
+
+    @property
+    def served_since_s(self) -> float:
+        """Since when this station has heard lasting leaders, with no more than a handover between them."""
+        now_s = self._host.now()
+        return self._served_since_s if now_s < self._led_s + HANDOVER_WALL_S * self._host.speed else now_s
 
     def _shows_a_fault(self, beat: Heartbeat) -> bool:
         """Return whether a site's heartbeat shows more than a first start: a restart, a pause or a partition."""

@@ -42,13 +42,36 @@ def test_trouble_before_admission_is_logged_at_admission_if_the_plan_does_not_ma
     assert entries == [("admission_held_up", booked["t"], True)] * is_at_risk
 
 
-@pytest.mark.xfail(reason="a try that was lost leaves no trace", raises=AssertionError, strict=True)
 def test_a_job_whose_client_never_waited_is_not_named_for_trouble_before_it(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain(deadline_s=1500))
     stage.run(20)
     stage.strike("reboot", stage.world.fleet.sites[-1], for_s=20)
     stage.until("booked")
     assert not stage.all("failure", kind="admission_held_up")
+
+
+def after_a_short_reboot(folder: Path, deadline_s: float, after_s: float) -> Stage:
+    """Submit a job `after_s` after a site that does not lead was killed, long into the run."""
+    stage = Stage(folder, chain("first"))
+    stage.run(10_000)
+    stage.strike("reboot", stage.world.fleet.sites[-1], for_s=20)
+    stage.run(after_s)
+    assert stage.ask(stage.leader(), "submit", "a", chain(deadline_s=deadline_s)).code == 201
+    return stage
+
+
+@pytest.mark.parametrize(("after_s", "is_at_risk"), [(100, False), (1500, True)])
+def test_a_client_cannot_have_waited_since_long_before_the_trouble_began(
+    tmp_path: Path, after_s: float, is_at_risk: bool
+) -> None:
+    stage = after_a_short_reboot(tmp_path, 2500, after_s)
+    assert bool(naming(stage)) == is_at_risk
+    assert after_s < stage.ground_control.jobs.controllers["a"].live.unseen_s < after_s + 700
+
+
+@pytest.mark.xfail(reason="a try that was lost leaves no trace", raises=AssertionError, strict=True)
+def test_a_job_with_little_time_to_spare_is_not_named_for_a_wait_that_it_never_had(tmp_path: Path) -> None:
+    assert not naming(after_a_short_reboot(tmp_path, 2500, 1500))
 
 
 def test_a_station_that_serves_no_clients_holds_up_no_admission(tmp_path: Path) -> None:

@@ -452,7 +452,7 @@ class Leader:
             for station in sorted(before - unreachable) if state.fleet.ground else ():
                 self._node_changed(station)  # It may be back with data, or owed a command.
             for station in unreachable:
-                state.membership.missed(station)
+                state.membership.missed(station, state.membership.heard_s(station))
             now_s = state.now_s
             for node in state.detector.give_up_overdue(now_s):
                 self._node_changed(node)

@@ -8,6 +8,7 @@ assumes the earliest time that is possible:
 - No try can succeed while there is no leader. So a span that reaches into such a period extends to before it.
 - A leader's end loses the tries that it had not decided. So such a period counts from the earliest of those.
 - If no control site or product site had a fault in that span, no try was lost.
+- While there is a leader, no try is lost at a site before its fault begins. That is after its last heartbeat.
 - A fleet opens when it first has a leader. Its first start is no fault, unless a site restarts, is paused or is cut
   off meanwhile. A site that knows of that tells the others.
 
@@ -24,6 +25,8 @@ from overfly.model.ports import Host
 CLIENT_RETRY_WALL_S = 20
 CLIENT_LISTENS_WALL_S = 1.0
 """A client waits at least this long for an answer. After that, it may have given up and sent its request again."""
+IN_HAND_WALL_S = 5.0
+"""A site that works has passed a try on within this time. So its fault loses no older one."""
 
 
 class FirstTries:
@@ -35,6 +38,8 @@ class FirstTries:
         self._hears = hears
         self._troubled_s: dict[str, float] = {host.name: host.now()} if host.now() > 0 else {}
         """When each station was last found to have been unable to serve."""
+        self._well_s: dict[str, tuple[float, float]] = {}
+        """The period before each station's latest fault in which it is known to have served."""
         self._leaderless_s = (-math.inf, -math.inf)
         """The start and end of the latest period in which clients may have found no leader."""
         self.top_speed = host.speed
@@ -46,8 +51,11 @@ class FirstTries:
     def tick(self) -> None:
         self.top_speed = max(self.top_speed, self._host.speed)
 
-    def trouble(self, station: str, at_s: float | None = None) -> None:
-        """Record that the station could not serve clients until now, or until `at_s`."""
+    def trouble(self, station: str, at_s: float | None = None, *, since_s: float = -math.inf) -> None:
+        """Record that the station could not serve clients until now, or until `at_s`. It could until `since_s`."""
+        before_s = self._troubled_s.get(station, -math.inf)
+        from_s, until_s = self._well_s.get(station, (-math.inf, -math.inf))
+        self._well_s[station] = (before_s, since_s) if since_s > before_s else (from_s, min(until_s, since_s))
         self._troubled_s[station] = self._host.now() if at_s is None else at_s
 
     def opened(self) -> None:
@@ -70,7 +78,19 @@ class FirstTries:
         seen_s = min(seen_s, self._host.now())
         first_try_s = self._earliest_s(seen_s)
         sites = tuple(sorted(self.troubled_since(frozenset(), first_try_s)))
-        return seen_s - first_try_s if sites else 0.0, sites
+        if not sites:
+            return 0.0, sites
+        lost_s = [self._first_lost_s(site, first_try_s) for site in sites]
+        if self._leaderless_s[1] >= first_try_s:
+            lost_s.append(max(0.0, first_try_s))
+        return seen_s - min(seen_s, *lost_s), sites
+
+    def _first_lost_s(self, site: str, earliest_s: float) -> float:
+        """Return the earliest time, from `earliest_s` on, of a try that the faults of `site` can have lost."""
+        from_s, until_s = self._well_s.get(site, (-math.inf, -math.inf))
+        if not from_s < earliest_s <= self._troubled_s.get(site, -math.inf) or until_s == -math.inf:
+            return earliest_s
+        return max(0.0, earliest_s, until_s - IN_HAND_WALL_S * self.top_speed)
 
     def troubled_since(self, nodes: frozenset[str], time_s: float) -> set[str]:
         """Return the stations that have had a fault since `time_s`, among `nodes` and the product sites.

@@ -79,16 +79,18 @@ class Membership:
         (self._far_behind.add if is_far_behind else self._far_behind.discard)(beat.station)
         if self._is_one_way(beat):
             return
+        heard_s = self._heard_s.get(beat.station, -math.inf)
         is_known_site = beat.station in self._boot_s and beat.station in self._sites
         if is_known_site and not self.hears(beat.station):
-            self.missed(beat.station)
+            self.missed(beat.station, heard_s)
         if self.is_founding and beat.station in self._sites and self._shows_a_fault(beat):
             self.is_founding = False
             # Once the fleet has opened, a known site's own fault shows without this. It may only tell of another's.
             if self.lead is None or not is_known_site:
                 self.first_tries.trouble(beat.station)
         if beat.boot_s > self._boot_s.get(beat.station, math.inf if self.is_founding else 0):
-            self.first_tries.trouble(beat.station, now_s if beat.station in self._boot_s else beat.boot_s)
+            back_s = now_s if beat.station in self._boot_s else beat.boot_s
+            self.first_tries.trouble(beat.station, back_s, since_s=heard_s)
         self._heard_s.pop(beat.station, None)
         self._heard_s[beat.station], self._boot_s[beat.station] = now_s, beat.boot_s
         (self.lagging.add if beat.lags else self.lagging.discard)(beat.station)
@@ -163,10 +165,10 @@ class Membership:
         differing = (self._far_behind | self.ahead).intersection(self._sites)
         return 2 * len(differing) >= len(self._sites) or self._is_within_silence(self.set_back_s())
 
-    def missed(self, station: str) -> None:
+    def missed(self, station: str, since_s: float = -math.inf) -> None:
         """Record lost or late messages as a fault at both `station` and this one, as either may have been cut off."""
-        self.first_tries.trouble(station)
-        self.first_tries.trouble(self._host.name)
+        self.first_tries.trouble(station, since_s=since_s)
+        self.first_tries.trouble(self._host.name, since_s=since_s)
 
     def tick(self) -> None:
         """Detect whether this station has been paused, from the time since the last call.

@@ -11,6 +11,8 @@ as if its client had waited for 40 minutes.
 Where the beginning is not known, as after a change of leader, the estimate is as it was.
 
 **Tests.** `test_a_job_whose_client_never_waited_is_not_named_for_trouble_before_it` and `test_a_client_cannot_have_waited_since_long_before_the_trouble_began`.
+`test_a_partition_that_may_have_kept_a_client_waiting_is_blamed_on_both_sides` asked for this very bug: its job had 40 minutes to spare, and the partition had begun 12 minutes before.
+It now asks the same of a job that a lost try would make late.
 
 **Cost.** None.
 

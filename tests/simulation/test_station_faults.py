@@ -98,10 +98,13 @@ def test_a_partition_that_sets_a_job_back_is_blamed_on_the_leaders_side_too(tmp_
 
 
 def test_a_partition_that_may_have_kept_a_client_waiting_is_blamed_on_both_sides(tmp_path: Path) -> None:
+    """Counted from a try that was lost as the partition began, `b` would be late, and `c` would have time to spare."""
     stage = Stage(tmp_path, chain(not_before_s=20_000))
     leader = stage.until("booked")["node"]
     *majority, _, other = stage.world.fleet.sites
     stage.isolate(*majority, for_s=600)
     stage.run(700)
-    assert stage.ask(leader, "submit", "b", chain("b", deadline_s=3000)).code == 201
+    assert stage.ask(leader, "submit", "b", chain("b", deadline_s=1150)).code == 201
     assert {leader, other} <= set(stage.all("failure", jobs=["b"])[0]["about"])
+    assert stage.ask(leader, "submit", "c", chain("c", deadline_s=3000)).code == 201
+    assert not stage.all("failure", jobs=["c"])

@@ -257,7 +257,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [repairs booked a busy processor](bug-repairs-booked-a-busy-processor.md) | each put a late step back in the slot that its satellite could not keep |
 | [data freed before the end was logged](bug-freed-before-the-end-was-logged.md) | a new leader answered reports before its inherited jobs had had their turns |
 | [no room for a spare](bug-no-room-for-a-spare.md) | open: an overloaded fleet that had lost half its satellites left a piece alone for over three hours |
-| [repairs chased a slow processor](bug-repairs-chased-a-slow-processor.md) | open: each left no slack after an end that kept slipping |
+| [repairs chased a slow processor](bug-repairs-chased-a-slow-processor.md) | each left no slack after an end that kept slipping |
 | [a restart gave the room for spares to the wrong outputs](bug-restart-misplaced-spares.md) | captures that had never left a satellite filled its neighbours, and two outputs that had lost a holder stayed alone for six hours |
 | [lost product taken for slow](bug-lost-product-taken-for-slow.md) | the wait for slow pieces ends before the deadline |
 | [noise waived promise 5](bug-noise-waived-promise-5.md) | a late or failed job must still be named |

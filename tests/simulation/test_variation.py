@@ -62,7 +62,6 @@ def test_steps_that_are_a_little_slow_cause_no_repair_and_no_blame(tmp_path: Pat
     assert not stage.all("replanned")
 
 
-@pytest.mark.xfail(reason="a repair leaves a late step no slack", raises=AssertionError, strict=True)
 def test_a_job_is_not_planned_again_for_each_slip_of_a_processor_that_is_behind(tmp_path: Path) -> None:
     variation = Variation(1, step_time=(3, 3))
     stage = Stage(tmp_path, *map(chain, "abcdef"), shape="sparse", gap_s=30, variation=variation)

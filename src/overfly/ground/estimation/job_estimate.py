@@ -6,6 +6,7 @@ A repair that is built on it sends commands, the satellites answer with telemetr
 
 Lateness is no loss. A step is *behind* if its satellite says so, or if its inputs are. That is carried forward through
 the later steps and transfers, and breaks the plan only where a piece would not get across before its contact closes.
+But what has slipped once slips again. So a repair may be built on an estimate that adds *slack* to such a step's end.
 
 Nor is lag a loss. A line never closes, and a station runs a late step in the first gap, so what has reached the ground
 goes on without its slots. While stations lag, a repair would only book slots that are lost in turn, and add to the lag.
@@ -42,13 +43,16 @@ class JobEstimate:
         *,
         is_hopeful: bool = False,
         patience_s: float = 0,
+        slack_s: float = 0,
     ) -> None:
         """Estimate the job's state as of now, assuming that the nodes in `leaving` go down at the times given.
 
         A hopeful estimate counts on the detours of pieces that were merely late. It can spare the job a repair, but no
         repair is built on it. The same holds for one that lets work on the ground be late by `patience_s`.
+
+        The output of a step that is behind, and has not ended, is expected `slack_s` later than its node has said.
         """
-        self._patience_s = patience_s
+        self._patience_s, self._slack_s = patience_s, slack_s
         self._is_hopeful = is_hopeful and state.allowance_s > 0
         self._fleet, self._plan, self._telemetry, self._now_s = state.fleet, plan, telemetry, state.now_s
         self._unreachable = state.unreachable_stations()
@@ -258,6 +262,7 @@ class JobEstimate:
             return
         if report and output in report.behind:
             self._behind.add(output)
+            end_s += 0 if output in self._telemetry.made else self._slack_s
         if output not in self._telemetry.ends_s and (output in self._behind or self._has_late_inputs(task)):
             end_s = self._late_end_s(task, report)
         if output not in self._telemetry.made:
@@ -316,7 +321,9 @@ class JobEstimate:
 
     def _late_end_s(self, task: Task, report: SatelliteReport | None) -> float:
         """Return when a task that is behind and has not begun will end, or infinity if it needs a new slot."""
-        told_s = report.behind.get(task.output, task.end_s) if report else task.end_s
+        told_s = task.end_s
+        if report and task.output in report.behind:
+            told_s = report.behind[task.output] + self._slack_s
         end_s = self._inputs_s(task) + task.end_s - task.start_s
         is_in_time = end_s <= max(told_s, task.end_s + self._allowance_s) + ON_TIME_S
         return max(told_s, end_s, task.end_s) if is_in_time else math.inf

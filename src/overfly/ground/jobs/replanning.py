@@ -49,6 +49,7 @@ from overfly.model.plan import Output, Plan, PlanRequest, Progress, Refusal
 from overfly.planning.planner import HORIZON_S
 
 _MAX_DOUBLINGS = 30
+_MAX_SLACK_DOUBLINGS = 3
 
 
 class GiveUp(NamedTuple):
@@ -331,6 +332,8 @@ class Replanner:
         self._planned_around = (
             self._setbacks.causes(estimate, live).difference(leaving) if is_broken else set()
         )
+        if estimate.is_behind and (slack_s := self._slack_s(record, live)):
+            estimate = JobEstimate(self._state, basis, self._telemetry, leaving, slack_s=slack_s)
         progress = self._progress(live, estimate)
         # Avoid nodes that are merely suspected, except those that hold the job's data or have its steps waiting.
         in_use = {copy.node for copy in progress.copies}
@@ -355,6 +358,16 @@ class Replanner:
             broken=broken,
             cloudy_s=self.retakes.cloudy_s(),
         )
+
+    def _slack_s(self, record: JobRecord, live: LiveJob) -> float:
+        """Return how much more a step that is behind may slip without breaking the next plan.
+
+        It grows with each repair, but takes at most half of the time that is left to spare.
+        """
+        repairs = sum(revision.cause in ("plan_broken", "copy_lost") for revision in live.revisions)
+        slack_s = self._policy.slack_s * 2.0 ** min(repairs - 1, _MAX_SLACK_DOUBLINGS) if repairs else 0
+        spare_s = record.due_s - live.unseen_s - max(live.plan.delivery_s, self._state.now_s)
+        return slack_s if spare_s < 0 else min(slack_s, spare_s / 2)
 
     def moved_by_s(self, record: JobRecord, live: LiveJob) -> float:
         """Return the latest delivery that the job may be moved to, to make way for an urgent one."""

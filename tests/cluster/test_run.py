@@ -13,7 +13,7 @@ from overfly.audit.verdict import render
 from overfly.model.variation import EXACT, Variation
 from overfly.workloads.faults import Fault, write_faults
 from overfly.workloads.generate import make_workload
-from overfly.workloads.workload import write_workload
+from overfly.workloads.workload import Submission, write_workload
 from tests.cluster.fleets import (
     PATIENCE_WALL_S,
     events,
@@ -23,6 +23,8 @@ from tests.cluster.fleets import (
     survivors,
     three_site_fleet,
 )
+from tests.imaging.test_imagery import FOREST, write_scene
+from tests.simulation.test_unreadable_scenes import over_farmland
 from tests.swarm.fleets import BOOKING_SHAPES, fleet_of
 
 JOBS = 24
@@ -64,6 +66,19 @@ def test_without_faults_every_job_is_delivered(tmp_path: Path) -> None:
     summary = play(tmp_path, [])
     assert (summary["delivered"], summary["late"]) == (JOBS, 0)
     assert not (tmp_path / "out" / "disks").exists()
+
+
+def test_a_scene_that_goes_during_a_run_breaks_no_promise(tmp_path: Path) -> None:
+    scene = write_scene(tmp_path / "own.tif", FOREST, FOREST)
+    command = arguments(tmp_path, [], three_site_fleet(tmp_path, 'imagery = "own.tif"'))
+    write_workload(tmp_path / "workload.jsonl", [Submission(200, over_farmland())])
+    with overfly(*command) as launcher:
+        eventually((tmp_path / "out" / "disks" / "nodes").exists, launcher)
+        scene.unlink()
+        _, said = launcher.communicate(timeout=2 * PATIENCE_WALL_S)
+    assert launcher.returncode == 0, said
+    verdict = check(tmp_path / "out")
+    assert verdict.ok and verdict.figures["delivered"] == 1, render(verdict)
 
 
 def test_steps_and_links_vary_on_real_processes(tmp_path: Path) -> None:

@@ -29,6 +29,8 @@ from tests.cluster.fleets import (
     three_site_fleet,
 )
 from tests.fleets import JOB, SMALL
+from tests.imaging.test_imagery import FOREST, write_scene
+from tests.simulation.test_unreadable_scenes import over_farmland
 
 ODD_VALUES = [
     None,
@@ -123,6 +125,14 @@ def test_it_carries_on_after_a_stop_and_after_a_kill(tmp_path: Path) -> None:
     for log in (data / "events").iterdir():
         times_s = [json.loads(line)["t"] for line in log.read_text().split("\n")[:-1]]
         assert times_s == sorted(times_s)
+
+
+def test_jobs_need_no_scene_of_the_users_once_it_has_started(tmp_path: Path) -> None:
+    scene = write_scene(tmp_path / "own.tif", FOREST, FOREST)
+    with up(three_site_fleet(tmp_path, 'imagery = "own.tif"'), tmp_path / "data") as running:
+        scene.unlink()
+        assert running.ask("POST", "", over_farmland()).status_code in (200, 201)
+        assert running.product("a")
 
 
 def test_a_client_lists_watches_and_reads_histories_before_and_after_archiving(tmp_path: Path) -> None:

@@ -1,4 +1,4 @@
-"""One of the user's scenes cannot be read while the fleet runs. That costs the jobs over it, and no node."""
+"""A host's copy of a scene cannot be read. That costs the jobs over it, and no node. The user's own file may go."""
 
 from pathlib import Path
 
@@ -14,14 +14,22 @@ from overfly.satellite import spool
 from tests.imaging.scenes import FARMLAND
 from tests.imaging.test_imagery import FOREST, write_scene
 from tests.simulation.stage import Stage, chain, job
+from tests.swarm import trial
+from tests.swarm.fleets import text_of
+from tests.swarm.jobs import Json
 
 
-def over_a_scene(folder: Path, monkeypatch: pytest.MonkeyPatch) -> Stage:
+def over_farmland(*steps: tuple[str, ...], **more: object) -> Json:
+    over = job("a", ("cap", "capture"), *steps, **more)
+    over["steps"][0] |= {"lat": FARMLAND[0], "lon": FARMLAND[1]}
+    return over
+
+
+def over_a_scene(folder: Path, monkeypatch: pytest.MonkeyPatch, over: Json | None = None) -> Stage:
+    """The nodes read `own.tif` itself, as if it were their host's copy."""
     scene = write_scene(folder / "own.tif", FOREST, FOREST)
     monkeypatch.setattr(imager, "_surface_of", lambda fleet: Imagery([str(scene)], fleet.epoch))
-    over = job("a", ("cap", "capture"))
-    over["steps"][0] |= {"lat": FARMLAND[0], "lon": FARMLAND[1]}
-    stage = Stage(folder, over, chain("b"))
+    stage = Stage(folder, over or over_farmland(), chain("b"))
     stage.until("booked", job="a")
     return stage
 
@@ -78,13 +86,20 @@ def test_a_scene_fails_while_a_large_capture_that_has_ended_is_still_being_writt
     fails_alone(stage)
 
 
-@pytest.mark.xfail(reason="a scene is no node, and no plug-in", raises=AssertionError, strict=True)
-def test_a_scene_that_has_gone_breaks_no_promise(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    stage = over_a_scene(tmp_path, monkeypatch)
-    gone = (tmp_path / "own.tif").rename(tmp_path / "gone")
-    stage.until("failed", job="a")
-    gone.rename(tmp_path / "own.tif")
-    stage.keeps_every_promise()
+@pytest.mark.parametrize("left", [None, b"II*\0"], ids=["deleted", "written over"])
+def test_a_scene_that_has_gone_breaks_no_promise(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, left: bytes | None
+) -> None:
+    scene = write_scene(tmp_path / "own.tif", FOREST, FOREST)
+    monkeypatch.setattr(trial, "text_of", lambda shape: text_of(shape) + 'imagery = "own.tif"\n')
+    stage = Stage(tmp_path, over_farmland())
+    stage.until("booked", job="a")
+    if left:
+        scene.write_bytes(left)
+    else:
+        scene.unlink()
+    assert stage.keeps_every_promise().figures["delivered"] == 1
+    assert not any(Path(copy).exists() for copy in stage.world.fleet.scenes)
 
 
 def test_a_step_that_keeps_failing_to_read_a_scene_is_tried_on_other_satellites(

@@ -163,14 +163,28 @@ def plan_copy(path: Path) -> FleetCopy:
 def copy_fleet(path: Path, folder: Path) -> Path:
     """Copy the fleet file at `path`, with the files that it names, into `folder`. Return the copy's path."""
     text, sources = plan_copy(path)
+    _copy_files(sources, folder)
+    copy = folder / "fleet.toml"
+    copy.write_text(text, encoding="utf-8")
+    return copy
+
+
+def with_scenes_copied(fleet: Fleet, folder: Path) -> Fleet:
+    """Return `fleet` with copies of its scenes in `folder`, so that what becomes of the user's files harms no job."""
+    if not fleet.scenes:
+        return fleet
+    _, sources = gather_scenes([Path(scene) for scene in fleet.scenes])
+    _copy_files(sources, folder)
+    copies = {str(source): str(folder.absolute() / name) for name, source in sources.items()}
+    return replace(fleet, scenes=tuple(copies[scene] for scene in fleet.scenes))
+
+
+def _copy_files(sources: dict[str, Path], folder: Path) -> None:
     folder.mkdir(parents=True, exist_ok=True)
     for name, source in sources.items():
         (folder / name).parent.mkdir(exist_ok=True)
         with suppress(shutil.SameFileError):
             shutil.copyfile(source, folder / name)
-    copy = folder / "fleet.toml"
-    copy.write_text(text, encoding="utf-8")
-    return copy
 
 
 def _parse(text: str, folder: Path, place: str) -> Fleet:

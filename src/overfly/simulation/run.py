@@ -20,7 +20,7 @@ from overfly.ground.planner_queue import workers_wanted
 from overfly.imaging.imager import check_ops
 from overfly.imaging.registry import not_installed
 from overfly.model.fleet import Fleet
-from overfly.model.fleet_file import load_fleet
+from overfly.model.fleet_file import load_fleet, with_scenes_copied
 from overfly.planning.planner import warm_up
 from overfly.processes.parallel import usable_cores
 from overfly.processes.worker import Worker
@@ -131,6 +131,10 @@ class Simulation:
         self.record = record = Record.create(
             scenario.out, scenario.fleet_path, scenario.workload_path, scenario.faults_path, buffered=True
         )
+        self._held = ExitStack()
+        if fleet.scenes:
+            scenes = self._held.enter_context(TemporaryDirectory(prefix="overfly-"))
+            fleet = with_scenes_copied(fleet, Path(scenes))
         events = ShardLogs(fleet, record)
         self.world = world = World(
             fleet, contacts or ContactPlan(fleet), events, seed, noise, variation, speed
@@ -141,7 +145,6 @@ class Simulation:
         )
         self._partitions: Partitions | None = None
         self._others_are_empty = True
-        self._forked = ExitStack()
         self.limit_s = run_limit_s(workload, fleet)
 
     def start(self, processes: Processes = Processes()) -> None:  # noqa: B008
@@ -149,7 +152,7 @@ class Simulation:
 
         If `processes` asks for any forked processes, the caller must call `close`.
         """
-        world, forked = self.world, self._forked
+        world, forked = self.world, self._held
         if processes.planners:
             contact_worker = forked.enter_context(
                 closing(Worker("the simulation", partial(_plan_contacts, world.contacts)))
@@ -173,7 +176,7 @@ class Simulation:
         self.limit_s = max(self.limit_s, self.analysts.needed_until_s)
 
     def close(self) -> None:
-        self._forked.close()
+        self._held.close()
 
     @property
     def settled(self) -> bool:

@@ -19,6 +19,7 @@ from pathlib import Path
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.endpoints import ENDPOINTS, Endpoints
@@ -103,7 +104,9 @@ def up(
             _save_state(data, deployment, world)
         take_over(data)
         if not (data / _USERS_FLEET).exists():
-            copy_fleet(fleet_path, data)
+            copy = copy_fleet(fleet_path, data)
+            if fleet.scenes:  # The nodes read the copies, so what becomes of the user's files harms no job.
+                deployment = replace(deployment, fleet=replace(fleet, scenes=load_fleet(copy).scenes))
         renew_credentials(deployment)
         supervisor = Supervisor(deployment, fleet.names, speed, start_s)
         supervisor.will_govern()

@@ -300,3 +300,5 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [doubts bred requests](bug-doubts-bred-requests.md) | each doubted answer had all the stations of its job asked again |
 | [too many signs of life](bug-too-many-signs-of-life.md) | Node's `fetch` hung up on the `100 Continue` of a fifth question |
 | [a station could not read a product](bug-a-station-could-not-read-a-product.md) | it stayed one of its two sites, and repairs landed there again |
+| [a scene that vanished](bug-a-scene-that-vanished.md) | the nodes read the user's own file, and now read a copy |
+| [tries that were not made](bug-tries-that-were-not-made.md) | nodes that had had a read error were avoided at any price |

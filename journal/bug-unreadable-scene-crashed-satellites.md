@@ -22,6 +22,5 @@ A step has eight attempts in place of three, since neighbours often share a host
 **Tests.** `tests/simulation/test_unreadable_scenes.py`, and the two in `tests/imaging/test_imagery.py` of scenes that are refused at the start.
 
 **Cost.** A job over a scene that stays unreadable takes eight attempts to fail, which may be hours. Data on an avoided node is made again. Ground control does not know which nodes
-share a host, so all eight may still fall on one. A repair prefers a late plan to another try on a node that failed: after a brief error in a scene, a tester saw five of six
-jobs arrive about 20 minutes late. A new leader forgets where the attempts failed. `overfly check` knows of no such fault, and reports the job as unexcused.
-It is right to, since promise 5 allows only a node's fault, a plug-in and cloud. That is a known issue, and `test_a_scene_that_has_gone_breaks_no_promise` is expected to fail.
+share a host, so all eight may still fall on one.
+See also [a scene that vanished](bug-a-scene-that-vanished.md), and [tries that were not made](bug-tries-that-were-not-made.md).

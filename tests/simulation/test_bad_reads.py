@@ -300,3 +300,17 @@ def test_a_product_is_delivered_though_its_spare_goes_to_the_station_that_could_
 ) -> None:
     """The holder in orbit has a pass over that station just as it gives the pieces up."""
     assert status_beside_a_plain_station_that_cannot_read(tmp_path, failing, lat=-40) == "delivered"
+
+
+def test_a_product_comes_down_again_after_every_station_has_lost_it_to_read_errors(
+    tmp_path: Path, failing: list
+) -> None:
+    stage = Stage(tmp_path, chain(deadline_s=14 * HOUR_S), shape="sites-only")
+    disks = {site: stage.world.machines[site].disk for site in stage.world.fleet.sites}
+    failing.append(lambda disk, bucket, _: bucket == PIECES and disk in disks.values())
+    while disks:
+        disk = disks.pop(stage.until("set_aside")["node"])
+        for key, _ in list(disk.labels(PIECES)):
+            disk.delete(PIECES, key)
+    stage.run(8 * HOUR_S)
+    assert stage.record("a").status == "delivered"

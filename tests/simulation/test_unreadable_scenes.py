@@ -139,3 +139,15 @@ def test_a_new_leader_knows_of_the_attempts_that_could_not_read_a_scene(
     stage.strike("reboot", stage.leader(), *sorted(nodes - stage.plan("a").nodes()), for_s=20)
     assert stage.until("failed", job="a")["reason"].startswith("step cap: the scene own.tif cannot be read")
     assert len(stage.all("failure", kind="operation_failed")) == 8
+
+
+def test_a_satellite_that_could_not_read_a_scene_is_tried_again_if_all_others_would_be_late(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage = over_a_scene(tmp_path, monkeypatch, over_farmland(("change", "change", "cap"), deadline_s=1200))
+    stage.until("captured", job="a")
+    gone = (tmp_path / "own.tif").rename(tmp_path / "gone")
+    for _ in range(2):
+        stage.until("failure", kind="operation_failed")
+    gone.rename(tmp_path / "own.tif")
+    assert stage.until("delivered", job="a")["wait_s"] < 1200

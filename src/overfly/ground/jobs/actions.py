@@ -73,6 +73,8 @@ class RequestPlan(Struct):
     """The tiles that are to be made from their clearest capture, whatever their limits on cloud."""
     is_trial: bool = False
     """Whether this only asks if there is such a plan. The one that comes back is not committed."""
+    is_lenient: bool = False
+    """Whether the plan may use nodes that could not read a scene for this job."""
 
 
 class ExtendStorage(Struct):

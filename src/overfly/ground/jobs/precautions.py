@@ -5,7 +5,7 @@ ledger shows, and that relays still have their trails. A guess that has proved w
 """
 
 from overfly.ground.estimation.fleet_state import FleetState
-from overfly.ground.estimation.telemetry import JobTelemetry
+from overfly.ground.estimation.telemetry import TRIES, JobTelemetry
 from overfly.ground.records.schema import LiveJob
 from overfly.model.plan import Copy, Output, Plan, Progress
 
@@ -25,11 +25,15 @@ class Precautions:
         self._errors_overlooked = 1
         """So many errors that may pass cause no node to be avoided. After the first, the same node is the cheapest."""
 
-    def to_avoid(self, live: LiveJob, blamed: set[str], progress: Progress) -> set[str]:
-        """Return the nodes to do without, now that those in `blamed` have broken the plan."""
+    def to_avoid(self, live: LiveJob, blamed: set[str], progress: Progress, *, is_lenient: bool) -> set[str]:
+        """Return the nodes to do without, now that those in `blamed` have broken the plan.
+
+        With `is_lenient`, those that could not read a scene are not among them for that.
+        """
         self._note_silent(live, blamed)
         self._note_full(live.plan)
-        return {*self._silent_s, *self._full_mb, *self._unable(progress), *self._failing()}
+        failing = set() if is_lenient else self._failing()
+        return {*self._silent_s, *self._full_mb, *self._unable(progress), *failing}
 
     def _unable(self, progress: Progress) -> set[str]:
         """Return the stations that could not read the product, unless the plan may need the pieces that they have."""
@@ -42,11 +46,19 @@ class Precautions:
         return unable if spare and all(spare.issuperset(copy.pieces) for copy in copies) else set()
 
     def relent(self) -> bool:
-        """Allow one more try on the nodes that could not read a scene. Return whether any were being avoided."""
-        if not self._failing():
+        """Allow one more try on the nodes that could not read a scene or the product. Return whether there were any."""
+        if self._failing():
+            self._errors_overlooked = len(self._telemetry.failed_on)
+        elif self._telemetry.unable and not self._telemetry.is_product_on_ground(self._state):
+            self._telemetry.unable.clear()
+        else:
             return False
-        self._errors_overlooked = len(self._telemetry.failed_on)
         return True
+
+    @property
+    def may_relent_for_time(self) -> bool:
+        """Whether nodes that could not read a scene are avoided, and so many tries are left that one may go to them."""
+        return bool(self._failing()) and len(self._telemetry.failed_on) < TRIES // 2
 
     def _failing(self) -> set[str]:
         """Return the nodes to avoid because they could not read a scene, which may be so only on their hosts."""

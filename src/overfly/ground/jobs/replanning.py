@@ -257,6 +257,10 @@ class Replanner:
             return self._with_rescue(request, live) or GiveUp(
                 f"given up after {live.reruns} repairs that ran a step again"
             )
+        if is_delayed and self._precautions.may_relent_for_time:
+            # Another try where a scene could not be read is better than a plan that is sure to be late.
+            on_time = replace(request, by_s=record.due_s - live.unseen_s)
+            return replace(on_time, otherwise=replace(on_time, is_lenient=True, otherwise=request))
         return request
 
     def _may_hold(self, live: LiveJob, causes: set[str]) -> bool:
@@ -341,7 +345,8 @@ class Replanner:
         if not self._precautions.trusts_trail(live.plan, progress):
             progress = replace(progress, trail=())
         avoid = (self._state.to_avoid() - in_use).union(
-            leaving, self._precautions.to_avoid(live, self._planned_around, progress)
+            leaving,
+            self._precautions.to_avoid(live, self._planned_around, progress, is_lenient=asked.is_lenient),
         )
         contacts = self._state.detector.broken_contacts(from_s)
         broken = frozenset(c for c in contacts if avoid.isdisjoint((c.witness, c.peer)))

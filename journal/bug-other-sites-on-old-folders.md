@@ -1,7 +1,7 @@
 # Other control sites started on old folders
 
 **How it showed.** `cluster update` took other control sites for an earlier version's bundle, if its hosts' copies of the fleet file were edited too, or moved away.
-Hosts also started on their old folders with the bundles of a new `cluster init`. A product whose two sites had both been struck out was then lost.
+Nothing kept hosts from their old folders after a new `cluster init` either. With two of five sites struck out by such an update, 6 of 30 delivered products were reported lost, on real processes.
 
 **Found by.** A tester of an earlier fix; the second way by its mender, reading the code.
 

@@ -190,16 +190,21 @@ def test_a_request_that_waits_for_its_turn_ends_if_its_token_is_revoked() -> Non
     with_site(scenario)
 
 
-def test_an_answer_that_was_long_in_the_making_is_not_given_to_a_revoked_token() -> None:
+@pytest.mark.parametrize(
+    "call", ["GET /v1/jobs/k/product", "POST /v1/quotes", "POST /v1/stapi/products/mosaic/opportunities"]
+)
+def test_an_answer_that_was_long_in_the_making_is_not_given_to_a_revoked_token(call: str) -> None:
     async def scenario(site: Site, session: aiohttp.ClientSession) -> None:
+        method, path = call.split()
         site.may_answer.clear()
-        code = asyncio.create_task(
-            code_of(session, f"{site.url}/v1/jobs/k/product", await site.analyst("ada"))
+        asking = asyncio.ensure_future(
+            session.request(method, site.url + path, headers=await site.analyst("ada"))
         )
         await until(lambda: site.asked)
         await site.tokens.revoke("ada")
         site.may_answer.set()
-        assert await code == 401
+        async with await asking as response:
+            assert response.status == 401
 
     with_site(scenario)
 

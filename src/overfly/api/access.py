@@ -47,7 +47,7 @@ def guard(app: ASGIApp, public: ASGIApp, tokens: Tokens, reject: Rejections) -> 
 
         async def begin_if_valid(message: Message) -> None:
             """The answer to a read may have been long in the making, as when a product comes from another site."""
-            is_start = scope["method"] == "GET" and message.get("status", 503) != 503
+            is_start = _only_reads(scope) and message.get("status", 503) != 503
             if is_start and (refusal := await _authenticate({**scope}, tokens, reject, FRESH_WALL_S)):
                 await refusal(scope, receive, send)
                 raise _StreamRevoked
@@ -57,6 +57,13 @@ def guard(app: ASGIApp, public: ASGIApp, tokens: Tokens, reject: Rejections) -> 
             await app(scope, receive, begin_if_valid)
 
     return guarded
+
+
+def _only_reads(scope: Scope) -> bool:
+    """Return whether the request changes nothing. A dry run and a search are sent by POST."""
+    path: str = scope["path"]
+    is_search = path.startswith("/v1/stapi/") and path.endswith("/opportunities")
+    return scope["method"] == "GET" or (scope["method"] == "POST" and (path == "/v1/quotes" or is_search))
 
 
 def guard_again(site: ASGIApp, tokens: Tokens, reject: Rejections) -> ASGIApp:

@@ -12,4 +12,7 @@ known in the logs only by the checksum of its delivery. Another tester showed th
 
 **Test.** `test_a_restore_does_not_guess_the_later_job_of_a_key_that_the_backup_lacks` and `test_a_restore_does_not_guess_that_a_job_which_was_found_again_is_the_later`.
 
-**Cost.** The operator must say which job to keep, by leaving the other's lines out.
+**Again.** A tester of the operator's tools showed the same for a job that an earlier restore had known only from the logs. Its record now keeps the job's true `submitted_s`, by which it is told apart like
+a whole one: `test_a_job_that_an_earlier_restore_knew_only_from_the_logs_is_told_from_another`.
+
+**Cost.** The operator must say which job to keep, by leaving the other's lines out. So it is too for a key that had only one job, if that was found again and the logs lack its delivery, as when it failed.

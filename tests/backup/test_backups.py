@@ -1,7 +1,9 @@
 """Taking, verifying and restoring a backup, with a stand-in for the API that lets a test choose what happens when."""
 
+import errno
 import hashlib
 import json
+import os
 import re
 import shutil
 import sqlite3
@@ -175,9 +177,9 @@ def test_a_restore_tells_of_a_key_s_latest_job_alone(tmp_path: Path) -> None:
     assert not any("earlier" in record.reason for record in reused)
 
 
-def log_admission(data: Path, key: str, at_s: float) -> None:
+def log_admission(data: Path, key: str, at_s: float, logged_s: float = 0) -> None:
     (data / "events").mkdir(parents=True)
-    event = {"t": at_s, "event": "admitted", "job": key, "submitted_s": at_s}
+    event = {"t": max(at_s, logged_s), "event": "admitted", "job": key, "submitted_s": at_s}
     (data / "events/site.jsonl").write_text(json.dumps(event))
 
 
@@ -228,6 +230,45 @@ def test_a_restore_does_not_guess_that_a_job_which_was_found_again_is_the_later(
     event |= {"t": 5, "sha256": delivery.sha256, "submitted_s": 4}
     (lost / "first/events/other.jsonl").write_text(json.dumps(event))
     assert restore_fleet(backup, SMALL, data, (), read_later_events([lost / "first"])).products == 2
+
+
+def test_a_job_that_an_earlier_restore_knew_only_from_the_logs_is_told_from_another(tmp_path: Path) -> None:
+    api, lost = Api(), tmp_path / "lost"
+    log_admission(lost / "first", "new", 8, logged_s=9)
+    log_admission(lost / "second", "new", 2)
+    first = read_later_events([lost / "first"])
+    restore_fleet(take_backup(api, tmp_path / "earlier"), SMALL, tmp_path / "between", (), first)
+    disk = SqliteDisk(tmp_path / "between/disks/nodes" / small().sites[0])
+    api.records["new"] = record_in(disk.label, "new", Head())
+    backup = take_backup(api, tmp_path / "backup")
+    with pytest.raises(InputError, match=r"'new' in .*second"):
+        restore_fleet(backup, SMALL, tmp_path / "data", (), read_later_events([lost / "second"]))
+    assert restore_fleet(backup, SMALL, tmp_path / "data", (), first).admitted_later == ()
+
+
+@pytest.mark.parametrize("given", ["data/events", "data/archive", "data/archive/events", "links"])
+def test_a_restore_reads_all_logs_of_a_data_folder_however_that_is_named(tmp_path: Path, given: str) -> None:
+    log_admission(tmp_path / "data", "current", 2)
+    log_admission(tmp_path / "data" / ARCHIVE, "rotated", 1)
+    log_admission(tmp_path / "links", "current", 2)
+    (tmp_path / "links/data").symlink_to(tmp_path / "data")
+    (tmp_path / "links/loop").symlink_to(tmp_path / "links")
+    assert read_later_events([tmp_path / given]).admitted.keys() == {"current", "rotated"}
+
+
+def test_a_restore_stops_at_a_folder_of_logs_that_it_cannot_list(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def scandir(path: str, real: Callable[[str], object] = os.scandir) -> object:
+        if Path(path).name == ARCHIVE:
+            raise PermissionError(errno.EACCES, "Permission denied", path)
+        return real(path)
+
+    log_admission(tmp_path, "current", 2)
+    log_admission(tmp_path / ARCHIVE, "rotated", 1)
+    monkeypatch.setattr(os, "scandir", scandir)
+    with pytest.raises(InputError, match="archive: cannot be listed"):
+        read_later_events([tmp_path])
 
 
 def test_a_job_in_the_logs_changes_nothing_only_once_they_show_that_it_is_earlier(tmp_path: Path) -> None:

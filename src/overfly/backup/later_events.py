@@ -1,6 +1,7 @@
 """Reads what happened after a backup from the lost fleet's event logs, if any survived."""
 
 import math
+import os
 import zlib
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import combinations
@@ -15,6 +16,7 @@ from overfly.model.job import JobRecord
 from overfly.runs.events import SET_ASIDE
 from overfly.runtime.layout import ARCHIVE
 
+_LOG_FOLDERS = "events", SET_ASIDE
 _GZIP_MAGIC = b"\x1f\x8b"
 _GZIP_STREAM = 16 + zlib.MAX_WBITS
 
@@ -58,7 +60,7 @@ class LaterEvents(Struct):
         if doubts:
             places = (f"{key!r} in {' and '.join(map(str, sorted(doubts[key])))}" for key in doubts)
             raise InputError(
-                "--events: a key has had two jobs, and the logs do not show which is the later, "
+                "--events: a key may have had two jobs, and the logs do not show which is the later, "
                 f"so nothing was restored: {', '.join(places)}. To forget a job, give a copy of its folder without "
                 "the lines of that key, or leave out the folder, which forgets its other later jobs too. If the logs "
                 "are of several hosts of one fleet, copy all that are in `events` and `archive/events` into one "
@@ -69,9 +71,9 @@ class LaterEvents(Struct):
         """Return the folders that tell of another job under the key of `record`, and not of its own."""
         jobs, delivered = self.folders.get(record.key, {}), self.delivered.get(record.key)
         own = jobs.get(record.submitted_s, ())
-        # A job without its steps has lost its own `submitted_s` too. If it has a product, that tells it apart.
-        may_be_another = record.delivery and not (delivered and delivered.sha256 == record.delivery.sha256)
-        since_s = -math.inf if record.fingerprint or may_be_another else record.submitted_s
+        # A job that was found again has lost its own `submitted_s`. Only its product can show that it is in the logs.
+        is_found = record.delivery and delivered and delivered.sha256 == record.delivery.sha256
+        since_s = record.submitted_s if is_found and not record.fingerprint else -math.inf
         others = (folders for submitted_s, folders in jobs.items() if submitted_s > since_s)
         return set().union(*(folders for folders in others if folders.isdisjoint(own)))
 
@@ -89,14 +91,10 @@ def read_later_events(folders: Sequence[Path]) -> LaterEvents:
     """
     found, events = LaterEvents(), list[JobEvent]()
     for folder in folders:
-        logs = [
-            path for path in sorted(folder.rglob("*.jsonl*")) if path.parent.name in ("events", SET_ASIDE)
-        ]
+        logs = [(data, log) for data in sorted(_data_folders(folder)) for log in _logs_of(data)]
         if not logs:
             raise InputError(f"--events: {folder} has no event logs; name the lost fleet's --data folder")
-        for log in logs:
-            above = log.parent.parent
-            data = above.parent if above.name == ARCHIVE else above
+        for data, log in logs:
             for event in _job_events(log):
                 events.append(event)
                 found.folders.setdefault(event.job, {}).setdefault(event.submitted_s, set()).add(data)
@@ -115,6 +113,36 @@ def read_later_events(folders: Sequence[Path]) -> LaterEvents:
         if event.event == "delivered":
             found.delivered[event.job] = event
     return found
+
+
+def _data_folders(folder: Path) -> set[Path]:
+    """Return the data folders that have a folder of logs within `folder`, or whose folder of logs that is."""
+    found, seen, waiting = set(), set(), [Path(os.path.abspath(folder))]  # noqa: PTH100 (it keeps links, and drops `..`)
+    while waiting:
+        if (path := waiting.pop()).name in _LOG_FOLDERS:
+            found.add((path.parent.parent if path.parent.name == ARCHIVE else path.parent).resolve())
+        if (real := os.path.realpath(path)) not in seen:
+            seen.add(real)
+            waiting += [inner for inner in _listed(path) if inner.name != "lost+found"]
+    return found
+
+
+def _logs_of(data: Path) -> list[Path]:
+    folders = (above / name for above in (data / ARCHIVE, data) for name in _LOG_FOLDERS)
+    return [path for folder in folders for path in _listed(folder) if ".jsonl" in path.name]
+
+
+def _listed(folder: Path) -> list[Path]:
+    """Return what is in a folder, if it is one. To pass over one that cannot be listed would free its jobs' keys."""
+    try:
+        with os.scandir(folder) as entries:
+            return sorted(Path(entry.path) for entry in entries)
+    except (FileNotFoundError, NotADirectoryError):
+        return []
+    except OSError as error:
+        raise InputError(
+            f"{folder}: cannot be listed ({error.strerror}), and may hold event logs; make it readable, or move it away"
+        ) from None
 
 
 def _job_events(log: Path) -> Iterator[JobEvent]:

@@ -18,6 +18,7 @@ Nobody knows what the lost fleet did after the backup, so a restore assumes the 
 So every restored job has ended, and all of them go straight into the archive.
 """
 
+import math
 import sqlite3
 import time
 from collections.abc import Collection, Iterator, Mapping, Sequence
@@ -223,8 +224,17 @@ def _history_from_log(event: JobEvent) -> JobHistory:
     so any later submission under the same key is refused.
     """
     at_s = event.t
+    submitted_s = event.submitted_s if math.isfinite(event.submitted_s) else at_s
     record = JobRecord(
-        event.job, "accepted", "", event.priority, at_s, at_s, at_s, owner=event.owner, submitted_s=at_s
+        event.job,
+        "accepted",
+        "",
+        event.priority,
+        at_s,
+        at_s,
+        at_s,
+        owner=event.owner,
+        submitted_s=submitted_s,
     )
     return JobHistory(record, Job(event.job, ()), (), (), ())
 

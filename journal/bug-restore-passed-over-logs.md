@@ -1,0 +1,13 @@
+# A restore passed over event logs without a word
+
+**How it showed.** With `--events DATA/events`, or with a `DATA/archive` that could not be listed, a restore kept 1 key of 1,422. A delivered job answered 404, and its key was admitted again.
+
+**Found by.** A tester of the operator's tools, on real processes.
+
+**Cause.** The search for logs went only downward, followed no link, and took a folder that it could not list for an empty one.
+
+**Fix.** Any folder of logs stands for its data folder, all of whose logs are read. Links are followed, and an error stops the restore.
+
+**Tests.** `test_a_restore_reads_all_logs_of_a_data_folder_however_that_is_named`, `test_a_restore_stops_at_a_folder_of_logs_that_it_cannot_list`.
+
+**Cost.** An unreadable folder under `--events` stops a restore even if it holds no logs.

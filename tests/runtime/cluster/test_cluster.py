@@ -2,9 +2,12 @@
 
 import errno
 import json
+import re
 import time
+from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -18,6 +21,7 @@ from overfly.runtime.cluster.credentials import HostBundle
 from overfly.runtime.cluster.file import Cluster, Host, cluster_text
 from overfly.runtime.cluster.host_faults import read_host_faults
 from overfly.runtime.cluster.placement import place
+from overfly.runtime.durable import write_with_spare
 from overfly.runtime.etcd.copies import Copies
 from tests.fleets import SMALL
 
@@ -259,6 +263,49 @@ def test_a_host_refuses_a_folder_of_a_cluster_with_other_sites_or_another_epoch(
     credentials.create(tmp_path / "anew", other, cluster)
     with pytest.raises(InputError, match=r"belongs to a cluster with .*2027-01-04.*restore"):
         hosting.host(tmp_path / "anew/hosts/g0", data, hosting.HostOptions((), None, 1, False), print)
+
+
+def start_up_to_its_nodes(bundle: Path, data: Path) -> None:
+    with pytest.MonkeyPatch.context() as patch, suppress(InterruptedError):
+        patch.setattr(hosting, "prepare_machine", Mock(side_effect=InterruptedError))
+        hosting.host(bundle / "hosts/g0", data, hosting.HostOptions((), None, 1, False), print)
+
+
+def test_a_host_refuses_the_folder_of_another_cluster_of_the_same_fleet(
+    bundle: HostBundle, tmp_path: Path
+) -> None:
+    (data := tmp_path / "data").mkdir()
+    hosting.prepare_restored_host(data, bundle, 0)
+    credentials.create(tmp_path / "anew", SMALL, bundle.cluster)
+    before = {path: path.read_bytes() for path in data.iterdir()}
+    with pytest.raises(InputError, match="belongs to another cluster") as refusal:
+        start_up_to_its_nodes(tmp_path / "anew", data)
+    assert {path: path.read_bytes() for path in data.iterdir()} == before
+    start_up_to_its_nodes(credentials.update(bundle.folder, None).folder, data)
+
+    file, (line,) = tmp_path / "anew/cluster.toml", re.findall(r'id = "\w+"', str(refusal.value))
+    file.write_text(re.sub(r"(?m)^id = .*", line, file.read_text()))
+    start_up_to_its_nodes(credentials.update(tmp_path / "anew", None).folder, data)
+
+
+def test_a_cluster_from_before_ids_keeps_its_folders_and_gives_them_to_no_other(
+    bundle: HostBundle, tmp_path: Path
+) -> None:
+    credentials.create(tmp_path / "anew", SMALL, bundle.cluster)
+    (bundle.folder / "cluster.toml").write_text(cluster_text(replace(bundle.cluster, id=None)))
+    (data := tmp_path / "data").mkdir()
+    hosting.prepare_restored_host(data, old := credentials.update(bundle.folder, None), 0)
+    assert old.cluster.id is None
+    start_up_to_its_nodes(old.folder, data)
+    with pytest.raises(InputError, match="belongs to another cluster"):
+        start_up_to_its_nodes(tmp_path / "anew", data)
+
+
+def test_a_host_refuses_the_folder_of_a_fleet_on_one_machine(bundle: HostBundle, tmp_path: Path) -> None:
+    (tmp_path / "data/disks/nodes").mkdir(parents=True)
+    write_with_spare(tmp_path / "data/state.json", b"{}")
+    with pytest.raises(InputError, match="belongs to a fleet of `overfly up`"):
+        start_up_to_its_nodes(bundle.folder, tmp_path / "data")
 
 
 def test_no_site_is_new_in_bundles_that_were_issued_again(bundle: HostBundle) -> None:

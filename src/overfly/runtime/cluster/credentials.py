@@ -16,6 +16,7 @@ So all hosts that can talk to each other agree on both.
 
 import filecmp
 import re
+import secrets
 import shutil
 import tempfile
 from contextlib import suppress
@@ -148,7 +149,7 @@ def create(folder: Path, fleet_path: Path, cluster: Cluster) -> HostBundle:
     """Write the operator's bundle for a new cluster, with every host's bundle inside it."""
     if folder.exists() and (not folder.is_dir() or any(folder.iterdir())):
         raise InputError(f"{folder}: is not empty; name a new folder, or use `overfly cluster update`")
-    return _issue(folder, fleet_path, cluster, new_token())
+    return _issue(folder, fleet_path, replace(cluster, id=secrets.token_hex(8)), new_token())
 
 
 def update(folder: Path, fleet_path: Path | None) -> HostBundle:

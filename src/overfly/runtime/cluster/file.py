@@ -42,6 +42,7 @@ class _ClusterFile(Table, frozen=True):
     starts: ZonedTime
     host: Annotated[tuple[Host, ...], Meta(min_length=1, max_length=10_000)]
     restored: ZonedTime | None = None
+    id: Text | None = None
 
 
 class Cluster(Struct, frozen=True):
@@ -52,6 +53,8 @@ class Cluster(Struct, frozen=True):
     restored: datetime | None = None
     """When `overfly restore` last rebuilt the cluster. A host will not start on a folder that was in use before then.
     """
+    id: str | None = None
+    """Tells this cluster's data folders from any other's. A cluster that an earlier version made has none."""
 
     def mission_s(self, unix_s: float) -> float:
         """Return the mission time at a Unix time. It is negative before the start."""
@@ -77,7 +80,7 @@ def read_cluster(path: Path) -> Cluster:
     if not path.exists():
         raise InputError(f"{path}: is missing; `overfly cluster init` writes it")
     file = convert(read_toml(path), _ClusterFile, str(path))
-    return Cluster(file.speed, file.starts, file.host, file.restored)
+    return Cluster(file.speed, file.starts, file.host, file.restored, file.id)
 
 
 def cluster_text(cluster: Cluster) -> str:
@@ -89,6 +92,8 @@ def cluster_text(cluster: Cluster) -> str:
     ]
     if cluster.restored is not None:
         lines.append(f"restored = {cluster.restored.isoformat()}")
+    if cluster.id is not None:
+        lines.append(f"id = {json.dumps(cluster.id)}")
     for host in cluster.hosts:
         lines += ["", "[[host]]", f"name = {json.dumps(host.name)}", f"address = {json.dumps(host.address)}"]
         lines += [f"first_port = {host.first_port}", "nodes = ["]

@@ -37,6 +37,7 @@ from overfly.runtime.host.rotation import rotate_for_ever
 from overfly.runtime.host.supervisor import Supervisor
 from overfly.runtime.host.usage import Usage, live_cpu_s
 from overfly.runtime.launch.local import claim, planner_workers, prepare_machine, until_signalled
+from overfly.runtime.launch.up import STATE
 from overfly.runtime.layout import Deployment, Folders
 from overfly.runtime.same_world import WorldDescription, describe_world, difference
 from overfly.runtime.stats import Stat
@@ -77,6 +78,8 @@ class Status(Struct, frozen=True):
     """The world that the host ran in. It is None in a folder from version 0.1.0."""
     sites: tuple[str, ...] | None = None
     """The cluster's control sites, which share its records and products. An earlier version left them out."""
+    cluster: str | None = None
+    """The cluster's `id`, if it has one."""
 
 
 def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callable[[Status], None]) -> None:
@@ -118,6 +121,11 @@ def _start_new(bundle: HostBundle, site: str, records: Path) -> None:
 
 def _refuse_foreign(data: Path, folders: Folders) -> None:
     """Raise `InputError` if no host has been started in `data`, and a start would write over something there."""
+    if (data / f"{STATE}.spare").exists() and not (data / STATUS).exists():
+        raise InputError(
+            f"{data}: belongs to a fleet of `overfly up`; give this host a new folder. To take jobs and products to "
+            "a cluster, use `overfly backup` and `overfly restore`"
+        )
     has_spare = any((data / f"{name}.spare").exists() for name in (STATUS, FORMAT_FILE))
     if not has_spare and not folders.nodes.is_dir() and not any(folders.events.glob("_host.*")):
         # An empty folder may be where a volume is mounted.
@@ -134,6 +142,7 @@ def prepare_restored_host(data: Path, bundle: HostBundle, from_s: float) -> None
     """
     fleet = bundle.fleet
     status = Status(from_s, 0, [], [], [], 0, bundle.cluster.restored, describe_world(fleet), fleet.sites)
+    status = replace(status, cluster=bundle.cluster.id)
     write_with_spare(data / STATUS, msgspec.json.encode(status) + b"\n")
     mark_format(data)
 
@@ -163,8 +172,8 @@ def _deploy(bundle: HostBundle, folders: Folders, names: Sequence[str]) -> Deplo
 def _last_status(path: Path, bundle: HostBundle) -> Status | None:
     """Return the host's status when it last stopped, from the file at `path`, or None if there is none.
 
-    Raises `InputError` if the file is damaged, if it and `bundle` are from different restores or differ in their
-    control sites or epoch, or if the fleet has changed while jobs were under way.
+    Raises `InputError` if the file is damaged, if it and `bundle` are from different clusters or restores or
+    differ in their control sites or epoch, or if the fleet has changed while jobs were under way.
     """
     mend_from_spare(path)
     if not path.exists():
@@ -190,6 +199,13 @@ def _last_status(path: Path, bundle: HostBundle) -> Status | None:
         changed = difference(status.world, world)
     else:
         changed = "the bundle is newer than the folder" if bundle.issued_for() else None
+    if status.cluster != bundle.cluster.id:
+        edit = f'write id = "{status.cluster}" in' if status.cluster else "take `id` out of"
+        raise InputError(
+            f"{path.parent}: belongs to another cluster, whose jobs would be taken for this one's; give this host its "
+            f"own folder, or a new one. Only if the bundles of that very cluster were lost and made anew, {edit} the "
+            "operator's cluster.toml, and run `overfly cluster update`"
+        )
     if changed and set(status.busy) & set(bundle.fleet.sites):
         raise InputError(
             f"{bundle.folder}: the fleet has changed ({changed}), but jobs were under way when this host stopped; "
@@ -233,8 +249,8 @@ class _HostRun:
         busy = [name for name in counted if stats[name, Stat.JOBS]]
         now_s = supervisor.clock.now()
         crashes, restored = supervisor.crashes, self._bundle.cluster.restored
-        sites = self._bundle.fleet.sites
-        return Status(now_s, len(names), down, serving, busy, crashes, restored, self._world, sites)
+        sites, cluster = self._bundle.fleet.sites, self._bundle.cluster.id
+        return Status(now_s, len(names), down, serving, busy, crashes, restored, self._world, sites, cluster)
 
     async def _log_usage(self) -> None:
         """Log a `usage` event at intervals, with the host's peak memory and its CPU time since the previous event.

@@ -46,7 +46,7 @@ from overfly.runtime.stats import NodeStats, Stat
 from overfly.security.tokens import new_token
 from overfly.security.trust import AUTHORITY, AUTHORITY_KEY
 
-_STATE = "state.json"
+STATE = "state.json"
 _FLEET = "fleet.toml"
 _RESUME = "resume_s"
 _USERS_FLEET = "fleet.toml.not-a-copy"
@@ -86,7 +86,7 @@ def up(
         claim(data, folders, held)
         check_format(data, folders)
         authority = [folders.credentials / name for name in (AUTHORITY, AUTHORITY_KEY) if tls]
-        mended = [path for path in (data / _STATE, *authority) if mend_from_spare(path)]
+        mended = [path for path in (data / STATE, *authority) if mend_from_spare(path)]
         # This file is rewritten constantly, so a kill often leaves it different from its spare. That needs no alarm.
         mend_from_spare(data / _RESUME)
         world = describe_world(fleet)
@@ -129,7 +129,7 @@ def prepare_restored(fleet_path: Path, data: Path, from_s: float) -> Folders:
     with ExitStack() as held:
         state = _State(lay_out_locally(fleet, held), new_token(), describe_world(fleet))
     write_with_spare(data / _RESUME, repr(from_s).encode())
-    write_with_spare(data / _STATE, msgspec.json.encode(state))
+    write_with_spare(data / STATE, msgspec.json.encode(state))
     mark_format(data)
     _folders(data).work.mkdir()
     return _folders(data)
@@ -199,21 +199,21 @@ def write_endpoints(deployment: Deployment, folder: Path) -> Endpoints:
 
 
 def _save_state(data: Path, deployment: Deployment, world: WorldDescription) -> None:
-    write_with_spare(data / _STATE, msgspec.json.encode(_State(deployment.layout, deployment.token, world)))
+    write_with_spare(data / STATE, msgspec.json.encode(_State(deployment.layout, deployment.token, world)))
 
 
 def _earlier_state(data: Path, world: WorldDescription, fleet_path: Path) -> _State | None:
-    if not (data / _STATE).exists():
+    if not (data / STATE).exists():
         # If mission time has passed here, starting afresh would erase the fleet's jobs.
         if read_if_there(data / _RESUME) not in (None, b"0", b"0.0"):
             raise InputError(
-                f"{data / _STATE}: is missing, and so is its spare; restore it, or name a new folder"
+                f"{data / STATE}: is missing, and so is its spare; restore it, or name a new folder"
             )
         return None
     try:
-        state = msgspec.json.decode((data / _STATE).read_bytes(), type=_State)
+        state = msgspec.json.decode((data / STATE).read_bytes(), type=_State)
     except UNDECODABLE as error:
-        raise InputError(f"{data / _STATE}: is damaged ({error}); restore it, or name a new folder") from None
+        raise InputError(f"{data / STATE}: is damaged ({error}); restore it, or name a new folder") from None
     if changed := difference(state.world or describe_world(load_fleet(data / _FLEET)), world):
         raise InputError(
             f"{fleet_path}: is not the fleet that {data} was started with ({changed}); "
@@ -224,7 +224,7 @@ def _earlier_state(data: Path, world: WorldDescription, fleet_path: Path) -> _St
 
 def _refuse_foreign(data: Path, folders: Folders, fleet_path: Path, *, is_in_place: bool) -> None:
     """Raise `InputError` if no fleet has been started in `data`, and a start would write over something there."""
-    if any((data / f"{name}{spare}").exists() for name in (_STATE, _RESUME) for spare in ("", ".spare")):
+    if any((data / f"{name}{spare}").exists() for name in (STATE, _RESUME) for spare in ("", ".spare")):
         return
     names = [ENDPOINTS, OPERATOR_LOG, ARCHIVE]
     names += [folder.name for folder in (folders.work, folders.events, folders.logs, folders.meters)]

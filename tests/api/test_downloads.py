@@ -59,3 +59,14 @@ def test_detections_are_sent_as_geojson(parts: Parts | None) -> None:
                 assert (response.content_type, await response.read()) == ("application/geo+json", body)
 
     with_api(scenario)
+
+
+def test_a_large_product_without_bytes_is_sent_as_it_is() -> None:
+    """Only a member that lies can deliver one, but its record is for good."""
+
+    async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
+        service.answer = Answer(200, replace(RECORD, delivery=Delivery("cap", {}, "abc", 9000, Parts(1, 0))))
+        async with session.get(f"{url}/v1/jobs/k/product") as response:
+            assert (response.status, await response.read()) == (200, b"")
+
+    with_api(scenario)

@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from overfly.dtn.store import cut
 from overfly.ground.network import messages as msg
 from overfly.model.job import Answer, Delivery, Parts
 from overfly.model.messages import Command, Report, StepError, Telecommand, Telemetry
@@ -83,3 +84,29 @@ def test_a_site_copies_for_a_plain_station_only_a_product_that_is_on_record(
     say(stage, plain, site, msg.ReplicateProduct(plain, "3", "a", delivery))
     stage.run(300)
     assert shelf.entry("a") == delivery
+
+
+@pytest.mark.parametrize("is_large", [False, True])
+@pytest.mark.parametrize("has_true_count", [False, True])
+def test_made_up_pieces_do_not_change_a_product_that_was_delivered(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_large: bool, has_true_count: bool
+) -> None:
+    if is_large:
+        monkeypatch.setattr("overfly.model.fleet.LARGE_REAL_MB", 0)
+    stage, plain = under_way(tmp_path)
+    stage.until("delivered")
+    stage.run(600)
+    product, delivery = stage.ask(stage.leader(), "product", "a").body, stage.record("a").delivery
+    sites = stage.world.fleet.sites
+    site = next(site for site in sites if not stage.world.machines[site].core.products.has("a"))
+    output = Output("a", delivery.step, delivery.attempts[delivery.step])
+    count = stage.world.fleet.artifact(delivery.size_mb).piece_count if has_true_count else 1
+    described = count, delivery.size_mb, delivery.attempts, stage.now_s + 9000
+    for piece, data in cut(output, bytes(len(product)), *described, is_product=True):
+        say(stage, plain, site, msg.Forward(plain, piece, data, stage.now_s))
+    stage.until("stored", node=site, **{"from": plain})
+    core = stage.world.machines[site].core
+    assert core.store.jobs and core.products.read("a", delivery) is None
+    stage.run(600)
+    assert {stage.ask(site, "product", "a").body for site in sites} == {product}
+    assert not core.store.jobs

@@ -37,6 +37,8 @@ def send_whole(product: bytes, delivery: Delivery, asked: Mapping[str, str]) -> 
 
 async def send_parts(read: ReadPart, delivery: Delivery, parts: Parts, asked: Mapping[str, str]) -> Response:
     """Stream a large product. Raises `Unavailable` if its first part cannot be read."""
+    if not parts.size_bytes:
+        return send_whole(b"", delivery, asked)
     span, code, headers = _choose(parts.size_bytes, delivery, asked)
 
     async def chunks(span: range) -> AsyncIterator[bytes]:

@@ -47,9 +47,11 @@ class StationCore(Agent):
         super().__init__(host, fleet, contacts)
         self.membership = Membership(host, fleet)
         self.calls = Calls(host, self.membership, self.tell)
-        self.products = ProductStore(host, fleet, self.store, self.membership, self.calls, self.report_damage)
         self._large = LargeProductTransfer(
-            host, self.store, self.calls, self.products.has, self._take_fetched
+            host, self.store, self.calls, lambda key: self.products.has(key), self._take_fetched
+        )
+        self.products: ProductStore = ProductStore(
+            host, fleet, self.store, self.membership, self.calls, self.report_damage, self._large.has_summed
         )
         self._schedule = msg.BookedPasses((0, 0), ())
         self._unsent: deque[bytes] = deque()

@@ -8,7 +8,7 @@ import hashlib
 import math
 from collections.abc import Callable
 
-from overfly.dtn.store import Store
+from overfly.dtn.store import Held, Store
 from overfly.ground.network.calls import Calls
 from overfly.ground.network.messages import FetchPiece, Offer
 from overfly.model.future import spawn
@@ -36,7 +36,8 @@ class LargeProductTransfer:
         self._host, self._store, self._calls, self._is_stored = host, store, calls, is_stored
         self._offered: dict[str, dict[tuple[Output, int], None]] = {}
         """The pieces that are still to be fetched, for each station that is being fetched from."""
-        self._sums: dict[Output, Delivery | None] = {}
+        self._sums: dict[Held, Delivery | None] = {}
+        """The sums of whole outputs, each under its first piece, so that none is taken for pieces that come later."""
 
     def offered(self, offer: Offer) -> None:
         idle = offer.station not in self._offered
@@ -50,11 +51,17 @@ class LargeProductTransfer:
 
         The first call starts that computation, which calls `on_summed` when it is done.
         """
-        if output not in self._sums:
-            self._sums = {other: sum_ for other, sum_ in self._sums.items() if self._store.pieces(other)}
-            self._sums[output] = None
-            spawn(self._sum(output, on_summed))
-        return self._sums.get(output)
+        if (first := self._store.pieces(output)[0]) not in self._sums:
+            self._sums = {other: sum_ for other, sum_ in self._sums.items() if self._store.holds(other)}
+            self._sums[first] = None
+            spawn(self._sum(first, on_summed))
+        return self._sums.get(first)
+
+    def has_summed(self, output: Output, delivery: Delivery) -> bool:
+        """Return whether the pieces of `output` that are here have been found to make the product `delivery`."""
+        first = self._store.pieces(output).get(0)
+        found = self._sums.get(first) if first else None
+        return found is not None and (found.sha256, found.parts) == (delivery.sha256, delivery.parts)
 
     async def _collect(self, station: str) -> None:
         """Fetch the pieces that `station` has offered, one at a time, and stop if it does not answer.
@@ -77,17 +84,16 @@ class LargeProductTransfer:
             self._take(station, answer.body)
         return answer.code != 503
 
-    async def _sum(self, output: Output, on_summed: Callable[[], None]) -> None:
-        label, digest, size_bytes = self._store.label(output), hashlib.sha256(), 0
-        assert label is not None
+    async def _sum(self, first: Held, on_summed: Callable[[], None]) -> None:
+        label, output, digest, size_bytes = first.piece, first.piece.output, hashlib.sha256(), 0
         for index in range(label.count):
             await next_turn(self._host)
             held = self._store.pieces(output).get(index)
             if held is None or (data := self._store.read(held)) is None:
-                self._sums.pop(output, None)
+                self._sums.pop(first, None)
                 return
             digest.update(data)
             size_bytes += len(data)
         parts = Parts(label.count, size_bytes)
-        self._sums[output] = Delivery(output.step, label.lineage, digest.hexdigest(), label.output_mb, parts)
+        self._sums[first] = Delivery(output.step, label.lineage, digest.hexdigest(), label.output_mb, parts)
         on_summed()

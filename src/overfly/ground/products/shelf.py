@@ -53,6 +53,8 @@ class Shelf:
     _store: Store
     _on_doubt: Callable[[str], None]
     """Called with the reason whenever a part is newly found to be corrupt or unreadable."""
+    _has_summed: Callable[[Output, Delivery], bool]
+    """Tells whether the loose pieces of a large output are known to make a product."""
     _doubted: set[str] = field(default_factory=set)
     _corrupt: set[tuple[str, int]] = field(default_factory=set)
     """The parts that have been logged as set aside, by key and index. Their bytes are still there."""
@@ -140,8 +142,8 @@ class Shelf:
         if delivery.parts is None:
             if (data := self._store.read_whole(output)) is not None and matches(data, delivery):
                 self.keep(key, delivery, data)
-        elif key not in self._doubted:
-            # The pieces are not read, so they must not replace parts that may be good.
+        elif key not in self._doubted and self._has_summed(output, delivery):
+            # The pieces are not read again, so they must not replace parts that may be good.
             for held in list(self._store.pieces(output).values()):
                 self._move_in(held, delivery)
             self.keep(key, delivery)
@@ -149,7 +151,9 @@ class Shelf:
     def adopt(self, key: str, delivery: Delivery, index: int) -> bytes | None:
         """Make a part of a large product out of its piece, and return its bytes, if this station has that intact."""
         held = self._store.pieces(output_of(key, delivery)).get(index)
-        if held is None or (data := self._store.read(held)) is None:
+        if held is None or held.piece.count != len(parts_of(delivery)):
+            return None
+        if (data := self._store.read(held)) is None:
             return None
         self._make_way(key, delivery)
         self._move_in(held, delivery)

@@ -1,6 +1,7 @@
 """A station's delivered products: it reads them for clients and for other sites, verifies them, and mends them.
 
 A product is mended part by part, so it outlasts damage to every copy as long as each part is good somewhere.
+Any station can send pieces in a product's name, so loose pieces pass for it only once they have matched its checksum.
 """
 
 import hashlib
@@ -14,10 +15,11 @@ from overfly.ground.network.calls import Calls
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Fetch, ReplicateProduct
 from overfly.ground.products.fetcher import FETCH_WALL_S, Fetcher
-from overfly.ground.products.shelf import Shelf, output_of, part_label, parts_of
+from overfly.ground.products.shelf import Shelf, matches, output_of, part_label, parts_of
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future
 from overfly.model.job import Answer, Delivery
+from overfly.model.plan import Output
 from overfly.model.ports import PARTS, PRODUCTS, Disk, Host, next_turn
 
 VERIFIED_WALL_S = 60.0
@@ -49,10 +51,12 @@ class ProductStore:
         membership: Membership,
         calls: Calls,
         on_damage: Callable[[str], None],
+        has_summed: Callable[[Output, Delivery], bool],
     ) -> None:
+        """`has_summed` tells whether the loose pieces of a large output are known to make a product."""
         self._host, self._store, self._membership, self._calls = host, store, membership, calls
-        self._on_damage = on_damage
-        self.shelf = Shelf(host, store, self._doubted)
+        self._on_damage, self._has_summed = on_damage, has_summed
+        self.shelf = Shelf(host, store, self._doubted, has_summed)
         self.fetcher = Fetcher(host, fleet, membership, calls)
         self.has_lost_one = False
         """Set when a product fails a read, so that the scrubber starts a round."""
@@ -62,21 +66,25 @@ class ProductStore:
     def has(self, key: str) -> bool:
         return self.shelf.has(key)
 
-    def read(self, key: str, delivery: Delivery, part: int = 0) -> bytes | None:
-        """Return a small product, or one part of a large one, or None if this station has no good bytes of it."""
+    def read(self, key: str, delivery: Delivery, part: int = 0, *, is_to_keep: bool = False) -> bytes | None:
+        """Return a small product, or one part of a large one, or None if this station has no good bytes of it.
+
+        A part that another site `is_to_keep` may be any loose piece, since that site sums its copy.
+        """
         if (data := self.shelf.read(key, delivery, part)) is not None:
             return data
         output = output_of(key, delivery)
         if delivery.parts is None:
-            return self._store.read_whole(output)
+            data = self._store.read_whole(output)
+            return data if data is not None and matches(data, delivery) else None
         held = self._store.pieces(output).get(part)
-        return self._store.read(held) if held else None
+        return self._store.read(held) if held and (is_to_keep or self._has_summed(output, delivery)) else None
 
     def answer(self, request: Fetch) -> Answer:
         """Answer another site. A count includes the parts that merely cannot be read just now."""
         key, delivery = request.key, request.delivery
         if request.purpose != "count":
-            data = self.read(key, delivery, request.part)
+            data = self.read(key, delivery, request.part, is_to_keep=request.purpose == "copy")
             return Answer(404) if data is None else Answer(200, body=data)
         here, output = set(self.shelf.parts_here(key, delivery)), output_of(key, delivery)
         if delivery.parts or self._store.label(output):

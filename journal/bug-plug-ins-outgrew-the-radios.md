@@ -11,4 +11,4 @@ With more and smaller pieces the output travelled, and the job failed at the ste
 
 **Test.** `test_plug_ins_whose_growth_adds_up_to_too_much_fail_their_job_at_the_step_that_outgrows_it`.
 
-**Cost.** Such an output fails its job even if it would have stayed on its satellite, which is [an open bug](bug-output-that-stayed-failed-its-job.md). Several outputs that are each within the bound can still be too much together for a step on another node, since that bound guards its memory.
+**Cost.** Such an output failed its job even if it would have stayed on its satellite, which was [the next bug](bug-output-that-stayed-failed-its-job.md). Several outputs that are each within the bound can still be too much together for a step on another node, since that bound guards its memory.

@@ -18,6 +18,7 @@ from overfly.model.variation import Variation
 from overfly.satellite.worker import Worker
 from overfly.workloads.faults import Kind
 from tests.simulation.stage import Stage, chain, job
+from tests.swarm.fleets import ALL_SHAPES, SHAPES
 
 
 def play(folder: Path) -> tuple[Stage, list[str]]:
@@ -192,17 +193,29 @@ def test_plug_ins_whose_growth_adds_up_to_too_much_fail_their_job_at_the_step_th
     assert reason.startswith("step mask: its output has") and "`output_ratio`" in reason
 
 
-@pytest.mark.xfail(reason="an output is judged as if it had to travel", raises=AssertionError, strict=True)
+@pytest.mark.parametrize(
+    ("shape", "size_mb", "size_bytes", "stays"),
+    [
+        ("with-a-plug-in", 400, 33_000_000, False),
+        ("with-a-plug-in", 1600, 70_000_000, False),
+        ("passes-only", 1600, 70_000_000, True),
+    ],
+    ids=["more than a radio took", "more than a step read", "more than a step reads, but it stays"],
+)
 def test_an_output_that_no_radio_takes_fails_no_job_if_it_is_shrunk_where_it_was_made(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, shape: str, size_mb: float, size_bytes: int, stays: bool
 ) -> None:
-    compute, growth = imager.Imager.compute, bytes(33_000_000)
+    """Nor does it if the plan has it shrunk on another satellite, since a fleet with plug-ins then carries it."""
+    compute, growth = imager.Imager.compute, bytes(size_bytes)
 
     def grown(self: imager.Imager, op: str, inputs: list[bytes], *args: object, **more: object) -> bytes:
         shrunk = [bytes(data).removesuffix(growth) for data in inputs]
         return compute(self, op, shrunk, *args, **more) + growth * (op == "cloud_mask")
 
     monkeypatch.setattr(imager.Imager, "compute", grown)
-    stage = Stage(tmp_path, chain(size_mb=400))
-    stage.judge()
-    assert stage.record("a").status == "delivered"
+    plug_in = "\n[op.own]\nmb_per_s = 10\noutput_ratio = 1\n"
+    monkeypatch.setitem(ALL_SHAPES, "with-a-plug-in", SHAPES["five-sites"]._replace(tables=plug_in))
+    monkeypatch.setitem(ALL_SHAPES, "passes-only", SHAPES["five-sites"]._replace(terminals=0))
+    stage = Stage(tmp_path, chain(size_mb=size_mb, deadline_s=20_000), shape=shape)
+    assert stage.keeps_every_promise().figures["delivered"] == 1
+    assert (len({computed["node"] for computed in stage.all("computed")}) == 1) == stays

@@ -34,10 +34,10 @@ class OnBoardComputer:
         self._host, self._apart = host, apart
         self._ops = fleet.capabilities[host.name].operations
         self._imager = Imager(fleet)
-        self._variation, self._settings = variation, fleet.settings
+        self._variation, self._fleet = variation, fleet
 
     def most_bytes(self, planned_mb: float) -> float:
-        return step_bytes(self._settings, planned_mb) * max(1, self._variation.output_size[1])
+        return step_bytes(self._fleet, planned_mb) * max(1, self._variation.output_size[1])
 
     def start(self, call: StepCall) -> "_Step":
         host, cost, name = self._host, self._ops[call.op], (call.output.job, call.output.step)

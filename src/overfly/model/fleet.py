@@ -220,7 +220,7 @@ class OpCost(Table, frozen=True):
     memory_limit_mb: Positive | None = None
     """The memory that one plug-in step may use on the host. `imaging/plug_ins.py` has the defaults of all limits."""
     size_limit: Annotated[float, Meta(ge=1, le=4)] | None = None
-    """How many times its declared size a plug-in's result may be. Much larger pieces would not pass a radio."""
+    """How many times its declared size a plug-in's result may be. `real_sizes.py` bounds a chain of them."""
     yields: Yield = "raster"
 
     def duration_s(self, output_mb: float) -> float:
@@ -385,6 +385,10 @@ class Fleet(Struct, frozen=True, dict=True):
         """The most storage on any satellite that can run steps."""
         nodes = (self.capabilities[satellite.name] for satellite in self.satellites)
         return max(node.storage_mb for node in nodes if node.processors)
+
+    @property
+    def has_plug_ins(self) -> bool:
+        return any(op not in BUILT_IN_OPS for op in self.ops)
 
     @cached_property
     def most_terminals(self) -> int:

@@ -3,6 +3,9 @@
 Plans and stores count modelled megabytes, which are whatever a piece's label says. A member that has been taken over
 can put any bytes under any label, so the real ones have limits of their own. Each is far above what the figures in the
 fleet file lead to, since a raster has a least size, a product has tiles and overviews, and a plug-in may return more.
+
+What plug-ins in a row return in excess multiplies, while an output keeps the number of pieces that was planned. Any
+output may have to travel, for a later step, a spare or a repair. So a fleet with plug-ins has wider limits everywhere.
 """
 
 from overfly.model.fleet import Fleet, Settings
@@ -21,9 +24,9 @@ _GROWTH = 8
 """Data may be this many times its planned size."""
 
 
-def bundle_bytes(settings: Settings) -> int:
+def bundle_bytes(fleet: Fleet) -> int:
     """Return the size of the largest bundle that a radio takes."""
-    return int(32e6 + 2e6 * settings.piece_mb / settings.byte_scale)
+    return _piece_bytes(fleet.settings, may_have_grown=fleet.has_plug_ins)
 
 
 def message_bytes(fleet: Fleet) -> int:
@@ -31,21 +34,28 @@ def message_bytes(fleet: Fleet) -> int:
 
     All that it has to send has come through a radio, unless steps run on the ground.
     """
-    return _LABEL_BYTES + bundle_bytes(fleet.settings) * (_GROWTH if fleet.ground else 1)
+    return _LABEL_BYTES + (
+        _piece_bytes(fleet.settings, may_have_grown=True) if fleet.ground else bundle_bytes(fleet)
+    )
 
 
-def step_bytes(settings: Settings, planned_mb: float) -> float:
+def step_bytes(fleet: Fleet, planned_mb: float) -> float:
     """Return the most that a step reads, or writes, where its plan expects `planned_mb`."""
-    return _STEP_SLACK_BYTES + _GROWTH * 1e6 * planned_mb / settings.byte_scale
+    slack_bytes = bundle_bytes(fleet) if fleet.has_plug_ins else _STEP_SLACK_BYTES
+    return slack_bytes + _GROWTH * 1e6 * planned_mb / fleet.settings.byte_scale
 
 
 def job_bytes(fleet: Fleet, plan: Plan) -> float:
     """Return the most that a station is to keep of a job: every output several times over, for other attempts too."""
-    return step_bytes(fleet.settings, sum(task.size_mb for task in plan.tasks))
+    return step_bytes(fleet, sum(task.size_mb for task in plan.tasks))
 
 
 def travelling_bytes(fleet: Fleet, node: str, size_mb: float, count: int, *, is_product: bool) -> int:
     """Return the most that other nodes would take of an output that `node` makes in `count` pieces."""
-    bundle = bundle_bytes(fleet.settings)
-    in_pieces = count * (_GROWTH * bundle if fleet.is_station(node) else bundle - _HEADER_BYTES)
+    on_line = _piece_bytes(fleet.settings, may_have_grown=True)
+    in_pieces = count * (on_line if fleet.is_station(node) else bundle_bytes(fleet) - _HEADER_BYTES)
     return min(in_pieces, WHOLE_BYTES) if is_product and not fleet.settings.is_large(size_mb) else in_pieces
+
+
+def _piece_bytes(settings: Settings, *, may_have_grown: bool) -> int:
+    return int(32e6 + 2e6 * settings.piece_mb / settings.byte_scale) * (_GROWTH if may_have_grown else 1)

@@ -40,6 +40,9 @@ class Owner(Protocol):
 
     def is_product(self, task: Task) -> bool: ...
 
+    def is_read_elsewhere(self, task: Task) -> bool:
+        """Return whether the plan has a step on another node that reads the task's output."""
+
     def made(
         self,
         task: Task,
@@ -302,9 +305,14 @@ class Processor:
         return input_bytes <= most_bytes(task.size_mb / ratio) and output_bytes <= most_bytes(task.size_mb)
 
     def _most_to_write(self, task: Task, size_mb: float) -> int:
-        """Return the most bytes of output that other nodes would carry and read. A repair may have to move any."""
+        """Return the most bytes of output that other nodes would carry, and read if the plan has them do so.
+
+        A spare or a repair may have to move any output.
+        """
         count, product = self._fleet.artifact(task.size_mb).piece_count, self._owner.is_product(task)
         carried = travelling_bytes(self._fleet, self._host.name, size_mb, count, is_product=product)
+        if product or not self._owner.is_read_elsewhere(task):
+            return carried
         return min(carried, int(self._host.computer.most_bytes(task.size_mb)))
 
     def may_start_early(self, task: Task) -> bool:

@@ -220,6 +220,11 @@ class Worker(Agent):
     def is_product(self, task: Task) -> bool:
         return task.output.step == self._command_of(task).product
 
+    def is_read_elsewhere(self, task: Task) -> bool:
+        command = self._command_of(task)
+        here = {other.output.step for other in command.tasks}
+        return not here.issuperset(command.readers.get(task.output.step, ()))
+
     def made(
         self,
         task: Task,

@@ -32,4 +32,7 @@ Nor can ground control wait for news of which it does not know. These were worke
 | commands list all that the satellite has been sent lately, withdrawn or not | this would narrow the case, and not close it. Only a leader that has led all that time knows the list, and a satellite without a gauge also needs its charge |
 | always book as if the satellite were unsure | it would then have just enough for its standing contacts until sunrise. So every fleet with batteries would do nothing in its present eclipse, whatever its hosts do |
 
+Such a job is at least told the truth. Its `battery_low` event, and so `overfly explain`, names the restart and its time, for which a gauge has the new field `unsure_s`:
+`test_a_job_that_loses_its_energy_to_a_host_s_restart_is_named_for_that_before_it_is_late`. The check still calls it late with no excuse, since the fault was over before the booking.
+
 This does not prove that no fix exists. One would have to keep every command in the records, and let the reserve rest on them. The reserve is kept in every case now. `test_a_job_finds_its_energy_though_a_host_was_down_while_its_satellite_had_crosslinks` shows what is left.

@@ -298,6 +298,20 @@ def test_a_gauge_that_may_be_old_allows_for_all_that_could_have_run_since() -> N
     assert starts_s(b, "computed")["after"] > SUNRISE_S
 
 
+def test_a_restart_of_its_host_is_blamed_for_a_low_battery_only_until_that_has_been_full() -> None:
+    b = Bench(fleet=POWERED)
+    b.until(1100)
+    b.gauge = MemoryGauge()
+    b = b.restarted()
+    b.until(1150)
+    b = b.restarted()
+    for job, step_s in ("tonight", 1300), ("next night", 7000), ("too much", 7300):
+        b.is_told(processing(job, 1000 + step_s / 6, step_s, issued_s=1151))
+    b.until(8000)
+    details = {f["jobs"][0]: f["detail"] for *_, f in b.events if f.get("kind") == "battery_low"}
+    assert "lost its gauge at 1100 s" in details["tonight"] and details["too much"] == ""
+
+
 @pytest.mark.parametrize("step_s", [800, 1000, 700])
 def test_an_old_gauge_of_a_satellite_out_of_touch_allows_for_all_that_it_was_commanded(
     step_s: float, monkeypatch: pytest.MonkeyPatch

@@ -243,6 +243,16 @@ def test_a_job_finds_its_energy_though_a_host_was_down_while_its_satellite_had_c
     after_ten_minutes_down(tmp_path, "small-battery", 1700, asked).keeps_every_promise()
 
 
+def test_a_job_that_loses_its_energy_to_a_host_s_restart_is_named_for_that_before_it_is_late(
+    tmp_path: Path,
+) -> None:
+    asked = long_step("a", 1500, below("small-battery", "s-010", 2850))
+    stage = after_ten_minutes_down(tmp_path, "small-battery", 1700, asked)
+    named = stage.until("failure", kind="battery_low", jobs=["a"], about=["s-010"])
+    assert named["t"] < stage.record("a").due_s and "its host restarted" in named["detail"]
+    assert "at 2300 s" in named["detail"]
+
+
 def test_a_slow_step_in_the_shadow_is_booked_again_for_longer_and_costs_a_later_job_nothing(
     tmp_path: Path,
 ) -> None:

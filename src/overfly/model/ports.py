@@ -401,6 +401,8 @@ class GaugeReading(Struct, frozen=True):
     pointing: Pointing | None = None
     may_be_old: bool = False
     """Whether the host has restarted since, so that later readings may have been lost."""
+    unsure_s: float | None = None
+    """When the satellite started with an old or lost gauge, if the depth still rests on what it assumed then."""
 
 
 class Gauge(Protocol):

@@ -7,7 +7,8 @@ frozen meanwhile, it must ask again, and is given up if the battery cannot bear 
 Every load goes into the battery's gauge before it draws anything. So a restart changes nothing in these books, and
 what ground control booked without knowing of it still fits. If the gauge may be old, the satellite assumes that it
 has done all that it had been commanded, and worked flat out from when it could have had another command. If it is
-lost, it assumes the lowest charge that these rules allow.
+lost, it assumes the lowest charge that these rules allow. Until the battery is full again, a task that it refuses is
+logged with that cause.
 
 Ground control may book a battery to its limit before it hears of any energy that was drawn outside a slot. So a step
 that is out of its slot, is slow, or has been drawn out by a pause, takes no more of that than the margin which no plan
@@ -95,14 +96,16 @@ class Battery:
         self._chunks: LruCache[int, Floats] = LruCache(8)
         now_s = host.now()
         pass_s = fleet.pointing_s + contacts.longest_s
-        if (reading := host.gauge.read()) is None:
+        reading = host.gauge.read()
+        self._unsure_s = now_s if reading is None or reading.may_be_old else reading.unsure_s
+        if reading is None:
             reading = self._worst_reading(pass_s)
         elif reading.may_be_old:
             reading = self._brought_up_to_date(reading, pass_s * any(contacts.bookable_antennas.values()))
         since_s = now_s - _FULL_BINS * BIN_S
         if max((reading.at_s, *(end_s for _, end_s, _, _ in reading.loads))) < since_s:
             # The battery has been full since then, and so there is no need to follow it from further back.
-            reading = GaugeReading(since_s, 0, ())
+            reading, self._unsure_s = GaugeReading(since_s, 0, ()), None
         self._loads = [
             Load(start_s, min(end_s, now_s) if is_open else end_s, watts)
             for start_s, end_s, watts, is_open in reading.loads
@@ -124,6 +127,15 @@ class Battery:
         unbooked = (load for load in self._loads if not load.is_booked)
         due_wh = sum(max(k.end_s - max(k.start_s, now * BIN_S), 0) * k.watts for k in unbooked) / HOUR_S
         return self._power.battery_wh - depth_after(self._drain_wh(now, self._loads), self._depth_wh) - due_wh
+
+    def doubt(self) -> str:
+        """Return in words why the charge is only assumed, or nothing if it is known."""
+        if not self._unsure_s:
+            return ""
+        return (
+            f"its host restarted or lost its gauge at {self._unsure_s:.0f} s, "
+            "and it has had to assume the worst of its charge since"
+        )
 
     def load_of(self, task: Task, start_s: float, end_s: float) -> Load:
         watts = self._power.capture_w if task.target else self._power.compute_w
@@ -211,7 +223,8 @@ class Battery:
         unbooked_wh, last = self._depth_wh - self._booked_wh + outside_wh, self._host.gauge.read()
         books = self._bin * BIN_S, float(self._depth_wh), loads, float(unbooked_wh), float(self._host.now())
         pointing = last.pointing if last else None
-        self._host.gauge.record(GaugeReading(*books, self.is_idle(), self._commanded(), pointing))
+        reading = GaugeReading(*books, self.is_idle(), self._commanded(), pointing, unsure_s=self._unsure_s)
+        self._host.gauge.record(reading)
 
     def _commanded(self) -> tuple[tuple[float, float, float], ...]:
         """Return the slots in which the tasks that wait or run may still draw, as far ahead as a reading is of use."""
@@ -295,6 +308,8 @@ class Battery:
             self._booked_wh = self._booked_after_wh(until, self._loads)
             self._depth_wh, self._bin = depth_after(self._drain_wh(until, self._loads), self._depth_wh), until
             self._loads = [load for load in self._loads if load.is_open or load.end_s > until * BIN_S]
+            if self._unsure_s and self._unsure_s < until * BIN_S and not self._depth_wh:
+                self._unsure_s = None
 
     def _booked_after_wh(self, until: int, loads: Iterable[Load]) -> float:
         return depth_after(self._drain_wh(until, map(Load.within_slot, loads)), self._booked_wh)
@@ -376,7 +391,8 @@ class Supply:
         if not (is_borne := battery.can_bear(load)) and task not in self._refused:
             self._refused = {task, *self._refused.intersection(waiting())}
             about, output = [self._host.name], task.output
-            self._host.log("failure", kind="battery_low", about=about, jobs=[output.job], step=output.step)
+            named = {"jobs": [output.job], "step": output.step, "detail": battery.doubt()}
+            self._host.log("failure", kind="battery_low", about=about, **named)
         return is_borne
 
     def draw(self, execution: Execution, finish: Callable[[], None]) -> Callable[[], None]:

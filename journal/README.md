@@ -273,6 +273,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [three gaps in the flight limits](bug-flight-gaps.md) | energy outside slots, a forgotten attitude, and lost gauges |
 | [a slow step took a later job's energy](bug-slow-step-took-energy.md) | it is cut short at the margin, and booked again for longer |
 | [a slow step failed its job on full batteries](bug-slow-step-failed-on-full-batteries.md) | a plan pauses for a refill, and a large battery has a wider margin |
+| [a slow chain was cut in its own slots](bug-slow-chain-was-cut-in-its-own-slots.md) | a step may draw in any slot of its job, and a late job books all of its steps as slow |
 | [a host was down just before a booking](bug-host-was-down-before-a-booking.md) | what an unsure satellite assumes, what ground control allows for, and the case that is left |
 | [unanswered contacts cost no energy](bug-unanswered-contacts-were-free.md) | the record had only those that both ends pointed for |
 | [stranded data took booked room](bug-stranded-data-took-booked-room.md) | on a relay, and of a job that was booked far ahead |

@@ -24,9 +24,7 @@ slots is as wide as half of what no plan can book, and the array can refill in t
 | 320 Wh, 100 | 60 W | 5 |
 | 500 Wh, 280 | 300 W | 1 |
 
-In the last row the job turns out to need three times what its battery holds, and a plan can book all of that battery. So each slow step is still cut short, and costs a repair.
+In the last row the job turns out to need three times what its battery holds, and a plan can book all of that battery. So each slow step was still cut short, and cost a repair.
 With steps left to run on, as they once were, 3 of those 5 were delivered.
 
-**Still open.** That is a bug, and `test_an_idle_fleet_delivers_a_job_whose_slow_steps_need_more_than_a_battery_holds` is expected to fail for it. Of the four seeds that failed, two ran out
-of time after 7 and 11 cuts. In the other two no repair was found for the rest of the chain, which by then was booked at its observed time. Letting the steps run on is no fix, since ground control
-may have promised that energy to a job of which the satellite has yet to hear. A step would have to keep its work while it waits for a new slot.
+That was [the next bug](bug-slow-chain-was-cut-in-its-own-slots.md).

@@ -193,6 +193,57 @@ def test_a_slow_step_leaves_the_energy_to_a_later_job() -> None:
     assert not [f for *_, f in b.events if f.get("kind") == "battery_low" and f["jobs"] == ["later"]]
 
 
+def with_a_second_step(first: Command, step_s: float, revision: int = 1) -> Command:
+    cap, mask = first.tasks
+    output, inputs = replace(mask.output, step="next"), (mask.output,)
+    second = replace(mask, output=output, inputs=inputs, start_s=step_s, end_s=step_s + 200)
+    return replace(first, tasks=(cap, mask, second), revision=revision)
+
+
+AMPLE = replace(POWERED, power=replace(POWER, battery_wh=300))
+
+
+@pytest.mark.parametrize(("next_s", "is_finished"), [(1200, True), (1400, False)])
+def test_a_slow_step_may_draw_in_the_slot_of_its_job_s_next_step(next_s: float, is_finished: bool) -> None:
+    b = Bench(fleet=AMPLE, variation=Variation(1, step_time=(1.9, 1.9)))
+    b.is_told(with_a_second_step(processing("a", 100, 1000), next_s))
+    assert ("computed mask" in b.until(1390)) == is_finished
+
+
+@pytest.mark.parametrize(("told_s", "is_finished"), [(1190, False), (1210, True)])
+def test_a_slot_that_a_repair_has_moved_before_it_began_gives_a_slow_step_nothing(
+    told_s: float, is_finished: bool
+) -> None:
+    b, first = Bench(fleet=AMPLE, variation=Variation(1, step_time=(1.9, 1.9))), processing("a", 100, 1000)
+    b.is_told(with_a_second_step(first, 1200))
+    b.until(told_s)
+    b.is_told(with_a_second_step(first, 3000, revision=2))
+    assert ("computed mask" in b.until(1390)) == is_finished
+
+
+def test_a_late_step_is_stopped_at_once_if_a_repair_takes_away_the_slot_that_it_counted_on() -> None:
+    b, first = Bench(fleet=AMPLE), processing("a", 1000, 820)
+    b.is_told(with_a_second_step(first, 1040))
+    assert "failure battery_low" not in b.until(1030)
+    assert "failure battery_low" in b.is_told(with_a_second_step(first, 3000, revision=2))
+
+
+def test_an_old_gauge_allows_for_a_withdrawn_slot_in_which_a_slow_step_still_draws(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    b, first = Bench(fleet=AMPLE, variation=Variation(1, step_time=(3, 3))), processing("a", 100, 1000)
+    b.is_told(with_a_second_step(first, 1200))
+    b.until(1205)
+    b.is_told(with_a_second_step(first, 3000, revision=2))
+    b.until(1220)
+    old = b.gauge.read()
+    b.until(1600)
+    b.is_told()
+    monkeypatch.setattr(FixedContacts, "of", lambda _, __, from_s, until_s: CONTACTS * (from_s > 1600))
+    b.gauge.record(replace(old, may_be_old=True))
+    assert b.restarted().charge_wh <= b.charge_wh
+
+
 def test_a_slow_step_may_take_what_no_plan_could_book_of_a_large_battery() -> None:
     b = Bench(fleet=ROOMY, variation=Variation(1, step_time=(3, 3)))
     b.is_told(processing("a", 100, 1000))

@@ -268,18 +268,7 @@ def test_a_slow_step_in_the_shadow_is_booked_again_for_longer_and_costs_a_later_
     assert 1 <= named.count(["a"]) == len(named) <= 3
 
 
-@pytest.mark.parametrize(
-    "is_cut_short",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                reason="each cut loses the step's work", raises=AssertionError, strict=True
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_cut_short", [False, True])
 def test_an_idle_fleet_delivers_a_job_whose_slow_steps_need_more_than_a_battery_holds(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_cut_short: bool
 ) -> None:
@@ -290,4 +279,37 @@ def test_an_idle_fleet_delivers_a_job_whose_slow_steps_need_more_than_a_battery_
     asked = job("a", *steps, size_mb=16_000, deadline_s=2 * HOUR_S)
     stage = Timed(tmp_path, "hungry", [(200, asked)], variation=Variation(1, step_time=(3, 4)))
     stage.run(7 * HOUR_S)
+    assert stage.all("delivered")
+
+
+def test_a_late_job_does_not_fail_by_finding_out_one_step_at_a_time_that_its_steps_are_slow(
+    tmp_path: Path,
+) -> None:
+    steps = ("s0", "capture"), ("s1", "mosaic", "s0"), ("s2", "mosaic", "s1")
+    asked = job("a", *steps, size_mb=16_000, deadline_s=HOUR_S)
+    stage = Timed(tmp_path, "hungry", [(200, asked)], variation=Variation(1, step_time=(3, 4)))
+    assert stage.keeps_every_promise().figures["delivered"] == 1
+    assert len(stage.all("failure", kind="battery_low")) == 1
+
+
+@pytest.mark.parametrize(
+    "is_cut_short",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(reason="each cut costs an orbit", raises=AssertionError, strict=True),
+        ),
+    ],
+)
+def test_an_idle_fleet_delivers_a_job_whose_slow_steps_each_take_half_of_an_orbit_s_sunlight(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_cut_short: bool
+) -> None:
+    """The case without cuts shows that there was time for the job."""
+    if not is_cut_short:
+        monkeypatch.setattr(Battery, "fits_the_margin", lambda *_: True)
+    steps = ("s0", "capture"), ("s1", "mosaic", "s0"), ("s2", "mosaic", "s1"), ("s3", "mosaic", "s2")
+    asked = job("a", *steps, size_mb=16_000, deadline_s=1.5 * HOUR_S)
+    stage = Timed(tmp_path, "hungry", [(200, asked)], variation=Variation(1, step_time=(3, 4)))
+    stage.run(6 * HOUR_S)
     assert stage.all("delivered")

@@ -14,11 +14,14 @@ Ground control may book a battery to its limit before it hears of any energy tha
 that is out of its slot, is slow, or has been drawn out by a pause, takes no more of that than the margin which no plan
 books. A slow step that needs more is cut short, and a repair books it a longer slot. That margin is a minute of work,
 unless the battery is larger than its array can refill in the time that a plan has for that.
+
+But the processor's energy is booked in every slot of a job, whichever of its steps then runs. So a chain of slow steps
+goes on through the slots of those that wait, and only what it draws outside them all counts against the margin.
 """
 
+import dataclasses
 import math
-from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable, Iterator
 from typing import Protocol
 
 import numpy as np
@@ -62,7 +65,7 @@ _RECORD_S = BIN_S / 2
 """The gauge is written at least this often, so that a restart of the host leaves less than that margin in doubt."""
 
 
-@dataclass(eq=False)
+@dataclasses.dataclass(eq=False)
 class Load:
     """Something that draws on the battery for a span of time."""
 
@@ -75,9 +78,17 @@ class Load:
     """Whether ground control has it in its ledger for this time."""
     slot_s: tuple[float, float] = (-math.inf, math.inf)
     """The span in which ground control allows for it."""
+    shared_s: frozenset[tuple[float, float]] = frozenset()
+    """The slots of its job's other steps here. The processor runs one at a time, so it may draw in their place."""
 
-    def within_slot(self) -> "Load":
-        return Load(max(self.start_s, self.slot_s[0]), min(self.end_s, self.slot_s[1]), self.watts)
+    def within_slots(self) -> Iterator["Load"]:
+        """Yield the parts of the load for which ground control allows."""
+        from_s = self.start_s
+        for slot_start_s, slot_end_s in sorted((self.slot_s, *self.shared_s)):
+            start_s, end_s = max(slot_start_s, from_s), min(slot_end_s, self.end_s)
+            if start_s < end_s:
+                yield Load(start_s, end_s, self.watts)
+                from_s = end_s
 
 
 class Battery:
@@ -148,7 +159,7 @@ class Battery:
         self._settle()
         until, loads = int(load.end_s // BIN_S) + 1, [*self._loads, load]
         depths_wh = _depths_wh(self._drain_wh(until, loads), self._depth_wh)
-        booked_wh = _depths_wh(self._drain_wh(until, map(Load.within_slot, loads)), self._booked_wh)
+        booked_wh = _depths_wh(self._drain_wh(until, _within_slots(loads)), self._booked_wh)
         first = max(int(load.start_s // BIN_S) - self._bin, 0)
         unbooked_wh = (depths_wh - booked_wh)[first:].max()
         return bool(unbooked_wh <= self._margin_wh or unbooked_wh <= self._widest_margin_wh(self._host.now()))
@@ -219,7 +230,7 @@ class Battery:
 
     def _record(self) -> None:
         loads = tuple((float(k.start_s), float(k.end_s), float(k.watts), k.is_open) for k in self._loads)
-        outside_wh = sum(_energy_wh(load) - _energy_wh(load.within_slot()) for load in self._loads)
+        outside_wh = sum(map(_energy_wh, self._loads)) - sum(map(_energy_wh, _within_slots(self._loads)))
         unbooked_wh, last = self._depth_wh - self._booked_wh + outside_wh, self._host.gauge.read()
         books = self._bin * BIN_S, float(self._depth_wh), loads, float(unbooked_wh), float(self._host.now())
         pointing = last.pointing if last else None
@@ -231,7 +242,9 @@ class Battery:
         now_s = self._host.now()
         loads = [self.load_of(task, task.start_s, task.end_s) for task in self.waiting_tasks()]
         loads += (load for load in self._loads if load.is_open and load.watts > 0)
-        slots = ((max(k.slot_s[0], now_s), k.slot_s[1] + _GRANT_S, k.watts) for k in loads)
+        spans = [(*k.slot_s, k.watts) for k in loads]
+        spans += sorted({(*span, k.watts) for k in loads for span in k.shared_s}.difference(spans))
+        slots = ((max(start_s, now_s), end_s + _GRANT_S, watts) for start_s, end_s, watts in spans)
         until_s = now_s + _FULL_BINS * BIN_S
         return tuple((float(a), float(b), float(watts)) for a, b, watts in slots if a < min(b, until_s))
 
@@ -312,7 +325,7 @@ class Battery:
                 self._unsure_s = None
 
     def _booked_after_wh(self, until: int, loads: Iterable[Load]) -> float:
-        return depth_after(self._drain_wh(until, map(Load.within_slot, loads)), self._booked_wh)
+        return depth_after(self._drain_wh(until, _within_slots(loads)), self._booked_wh)
 
     def _drain_wh(self, until: int, loads: Iterable[Load]) -> Floats:
         drain_wh = self._standing_wh(self._bin, until)
@@ -336,6 +349,10 @@ def _depths_wh(drain_wh: Floats, depth_wh: float) -> Floats:
     return np.asarray(sums_wh - np.minimum(np.minimum.accumulate(sums_wh), 0))
 
 
+def _within_slots(loads: Iterable[Load]) -> Iterator[Load]:
+    return (part for load in loads for part in load.within_slots())
+
+
 def _energy_wh(load: Load) -> float:
     return max(load.end_s - load.start_s, 0) * load.watts / HOUR_S
 
@@ -344,13 +361,20 @@ def _is_in_slot(execution: Execution) -> bool:
     return 0 <= execution.start_s - execution.task.start_s <= ON_TIME_S
 
 
-def _first_load(battery: Battery, execution: Execution) -> Load:
+def _other_slots(task: Task, tasks: Iterable[Task]) -> frozenset[tuple[float, float]]:
+    """Return the slots of the other processing steps among `tasks`. A capture has no use for those."""
+    steps = (other for other in tasks if other != task and not other.target and not task.target)
+    return frozenset((step.start_s, step.end_s) for step in steps)
+
+
+def _first_load(battery: Battery, execution: Execution, of_its_job: Iterable[Task]) -> Load:
     """Return what a task may draw before it must ask again. That is no more for being known to exceed its slot."""
     task, start_s = execution.task, execution.start_s
     end_s = min(execution.end_s, start_s + task.end_s - task.start_s)
     load = battery.load_of(task, start_s, end_s + _GRANT_S)
     if _is_in_slot(execution) and not battery.can_bear(load):
         load.end_s = end_s + _LEAST_GRANT_S
+    load.shared_s = _other_slots(task, of_its_job)
     return load
 
 
@@ -358,6 +382,9 @@ class Consumer(Protocol):
     """What a `Supply` needs to know of the satellite's core, and how it stops a task."""
 
     def waiting_tasks(self) -> Iterable[Task]: ...
+
+    def tasks_to_run(self, job: str) -> Iterable[Task]:
+        """Return the tasks in the job's command that wait or are under way."""
 
     def report_charge(self) -> None:
         """Send telemetry soon."""
@@ -382,7 +409,7 @@ class Supply:
         if (battery := self._battery) is None:
             return True
         task, now_s, waiting = execution.task, execution.start_s, self._consumer.waiting_tasks
-        load = _first_load(battery, execution)
+        load = _first_load(battery, execution, self._consumer.tasks_to_run(task.output.job))
         if not _is_in_slot(execution):
             later = (other for other in waiting() if other.start_s > now_s and other is not task)
             booked = [battery.load_of(other, other.start_s, other.end_s) for other in later]
@@ -399,33 +426,29 @@ class Supply:
         """Pay for a task that has just been allowed. Return what to call at its end, in place of `finish`."""
         if (battery := self._battery) is None:
             return finish
-        load = self._loads[execution] = _first_load(battery, execution)
+        of_its_job = self._consumer.tasks_to_run(execution.task.output.job)
+        load = self._loads[execution] = _first_load(battery, execution, of_its_job)
         load.is_open, load.is_booked = True, _is_in_slot(execution)
         battery.take(load)
         if not load.is_booked:
             self._consumer.report_charge()
 
         def fits_until(until_s: float) -> bool:
-            return battery.fits_the_margin(Load(load.end_s, until_s, load.watts, slot_s=load.slot_s))
+            return battery.fits_the_margin(dataclasses.replace(load, start_s=load.end_s, end_s=until_s))
 
         def extend(until_s: float) -> bool:
             return (until_s <= load.end_s or fits_until(until_s)) and battery.extend(load, until_s)
 
-        def cut_short() -> None:
-            if execution.step and execution.step.overran.done:
-                self._consumer.note_slowness(execution)
-            self._consumer.give_up(execution, "battery_low")
-
         def overran() -> None:
             # Otherwise the grants of many steps that are each a little slow would add up to more than the margin.
             if load.is_open and not fits_until(load.end_s):
-                cut_short()
+                self._cut_short(execution)
 
         def ask_again() -> None:
             if load.is_open and extend(self._host.now() + _GRANT_S):
                 self._host.at(load.end_s, ask_again)
             elif load.is_open:
-                cut_short()
+                self._cut_short(execution)
 
         def finish_if_borne() -> None:
             is_borne = extend(self._host.now())
@@ -433,12 +456,31 @@ class Supply:
             if is_borne:
                 finish()
             else:
-                cut_short()
+                self._cut_short(execution)
 
         if execution.step:
             execution.step.overran.when_done(overran)
         self._host.at(load.end_s, ask_again)
         return finish_if_borne
+
+    def follow(self, job: str) -> None:
+        """Hold the job's steps that are under way to the slots of its new command.
+
+        Ground control keeps a slot that has begun by the time that its command comes. Any other may be gone.
+        """
+        now_s, battery = self._host.now(), self._battery
+        for execution, load in list(self._loads.items()):
+            if battery and load.is_open and execution.task.output.job == job:
+                old_s, tasks = load.shared_s, self._consumer.tasks_to_run(job)
+                load.shared_s = _other_slots(execution.task, tasks) | {s for s in old_s if s[0] < now_s}
+                has_lost = any(start_s < load.end_s for start_s, _ in old_s - load.shared_s)
+                if has_lost and not battery.fits_the_margin(Load(now_s, max(load.end_s, now_s), 0)):
+                    self._cut_short(execution)
+
+    def _cut_short(self, execution: Execution) -> None:
+        if execution.step and execution.step.overran.done:
+            self._consumer.note_slowness(execution)
+        self._consumer.give_up(execution, "battery_low")
 
     def stop(self, execution: Execution) -> None:
         if self._battery and (load := self._loads.pop(execution, None)):

@@ -145,6 +145,7 @@ class Worker(Agent):
             lambda h, w: not w.detours and (h.piece.output, h.piece.index, w.route, w.issued_s) not in wanted,
         )
         self._assign(command, assignment.to_run())
+        self._supply.follow(command.job)
         for transfer in command.transfers:
             if booked := transfer.route[0].booked_pass(self.host.name, transfer.issued_s):
                 self.bookings.expect(booked, partial(self._is_waiting, transfer))
@@ -304,6 +305,9 @@ class Worker(Agent):
 
     def waiting_tasks(self) -> Iterable[Task]:
         return (task for unit in self._units() for task in unit.pending.values())
+
+    def tasks_to_run(self, job: str) -> Iterable[Task]:
+        return self._assignments[job].to_run()
 
     def booked_s(self, task: Task) -> float:
         return self._command_of(task).booked_s.get(task.output.step, task.issued_s)

@@ -3,6 +3,7 @@
 import json
 import os
 import resource
+import shutil
 import signal
 from pathlib import Path
 
@@ -57,3 +58,19 @@ def test_a_site_whose_index_of_its_log_is_cut_short_restarts_with_an_alarm(tmp_p
         eventually(lambda: not survivors([api]), fleet.launcher)
         goes_on_without_a_crash(fleet, data)
         assert alarms(data, "damaged") == [[site]]
+
+
+def test_a_node_starts_again_though_the_logs_the_meters_and_the_clock_have_been_deleted(
+    tmp_path: Path,
+) -> None:
+    data = tmp_path / "data"
+    with up(three_site_fleet(tmp_path), data) as fleet:
+        for name in ("logs", "meters"):
+            shutil.rmtree(data / name)
+        (data / "disks" / "clock").unlink()
+        before = len(events(data, "started"))
+        [satellite] = fleet.named("a-000")
+        satellite.kill()
+        eventually(lambda: events(data, "started")[before:], fleet.launcher)
+        eventually((data / "meters" / "a-000").exists, fleet.launcher)
+        goes_on_without_a_crash(fleet, data)

@@ -63,6 +63,8 @@ class Folders(Struct, frozen=True):
     It is None for a single run.
     """
     sync_events: bool = False
+    held_clock: Path | None = None
+    """Where the clock's file is still open, if it has been deleted."""
 
     @property
     def nodes(self) -> Path:
@@ -102,7 +104,7 @@ class Folders(Struct, frozen=True):
 
     @property
     def clock(self) -> Path:
-        return self.work / "clock"
+        return self.held_clock or self.work / "clock"
 
     @property
     def link_faults(self) -> Path:

@@ -14,6 +14,7 @@ import signal
 import socket
 import sys
 from functools import partial
+from pathlib import Path
 
 from msgspec.structs import replace
 
@@ -34,6 +35,7 @@ from overfly.runtime.supervision import CONTACT_CACHE, Exited, Start, Started, s
 class ForkServer:
     def __init__(self, supervisor: BlockingChannel[Start], deployment: Deployment) -> None:
         self._supervisor = supervisor
+        self._clock_file = os.open(deployment.folders.clock, os.O_RDONLY)
         # Build the contact plan before the guard times are scaled, so that it does not depend on the clock's speed.
         self._contacts = ContactPlan(deployment.fleet, deployment.folders.contacts)
         self._contacts.discard_damaged()
@@ -92,6 +94,7 @@ class ForkServer:
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         for inherited in (theirs, self._supervisor.connection, self._wakeup, self._wakeup_writer):
             inherited.close()
+        self._make_up_for_deletions()
         with self._deployment.folders.log(name).open("ab") as log:
             os.dup2(log.fileno(), 1)
             os.dup2(log.fileno(), 2)
@@ -102,6 +105,15 @@ class ForkServer:
         else:
             with ending_for_disk_errors(name):
                 NodeProcess(self._deployment, name, self._contacts).run(self._planner, founding=founding)
+
+    def _make_up_for_deletions(self) -> None:
+        """Let a child start though someone has cleared out the host's folder, as one may do when a disk is full."""
+        folders = self._deployment.folders
+        for folder in (folders.logs, folders.meters):
+            folder.mkdir(parents=True, exist_ok=True)
+        if not folders.clock.exists():
+            folders = replace(folders, held_clock=Path(f"/proc/self/fd/{self._clock_file}"))
+            self._deployment = replace(self._deployment, folders=folders)
 
     def _reap(self) -> None:
         with contextlib.suppress(ChildProcessError):

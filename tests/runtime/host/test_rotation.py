@@ -61,3 +61,12 @@ def test_a_log_is_emptied_under_its_writer(tmp_path: Path) -> None:
         rotate(tmp_path, keep_mb=1)
         log.write(b"after\n")
     assert [read_plain(path)[-7:] for _, path in files_of(tmp_path, "logs")] == [b"xxxxxx\n", b"after\n"]
+
+
+@pytest.mark.parametrize("name", ["a-000.jsonl@17-copy.gz", "a-000.jsonl@17.copy2", "mail@example.gz"])
+def test_a_file_of_the_operator_s_in_the_archive_is_left_alone(tmp_path: Path, name: str) -> None:
+    write_events(tmp_path, 30)
+    (mine := tmp_path / "archive" / "events" / name).write_text("mine")
+    assert times(tmp_path) == list(range(30))
+    rotate(tmp_path, keep_mb=0)
+    assert list(mine.parent.iterdir()) == [mine]

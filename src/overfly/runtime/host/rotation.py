@@ -29,6 +29,7 @@ from overfly.workloads.lines import read_plain
 KEEP_MB = 2000.0
 _ROUND_WALL_S = 60.0
 _DRAFT = "draft"
+_ARCHIVED = re.compile(r".+@[0-9]+(\.gz)?")
 _TIME = re.compile(rb'{"t":(-?\d+\.?\d*)')
 
 
@@ -60,7 +61,7 @@ def _archive(record: Path, archive: Path) -> None:
                     os.truncate(path, 0)
             except OSError as error:
                 errors.append(OSError(error.errno, error.strerror, str(path)))
-    for path in list(archive.glob("events/*@*[0-9]")):
+    for path in _archived(archive, "events/*[0-9]"):
         with mending_bad_sectors(path):
             path.read_bytes()
         _pack(path, path.with_name(f"{path.name}.gz"))
@@ -73,7 +74,7 @@ def _trim(archive: Path, keep_mb: float) -> None:
     for draft in archive.glob(f"*/{_DRAFT}"):
         draft.unlink()
     room_bytes = keep_mb * 1e6
-    for path in sorted(archive.glob("*/*@*.gz"), key=_stamp, reverse=True):
+    for path in sorted(_archived(archive, "*/*.gz"), key=_stamp, reverse=True):
         room_bytes -= path.stat().st_size
         if room_bytes < 0:
             path.unlink()
@@ -85,7 +86,7 @@ def files_of(record: Path, kind: str) -> Iterator[tuple[str, Path]]:
     Files with the same original name come oldest first.
     """
     # A kill can leave a file both compressed and uncompressed.
-    archived = {path.name.removesuffix(".gz"): path for path in (record / ARCHIVE / kind).glob("*@*")}
+    archived = {path.name.removesuffix(".gz"): path for path in _archived(record / ARCHIVE, f"{kind}/*")}
     for path in sorted(archived.values(), key=_stamp):
         yield path.name.rpartition("@")[0], path
     for path in sorted((record / kind).glob("*")):
@@ -128,6 +129,11 @@ def read_meters(records: Iterable[Path]) -> Counter[tuple[str, str, float]]:
                     a, b, start_s, sent = row
                     control_bytes[a, b, float(start_s)] += int(sent)
     return control_bytes
+
+
+def _archived(archive: Path, pattern: str) -> list[Path]:
+    """Return the archive's own files that match `pattern`. Any other, such as an operator's copy, is left alone."""
+    return [path for path in archive.glob(pattern) if _ARCHIVED.fullmatch(path.name)]
 
 
 def _stamp(path: Path) -> int:

@@ -15,3 +15,6 @@
 **Found later.** The trail does not say whose deletion an entry is. So after any try without an answer, a name that had been revoked long ago counted as revoked now.
 The client no longer reads the trail. A 404 is a success only if the thing was there during the call. For a token, the site's question whether the client is still waiting shows
 that, and for an outage one read of the list beforehand. The same test now ends with that case.
+
+**Its twin.** A tester of the operator's tools lost the answer to `overfly accept-loss`, whose repeat then said that nothing was changed. After a try that may have been carried out, the client now asks
+whether the trail's latest entry about backups and losses is an acceptance: `test_a_loss_counts_as_accepted_though_the_answer_that_said_so_was_lost`. An earlier acceptance can pass for this one, which errs on the safe side.

@@ -126,9 +126,12 @@ class _Confirming(httpx.Auth):
 
     was_asked = False
     """Whether a site has asked. About a token, it asks only once it has found that the change can be made."""
+    may_repeat = False
+    """Whether a try has followed one about which a site had asked, and which may so have been carried out."""
 
     def auth_flow(self, request: httpx.Request) -> Generator[httpx.Request, httpx.Response, None]:
         questions: list[str] = []
+        self.may_repeat = self.was_asked
         while len(questions) < MAX_QUESTIONS:
             request.headers.update(confirming(questions))
             if (response := (yield request)).status_code != QUESTION:
@@ -393,9 +396,13 @@ class Client:
 
         Return False, and change nothing, if nothing is lost. This needs the fleet's first token.
         """
-        accepted = bool(self._call("POST", "/v1/records/accept-loss").json()["accepted"])
+        confirms = _Confirming()
+        accepted = bool(self._call("POST", "/v1/records/accept-loss", confirms=confirms).json()["accepted"])
         self.token_holders()
-        return accepted
+        if accepted or not confirms.may_repeat:
+            return accepted
+        latest = next(self.trail(TrailQuery(action=("backup_taken", "restored", "loss_accepted"))), None)
+        return latest is not None and latest.action == "loss_accepted"
 
     def snapshot(self) -> Snapshot:
         """Return a snapshot of the job records, for a backup. This needs an operator's token."""

@@ -13,6 +13,7 @@ from typer.testing import CliRunner
 
 from overfly.cli.app import app
 from overfly.client import Client
+from overfly.model.confirming import QUESTION
 from overfly.model.errors import InputError, NoAnswer
 from overfly.model.incident import Failure, Incident, Incidents
 from overfly.model.job import Quote
@@ -348,6 +349,17 @@ def test_each_tile_looks_back_to_when_the_earlier_product_captured_it(site, tmp_
             [Tile(51, 179.99), Tile(51.21, -179.99), Tile(51.4, 179.99)], "change", client.since("k")
         )
     assert [step.baseline_s for step in job.steps if step.op == "capture"] == [1, 5, 3]
+
+
+@pytest.mark.parametrize(("latest", "was_accepted"), [("loss_accepted", True), ("restored", False)])
+def test_a_loss_counts_as_accepted_though_the_answer_that_said_so_was_lost(site, latest, was_accepted):
+    trail = {"entries": [{"at_s": 0, "by": "(first token)", "action": latest}], "next": None}
+    site.script += [(QUESTION, {}), (200, Cut(b'{"accepted": true}')), (200, {"accepted": False})]
+    site.script += [(200, []), (200, trail)]
+    assert json.loads(overfly("accept-loss", "--json").stdout) == {"accepted": was_accepted}
+
+    site.script[:] = [(QUESTION, {}), (200, {"accepted": False}), (200, [])]
+    assert "nothing was changed" in overfly("accept-loss").stdout
 
 
 def test_the_changes_from_now_on_begin_at_the_call(site, tmp_path):

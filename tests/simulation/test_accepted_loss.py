@@ -10,8 +10,10 @@ from overfly.ground.network.messages import StationReport
 from overfly.ground.records.archive import Summary
 from overfly.ground.records.archiver import Archiver
 from overfly.ground.records.loss import Remains, records_after_loss, remains_in
-from overfly.ground.records.schema import HEAD, JOB, LEADER, Era, Head, encode, head_of
+from overfly.ground.records.schema import HEAD, JOB, LEADER, LIVE, Era, Head, decode_record, encode, head_of
+from overfly.model.job import Delivery, JobRecord
 from overfly.model.listing import Query
+from overfly.model.plan import REVISIONS_PER_JOB
 from overfly.model.ports import DAMAGE, PRODUCTS, Entry
 from overfly.model.principal import FIRST_OPERATOR
 from overfly.simulation.disk import MemoryDisk
@@ -259,3 +261,46 @@ def test_of_disks_from_both_sides_of_an_earlier_loss_the_later_archive_counts() 
     head = head_of(Entry(HEAD, records[HEAD], 1))
     assert (head.count, head.eras, head.given_up) == (4, (Era(2, 50.0), Era(5, 90.0)), ((3, 3),))
     assert LEADER not in records and JOB + "new 4" not in records
+
+
+def product_of_era(era: int) -> Delivery:
+    return Delivery("cap", {"cap": 1 + era * REVISIONS_PER_JOB}, f"era {era}", 1)
+
+
+def record_after_loss(old: dict[str, bytes], *products: Delivery) -> JobRecord:
+    records = records_after_loss(old, [Remains({}, {"a": product}) for product in products], small(), 9000.0)
+    assert (LIVE + "a" in records) == bool(
+        decode_record(records[JOB + "a"]).fingerprint and LIVE + "a" in old
+    )
+    return decode_record(records[JOB + "a"])
+
+
+def records_of(stage: Stage) -> dict[str, bytes]:
+    return {entry.key: entry.value for entry in stage.world.cluster.changed("", 0)}
+
+
+@pytest.mark.parametrize("eras", [(0, 5), (5, 0)])
+def test_of_two_products_of_one_key_the_later_job_s_is_found_again(eras: tuple[int, int]) -> None:
+    assert record_after_loss({}, *map(product_of_era, eras)).delivery == product_of_era(5)
+
+
+def test_a_job_under_way_is_not_given_the_product_of_a_job_that_an_earlier_loss_forgot(
+    tmp_path: Path,
+) -> None:
+    stage = Stage(tmp_path, chain("b"))
+    stage.until("captured")
+    lose_the_records(stage)
+    until_admitted(stage, "a", not_before_s=3600)
+    own = product_of_era(head_of(Entry(HEAD, records_of(stage)[HEAD], 1)).first_revision // REVISIONS_PER_JOB)
+    assert record_after_loss(records_of(stage), product_of_era(0)).status == "failed"
+    assert record_after_loss(records_of(stage), own, product_of_era(0)).delivery == own
+
+
+@pytest.mark.parametrize("until", ["captured", "delivered"])
+def test_records_from_before_an_earlier_loss_do_not_displace_a_later_job_s_product(
+    tmp_path: Path, until: str
+) -> None:
+    stage = Stage(tmp_path, chain())
+    stage.until(until)
+    record = record_after_loss(records_of(stage), product_of_era(5))
+    assert (record.delivery, record.fingerprint) == (product_of_era(5), "")

@@ -6,6 +6,7 @@ The sites' own disks may know more than the records, and for the rest this assum
 - **A segment of the archive that no disk has is given up,** and counts as empty from then on.
 - **A job whose product is on a disk was delivered,** since a site keeps a product only after that. If the records never
   knew the job, its owner and its steps are lost, but its key stays taken and an operator can fetch its product.
+- **After an earlier loss a key may have had several jobs.** Their attempts tell them apart, and the latest counts.
 - **Any other job that was under way may have been delivered or cancelled.** It fails, and gets no second product.
 """
 
@@ -31,6 +32,7 @@ from overfly.ground.records.schema import (
 from overfly.model.fleet import Fleet
 from overfly.model.history import JobHistory
 from overfly.model.job import Delivery, Job, JobRecord
+from overfly.model.plan import REVISIONS_PER_JOB
 from overfly.model.ports import PRODUCTS
 from overfly.model.principal import FIRST_OPERATOR
 from overfly.model.trail import Act, appending
@@ -73,22 +75,41 @@ def records_after_loss(
         for kind in (JOB, LIVE, HISTORY, UNLOGGED):
             records.pop(kind + key, None)
 
-    products = {key: delivery for site in remains for key, delivery in site.products.items()}
+    on_disks = (pair for site in remains for pair in site.products.items())
+    products = dict(sorted(on_disks, key=lambda pair: _era_of(pair[1])))
     known = {name.removeprefix(JOB) for name in records if name.startswith(JOB)}
     for key in sorted((known | products.keys()) - archived):
         delivery = products.get(key)
-        if key not in known:
+        if key not in known or (
+            delivery and _is_later(delivery, schema.decode_record(old[JOB + key]), before)
+        ):
             record, history = found_again(key, delivery, now_s)
+            for kind in (LIVE, UNLOGGED):
+                records.pop(kind + key, None)
         elif not (record := schema.decode_record(old[JOB + key])).ended:
+            live = schema.decode_live(old[LIVE + key])
+            if delivery and _era_of(delivery) < live.plan.revision // REVISIONS_PER_JOB:
+                delivery = None
             # The plan stays, so the next leader logs the job's end and tells its satellites.
             record = replace(record, status="delivered" if delivery else "failed", delivery=delivery)
             record = replace(record, ended_s=now_s, reason=None if delivery else _GIVEN_UP)
-            history = schema.decode_live(old[LIVE + key]).history(record, (), fleet)
+            history = live.history(record, (), fleet)
         else:
             continue
         records |= {JOB + key: encode(record), HISTORY + key: schema.pack(history)}
     detail = "every other token was revoked, and the latest entries before this one may be lost"
     return appending(Act(now_s, FIRST_OPERATOR.signature, "loss_accepted", detail=detail), records)
+
+
+def _era_of(delivery: Delivery) -> int:
+    """Return a number that rises with each loss that was accepted before the product's job was admitted."""
+    return max(delivery.attempts.values(), default=0) // REVISIONS_PER_JOB
+
+
+def _is_later(delivery: Delivery, record: JobRecord, head: Head) -> bool:
+    """Return whether a product's job took the key of `record` after a loss of which those records know nothing."""
+    is_its_own = record.delivery is not None and record.delivery.sha256 == delivery.sha256
+    return not is_its_own and _era_of(delivery) > head.first_revision // REVISIONS_PER_JOB
 
 
 def _archive_after_loss(

@@ -13,7 +13,7 @@ from typer.testing import CliRunner
 
 from overfly.cli.app import app
 from overfly.client import Client
-from overfly.model.confirming import QUESTION
+from overfly.model.confirming import HEADER, QUESTION
 from overfly.model.errors import InputError, NoAnswer
 from overfly.model.incident import Failure, Incident, Incidents
 from overfly.model.job import Quote
@@ -50,6 +50,8 @@ class Site(BaseHTTPRequestHandler):
         self.send_response(code)
         if isinstance(body, dict) and "retry_after_s" in body:
             self.send_header("Retry-After", "4")
+        if code == QUESTION:
+            self.send_header(HEADER, "still-there")
         if "Range" in self.headers:
             self.server.ranges.append(self.headers["Range"])
         if isinstance(body, Cut):

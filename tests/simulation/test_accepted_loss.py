@@ -7,9 +7,9 @@ from pathlib import Path
 import pytest
 
 from overfly.ground.network.messages import StationReport
-from overfly.ground.records.archive import Summary
+from overfly.ground.records.archive import ArchivedJob, Segment, Summary, append_segment
 from overfly.ground.records.archiver import Archiver
-from overfly.ground.records.loss import Remains, records_after_loss, remains_in
+from overfly.ground.records.loss import Remains, found_again, records_after_loss, remains_in
 from overfly.ground.records.schema import HEAD, JOB, LEADER, LIVE, Era, Head, decode_record, encode, head_of
 from overfly.model.job import Delivery, JobRecord
 from overfly.model.listing import Query
@@ -304,3 +304,16 @@ def test_records_from_before_an_earlier_loss_do_not_displace_a_later_job_s_produ
     stage.until(until)
     record = record_after_loss(records_of(stage), product_of_era(5))
     assert (record.delivery, record.fingerprint) == (product_of_era(5), "")
+
+
+@pytest.mark.parametrize("is_its_own", [False, True])
+def test_an_archive_from_before_an_earlier_loss_does_not_displace_a_later_job_s_product(
+    is_its_own: bool,
+) -> None:
+    """A restored archive has no eras, though its own jobs may have come after a loss."""
+    disk, later = MemoryDisk(), product_of_era(5)
+    record, _ = found_again("a", later if is_its_own else product_of_era(0), 0)
+    append_segment(disk, Segment(1, (ArchivedJob(1, record, b""),)))
+    records = records_after_loss({}, [remains_in(disk.labels), Remains({}, {"a": later})], small(), 90.0)
+    assert head_of(Entry(HEAD, records[HEAD], 1)).includes(1, 0.0) == is_its_own
+    assert is_its_own or decode_record(records[JOB + "a"]).delivery == later

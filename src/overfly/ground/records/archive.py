@@ -302,6 +302,11 @@ def summaries_in(labels: Callable[[str], Iterable[tuple[str, bytes]]]) -> dict[i
     return {int(name): _decode_summary(label) for name, label in labels(SEGMENTS)}
 
 
+def records_in(labels: Callable[[str], Iterable[tuple[str, bytes]]]) -> Iterator[JobRecord]:
+    """Yield the record of each job that is archived on a disk, of whichever era."""
+    return (_decode_entry(label).record for _, label in labels(_BY_KEY))
+
+
 def keys_in(encoded: bytes) -> list[str]:
     """Return the keys of the jobs in a segment that is still in the records."""
     return [job.record.key for job in _decode_segment(encoded[_DIGEST_BYTES:]).jobs]

@@ -11,12 +11,13 @@ The sites' own disks may know more than the records, and for the rest this assum
 """
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import suppress
 
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
 from overfly.ground.records import schema
-from overfly.ground.records.archive import Summary, keys_in, summaries_in
+from overfly.ground.records.archive import Summary, keys_in, records_in, summaries_in
 from overfly.ground.records.schema import (
     HEAD,
     HISTORY,
@@ -29,6 +30,7 @@ from overfly.ground.records.schema import (
     Head,
     encode,
 )
+from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
 from overfly.model.history import JobHistory
 from overfly.model.job import Delivery, Job, JobRecord
@@ -49,12 +51,17 @@ class Remains(Struct, frozen=True):
 
     segments: dict[int, Summary]
     products: dict[str, Delivery]
+    archived: dict[str, int] = {}
+    """By key, the era of each archived job's own product, or 0 if it has none."""
 
 
 def remains_in(labels: Callable[[str], Iterable[tuple[str, bytes]]]) -> Remains:
     """Read the remains from a disk. `labels` lists one of its buckets, as `Disk.labels` does."""
     products = {key: msgpack.decode(label, type=Delivery) for key, label in labels(PRODUCTS)}
-    return Remains(summaries_in(labels), products)
+    archived = {}
+    with suppress(Unavailable):  # A damaged row of the index must not keep the fleet down.
+        archived = {job.key: _era_of(job.delivery) if job.delivery else 0 for job in records_in(labels)}
+    return Remains(summaries_in(labels), products, archived)
 
 
 def records_after_loss(
@@ -64,7 +71,14 @@ def records_after_loss(
     # Without its `LEADER` entry, a leader that was paused through all this can write nothing.
     records = {key: value for key, value in old.items() if key != LEADER}
     before = msgpack.decode(old[HEAD], type=Head) if HEAD in old else Head()
-    segments = [pair for site in remains for pair in site.segments.items()]
+    on_disks = (pair for site in remains for pair in site.products.items())
+    products = dict(sorted(on_disks, key=lambda pair: _era_of(pair[1])))
+    segments = [
+        pair
+        for site in remains
+        for pair in site.segments.items()
+        if not _was_given_up(pair[1], site, products)
+    ]
     if (latest := old.get(SEGMENT + str(before.count))) is not None:
         segments.append((before.count, Summary(0, tuple(keys_in(latest)), before.era_of(before.count))))
     head, archived = _archive_after_loss(before, segments, now_s)
@@ -75,8 +89,6 @@ def records_after_loss(
         for kind in (JOB, LIVE, HISTORY, UNLOGGED):
             records.pop(kind + key, None)
 
-    on_disks = (pair for site in remains for pair in site.products.items())
-    products = dict(sorted(on_disks, key=lambda pair: _era_of(pair[1])))
     known = {name.removeprefix(JOB) for name in records if name.startswith(JOB)}
     for key in sorted((known | products.keys()) - archived):
         delivery = products.get(key)
@@ -110,6 +122,16 @@ def _is_later(delivery: Delivery, record: JobRecord, head: Head) -> bool:
     """Return whether a product's job took the key of `record` after a loss of which those records know nothing."""
     is_its_own = record.delivery is not None and record.delivery.sha256 == delivery.sha256
     return not is_its_own and _era_of(delivery) > head.first_revision // REVISIONS_PER_JOB
+
+
+def _was_given_up(segment: Summary, site: Remains, products: Mapping[str, Delivery]) -> bool:
+    """Return whether a later job has had one of the segment's keys, which shows that an earlier loss took it."""
+    era = Head(lost_s=segment.era or None).first_revision // REVISIONS_PER_JOB
+    return any(
+        _era_of(products[key]) > max(era, site.archived[key])
+        for key in segment.keys
+        if key in products and key in site.archived
+    )
 
 
 def _archive_after_loss(

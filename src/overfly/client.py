@@ -376,6 +376,8 @@ class Client:
 
     def remove_outage(self, node: str, from_s: float | None = None) -> None:
         """Call off the node's outage that starts at `from_s`, or all its outages."""
+        if from_s is not None and not math.isfinite(from_s):  # The query would leave it out, and so mean all.
+            raise InputError(f"from_s: no outage starts at {from_s}; give its start, or none to call off all")
         was_there = any(o.node == node and from_s in (None, o.from_s) for o in self.outages().outages)
         self._delete(f"/v1/outages?{_query_string(node=node, from_s=from_s)}", was_there=was_there)
 

@@ -364,6 +364,12 @@ def test_a_loss_counts_as_accepted_though_the_answer_that_said_so_was_lost(site,
     assert "nothing was changed" in overfly("accept-loss").stdout
 
 
+def test_an_outage_that_starts_at_infinity_does_not_stand_for_all(site):
+    site.script += [(200, {"now_s": 0, "outages": []}), (200, {})]
+    assert overfly("outage", "remove", "a-003", "--from", "inf").exit_code == 2
+    assert "DELETE" not in [method for method, *_ in site.seen]
+
+
 def test_the_changes_from_now_on_begin_at_the_call(site, tmp_path):
     site.script += [(200, {"jobs": [], "next": None, "cursor": 7})]
     with Client.from_folder(tmp_path) as client:

@@ -70,6 +70,12 @@ def odd_layers(inputs, context):
     values = np.where(inputs[0].has_data, 1, -np.inf).astype(np.float32)[..., None]
     return Layers(values, inputs[0].grid, (Band('a<b & "c" &lt;'),), -np.inf)
 
+def masks_layers(inputs, context):
+    return replace(inputs[0].layers, values=np.ma.masked_greater(inputs[0].pixels, 0))
+
+def masks_a_raster(inputs, context):
+    return replace(inputs[0], pixels=np.ma.masked_greater(inputs[0].pixels, 0))
+
 def wide_pixels(inputs, context):
     grid = context.grid_over(inputs[0].area, bytes_per_pixel=16)
     return Layers(np.ones((grid.height, grid.width, 4), np.float32), grid, tuple(map(Band, "abcd")), 0)
@@ -111,6 +117,14 @@ def test_the_example_plug_in_computes_ndvi_and_keeps_the_provenance() -> None:
     expected = 128 + 127 * (infrared - red) / (infrared + red)
     assert index.pixels[index.has_data][:, 3] == pytest.approx(expected, abs=1)
     assert describe(step("ndvi", masked, product=True)).shots == scene.shots
+
+
+@pytest.mark.usefixtures("plug_ins")
+@pytest.mark.parametrize(("op", "yields"), [("masks_layers", "layers"), ("masks_a_raster", "raster")])
+def test_what_a_plug_in_has_masked_is_no_data(op: str, yields: Any) -> None:
+    imager = Imager(replace(fleet_with(), ops={op: OpCost(40, 1, yields=yields)}), stand_ins=())
+    result = decode(imager.compute(op, [step("orthorectify", capture(*FARMLAND))], 3000, product=False))
+    assert not (result.values if yields == "layers" else result.pixels).any()
 
 
 @pytest.mark.usefixtures("plug_ins")

@@ -112,6 +112,7 @@ def _raster(raster: Raster) -> Raster:
     _check_image(grid, area, [band])
     # 0 means "no data", so raise any band at 0 to 1 in a pixel whose other bands have data.
     pixels = np.maximum(pixels, has_data(pixels, 0)[:, :, None])
+    pixels[np.ma.getmaskarray(raster.pixels).any(axis=2)] = 0
     return Raster(pixels, grid, area, band.name, scale=band.scale, offset=band.offset)
 
 
@@ -134,6 +135,8 @@ def _layers(layers: Layers) -> Layers:
     if not grid.is_north_up:
         raise _Wrong("Layers on a north-up grid, such as `mosaic` and `context.grid_over` give")
     _check_image(grid, grid.bounds, bands)
+    if np.ma.is_masked(layers.values):
+        values = np.ma.filled(layers.values, nodata)
     return Layers(np.ascontiguousarray(values, values.dtype.name), grid, bands, nodata)
 
 

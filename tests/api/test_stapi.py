@@ -248,3 +248,14 @@ def test_a_day_whose_dry_run_is_turned_away_takes_no_signs_of_life(site: Site) -
     site.quote = now_and_then
     assert uvloop.run(site.order("k", 24, 24 * 4, geometry={"type": "Point", "coordinates": [18, 75]})) == 409
     assert site.questions == 1
+
+
+def test_every_order_link_of_a_search_can_be_followed(site: Site) -> None:
+    async def scenario() -> None:
+        page = (await site.post("opportunities", 24, 24 * 15, filter=STEEP, limit=1)).json()
+        for links in (page["features"][0]["links"], page["links"]):
+            (body,) = (link["body"] for link in links if link["rel"] == "create-order")
+            assert body["filter"] == STEEP
+            assert (await site.post("orders", 0, 0, **body)).status_code == 201
+
+    uvloop.run(scenario())

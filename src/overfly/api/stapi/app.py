@@ -2,6 +2,7 @@
 
 import logging
 import warnings
+from typing import Any
 
 import msgspec
 from fastapi import Request, Response
@@ -9,8 +10,9 @@ from fastapi.exceptions import RequestValidationError
 from pydantic import AnyHttpUrl, BaseModel
 from stapi_fastapi.conformance import PRODUCT
 from stapi_fastapi.models.product import Product
+from stapi_fastapi.routers.product_router import ProductRouter
 from stapi_fastapi.routers.root_router import RootRouter
-from stapi_pydantic import OpportunityPayload, OrderPayload
+from stapi_pydantic import Link, OpportunityPayload, OrderPayload
 from starlette.exceptions import HTTPException
 from starlette.responses import RedirectResponse
 from starlette.types import ASGIApp, Receive, Scope, Send
@@ -39,13 +41,28 @@ _ERRORS = (400, 401, 403, 404, 409, 413, 503)
 """The status codes that the library's OpenAPI description leaves out."""
 
 
+class _Product(ProductRouter):
+    def order_link(self, request: Request, opp_req: OpportunityPayload) -> Link:
+        """Return a link whose body can be sent as it is. The library's lacks a field that an order must have."""
+        link = super().order_link(request, opp_req)
+        link.body["order_parameters"] = {}
+        return link
+
+
+class _Root(RootRouter):
+    def add_product(self, product: Product, *args: Any, **kwargs: Any) -> None:
+        self.product_routers[product.id] = router = _Product(product, self, *args, **kwargs)
+        self.product_ids = list(self.product_routers)
+        self.include_router(router, prefix=f"/products/{product.id}")
+
+
 def make_stapi(service: JobService, prefix: str, docs_url: str) -> ASGIApp:
     # The library logs a traceback for each bad page token that a client sends, and warns of odd boxes.
     logging.getLogger("stapi_fastapi").setLevel(logging.CRITICAL)
     warnings.filterwarnings("ignore", module="geojson_pydantic")
     geometry = GeometryWorker()
     orders, opportunities = Orders(service, geometry), Opportunities(service, geometry)
-    root = RootRouter(orders.page, orders.find, orders.statuses, docs_endpoint_name="custom_swagger_ui_html")
+    root = _Root(orders.page, orders.find, orders.statuses, docs_endpoint_name="custom_swagger_ui_html")
     for name, recipe in RECIPES.items():
         if recipe.ops <= service.fleet.ops.keys():
             product = Product(

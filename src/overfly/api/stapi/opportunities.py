@@ -105,5 +105,4 @@ class Opportunities:
             likely_delivery_by=date_of(self._service, quote.likely_by_s or quote.expected_s),
         )
         order: Link = router.order_link(request, asked.model_copy(update={"datetime": span}))
-        order.body["order_parameters"] = {}
         return Opportunity(geometry=asked.geometry, properties=summary, links=[order])

@@ -36,7 +36,7 @@ from overfly.model.backup import BackupTaken, SavedJob, Snapshot
 from overfly.model.confirming import HEADER, MAX_QUESTIONS, QUESTION, confirming
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.endpoints import ENDPOINTS, Endpoints
-from overfly.model.errors import InputError, NoAnswer, NotFound, OverflyError, Refused
+from overfly.model.errors import NO_SUCH_PAGE, InputError, NoAnswer, NotFound, OverflyError, Refused
 from overfly.model.fields import suggestion
 from overfly.model.history import JobHistory
 from overfly.model.incident import Incidents
@@ -59,6 +59,11 @@ _PRODUCT_WAIT_S = 3600
 """How long a site that answers other calls may take to begin sending a product."""
 _PATIENCE_GROWTH = 4
 """How many times longer each round of tries waits for a product than the last."""
+_LAST_TRY_S = 1
+"""How long a site has to answer once the caller's own time is up."""
+_PASSING = (408, 429, QUESTION)
+"""The codes below 500 that find no fault with a request, which is sent again. A proxy may give the first two."""
+_NO_LIMIT = (("since_s", -math.inf), ("until_s", math.inf))
 
 
 class Files(NamedTuple):
@@ -302,17 +307,24 @@ class Client:
     ) -> JobRecord:
         """Wait for a job to end, and return its record.
 
-        After `timeout_s` of wall time, return the record as it stands.
+        After `timeout_s` of wall time, return the latest record that a site gave. Only the first record is waited
+        for longer, as by `status`.
         """
         give_up_s = time.monotonic() + timeout_s
+        job = self.status(key)
         while True:
-            job = self.status(key)
             if on_status is not None:
                 on_status(job)
             left_s = give_up_s - time.monotonic()
             if job.ended or left_s <= 0:
                 return job
             time.sleep(min(poll_s, left_s))
+            try:
+                job = self._ask(JobRecord, "GET", _path(key), until_s=give_up_s)
+            except NoAnswer:
+                if time.monotonic() < give_up_s:
+                    raise
+                return job
 
     def product(self, key: str) -> bytes:
         """Return the product's bytes, checked against the checksum that ground control accepted."""
@@ -376,7 +388,7 @@ class Client:
 
     def remove_outage(self, node: str, from_s: float | None = None) -> None:
         """Call off the node's outage that starts at `from_s`, or all its outages."""
-        if from_s is not None and not math.isfinite(from_s):  # The query would leave it out, and so mean all.
+        if from_s is not None and not math.isfinite(from_s):
             raise InputError(f"from_s: no outage starts at {from_s}; give its start, or none to call off all")
         was_there = any(o.node == node and from_s in (None, o.from_s) for o in self.outages().outages)
         self._delete(f"/v1/outages?{_query_string(node=node, from_s=from_s)}", was_there=was_there)
@@ -499,9 +511,11 @@ class Client:
     def _move_on(self) -> None:
         self._urls.append(self._urls.pop(0))
 
-    def _ask(self, kind: type[T], method: str, path: str, body: bytes | None = None) -> T:
+    def _ask(
+        self, kind: type[T], method: str, path: str, body: bytes | None = None, *, until_s: float = math.inf
+    ) -> T:
         """Make a call, and decode its JSON answer as `kind`."""
-        response = self._call(method, path, body)
+        response = self._call(method, path, body, until_s=until_s)
         try:
             return msgspec.json.decode(response.content, type=kind)
         except msgspec.DecodeError as error:
@@ -519,20 +533,23 @@ class Client:
         headers: Mapping[str, str] | None = None,
         read_s: float | None = None,
         confirms: _Confirming | None = None,
+        until_s: float = math.inf,
     ) -> httpx.Response:
         """Send a request to one site after another until one answers, and return the response.
 
-        A 4xx response, other than 416, raises the matching error. `NoAnswer` is raised if no site answers within
-        `retry_for_s`. A site that has taken the request may be silent for `read_s`, or else for `timeout_s`.
+        A 4xx response that finds fault with the request, other than 416, raises the matching error. `NoAnswer` is
+        raised if no site answers within `retry_for_s`, or by the monotonic time `until_s`. A site that has taken the
+        request may be silent for `read_s`, or else for `timeout_s`.
         """
         give_up_s = time.monotonic() + self._retry_for_s
-        timeout = httpx.Timeout(self._timeout_s, read=read_s or self._timeout_s)
         headers = {"Content-Type": "application/json"} if body else headers
         confirms = None if method == "GET" else confirms or _Confirming()
         pause_s = 0.05
         cause: Exception | None
         while True:
             for _ in self._urls:
+                try_s = min(self._timeout_s, max(until_s - time.monotonic(), _LAST_TRY_S))
+                timeout = httpx.Timeout(try_s, read=read_s or try_s)
                 try:
                     request = self._http.build_request(
                         method, self._urls[0] + path, content=body, headers=headers, timeout=timeout
@@ -547,15 +564,15 @@ class Client:
                 except httpx.RequestError as error:
                     trouble, cause = f"{self._urls[0]}: {error or type(error).__name__}", error
                 else:
-                    if response.status_code < 500 and response.status_code != QUESTION:
+                    if response.status_code < 500 and response.status_code not in _PASSING:
                         return _checked(response)
                     trouble, cause = f"{self._urls[0]}: {_complaint(response).reason}", None
                 self._move_on()
-            if time.monotonic() + pause_s > give_up_s:
+            if (now_s := time.monotonic()) + pause_s > give_up_s or now_s >= until_s:
                 untrusted = "CERTIFICATE_VERIFY_FAILED" in trouble
                 fix = "name the fleet's ca.pem in SSL_CERT_FILE" if untrusted else "is `overfly up` running?"
                 raise NoAnswer(f"no control site could answer ({trouble}); {fix}") from cause
-            time.sleep(pause_s)
+            time.sleep(min(pause_s, until_s - now_s))
             pause_s = min(2 * pause_s, 1)
 
 
@@ -572,8 +589,12 @@ def _path(key: str) -> str:
 
 
 def _query_string(**parameters: object) -> str:
-    """Encode `parameters` as a URL query, leaving out values that are None or infinite, which mean no limit."""
-    given = {name: value for name, value in parameters.items() if value not in (None, math.inf, -math.inf)}
+    """Encode `parameters` as a URL query, leaving out those that are None or set no limit."""
+    given = {
+        name: value
+        for name, value in parameters.items()
+        if value is not None and (name, value) not in _NO_LIMIT
+    }
     return urlencode(given, doseq=True, errors="replace")
 
 
@@ -625,7 +646,12 @@ def _complaint(response: httpx.Response) -> ErrorBody:
     try:
         return msgspec.json.decode(response.content, type=ErrorBody)
     except msgspec.DecodeError:
-        return ErrorBody(f"HTTP {response.status_code} {response.reason_phrase}")
+        return ErrorBody(_in_words(response))
+
+
+def _in_words(response: httpx.Response) -> str:
+    """Return what stands for the reason of an answer that is not Overfly's own."""
+    return f"HTTP {response.status_code} {response.reason_phrase}"
 
 
 def _checked(response: httpx.Response) -> httpx.Response:
@@ -635,6 +661,8 @@ def _checked(response: httpx.Response) -> httpx.Response:
     match response.status_code:
         case 401:
             raise InputError("the token was not accepted; use the one in this fleet's endpoints.json")
+        case 404 if complaint.reason in (NO_SUCH_PAGE, _in_words(response)):
+            raise InputError(f"{response.url}: {NO_SUCH_PAGE}; copy the URL from endpoints.json")
         case 404:
             raise NotFound(complaint.reason)
         case 409:

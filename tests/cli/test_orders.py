@@ -2,11 +2,14 @@
 
 import hashlib
 import json
+import math
 import socket
 import threading
 from http.server import BaseHTTPRequestHandler, HTTPServer
+from types import SimpleNamespace
 from urllib.parse import unquote
 
+import httpx
 import msgspec
 import pytest
 from typer.testing import CliRunner
@@ -17,6 +20,7 @@ from overfly.model.confirming import HEADER, QUESTION
 from overfly.model.errors import InputError, NoAnswer
 from overfly.model.incident import Failure, Incident, Incidents
 from overfly.model.job import Quote
+from overfly.model.listing import Query
 from overfly.model.performance import Comparison
 from overfly.orders.areas import Tile
 from overfly.orders.recipes import job_over
@@ -118,6 +122,7 @@ def test_a_submission_outlasts_a_dead_site_and_a_503_and_is_followed_to_its_end(
         (("status", ""), None, 2, "key is empty"),
         (("status", "k"), (401, b""), 2, "token"),
         (("status", "k"), (404, {"reason": "never admitted"}), 4, "never admitted"),
+        (("status", "k"), (404, b"<html>"), 2, "copy the URL"),
         (("status", "k"), (200, b"<html>"), 1, "check the URL"),
         (("status", "k"), (200, record("processing")), 0, "processing"),
         (("performance",), (200, [SLOW_MASK]), 0, "drifted"),
@@ -377,3 +382,37 @@ def test_the_changes_from_now_on_begin_at_the_call(site, tmp_path):
         site.script[:] = [(200, f"id: 8\ndata: {json.dumps(record('accepted'))}\n\n".encode())]
         assert next(changes).cursor == 8 and site.seen[-1][1] == "/v1/changes?after=7"
         changes.close()
+
+
+@pytest.mark.parametrize("code", [408, 429])
+def test_a_request_that_came_too_slowly_or_too_soon_is_sent_again(site, code):
+    site.script += [(code, b""), (201, record("accepted"))]
+    assert overfly("submit", JOB).exit_code == 0
+
+
+def test_an_infinite_time_is_left_out_only_where_it_means_no_limit(site, tmp_path):
+    site.script += [(200, {"jobs": [], "next": None, "cursor": 7})]
+    with Client.from_folder(tmp_path) as client:
+        client.page(Query(since_s=math.inf))
+    assert "since_s=inf" in site.seen[-1][1] and "until_s" not in site.seen[-1][1]
+
+
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_a_wait_ends_at_its_timeout_though_the_sites_have_stopped_answering(monkeypatch, is_frozen):
+    passed_s = []
+
+    def send(_, request, **how):
+        if not passed_s:
+            return httpx.Response(200, json=record("capturing"), request=request)
+        passed_s.append(request.extensions["timeout"]["read"] * is_frozen)
+        raise httpx.ReadTimeout("timed out")
+
+    clock = SimpleNamespace(monotonic=lambda: sum(passed_s), sleep=passed_s.append)
+    monkeypatch.setattr("overfly.client.time", clock)
+    monkeypatch.setattr(httpx.Client, "send", send)
+    with Client(["http://one", "http://two", "http://three"], "secret") as client:
+        assert client.wait("k", timeout_s=5).status == "capturing"
+        assert 5 <= sum(passed_s) <= 8
+        passed_s.clear()
+        with pytest.raises(NoAnswer):
+            client.wait("k", timeout_s=100)

@@ -29,6 +29,7 @@ from overfly.api.replies import as_json
 from overfly.api.stapi import with_stapi
 from overfly.api.statuses import with_statuses
 from overfly.ground.service.jobs import JobService
+from overfly.model.errors import NO_SUCH_PAGE
 from overfly.model.job import JobRecord
 from overfly.model.ports import Records
 from overfly.security.rejections import Rejections
@@ -86,7 +87,8 @@ def make_api(service: JobService, tokens: Tokens, *more: APIRouter) -> ASGIApp:
 
     @app.exception_handler(HTTPException)
     async def explain(_: Request, error: HTTPException) -> Response:
-        return as_json(error.status_code, {"reason": error.detail}, error.headers)
+        reason = NO_SUCH_PAGE if error.detail == "Not Found" else error.detail  # The router says that.
+        return as_json(error.status_code, {"reason": reason}, error.headers)
 
     @app.exception_handler(Revoked)
     async def turn_away(_: Request, __: Revoked) -> Response:

@@ -6,6 +6,8 @@ from fastapi import APIRouter, Response
 from starlette.exceptions import HTTPException
 from starlette.responses import RedirectResponse
 
+from overfly.model.errors import NO_SUCH_PAGE
+
 _TYPES = {
     "html": "text/html",
     "css": "text/css",
@@ -39,7 +41,7 @@ def console_routes() -> APIRouter:
     @routes.get("/console/{name:path}")
     async def page(name: str) -> Response:
         if (file := pages.get(name or "index.html")) is None:
-            raise HTTPException(404, "the console has no such file")
+            raise HTTPException(404, NO_SUCH_PAGE)
         return Response(file.read_bytes(), headers=_HEADERS, media_type=_TYPES[file.name.rpartition(".")[2]])
 
     return routes

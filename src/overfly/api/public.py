@@ -13,6 +13,7 @@ import re
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from overfly.api.replies import as_json
+from overfly.model.errors import NO_SUCH_PAGE
 
 PAUSE_WALL_S = 0.02
 """The least time between two requests to the site for one health check, or for other pages."""
@@ -43,7 +44,7 @@ def public_pages(site: ASGIApp) -> ASGIApp:
     async def serve(scope: Scope, receive: Receive, send: Send) -> None:
         path = scope["path"]
         if not _PAGE.fullmatch(path):
-            return await as_json(404, {"reason": "there is no such page"})(scope, receive, send)
+            return await as_json(404, {"reason": NO_SUCH_PAGE})(scope, receive, send)
         if scope["method"] not in ("GET", "HEAD"):
             reason = "outside /v1 there are only pages to GET"
             return await as_json(405, {"reason": reason}, {"Allow": "GET, HEAD"})(scope, receive, send)

@@ -1,5 +1,8 @@
 """Errors that a person can act on."""
 
+NO_SUCH_PAGE = "there is no such page"
+"""The reason of a 404 for a path that a site does not serve. Unlike any other 404, it says nothing about the fleet."""
+
 
 class OverflyError(Exception):
     """An error that is shown to the user without a traceback. Its message says what is wrong and how to fix it."""

@@ -13,6 +13,8 @@ import pytest
 from playwright.sync_api import Page, expect, sync_playwright
 from prometheus_client.parser import text_string_to_metric_families
 
+from overfly.client import Client
+from overfly.model.errors import InputError, NotFound
 from tests.cluster.fleets import PATIENCE_WALL_S, eventually, three_site_fleet
 from tests.cluster.test_up import JOB, Up, up
 
@@ -108,6 +110,52 @@ def test_a_small_screen_has_room_for_jobs_and_another_day_has_its_date(fleet: Up
     assert page.locator("#list").evaluate("list => list.clientHeight") >= 5 * 28
     page.locator("a.job", has_text="next week").click()
     expect(page.locator("[data-figure='Nine in ten by'] b")).to_contain_text("Jan 1")
+
+
+def test_the_page_of_a_job_that_has_not_begun_dates_its_plan_and_says_that_it_is_one(
+    fleet: Up, page: Page
+) -> None:
+    fleet.ask("POST", "", JOB | {"key": "in eight days", "not_before_s": 8 * 86_400})
+    sign_in(page, fleet.token)
+    page.locator("a.job", has_text="in eight days").click()
+    expect(page.locator("#job h1")).to_be_visible()
+    said = page.locator("#job").text_content()
+    wanted = ("for delivery at Jan 1", "Expected at Jan 1", "planned from Jan 1", "Data in the plan")
+    assert [words for words in wanted if words not in said] == []
+
+
+def test_a_download_that_fails_says_why(fleet: Up, page: Page) -> None:
+    page.route("**/product", lambda route: route.fulfill(status=503, json={"reason": "no holder answers"}))
+    page.goto(f"{fleet.urls[-1]}/console/#job={quote(KEY, safe='')}")
+    sign_in(page, fleet.token)
+    page.get_by_role("button", name="Download").click()
+    expect(page.locator("#job").get_by_role("alert")).to_contain_text("no holder answers")
+
+
+def test_a_picture_is_asked_for_once_and_waited_for_while_it_crosses_a_slow_line(
+    fleet: Up, page: Page
+) -> None:
+    held = []
+    page.route("**/quicklook", lambda route: held.append(route))
+    page.goto(f"{fleet.urls[-1]}/console/#job={quote(KEY, safe='')}")
+    with page.expect_request("**/quicklook"):
+        sign_in(page, fleet.token)
+    page.wait_for_timeout(11_000)  # Any other call is given up after 10 s.
+    assert len(held) == 1 and held[0].request.failure is None
+    held[0].continue_()
+    expect(page.get_by_alt_text("quick look")).not_to_have_js_property("naturalWidth", 0)
+
+
+def test_a_url_with_a_path_is_not_taken_for_a_job_that_was_never_admitted(fleet: Up) -> None:
+    for path in ("/console/", "/v1", "/other"):
+        with Client([fleet.urls[-1] + path], fleet.token) as client:
+            for key in (KEY, "plain"):
+                with pytest.raises(InputError, match="copy the URL"):
+                    client.status(key)
+    with Client(fleet.urls, fleet.token) as client:
+        for ask in (client.status, client.history, client.cancel, client.revoke_token):
+            with pytest.raises(NotFound):
+                ask("no/such")
 
 
 def test_an_analyst_sees_nothing_of_the_fleet_or_of_other_jobs(fleet: Up, data: Path, page: Page) -> None:

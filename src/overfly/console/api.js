@@ -11,9 +11,10 @@ export const sleep = (wallS) => new Promise((wake) => setTimeout(wake, 1000 * wa
 // A browser tidies the segments "." and ".." away, even if they are escaped. The API takes them after a DEL.
 export const jobPath = (key) => `jobs/${/^\.\.?$/.test(key) ? "%7F" : ""}${encodeURIComponent(key)}`;
 
-export async function call(path, limitWallS = 10) {
+/** The call is given up after `limitWallS`, or else by `signal`. */
+export async function call(path, limitWallS = 10, signal = AbortSignal.timeout(1000 * limitWallS)) {
   const headers = { Authorization: `Bearer ${sessionStorage.token}` };
-  const response = await fetch(`../v1/${path}`, { headers, signal: AbortSignal.timeout(1000 * limitWallS) });
+  const response = await fetch(`../v1/${path}`, { headers, signal });
   if (response.ok) return response;
   const { reason } = await response.json().catch(() => ({ reason: response.statusText }));
   throw new Refusal(response.status, reason);

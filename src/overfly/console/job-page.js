@@ -19,6 +19,8 @@ const CAUSES = {
 const BESIDE_PX = 412;
 /** A larger graph would push the timeline off the screen, so it goes below. */
 const MAX_STEPS_ON_TOP = 24;
+/** A site may first have to fetch the product from another over a limited line, and each try starts that again. */
+const PRODUCT_WAIT_WALL_S = 3600;
 
 const card = (title, note, ...content) =>
   html("section", { class: "card" }, html("h2", {}, title, html("small", {}, note)), ...content);
@@ -29,6 +31,8 @@ export class JobPage {
   #key = null;
   #history = null;
   #picture = null;
+  #pictureCall = null;
+  #trouble = null;
 
   constructor(fleet) {
     this.stations = new Set(fleet.stations.map((station) => station.name));
@@ -37,7 +41,8 @@ export class JobPage {
 
   open(key) {
     if (this.#picture) URL.revokeObjectURL(this.#picture);
-    [this.#key, this.#history, this.#picture] = [key, null, null];
+    this.#pictureCall?.abort();
+    [this.#key, this.#history, this.#picture, this.#pictureCall, this.#trouble] = [key, null, null, null, null];
     show($("#job"), []);
   }
 
@@ -55,11 +60,26 @@ export class JobPage {
       throw error;
     }
     this.#draw(targetS);
-    if (this.getsProducts && this.#history.record.delivery && !this.#picture) {
-      const picture = await (await call(`${jobPath(key)}/quicklook`)).blob();
-      if (key !== this.#key) return;
-      this.#picture = URL.createObjectURL(picture);
-      this.#draw(targetS);
+    if (this.getsProducts && this.#history.record.delivery && !this.#pictureCall) this.#fetchPicture(targetS);
+  }
+
+  /** Nothing waits for this, since it may take long. After a failure, the next refresh tries again. */
+  async #fetchPicture(targetS) {
+    const mine = (this.#pictureCall = new AbortController());
+    setTimeout(() => mine.abort(), 1000 * PRODUCT_WAIT_WALL_S);
+    const picture = await call(`${jobPath(this.#key)}/quicklook`, null, mine.signal).then((answer) => answer.blob()).catch(console.warn);
+    if (mine !== this.#pictureCall) return;
+    if (picture) this.#picture = URL.createObjectURL(picture);
+    else this.#pictureCall = null;
+    this.#draw(targetS);
+  }
+
+  async #download(key) {
+    this.#trouble = null;
+    try {
+      await download(key);
+    } catch (error) {
+      if (key === this.#key) this.#trouble = `The download failed: ${error.message}`;
     }
   }
 
@@ -98,14 +118,14 @@ export class JobPage {
         figure("Satellites at work", working.length - onGround.length, `and ${relays.size} relaying`),
         onGround.length > 0 && figure("On the ground", `${tasks.filter((task) => task.on_ground).length} of ${tasks.length} steps`, `at ${onGround.join(", ")}`),
         ...flightFigures(tasks),
-        figure("Data sent", `${count(Math.round(movedMb))} MB`, `in ${transfers.length} transfers`)),
+        figure("Data in the plan", `${count(Math.round(movedMb))} MB`, `in ${transfers.length} transfers`)),
       html("div", { class: "stack" }, job.steps.length > MAX_STEPS_ON_TOP ? [timeline, steps] : [steps, timeline]),
       html("div", { class: "stack" },
         card("Product", "", ...this.#product(record)),
         card("Plans", "", html("ol", { class: "revisions" }, revisions.map(({ revision, at_s, expected_s, cause, about }) =>
           html("li", {}, `${revision}. ${CAUSES[cause] ?? cause}`,
             about.length > 0 && html("small", {}, `because of ${about.map(called).join(", ")}`),
-            html("small", {}, `at ${timeOfDay(at_s)}, for delivery at ${timeOfDay(expected_s)}`)))))),
+            html("small", {}, `at ${moment(at_s, timeOfDay)}, for delivery at ${moment(expected_s, timeOfDay)}`)))))),
     ]);
   }
 
@@ -121,14 +141,15 @@ export class JobPage {
   #product(record) {
     const { delivery } = record;
     if (!delivery) {
-      return [html("p", { class: "empty" }, hasEnded(record) ? "There is none." : `Expected at ${timeOfDay(record.expected_s)}.`)];
+      return [html("p", { class: "empty" }, hasEnded(record) ? "There is none." : `Expected at ${moment(record.expected_s, timeOfDay)}.`)];
     }
-    const facts = { "Delivered": timeOfDay(record.ended_s), "Modelled size": `${count(Math.round(delivery.size_mb))} MB`, "SHA-256": delivery.sha256 };
+    const facts = { "Delivered": moment(record.ended_s, timeOfDay), "Modelled size": `${count(Math.round(delivery.size_mb))} MB`, "SHA-256": delivery.sha256 };
     if (delivery.sites) facts["Delivered to"] = delivery.sites.join(", ");
     return [
       this.#picture && html("img", { src: this.#picture, alt: "A quick look at the product" }),
       html("dl", {}, Object.entries(facts).flatMap(([name, value]) => [html("dt", {}, name), html("dd", { title: value }, value)])),
-      html("button", { onclick: () => download(record.key) }, "Download the product"),
+      html("button", { onclick: () => this.#download(record.key) }, "Download the product"),
+      this.#trouble && html("p", { class: "bad", role: "alert" }, this.#trouble),
     ];
   }
 }
@@ -144,7 +165,7 @@ function flightFigures(tasks) {
 }
 
 async function download(key) {
-  const product = await (await call(`${jobPath(key)}/product`, 600)).blob();
+  const product = await (await call(`${jobPath(key)}/product`, PRODUCT_WAIT_WALL_S)).blob();
   const href = URL.createObjectURL(product);
   html("a", { href, download: `${key}.${product.type === "image/tiff" ? "tif" : "geojson"}` }).click();
   URL.revokeObjectURL(href);

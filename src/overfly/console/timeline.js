@@ -4,7 +4,7 @@
 import { clip } from "./dag.js";
 import { called, svg } from "./dom.js";
 import { hasEnded } from "./jobs.js";
-import { minuteOfDay, span, ticks, timeOfDay } from "./time.js";
+import { minuteOfDay, moment, span, ticks, timeOfDay } from "./time.js";
 
 const [LEFT, RIGHT, TOP, BOTTOM, LANE, SLOT] = [100, 24, 48, 22, 40, 18];
 const CAMERA_PX = 7;
@@ -65,10 +65,10 @@ export function drawTimeline({ record, tasks, transfers, revisions }, stations, 
     const box = { y: y(node) + top, height, width: Math.max(4, x(end_s) - x(start_s)), rx: 2 };
     const isDone = realS !== null && realS <= nowS;
     const left = x(isDone ? start_s + realS - end_s : start_s);
-    const report = isDone ? `reported ended at ${timeOfDay(realS)}` : "not reported ended";
+    const report = isDone ? `reported ended at ${moment(realS, timeOfDay)}` : "not reported ended";
     const flight = [turn_deg !== null && `; after a turn of ${Math.round(turn_deg)}°`, battery_wh !== null && `; leaves at least ${Math.round(battery_wh)} Wh`];
     return svg("g", { class: op === "capture" ? "capture" : "compute" },
-      svg("title", {}, `${step}, attempt ${attempt}: planned from ${timeOfDay(start_s)} for ${span(end_s - start_s)}; ${report}`, flight),
+      svg("title", {}, `${step}, attempt ${attempt}: planned from ${moment(start_s, timeOfDay)} for ${span(end_s - start_s)}; ${report}`, flight),
       svg("rect", { ...box, class: "slot", x: x(start_s) }),
       isDone && svg("rect", { ...box, class: "done", x: left + 1, width: box.width - 2, y: box.y + 1.5, height: height - 3, rx: 1 }),
       height === SLOT && box.width > LETTER_PX * step.length + 6 && svg("text", { class: isDone ? "on" : "label", x: left + 4, y: y(node) + 4 }, step));

@@ -11,3 +11,7 @@
 **Test.** `test_change_of_two_captures_has_a_hole_where_either_has_one`.
 
 **Cost.** Such products have holes, and other bytes than an earlier release makes, so `overfly check` must be of the release that ran them. Of three or more captures, the last two with data at a pixel are still compared.
+
+**An input that is no picture.** A tester of that fix found that `change` still looked back if the before or the after had another measure, such as NDVI,
+since that input was left out before the captures were counted. They are now counted first, so the result is empty:
+`test_change_of_two_captures_does_not_look_back_where_one_is_no_picture`.

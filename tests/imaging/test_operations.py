@@ -152,6 +152,13 @@ def test_change_of_two_captures_has_a_hole_where_either_has_one(clouded: int, ap
     assert result.has_data[:15].all()
 
 
+@pytest.mark.parametrize("measured", [0, 1])
+def test_change_of_two_captures_does_not_look_back_where_one_is_no_picture(measured: int) -> None:
+    tiles = [decode(step("orthorectify", capture(*FARMLAND, 3600 * hour))) for hour in (0, 1)]
+    tiles[measured] = replace(tiles[measured], measure="NDVI")
+    assert not change(tiles, Context(tiles[0].words.size, Terrain())).has_data.any()
+
+
 def test_change_looks_back_where_a_tile_overlaps_a_neighbour_that_has_a_hole() -> None:
     lat, lon = FARMLAND
     tiles = [decode(step("orthorectify", capture(lat + 0.18 * row, lon, 15 * row))) for row in (0, 1)]

@@ -133,10 +133,10 @@ def change(inputs: Sequence[Raster], context: Context) -> Raster:
     """
     area = union([raster.area for raster in inputs])
     grid = context.grid_over(area)
+    twice = _captured_twice(inputs, grid)
     inputs = [raster for raster in inputs if raster.measure == NEAR_INFRARED]
     shots = [shot for raster in inputs for shot in raster.shots]
     before, after, layer = _baseline(grid, shots, context.earth), blank(grid), blank(grid)
-    twice = _captured_twice(inputs, grid)
     before[twice] = 0
     for raster in inputs:
         borrowed = paint(layer, grid, raster)

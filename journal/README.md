@@ -289,6 +289,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [a site served on a standing clock](bug-site-served-on-a-standing-clock.md) | nothing grows old while time stands, so it went on hearing its leader |
 | [a handover kept a job for an hour](bug-a-handover-kept-a-job-for-an-hour.md) | the wait after an outage was also given after a mere change of leader; why 10 s remain |
 | [named for a wait before the fault](bug-named-for-a-wait-before-the-fault.md) | a client was taken to have waited since before any site was down; why the rest stays |
+| [a site lost its sockets](bug-a-site-lost-its-sockets.md) | it answered 503 for ever, and another fleet could delete them |
 | [surplus on an origin](bug-surplus-on-an-origin.md) | ground control kept asking the one holder that could not delete |
 | [late command revived a job](bug-late-command-revived-a-job.md) | a command that came hours late revived an ended job |
 | [STAPI limit missing](bug-stapi-limit-missing.md) | a refusal kept only its reason |

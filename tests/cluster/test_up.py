@@ -2,8 +2,10 @@
 
 import json
 import random
+import shutil
 import signal
 import subprocess
+import tempfile
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -13,6 +15,7 @@ from typing import Any
 
 import httpx
 import psutil
+import pytest
 
 from overfly.client import Client
 from overfly.model.fleet_file import load_fleet
@@ -229,3 +232,16 @@ def test_a_site_whose_api_process_dies_starts_again_with_its_jobs(tmp_path: Path
         assert fleet.product("rotterdam").startswith(b"II")
         crashes = [event for event in events(tmp_path / "data", "failure") if event["kind"] == "crash"]
         assert len({event["node"] for event in crashes}) == len(api_processes) == 3
+
+
+@pytest.mark.parametrize("pattern", ["*/relay", "*"])
+def test_sites_whose_sockets_are_cleared_away_serve_again(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, pattern: str
+) -> None:
+    with tempfile.TemporaryDirectory() as temporary:  # The path of a socket must be short.
+        monkeypatch.setenv("TMPDIR", temporary)
+        with up(three_site_fleet(tmp_path), tmp_path / "data") as running:
+            assert running.ask("POST", "", JOB).status_code in (200, 201)
+            for path in list(Path(temporary).glob(pattern)):
+                shutil.rmtree(path) if path.is_dir() else path.unlink()
+            assert running.product(JOB["key"])

@@ -9,6 +9,7 @@ The tunnels use mutual TLS from site to site, and etcd itself listens only on a 
 """
 
 import asyncio
+import fcntl
 import os
 import shutil
 import socket
@@ -27,6 +28,7 @@ from overfly.security.identity import Identity
 
 CHECK_EVERY_S = 0.02
 FOLDER_PREFIX = "overfly-links-"
+_WATCH_EVERY_S = 0.5
 _SERVICE = "etcd peer"
 _CHUNK_BYTES = 1 << 18
 _SNAPSHOT_REQUEST = b"POST /raft/snapshot HTTP/1.1\r\n"
@@ -36,12 +38,35 @@ def make_socket_folder() -> Path:
     """Create a private folder for Unix sockets, and remove the socket folders of sites that were killed.
 
     The folder is outside the site's data folder, because that one gets copied, and sockets cannot be.
+    It stays locked until this process ends, since a process in another container cannot be seen by its id.
     """
-    for old in Path(tempfile.gettempdir()).glob(f"{FOLDER_PREFIX}*"):
+    temporary = Path(tempfile.gettempdir())
+    temporary.mkdir(parents=True, exist_ok=True)
+    for old in temporary.glob(f"{FOLDER_PREFIX}*"):
         owner = old.name.removeprefix(FOLDER_PREFIX).partition("-")[0]
         if owner.isdigit() and not psutil.pid_exists(int(owner)):
-            shutil.rmtree(old, ignore_errors=True)
-    return Path(tempfile.mkdtemp(prefix=f"{FOLDER_PREFIX}{os.getpid()}-"))
+            with suppress(OSError):
+                _remove_unless_locked(old)
+    folder = Path(tempfile.mkdtemp(prefix=f"{FOLDER_PREFIX}{os.getpid()}-"))
+    with suppress(OSError):  # Some file systems cannot lock a folder.
+        fcntl.flock(os.open(folder, os.O_RDONLY), fcntl.LOCK_SH)
+    return folder
+
+
+def _remove_unless_locked(folder: Path) -> None:
+    descriptor = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        shutil.rmtree(folder, ignore_errors=True)
+    finally:
+        os.close(descriptor)
+
+
+async def watch_sockets(path: Path) -> None:
+    """Raise once the socket or folder at `path` is gone. The site then ends, and makes new ones as it restarts."""
+    while path.exists():
+        await asyncio.sleep(_WATCH_EVERY_S)
+    raise FileNotFoundError(f"{path} has been deleted, and this site cannot work without it")
 
 
 async def keep_links(

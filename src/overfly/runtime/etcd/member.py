@@ -27,7 +27,7 @@ from overfly.runtime.etcd.exchange import StatusExchange
 from overfly.runtime.etcd.incarnation import BadSnapshot, Incarnation
 from overfly.runtime.etcd.labels import founder_label, fresh_label
 from overfly.runtime.etcd.lineage import Lineage, Mark
-from overfly.runtime.etcd.links import guard_peers, keep_links, make_socket_folder
+from overfly.runtime.etcd.links import guard_peers, keep_links, make_socket_folder, watch_sockets
 from overfly.runtime.etcd.process import EtcdProcess, cluster_flags
 from overfly.runtime.etcd.replica import Replica
 from overfly.runtime.etcd.rules import MemberEntry, MemberStatus, Phase, Position, Statuses
@@ -130,9 +130,8 @@ class Member:
         self._status = replace(self._status, generation=self._copies.noted_generation())
         links = keep_links(self._sockets, self._others, self._exchange.statuses, self._cut, self._identity)
         guard = guard_peers(self._sockets, self._me, self._others, self._identity, self._takes_snapshot)
-        self._tasks = [
-            asyncio.create_task(work) for work in (self._exchange.run(), links, guard, self._live())
-        ]
+        works = self._exchange.run(), links, guard, self._live(), watch_sockets(self._sockets)
+        self._tasks = [asyncio.create_task(work) for work in works]
         if self._witnesses is not None:
             self._tasks.append(asyncio.create_task(self._witnesses.run(self._reached)))
         try:

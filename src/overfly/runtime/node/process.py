@@ -12,6 +12,7 @@ import signal
 import socket
 from collections.abc import Callable, Coroutine, Mapping
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 import psutil
@@ -31,7 +32,7 @@ from overfly.planning.moves import Proposer
 from overfly.processes.forks import fork
 from overfly.runtime.clock import hold_sigcont
 from overfly.runtime.etcd.copies import RECORDS_FOLDER, note_first_start
-from overfly.runtime.etcd.links import make_socket_folder
+from overfly.runtime.etcd.links import make_socket_folder, watch_sockets
 from overfly.runtime.layout import Deployment
 from overfly.runtime.node.disk_errors import DISK_ERROR, ending_for_disk_errors
 from overfly.runtime.node.inbox import Inbox
@@ -140,6 +141,7 @@ class NodeProcess:
             steps.collect(),
             pool.run(deployment.planner_workers),
             self._control(host, pool, relay, is_new=is_new),
+            watch_sockets(Path(relay.getsockname())),
         )
 
     async def _hear_api_process(self, proxy: RecordsProxy, host: SiteProcessHost) -> None:

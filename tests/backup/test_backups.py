@@ -1,6 +1,7 @@
 """Taking, verifying and restoring a backup, with a stand-in for the API that lets a test choose what happens when."""
 
 import errno
+import gzip
 import hashlib
 import json
 import os
@@ -9,6 +10,7 @@ import shutil
 import sqlite3
 import time
 from collections.abc import Callable, Iterator
+from contextlib import nullcontext
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -141,6 +143,15 @@ def test_a_lost_product_stops_a_backup_unless_an_earlier_one_has_it_or_it_is_lef
     assert without.manifest.without_product == ("recent",) and products_in(without)["recent"] is None
 
 
+def test_a_product_that_cannot_be_read_in_the_earlier_backup_is_fetched(tmp_path: Path) -> None:
+    earlier = take_backup(Api(), tmp_path / "earlier").folder
+    unreadable = next((earlier / "products").iterdir())
+    unreadable.unlink()
+    unreadable.symlink_to("/proc/self/mem")  # A file whose first byte gives an I/O error, to root too.
+    backup = take_backup(Api(), tmp_path / "backup", reuse=earlier)
+    assert products_in(backup) == {key: product_of(key) for key in ("archived", "recent")}
+
+
 def test_a_restore_puts_a_large_product_at_two_sites_in_its_parts(tmp_path: Path) -> None:
     api, product = Api(), product_of("recent")
     api.deliver("recent", Parts(3, len(product)))
@@ -269,6 +280,33 @@ def test_a_restore_stops_at_a_folder_of_logs_that_it_cannot_list(
     monkeypatch.setattr(os, "scandir", scandir)
     with pytest.raises(InputError, match="archive: cannot be listed"):
         read_later_events([tmp_path])
+
+
+def test_a_restore_reads_a_compressed_log_to_its_end_or_stops(tmp_path: Path) -> None:
+    lines = (json.dumps({"t": 1, "event": "admitted", "job": key}) + "\n" for key in ("a", "b"))
+    first, second = (gzip.compress(line.encode()) for line in lines)
+    (tmp_path / "events").mkdir()
+    log = tmp_path / "events/site.jsonl@1.gz"
+    log.write_bytes(first[:20])
+    with pytest.raises(InputError, match=r"@1\.gz: is damaged"):
+        read_later_events([tmp_path])
+    log.write_bytes(first + second)
+    assert read_later_events([tmp_path]).admitted.keys() == {"a", "b"}
+
+
+@pytest.mark.parametrize("is_reused", [True, False])
+@pytest.mark.parametrize(("kind", "field"), [("admitted", "owner"), ("delivered", "sha256")])
+def test_older_logs_show_a_reused_key_by_another_owner_or_product(
+    tmp_path: Path, kind: str, field: str, is_reused: bool
+) -> None:
+    """They have no `submitted_s`."""
+    own = {"owner": "", "sha256": hashlib.sha256(product_of("recent")).hexdigest()}[field]
+    event = {"t": 30, "event": kind, "job": "recent", field: "another" if is_reused else own}
+    (tmp_path / "lost/events").mkdir(parents=True)
+    (tmp_path / "lost/events/site.jsonl").write_text(json.dumps(event))
+    backup = take_backup(Api(), tmp_path / "backup")
+    with pytest.raises(InputError, match=r"'recent' in .*lost") if is_reused else nullcontext():
+        restore_fleet(backup, SMALL, tmp_path / "data", (), read_later_events([tmp_path / "lost"]))
 
 
 def test_a_job_in_the_logs_changes_nothing_only_once_they_show_that_it_is_earlier(tmp_path: Path) -> None:

@@ -1,5 +1,6 @@
 """Reads what happened after a backup from the lost fleet's event logs, if any survived."""
 
+import gzip
 import math
 import os
 import zlib
@@ -18,7 +19,6 @@ from overfly.runtime.layout import ARCHIVE
 
 _LOG_FOLDERS = "events", SET_ASIDE
 _GZIP_MAGIC = b"\x1f\x8b"
-_GZIP_STREAM = 16 + zlib.MAX_WBITS
 
 
 class JobEvent(Struct, frozen=True):
@@ -74,8 +74,19 @@ class LaterEvents(Struct):
         # A job that was found again has lost its own `submitted_s`. Only its product can show that it is in the logs.
         is_found = record.delivery and delivered and delivered.sha256 == record.delivery.sha256
         since_s = record.submitted_s if is_found and not record.fingerprint else -math.inf
-        others = (folders for submitted_s, folders in jobs.items() if submitted_s > since_s)
+        others = [folders for submitted_s, folders in jobs.items() if submitted_s > since_s]
+        if self._older_logs_differ_from(record):
+            others.append(jobs[-math.inf])
         return set().union(*(folders for folders in others if folders.isdisjoint(own)))
+
+    def _older_logs_differ_from(self, record: JobRecord) -> bool:
+        """Return whether the key's latest job has no `submitted_s` in the logs, but another owner or product."""
+        admitted, delivered = self.admitted.get(record.key), self.delivered.get(record.key)
+        if admitted is None or admitted.submitted_s > -math.inf:
+            return False
+        if record.fingerprint and admitted.event == "admitted" and admitted.owner != record.owner:
+            return True
+        return bool(delivered and record.delivery and delivered.sha256 != record.delivery.sha256)
 
 
 def _are_apart(jobs: dict[float, set[Path]]) -> bool:
@@ -154,8 +165,8 @@ def _job_events(log: Path) -> Iterator[JobEvent]:
             "that `dd conv=noerror,sync` has made of it"
         ) from None
     try:
-        text = zlib.decompressobj(_GZIP_STREAM).decompress(data) if data.startswith(_GZIP_MAGIC) else data
-    except zlib.error as error:
+        text = gzip.decompress(data) if data.startswith(_GZIP_MAGIC) else data
+    except (zlib.error, gzip.BadGzipFile, EOFError) as error:
         raise InputError(
             f"{log}: is damaged ({error}); put in its place what `zcat` can read of it. "
             "A later job that no log tells of is forgotten"

@@ -143,9 +143,12 @@ class _Copier:
 
         The file is copied and not hard-linked, so that damage to one backup cannot affect the other.
         """
-        if self._reuse is None or not (earlier := self._reuse / product_name(delivery)).is_file():
+        try:
+            if self._reuse is None or not (earlier := self._reuse / product_name(delivery)).is_file():
+                return False
+            shutil.copyfile(earlier, path)
+        except OSError:  # If the fault is on the side of `path`, the download meets it too.
             return False
-        shutil.copyfile(earlier, path)
         return sha256_of(path) == delivery.sha256
 
     def _write(self, name: str, data: bytes) -> None:

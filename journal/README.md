@@ -318,3 +318,4 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [the job page misled](bug-the-job-page-misled.md) | a picture that never came, a silent download, and times without a date |
 | [a restore missed jobs in the logs](bug-restore-missed-jobs-in-the-logs.md) | a compressed log was read in part, and older logs showed no reused key |
 | [an unreadable product stopped a backup](bug-an-unreadable-product-stopped-a-backup.md) | it is fetched, like a damaged one |
+| [detections were called an image](bug-detections-were-called-an-image.md) | the fleet no longer had their plug-in |

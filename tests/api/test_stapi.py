@@ -259,3 +259,18 @@ def test_every_order_link_of_a_search_can_be_followed(site: Site) -> None:
             assert (await site.post("orders", 0, 0, **body)).status_code == 201
 
     uvloop.run(scenario())
+
+
+def test_an_order_states_no_type_for_the_product_of_a_plug_in_that_the_fleet_no_longer_has(
+    site: Site,
+) -> None:
+    """A backup may be restored into a fleet with other operations."""
+    steps = (
+        Step("cap", "capture", lat=38, lon=23),
+        Step("found", "ships", ("cap",)),
+        Step("all", "mosaic", ("found",)),
+        Step("out", "downlink", ("all",)),
+    )
+    answering(site, JobHistory(found_again("k", DELIVERY, 7200)[0], Job("k", steps), (), (), ()))
+    links = uvloop.run(site.get("orders/k")).json()["links"]
+    assert [link.get("type") for link in links if link["rel"] == "product"] == [None]

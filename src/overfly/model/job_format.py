@@ -351,11 +351,16 @@ def _step_to_json(step: Step) -> dict[str, object]:
     return {"id": step.id, "op": step.op, **numbers, **window, **({"outline": rings} if rings else {})}
 
 
-def planned_type(job: Job, fleet: Fleet) -> str:
-    """Return the media type that a job's product has. A built-in operation yields what it reads."""
+def planned_type(job: Job, fleet: Fleet) -> str | None:
+    """Return the media type that a job's product has. A built-in operation yields what it reads.
+
+    It is None if the product is that of a plug-in which the fleet has not had since a restore.
+    """
     step = job.step[job.product]
     while step.op in BUILT_IN_OPS:
         step = job.step[step.inputs[0]]
+    if step.op != CAPTURE and step.op not in fleet.ops:
+        return None
     return GEOJSON if step.op in fleet.ops and fleet.ops[step.op].yields == "detections" else GEOTIFF
 
 

@@ -196,9 +196,9 @@ class Orders:
         return order
 
     def _product_type(self, job: Job) -> str | None:
-        if not job.steps:
+        if not job.steps or (media_type := planned_type(job, self._service.fleet)) is None:
             return None
-        return GEOJSON if planned_type(job, self._service.fleet) == GEOJSON else COG_TYPE
+        return GEOJSON if media_type == GEOJSON else COG_TYPE
 
     def _statuses(self, history: JobHistory) -> list[OrderStatus]:
         """Return the STAPI statuses that the job in `history` has had so far, oldest first.

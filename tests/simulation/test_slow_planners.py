@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from overfly.ground.committer import Committer
-from overfly.ground.service.jobs import LEADER_WALL_S
+from overfly.ground.network.first_try import CLIENT_RETRY_WALL_S, LEADER_WALL_S
 from overfly.model.errors import Unavailable
 from overfly.model.fleet_file import load_fleet
 from overfly.model.future import Future
@@ -313,3 +313,23 @@ def test_a_job_that_was_refused_as_it_waited_takes_no_planner_afterwards(
     stage.keeps_every_promise()
     assert refusals.PLANNED_TOO_LATE in stage.all("refused", job="a")[0]["reason"]
     assert "a" not in planned
+
+
+@pytest.mark.parametrize("clients", [1, 2])
+def test_a_refusal_that_one_client_of_a_job_has_heard_does_not_restart_the_time_of_another(
+    tmp_path: Path, monkeypatch: Patch, clients: int
+) -> None:
+    """The job is refused between its clients' tries. A lone client may submit it anew once it has heard."""
+    stage, job = Stage(tmp_path, chain("first")), chain("a", deadline_s=3600)
+    stage.until("booked")
+    sites = [stage.world.machines[site].core.service for site in stage.world.fleet.sites]
+    with monkeypatch.context() as patch:
+        patch.setattr(SimulatedPlanners, "plan", lambda *_: Future[None]())
+        for _ in range(2):
+            tries = [site.submit(job, FIRST_OPERATOR) for site in sites[:clients]]
+            assert {answer(stage, asked).code for asked in tries} == {503}
+        stage.until("refused")
+    assert answer(stage, sites[0].submit(job, FIRST_OPERATOR)).code == 409
+    assert answer(stage, sites[1].submit(job, FIRST_OPERATOR)).code == (201 if clients == 1 else 409)
+    stage.run(CLIENT_RETRY_WALL_S * stage.world.timeline.speed)
+    assert answer(stage, sites[1].submit(job, FIRST_OPERATOR)).record

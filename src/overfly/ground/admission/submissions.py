@@ -4,6 +4,8 @@
 - A retry that arrives meanwhile waits, and gets the same refusal if there is one. Planning it again would only lengthen
   the queue whose delay caused the retry.
 - An answer that was slow or unsure may be followed by another try, and the job's start is still that of the first.
+- Tries that overlap may be from two clients. A refusal that one of them hears then leaves the start as it is, for as
+  long as the other may take to try again.
 - A try that was held up on its way shows trouble on the ground, which `network/first_try.py` accounts for, unless an
   earlier try was seen. If its client may have been refused meanwhile, the late try is answered with 503 and not
   planned.
@@ -16,7 +18,7 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
 from overfly.ground.estimation.fleet_state import FleetState
-from overfly.ground.network.first_try import CLIENT_LISTENS_WALL_S
+from overfly.ground.network.first_try import CLIENT_LISTENS_WALL_S, LEADER_WALL_S
 from overfly.ground.network.tickets import Decisions, Ticket
 from overfly.ground.records.writer import FencedWriter
 from overfly.model.errors import Unavailable
@@ -31,6 +33,11 @@ class _Submission:
     job: Job
     who: Principal
     first_s: float
+    latest_try: tuple[str, float]
+    """The site that received its latest try, and when."""
+    shared_until_s: float
+    """Until when another client of the job, which has heard no answer, may try again."""
+    has_overlapped: bool = False
     refusal: Answer | None = None
     decided: Future[None] = field(default_factory=Future)
 
@@ -63,17 +70,21 @@ class Submissions:
         was_held_up = not self._is_listening(received_s)
         first_s, this_try = received_s, (job.key, site, received_s)
         came_promptly = not was_held_up or this_try in self._seen
+        shared_until_s = -math.inf
         while earlier := self.open.get(job.key):
             is_again = (earlier.job, earlier.who.name) == (job, who.name)
             first_s = min(first_s, earlier.first_s) if is_again else first_s
             if earlier.decided.done:
+                shared_until_s = earlier.shared_until_s if is_again else shared_until_s
                 break
+            if is_again:
+                self._note_retry(earlier, site, received_s)
             await earlier.decided
             if is_again and earlier.refusal:
                 # This try may have come after another leader admitted the job.
                 await self._writer.check()
                 return earlier.refusal
-        submission = self.open[job.key] = _Submission(job, who, first_s)
+        submission = self.open[job.key] = _Submission(job, who, first_s, (site, received_s), shared_until_s)
         may_come_again = True
         try:
             if was_held_up and received_s < self._refused_s:
@@ -94,6 +105,10 @@ class Submissions:
                 self._state.membership.missed(site)
             knows_first_try = first_s < received_s or came_promptly
             forget_s = now_s + first_tries.retry_s if may_come_again and knows_first_try else now_s
+            if submission.has_overlapped:
+                submission.shared_until_s = max(shared_until_s, forget_s)
+            if submission.refusal:
+                forget_s = max(forget_s, shared_until_s)
             self._clock.at(now_s, lambda: submission.decided.resolve(None))
             self._clock.at(forget_s, lambda: self._forget(submission))
 
@@ -106,6 +121,12 @@ class Submissions:
         """Wait until every submission that is being decided now has been."""
         for submission in list(self.open.values()):
             await submission.decided
+
+    def _note_retry(self, submission: _Submission, site: str, received_s: float) -> None:
+        """Note whether this try was made while a site was still waiting for the answer to another."""
+        before, submission.latest_try = submission.latest_try, (site, received_s)
+        if before != submission.latest_try and received_s < before[1] + self._state.wall(LEADER_WALL_S):
+            submission.has_overlapped = True
 
     def _is_listening(self, received_s: float) -> bool:
         """Return whether a request received at `received_s` is so recent that its client must still be waiting."""

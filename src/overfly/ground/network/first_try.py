@@ -25,6 +25,8 @@ from overfly.model.ports import Host
 CLIENT_RETRY_WALL_S = 20
 CLIENT_LISTENS_WALL_S = 1.0
 """A client waits at least this long for an answer. After that, it may have given up and sent its request again."""
+LEADER_WALL_S = 4.0
+"""A site waits this long for the leader's answer, and then tells its client to ask again."""
 IN_HAND_WALL_S = 5.0
 """A site that works has passed a try on within this time. So its fault loses no older one."""
 

@@ -14,6 +14,7 @@ from msgspec import UNSET, UnsetType, msgpack
 from msgspec.structs import replace
 
 from overfly.ground.network.calls import UNSURE, Calls
+from overfly.ground.network.first_try import LEADER_WALL_S
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Admit, AskRuns, Cancel, DryRun
 from overfly.ground.network.tickets import IsWaiting, always_waiting
@@ -32,7 +33,6 @@ from overfly.model.messages import Run
 from overfly.model.ports import SiteHost
 from overfly.model.principal import Principal
 
-LEADER_WALL_S = 4.0
 DATED_WALL_S = 60.0
 """The wait for a job that is made from dates. Its client's next try makes another, which would be planned anew."""
 RUNS_WALL_S = 0.5

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from overfly.ground.estimation.outages import read_outages
 from overfly.ground.leader.admin import FRESH_WALL_S
 from overfly.ground.network.calls import Calls
+from overfly.ground.network.first_try import LEADER_WALL_S
 from overfly.ground.network.messages import (
     Announce,
     AskIncidents,
@@ -23,7 +24,6 @@ from overfly.ground.network.tickets import IsWaiting, always_waiting
 from overfly.ground.records.schema import PAUSE, pause_of
 from overfly.ground.records.trail import search
 from overfly.ground.service.entry_points import answered
-from overfly.ground.service.jobs import LEADER_WALL_S
 from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future, spawn

@@ -320,3 +320,4 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [an unreadable product stopped a backup](bug-an-unreadable-product-stopped-a-backup.md) | it is fetched, like a damaged one |
 | [detections were called an image](bug-detections-were-called-an-image.md) | the fleet no longer had their plug-in |
 | [a second client restarted the time](bug-a-second-client-restarted-the-time.md) | the first try was forgotten once one client had heard a refusal |
+| [a forgotten product kept out the next](bug-a-forgotten-product-kept-out-the-next.md) | a site asked by key whether it had a large product |

@@ -1,5 +1,6 @@
 """What nodes still hold after the records or the archive were lost, and how ground control goes on beside it."""
 
+import hashlib
 import json
 from collections.abc import Iterator
 from pathlib import Path
@@ -7,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from overfly.ground.network.messages import StationReport
+from overfly.ground.products.store import put_product
 from overfly.ground.records.archive import ArchivedJob, Segment, Summary, append_segment
 from overfly.ground.records.archiver import Archiver
 from overfly.ground.records.loss import Remains, found_again, records_after_loss, remains_in
@@ -317,3 +319,21 @@ def test_an_archive_from_before_an_earlier_loss_does_not_displace_a_later_job_s_
     records = records_after_loss({}, [remains_in(disk.labels), Remains({}, {"a": later})], small(), 90.0)
     assert head_of(Entry(HEAD, records[HEAD], 1)).includes(1, 0.0) == is_its_own
     assert is_its_own or decode_record(records[JOB + "a"]).delivery == later
+
+
+@pytest.mark.parametrize("is_large", [False, True])
+def test_a_forgotten_product_on_a_site_s_old_disk_does_not_keep_out_the_next_of_its_key(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_large: bool
+) -> None:
+    if is_large:
+        monkeypatch.setattr("overfly.model.fleet.LARGE_REAL_MB", 0)
+    stage = Stage(tmp_path, chain(deadline_s=3 * 3600))
+    stage.until("booked")
+    forgotten = Delivery("cap", {"cap": 1}, hashlib.sha256(b"old").hexdigest(), 1)
+    sites = [stage.world.machines[site] for site in stage.world.fleet.sites]
+    for site in sites:
+        assert put_product(site.disk, "a", forgotten, lambda _: b"old")
+    stage.run(6 * 3600)
+    delivery = stage.record("a").delivery
+    assert delivery and stage.record("a").ended_s < stage.record("a").due_s
+    assert sum(site.core.products.shelf.has("a", delivery) for site in sites) >= 2

@@ -48,7 +48,11 @@ class StationCore(Agent):
         self.membership = Membership(host, fleet)
         self.calls = Calls(host, self.membership, self.tell)
         self._large = LargeProductTransfer(
-            host, self.store, self.calls, lambda key: self.products.has(key), self._take_fetched
+            host,
+            self.store,
+            self.calls,
+            lambda output: self.products.shelf.has_output(output),
+            self._take_fetched,
         )
         self.products: ProductStore = ProductStore(
             host, fleet, self.store, self.membership, self.calls, self.report_damage, self._large.has_summed

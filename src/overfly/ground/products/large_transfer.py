@@ -28,7 +28,7 @@ class LargeProductTransfer:
         host: Host,
         store: Store,
         calls: Calls,
-        is_stored: Callable[[str], bool],
+        is_stored: Callable[[Output], bool],
         take: Callable[[str, bytes], None],
     ) -> None:
         """`take` is given each encoded `Forward` that is fetched, and the station that sent it."""
@@ -71,7 +71,7 @@ class LargeProductTransfer:
         pieces = self._offered[station]
         while pieces:
             output, index = next(iter(pieces))
-            is_wanted = index not in self._store.pieces(output) and not self._is_stored(output.job)
+            is_wanted = index not in self._store.pieces(output) and not self._is_stored(output)
             if is_wanted and not await self._fetch(station, output, index):
                 break
             del pieces[output, index]

@@ -90,6 +90,11 @@ class Shelf:
         entry = self.entry(key)
         return entry is not None and _is_same(entry, delivery or entry) and key not in self._doubted
 
+    def has_output(self, output: Output) -> bool:
+        """Return whether `output` is here as a product that is not doubted. An old disk may have another of its key."""
+        entry = self.entry(output.job)
+        return entry is not None and output_of(output.job, entry) == output and self.has(output.job)
+
     def has_another(self, key: str, delivery: Delivery) -> bool:
         return not _is_same(self.entry(key) or delivery, delivery)
 

@@ -12,4 +12,6 @@ so a clear tile could be captured again, and a cloudy one delivered.
 **Tests.** `test_the_cloud_of_a_capture_is_that_over_the_ground_that_was_ordered`, `test_a_capture_counts_towards_the_cloud_of_an_item_by_the_ground_within_its_outline`.
 
 **Cost.** A product has its captures' cloud in its metadata, so checksums differ in a fleet with `[weather]`, and `overfly check` must be of the release that ran it.
-A hole in an outline still adds to that capture's weight in an item.
+
+**Holes.** A tester of that fix found an item that stated 48.3% of cloud where 9% was right, since a hole in an outline added to its area. The area is now
+measured by the rule that clips the product: `test_only_the_ground_that_a_product_shows_counts_towards_the_cloud_of_its_item`.

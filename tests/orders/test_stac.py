@@ -106,3 +106,23 @@ def test_the_head_of_a_large_product_tells_as_much_as_the_whole():
     assert len(product) > 2 * HEAD_BYTES
     for read in (describe, quicklook):
         assert read(product[:HEAD_BYTES]) == read(product)
+
+
+def box(reach):
+    return tuple(
+        (23 + east * reach, 38 + north * reach) for east, north in ((-1, -1), (1, -1), (1, 1), (-1, 1))
+    )
+
+
+@pytest.mark.parametrize(
+    ("outline", "share"),
+    [((box(0.09), box(0.08)), 17 / 81), ((tuple(box(0.09)[corner] for corner in (0, 2, 1, 3)),), 0.5)],
+    ids=["a hole", "crosses itself"],
+)
+def test_only_the_ground_that_a_product_shows_counts_towards_the_cloud_of_its_item(tmp_path, outline, share):
+    overcast = dict.fromkeys((0, 24), [100] * 4 + [0] * 4)
+    weather = Weather(grib=str(write_grib(tmp_path / "w.grib2", overcast, (20, 30, 28, 46))))
+    clear = (tuple((lon + 2, lat) for lon, lat in box(0.09)),)
+    shots = Shot("a-001", 38, 23, 36_000, 12, 80, outline), Shot("a-001", 38, 25, 36_000, 12, 80, clear)
+    stated = item_of(*shots, weather=weather)[0]["properties"]["eo:cloud_cover"]
+    assert stated == pytest.approx(100 * share / (1 + share), abs=1)

@@ -9,7 +9,7 @@ import math
 from datetime import timedelta
 from statistics import fmean
 
-import shapely
+import numpy as np
 
 from overfly.imaging.camera import rings_of, window_of
 from overfly.imaging.footprints import footprint
@@ -25,6 +25,7 @@ COG_TYPE = "image/tiff; application=geotiff; profile=cloud-optimized"
 EXTENSIONS = {"eo": "1.1.0", "file": "2.1.0", "projection": "2.0.0", "raster": "1.1.0", "view": "1.0.0"}
 
 _SHA256_MULTIHASH = "1220"
+_PARALLELS = 256
 
 
 def stac_item(
@@ -92,9 +93,23 @@ def _cloud_cover(shown: Provenance) -> dict[str, object]:
 
 
 def _ground(shot: Shot) -> float:
-    """Return about how much ground a capture shows. Holes are not taken off, which tangled rings would make slow."""
-    within = sum(shapely.Polygon(ring).area for ring in rings_of(shot)) / lon_stretch(shot.lat)
-    return min(within or math.inf, window_of(shot).ground)
+    """Return about how much ground a capture shows.
+
+    As in clipping, a place is within an outline if an odd number of edges pass west of it. That is measured along a
+    fixed number of parallels, so tangled rings take no longer than others.
+    """
+    window, rings = window_of(shot), rings_of(shot)
+    if not rings:
+        return window.ground
+    (x0, y0), (x1, y1) = (np.concatenate([np.roll(ring, by, axis=0) for ring in rings]).T for by in (0, 1))
+    apart_deg = (window.north - window.south) / _PARALLELS
+    lats = window.south + apart_deg * (np.arange(_PARALLELS)[:, None] + 0.5)
+    with np.errstate(all="ignore"):  # An edge along a parallel crosses none.
+        lons = np.sort(
+            np.where((lats < y0) != (lats < y1), x0 + (lats - y0) * (x1 - x0) / (y1 - y0), x0.max())
+        )
+    within = float((lons[:, 1::2] - lons[:, :-1:2]).sum()) * apart_deg / lon_stretch(shot.lat)
+    return min(within or math.inf, window.ground)
 
 
 def _properties(fleet: Fleet, shown: Provenance, created_s: float) -> dict[str, object]:

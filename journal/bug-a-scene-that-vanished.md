@@ -15,3 +15,6 @@ A copy that is damaged is a fault of its host, whose nodes the `operation_failed
 `test_a_scene_that_goes_during_a_run_breaks_no_promise` and `test_jobs_need_no_scene_of_the_users_once_it_has_started`.
 
 **Cost.** `run` and `simulate` copy the scenes once more, beside the nodes' disks or into the temporary folder, since no node may read the record. `up` had its copy already.
+
+**In place.** A tester of that fix found that `up` made no copies in a folder that had ever been started from its own `fleet.toml`, since they were made
+with the copy of that file. There they now go beside the nodes' disks. The last test above has this case too.

@@ -130,9 +130,11 @@ def test_it_carries_on_after_a_stop_and_after_a_kill(tmp_path: Path) -> None:
         assert times_s == sorted(times_s)
 
 
-def test_jobs_need_no_scene_of_the_users_once_it_has_started(tmp_path: Path) -> None:
+@pytest.mark.parametrize("data", ["data", "."], ids=["elsewhere", "in place"])
+def test_jobs_need_no_scene_of_the_users_once_it_has_started(tmp_path: Path, data: str) -> None:
     scene = write_scene(tmp_path / "own.tif", FOREST, FOREST)
-    with up(three_site_fleet(tmp_path, 'imagery = "own.tif"'), tmp_path / "data") as running:
+    fleet = three_site_fleet(tmp_path, 'imagery = "own.tif"').rename(tmp_path / "fleet.toml")
+    with up(fleet, tmp_path / data) as running:
         scene.unlink()
         assert running.ask("POST", "", over_farmland()).status_code in (200, 201)
         assert running.product("a")

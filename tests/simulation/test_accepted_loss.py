@@ -12,7 +12,18 @@ from overfly.ground.products.store import put_product
 from overfly.ground.records.archive import ArchivedJob, Segment, Summary, append_segment
 from overfly.ground.records.archiver import Archiver
 from overfly.ground.records.loss import Remains, found_again, records_after_loss, remains_in
-from overfly.ground.records.schema import HEAD, JOB, LEADER, LIVE, Era, Head, decode_record, encode, head_of
+from overfly.ground.records.schema import (
+    HEAD,
+    JOB,
+    LEADER,
+    LIVE,
+    SEGMENT,
+    Era,
+    Head,
+    decode_record,
+    encode,
+    head_of,
+)
 from overfly.model.job import Delivery, JobRecord
 from overfly.model.listing import Query
 from overfly.model.plan import REVISIONS_PER_JOB
@@ -337,3 +348,13 @@ def test_a_forgotten_product_on_a_site_s_old_disk_does_not_keep_out_the_next_of_
     delivery = stage.record("a").delivery
     assert delivery and stage.record("a").ended_s < stage.record("a").due_s
     assert sum(site.core.products.shelf.has("a", delivery) for site in sites) >= 2
+
+
+@pytest.mark.parametrize("is_its_own", [False, True])
+def test_a_segment_inside_old_records_does_not_displace_a_later_job_s_product(is_its_own: bool) -> None:
+    later = product_of_era(5)
+    record, _ = found_again("a", later if is_its_own else product_of_era(0), 0)
+    old = {HEAD: encode(Head(1)), SEGMENT + "1": Segment(1, (ArchivedJob(1, record, b""),)).encoded()}
+    records = records_after_loss(old, [Remains({}, {"a": later})], small(), 90.0)
+    assert head_of(Entry(HEAD, records[HEAD], 1)).includes(1, 0.0) == is_its_own == (SEGMENT + "1" in records)
+    assert is_its_own or decode_record(records[JOB + "a"]).delivery == later

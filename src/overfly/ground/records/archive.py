@@ -307,9 +307,9 @@ def records_in(labels: Callable[[str], Iterable[tuple[str, bytes]]]) -> Iterator
     return (_decode_entry(label).record for _, label in labels(_BY_KEY))
 
 
-def keys_in(encoded: bytes) -> list[str]:
-    """Return the keys of the jobs in a segment that is still in the records."""
-    return [job.record.key for job in _decode_segment(encoded[_DIGEST_BYTES:]).jobs]
+def records_of(encoded: bytes) -> list[JobRecord]:
+    """Return the records of the jobs in a segment that is still in the records."""
+    return [job.record for job in _decode_segment(encoded[_DIGEST_BYTES:]).jobs]
 
 
 def _belongs(head: Head, number: int, era: float, *, is_empty: bool) -> bool:

@@ -17,7 +17,7 @@ from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
 from overfly.ground.records import schema
-from overfly.ground.records.archive import Summary, keys_in, records_in, summaries_in
+from overfly.ground.records.archive import Summary, records_in, records_of, summaries_in
 from overfly.ground.records.schema import (
     HEAD,
     HISTORY,
@@ -60,8 +60,12 @@ def remains_in(labels: Callable[[str], Iterable[tuple[str, bytes]]]) -> Remains:
     products = {key: msgpack.decode(label, type=Delivery) for key, label in labels(PRODUCTS)}
     archived = {}
     with suppress(Unavailable):  # A damaged row of the index must not keep the fleet down.
-        archived = {job.key: _era_of(job.delivery) if job.delivery else 0 for job in records_in(labels)}
+        archived = _eras_of(records_in(labels))
     return Remains(summaries_in(labels), products, archived)
+
+
+def _eras_of(jobs: Iterable[JobRecord]) -> dict[str, int]:
+    return {job.key: _era_of(job.delivery) if job.delivery else 0 for job in jobs}
 
 
 def records_after_loss(
@@ -73,16 +77,18 @@ def records_after_loss(
     before = msgpack.decode(old[HEAD], type=Head) if HEAD in old else Head()
     on_disks = (pair for site in remains for pair in site.products.items())
     products = dict(sorted(on_disks, key=lambda pair: _era_of(pair[1])))
+    era = before.era_of(before.count)
+    if (latest := old.get(SEGMENT + str(before.count))) is not None:
+        jobs = _eras_of(records_of(latest))
+        remains = [*remains, Remains({before.count: Summary(0, tuple(jobs), era)}, {}, jobs)]
     segments = [
         pair
         for site in remains
         for pair in site.segments.items()
         if not _was_given_up(pair[1], site, products)
     ]
-    if (latest := old.get(SEGMENT + str(before.count))) is not None:
-        segments.append((before.count, Summary(0, tuple(keys_in(latest)), before.era_of(before.count))))
     head, archived = _archive_after_loss(before, segments, now_s)
-    if head.count > before.count or head.era_of(before.count) != before.era_of(before.count):
+    if head.count > before.count or not head.includes(before.count, era):
         records.pop(SEGMENT + str(before.count), None)
     records[HEAD] = encode(head)
     for key in archived:

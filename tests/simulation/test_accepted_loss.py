@@ -3,10 +3,13 @@
 import hashlib
 import json
 from collections.abc import Iterator
+from io import BytesIO
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
+from overfly.ground.network.membership import product_sites_in_order
 from overfly.ground.network.messages import StationReport
 from overfly.ground.products.store import put_product
 from overfly.ground.records.archive import ArchivedJob, Segment, Summary, append_segment
@@ -24,7 +27,7 @@ from overfly.ground.records.schema import (
     encode,
     head_of,
 )
-from overfly.model.job import Delivery, JobRecord
+from overfly.model.job import Delivery, JobRecord, Parts
 from overfly.model.listing import Query
 from overfly.model.plan import REVISIONS_PER_JOB
 from overfly.model.ports import DAMAGE, PRODUCTS, Entry
@@ -33,6 +36,7 @@ from overfly.simulation.disk import MemoryDisk
 from tests.fleets import small
 from tests.simulation.stage import STEP_S, Stage, chain
 from tests.simulation.test_archive import at_desk, until_archived
+from tests.simulation.test_long_outages import reclaimed
 
 
 def lose_the_records(stage: Stage, disks: dict[str, MemoryDisk] | None = None) -> None:
@@ -358,3 +362,26 @@ def test_a_segment_inside_old_records_does_not_displace_a_later_job_s_product(is
     records = records_after_loss(old, [Remains({}, {"a": later})], small(), 90.0)
     assert head_of(Entry(HEAD, records[HEAD], 1)).includes(1, 0.0) == is_its_own == (SEGMENT + "1" in records)
     assert is_its_own or decode_record(records[JOB + "a"]).delivery == later
+
+
+@pytest.mark.parametrize("parts", [None, Parts(2, 6)])
+def test_of_two_products_of_one_key_on_disks_that_come_back_neither_is_destroyed(
+    tmp_path: Path, parts: Parts | None
+) -> None:
+    """The key goes to the one that comes first, though the other's job was the later."""
+    stage = Stage(tmp_path, chain("b"), shape="dense")
+    world, products = stage.world, {0: b"before", 5: b"later!"}
+    stage.until("delivered")
+    lose_the_records(stage)
+    sites = product_sites_in_order("a", world.fleet.sites, world.fleet.sites, ())[:2]
+    for site, (era, data) in zip(sites, products.items(), strict=True):
+        disk, sha256 = MemoryDisk(), hashlib.sha256(data).hexdigest()
+        put_product(disk, "a", replace(product_of_era(era), sha256=sha256, parts=parts), BytesIO(data).read)
+        disk.sync()
+        world.machines[site].kill()
+        world.restart(site, disk)
+        world.cluster.settle()
+        stage.run(3 * 3600)
+        assert stage.record("a").delivery.attempts == product_of_era(0).attempts
+    assert world.machines[sites[1]].core.products.shelf.has("a", stage.record("a").delivery)
+    assert reclaimed(stage, sites[1], tmp_path) == products[5]

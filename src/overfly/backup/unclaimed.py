@@ -35,6 +35,7 @@ class Maker(NamedTuple):
     loss_s: int
     """When the last loss was accepted before the job was submitted, or -1 if none had been."""
     due_s: float
+    """Infinite for a delivered product that has made way for another of its key, which does not tell it."""
 
     @classmethod
     def of(cls, piece: Piece) -> "Maker":
@@ -47,7 +48,8 @@ class Maker(NamedTuple):
         )
 
     def __str__(self) -> str:
-        return f"submitted {self.submitted} and due at {self.due_s:.0f} s"
+        due = f" and due at {self.due_s:.0f} s" if self.due_s < math.inf else ", delivered and forgotten"
+        return f"submitted {self.submitted}{due}"
 
 
 class _Copy(NamedTuple):

@@ -130,7 +130,8 @@ def reclaim(
 
     maker = reclaim_product(key, folders, out, due_s)
     if as_json:
-        return print_json({"key": key, "file": str(out), "submitted": maker.submitted, "due_s": maker.due_s})
+        known_s = maker.due_s if maker.due_s < float("inf") else None
+        return print_json({"key": key, "file": str(out), "submitted": maker.submitted, "due_s": known_s})
     print(f"{out} has the product of the job {key} that was {maker}.")
     if due_s is None:
         print(

@@ -13,17 +13,20 @@ release of either would say that the station had neither.
 """
 
 import hashlib
+import math
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 import google_crc32c
 from msgspec import msgpack
 
 from overfly.dtn.store import Held, Store, log_span
+from overfly.model.bundles import Piece
 from overfly.model.errors import Unreadable
 from overfly.model.job import Delivery
 from overfly.model.plan import Output
-from overfly.model.ports import PARTS, PRODUCTS, Host
+from overfly.model.ports import PARTS, PRODUCTS, UNCLAIMED, Host
 
 _DOUBTED = "doubted products"
 _CRC_BYTES = 4
@@ -211,12 +214,31 @@ class Shelf:
             self._on_doubt(f"{reason} It is kept until a good copy has come from another site.")
 
     def _make_way(self, key: str, delivery: Delivery) -> None:
-        """Forget another product under `key`. An old disk can have one, from before the job records were lost."""
+        """Put by another product under `key`. An old disk can have one, from before the job records were lost."""
         if (entry := self.entry(key)) is not None and not _is_same(entry, delivery):
             self._log("released", key, entry, parts_of(entry))
+            for index in parts_of(entry):
+                self._put_by(key, entry, index)
             self._host.disk.delete(PRODUCTS, key)
             for index in parts_of(entry):
                 self._host.disk.delete(PARTS, f"{index}/{key}")
+
+    def _put_by(self, key: str, delivery: Delivery, index: int) -> None:
+        """Move a part, which may be the last copy, to where `overfly reclaim` finds it. Its deadline is not known."""
+        if (label := self._label(key, delivery, index)) is None:
+            return
+        disk, place, output = self._host.disk, _place(key, delivery, index), output_of(key, delivery)
+        if (
+            delivery.parts is None
+        ):  # Its label has no CRC. If it is bad or unreadable, it gets one that does not fit.
+            label = _crc(b"")
+            with suppress(Unreadable):
+                label = _crc(data) if matches(data := disk.get(*place) or b"", delivery) else label
+        crc32c, count = int.from_bytes(label[:_CRC_BYTES]), len(parts_of(delivery))
+        piece = Piece(
+            output, index, count, delivery.size_mb, delivery.attempts, crc32c, math.inf, is_product=True
+        )
+        disk.move(*place, UNCLAIMED, f"{key}/{output.attempt}/{index}", msgpack.encode(piece))
 
     def _note_stored(self, key: str, delivery: Delivery, index: int, source: str) -> None:
         self._corrupt.discard((key, index))

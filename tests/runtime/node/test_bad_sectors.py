@@ -311,3 +311,21 @@ def test_read_errors_that_pass_hide_no_event_from_a_restore_or_a_merge(
     assert list(read_later_events([record]).admitted) == keys
     _join_events([record], tmp_path)
     assert (tmp_path / path.name).read_bytes() == written + path.read_bytes().splitlines(keepends=True)[-1]
+
+
+@pytest.mark.parametrize("which", [slice(0, 1), slice(1, 2), slice(None)], ids=["first", "inner", "all"])
+def test_a_merge_keeps_the_order_of_events_with_one_time_when_it_puts_some_back(
+    tmp_path: Path, bad: Sectors, which: slice
+) -> None:
+    path = tmp_path / "record" / "events" / "site.jsonl"
+    rolled = tmp_path / "record" / ARCHIVE / "events" / "site.jsonl@1"
+    for file, numbers in ((rolled, range(10)), (path, range(10, 200))):
+        with closing(EventLog(file)) as log:
+            for number in numbers:
+                log.write(7, "site", "admitted", {"job": f"job-{number}"})
+    written = rolled.read_bytes() + path.read_bytes()
+    bad.update(sectors_of(path)[which] + sectors_of(path)[-1:])
+    EventLog(path).close()
+    bad.clear()
+    _join_events([tmp_path / "record"], tmp_path)
+    assert (tmp_path / path.name).read_bytes() == written

@@ -11,12 +11,12 @@
 import asyncio
 import csv
 import gzip
-import heapq
+import operator
 import os
 import re
 import shutil
 import time
-from collections import Counter
+from collections import Counter, defaultdict, deque
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -98,12 +98,29 @@ def put_back(record: Path, folder: Path) -> None:
     for old in sorted([*record.glob(f"{SET_ASIDE}/*@*"), *record.glob(f"{ARCHIVE}/{SET_ASIDE}/*@*")]):
         (log := folder / old.name.partition("@")[0]).touch()
         lines = log.read_bytes().splitlines(keepends=True)
-        unmatched, missing = Counter(lines), []
-        for line in readable_lines(old):
-            unmatched[line] -= 1
-            if unmatched[line] < 0:
-                missing.append(line)
-        log.write_bytes(b"".join(heapq.merge(missing, lines, key=_time_of)))
+        log.write_bytes(b"".join(_with_missing(lines, list(readable_lines(old)))))
+
+
+def _with_missing(lines: list[bytes], old: list[bytes]) -> Iterator[bytes]:
+    """Yield `lines`, and those of `old` that they lack. Many events share a time, so the order of `old` comes first."""
+    places, own, done = defaultdict[bytes, deque[int]](deque), set(old), 0
+    for place, line in enumerate(lines):
+        places[line].append(place)
+    for number, line in enumerate(old):
+        if places[line]:
+            end = max(done, places[line].popleft() + 1)
+            yield from lines[done:end]
+            done = end
+            continue
+        # Other lines of the same time are from an earlier file if `old` has only begun, and else from a later one.
+        is_before = operator.lt if number else operator.le
+        while (
+            done < len(lines) and lines[done] not in own and is_before(_time_of(lines[done]), _time_of(line))
+        ):
+            yield lines[done]
+            done += 1
+        yield line
+    yield from lines[done:]
 
 
 def _time_of(line: bytes) -> float:

@@ -323,3 +323,4 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [detections were called an image](bug-detections-were-called-an-image.md) | the fleet no longer had their plug-in |
 | [a second client restarted the time](bug-a-second-client-restarted-the-time.md) | the first try was forgotten once one client had heard a refusal |
 | [a forgotten product kept out the next](bug-a-forgotten-product-kept-out-the-next.md) | a site asked by key whether it had a large product |
+| [a new job taken for an ended one](bug-a-new-job-taken-for-an-ended-one.md) | after an accepted loss, nodes refused a key that they remembered as ended |

@@ -106,7 +106,7 @@ class Node:
     def route(self, *_: object) -> Route | None:
         return self.other_way
 
-    def wants(self, job: str) -> bool:
+    def wants(self, output: Output) -> bool:
         return True
 
     def kept(self, held: Held) -> None:

@@ -79,6 +79,19 @@ def test_a_new_job_under_a_forgotten_key_gets_nothing_of_the_forgotten_job(tmp_p
     )
 
 
+def test_a_new_job_under_a_forgotten_key_is_not_taken_for_the_one_that_ended(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=5000), shape="dense")
+    world = stage.world
+    empty = {site: world.machines[site].disk.after_crash() for site in world.fleet.sites}
+    stage.until("ordered")
+    assert stage.ask(stage.leader(), "cancel", "a").code == 200
+    stage.run(1800)
+    lose_the_records(stage, disks=empty)
+    until_admitted(stage, "a", not_before_s=5000 - stage.now_s)
+    assert set(stage.until("delivered")["attempts"].values()) == {stage.all("booked")[-1]["revision"]}
+    assert stage.all("failure", kind="plan_broken") == []
+
+
 def test_each_event_that_a_restore_reads_names_the_job_s_owner(tmp_path: Path) -> None:
     """The log of the site that admitted the job may be lost."""
     stage = Stage(tmp_path, chain())

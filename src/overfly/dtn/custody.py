@@ -47,8 +47,8 @@ class CustodyOwner(Protocol):
     The default methods suit a station, which accepts every piece and forwards none.
     """
 
-    def wants(self, job: str) -> bool:
-        """Return whether the node still accepts this job's pieces."""
+    def wants(self, output: Output) -> bool:
+        """Return whether the node still accepts the pieces of this output's job."""
         return True
 
     def make_room(self, job: str, size_mb: float) -> bool:
@@ -275,7 +275,7 @@ class Custody:
         if onward and onward.detours and (reserved := self._reserved_route(piece, onward)):
             # A copy of the route makes this a new transit, as any other receipt does.
             onward, detour = replace(reserved), onward
-        if is_intact(piece, data) and self._owner.wants(piece.output.job) and self._has_room(data_bundle):
+        if is_intact(piece, data) and self._owner.wants(piece.output) and self._has_room(data_bundle):
             origin = source_route.origin
             relayed_from = None if origin in (peer, self._host.name) else (origin, source_route.issued_s)
             held = self._store.take(piece, data, peer, onward, self._links.closes_s(peer), relayed_from)

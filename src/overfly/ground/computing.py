@@ -125,7 +125,7 @@ class ComputingStation(StationCore, Worker):
 
     # Pieces
 
-    def wants(self, job: str) -> bool:
+    def wants(self, output: Output) -> bool:
         """Take even an ended job's pieces, which a satellite would otherwise try to bring to another station."""
         return True
 
@@ -172,7 +172,7 @@ class ComputingStation(StationCore, Worker):
     def _pass_on(self, bundle: DataBundle) -> None:
         """Send a piece that has just come along the rest of its route, or on to its destination after a detour."""
         route, held = bundle.source_route, self.store.pieces(bundle.piece.output).get(bundle.piece.index)
-        if held is None or route.destination == self.host.name or held.job in self._ended_s:
+        if held is None or route.destination == self.host.name or not Worker.wants(self, bundle.piece.output):
             return
         if not self.fleet.is_station(route.route[1].to if route.route[1:] else route.destination):
             return  # The route is a lie, since job data never goes up from a station.
@@ -211,7 +211,9 @@ class ComputingStation(StationCore, Worker):
         is_unled = self.boot_s < since_s and self.membership.is_leaderless_since(since_s)
         for held in self.store.everything():
             is_unheard_of = is_unled and held.other_holder_s < now_s - BELIEVE_S
-            if (is_unheard_of or self.custody.has_word_of_loss(held)) and held.job not in self._ended_s:
+            if (is_unheard_of or self.custody.has_word_of_loss(held)) and Worker.wants(
+                self, held.piece.output
+            ):
                 self.send_spares((Holding(held.piece.output, (held.piece.index,)),))
 
     def _spread(self, pieces: Iterable[Held], stations: Iterable[str]) -> None:

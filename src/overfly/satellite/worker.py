@@ -36,7 +36,7 @@ from overfly.model.messages import (
     Telemetry,
 )
 from overfly.model.performance import LinkMeasurement, StepMeasurement
-from overfly.model.plan import Output, Task, Transfer
+from overfly.model.plan import Output, Task, Transfer, loss_before_s
 from overfly.model.ports import WorkerHost
 from overfly.satellite.assignment import Assignment
 from overfly.satellite.battery import Battery, Supply
@@ -126,7 +126,7 @@ class Worker(Agent):
 
     def _accept(self, command: Command) -> None:
         """Replace the job's tasks and transfers with those in `command`, unless it is a duplicate or out of date."""
-        if command.job in self._ended_s or self._is_from_before_its_end(command):
+        if self._has_ended(command.job, command.revision) or self._is_from_before_its_end(command):
             return
         assignment = self._assignment(command.job)
         self._report_soon(command.job)
@@ -154,6 +154,13 @@ class Worker(Agent):
         self._send_ready(assignment, *assignment.to_send)
         if command.blamed:
             self.send_spares_unasked()
+
+    def _has_ended(self, job: str, revision: int) -> bool:
+        """Return whether the job with this key and a plan of this revision has lately ended.
+
+        An accepted loss of the records frees keys, so an end from before it says nothing of a job from after it.
+        """
+        return self._ended_s.get(job, -math.inf) >= loss_before_s(revision)
 
     def _is_from_before_its_end(self, command: Command) -> bool:
         issued_s = [task.issued_s for task in command.tasks] + [t.issued_s for t in command.transfers]
@@ -423,8 +430,8 @@ class Worker(Agent):
     def is_held_up(self, job: str, slot_s: float) -> bool:
         return job in self._assignments and self._assignments[job].held_up_s > slot_s
 
-    def wants(self, job: str) -> bool:
-        return job not in self._ended_s
+    def wants(self, output: Output) -> bool:
+        return not self._has_ended(output.job, output.attempt)
 
     def needs(self, piece: Piece) -> bool:
         assignment = self._assignments.get(piece.output.job)

@@ -312,9 +312,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [a station could not read a product](bug-a-station-could-not-read-a-product.md) | it stayed one of its two sites, and repairs landed there again |
 | [a scene that vanished](bug-a-scene-that-vanished.md) | the nodes read the user's own file, and now read a copy |
 | [tries that were not made](bug-tries-that-were-not-made.md) | nodes that had had a read error were avoided at any price |
-| [masked pixels became data](bug-masked-pixels-became-data.md) | a plug-in's masked array lost its mask |
 | [an order link that got 422](bug-an-order-link-that-got-422.md) | a search's own link lacked a field |
-| [the client misread answers](bug-the-client-misread-answers.md) | a wrong URL meant no such job, and `--from inf` meant every outage |
 | [the client misread answers](bug-the-client-misread-answers.md) | a wrong URL meant no such job, and a 429 meant bad input |
 | [the job page misled](bug-the-job-page-misled.md) | a picture that never came, a silent download, and times without a date |
 | [a merge misordered events of one time](bug-merge-misordered-events-of-one-time.md) | lines that had been set aside were placed by their times alone |

@@ -110,3 +110,25 @@ def test_made_up_pieces_do_not_change_a_product_that_was_delivered(
     stage.run(600)
     assert {stage.ask(site, "product", "a").body for site in sites} == {product}
     assert not core.store.jobs
+
+
+def test_a_made_up_piece_that_a_copy_has_gathered_goes_to_no_client(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("overfly.model.fleet.LARGE_REAL_MB", 0)
+    stage, plain = under_way(tmp_path)
+    stage.until("delivered")
+    stage.run(600)
+    product, delivery = stage.ask(stage.leader(), "product", "a").body, stage.record("a").delivery
+    sites = stage.world.fleet.sites
+    site = next(site for site in sites if not stage.world.machines[site].core.products.has("a"))
+    output = Output("a", delivery.step, delivery.attempts[delivery.step])
+    described = delivery.parts.count, delivery.size_mb, delivery.attempts, stage.now_s + 9000
+    piece, data = next(iter(cut(output, bytes(len(product)), *described, is_product=True)))
+    say(stage, plain, site, msg.ReplicateProduct(plain, "1", "a", delivery))
+    for _ in range(1000):
+        say(stage, plain, site, msg.Forward(plain, piece, data, stage.now_s))
+        stage.run(0.05)
+    stage.run(600)
+    assert stage.world.machines[site].core.products.shelf.read("a", delivery, 0) == data
+    assert {stage.ask(site, "product", "a").body for site in sites} == {product}

@@ -69,9 +69,11 @@ class ProductStore:
     def read(self, key: str, delivery: Delivery, part: int = 0, *, is_to_keep: bool = False) -> bytes | None:
         """Return a small product, or one part of a large one, or None if this station has no good bytes of it.
 
-        A part that another site `is_to_keep` may be any loose piece, since that site sums its copy.
+        A part that another site `is_to_keep` may be any loose piece, since that site sums its copy. A copy gathers
+        such pieces too, so its parts go to a client only once it has been whole here.
         """
-        if (data := self.shelf.read(key, delivery, part)) is not None:
+        is_proven = delivery.parts is None or self.shelf.entry(key) is not None
+        if (is_proven or is_to_keep) and (data := self.shelf.read(key, delivery, part)) is not None:
             return data
         output = output_of(key, delivery)
         if delivery.parts is None:

@@ -315,6 +315,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [an order link that got 422](bug-an-order-link-that-got-422.md) | a search's own link lacked a field |
 | [the client misread answers](bug-the-client-misread-answers.md) | a wrong URL meant no such job, and a 429 meant bad input |
 | [the job page misled](bug-the-job-page-misled.md) | a picture that never came, a silent download, and times without a date |
+| [the leader before the last was not named](bug-leader-before-last-not-named.md) | only the site that replaced it counted it as faulty |
 | [a merge misordered events of one time](bug-merge-misordered-events-of-one-time.md) | lines that had been set aside were placed by their times alone |
 | [a restore missed jobs in the logs](bug-restore-missed-jobs-in-the-logs.md) | a compressed log was read in part, and older logs showed no reused key |
 | [an unreadable product stopped a backup](bug-an-unreadable-product-stopped-a-backup.md) | it is fetched, like a damaged one |

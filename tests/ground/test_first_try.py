@@ -118,3 +118,11 @@ def test_a_site_of_a_new_fleet_has_only_one_first_start(tmp_path: Path) -> None:
     mark_new(tmp_path)
     assert [note_first_start(tmp_path), note_first_start(tmp_path)] == [True, False]
     assert Copies(tmp_path, print).is_new
+
+
+def test_a_leader_that_was_replaced_is_named_also_by_a_site_that_heard_it_all_along() -> None:
+    """Some of its links were cut. A job that it held up may be admitted only by the next leader but one."""
+    clock, membership = started_late(is_founding=True)
+    clock.now_s += 1
+    membership.hear(Heartbeat(SITE, 500, 0, term=2))
+    assert membership.first_tries.unseen()[1] == (LEADER,)

@@ -101,6 +101,8 @@ class Membership:
             elif self.leader is None or (self.lead and self.lead.term != beat.term):
                 undecided_s = self.lead.undecided_s if self.lead else math.inf
                 self.first_tries.leaderless(max(0.0, min(self._led_s, undecided_s)))
+            if self.lead is not None and self.lead.term < beat.term:
+                self.first_tries.trouble(self.lead.station)  # Its fault may have shown only at other sites.
             self._note_service(beat.term)
             self.lead, self._led_s = beat, now_s
 

@@ -14,4 +14,8 @@ A segment of the archive that has such a key was given up at the earlier loss, a
 `test_records_from_before_an_earlier_loss_do_not_displace_a_later_job_s_product`, `test_an_archive_from_before_an_earlier_loss_does_not_displace_a_later_job_s_product`,
 `test_a_segment_inside_old_records_does_not_displace_a_later_job_s_product`.
 
+**Again.** A tester of this fix found two holes, on real processes. A third loss gave up a segment that the surviving records included, so that unrelated jobs lost their owners. Now a product counts against
+a segment only if it is later than the records too: `test_a_segment_that_the_records_have_kept_through_a_later_loss_is_not_given_up_for_a_product`. And a later job without a product went unseen, so that
+the archive had its key twice and every backup failed. Now a later segment shows it too: `test_a_segment_stays_given_up_if_a_later_one_has_one_of_its_keys`.
+
 **Cost.** At an accepted loss each site reads its whole index of the archive, and sends one more number for each archived job.

@@ -398,3 +398,25 @@ def test_of_two_products_of_one_key_on_disks_that_come_back_neither_is_destroyed
         assert stage.record("a").delivery.attempts == product_of_era(0).attempts
     assert world.machines[sites[1]].core.products.shelf.has("a", stage.record("a").delivery)
     assert reclaimed(stage, sites[1], tmp_path) == products[5]
+
+
+def archive_of(*keys: str, number: int = 1, era: float = 0.0) -> Remains:
+    disk = MemoryDisk()
+    jobs = tuple(ArchivedJob(number, found_again(key, None, 0)[0], b"") for key in keys)
+    append_segment(disk, Segment(number, jobs, era))
+    return remains_in(disk.labels)
+
+
+def test_a_segment_that_the_records_have_kept_through_a_later_loss_is_not_given_up_for_a_product() -> None:
+    before = Head(count=1).after_loss((), 50.0)
+    remains = [archive_of("a", "b"), Remains({}, {"a": product_of_era(5)})]
+    records = records_after_loss({HEAD: encode(before)}, remains, small(), 90.0)
+    assert head_of(Entry(HEAD, records[HEAD], 1)).includes(1, 0.0)
+    assert JOB + "a" not in records
+
+
+@pytest.mark.parametrize("later_key", ["a", "b"])
+def test_a_segment_stays_given_up_if_a_later_one_has_one_of_its_keys(later_key: str) -> None:
+    remains = [archive_of("a"), archive_of(later_key, number=2, era=50.0)]
+    head = head_of(Entry(HEAD, records_after_loss({}, remains, small(), 90.0)[HEAD], 1))
+    assert (head.includes(1, 0.0), head.includes(2, 50.0)) == (later_key != "a", True)

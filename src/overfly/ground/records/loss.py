@@ -85,7 +85,7 @@ def records_after_loss(
         pair
         for site in remains
         for pair in site.segments.items()
-        if not _was_given_up(pair[1], site, products)
+        if not _was_given_up(pair[1], site, products, before)
     ]
     head, archived = _archive_after_loss(before, segments, now_s)
     if head.count > before.count or not head.includes(before.count, era):
@@ -130,9 +130,12 @@ def _is_later(delivery: Delivery, record: JobRecord, head: Head) -> bool:
     return not is_its_own and _era_of(delivery) > head.first_revision // REVISIONS_PER_JOB
 
 
-def _was_given_up(segment: Summary, site: Remains, products: Mapping[str, Delivery]) -> bool:
-    """Return whether a later job has had one of the segment's keys, which shows that an earlier loss took it."""
-    era = Head(lost_s=segment.era or None).first_revision // REVISIONS_PER_JOB
+def _was_given_up(segment: Summary, site: Remains, products: Mapping[str, Delivery], head: Head) -> bool:
+    """Return whether a later job has had one of the segment's keys, which shows that an earlier loss took it.
+
+    Records that know of that loss, or of a later one, say in their `head` which segments count.
+    """
+    era = Head(lost_s=max(segment.era, head.lost_s or 0) or None).first_revision // REVISIONS_PER_JOB
     return any(
         _era_of(products[key]) > max(era, site.archived[key])
         for key in segment.keys
@@ -146,7 +149,7 @@ def _archive_after_loss(
     """Return the head of the archive that can be made of the segments `found`, and the keys of its jobs.
 
     Disks from both sides of an earlier loss may have different segments with one number. The later era counts, and
-    from there on no earlier one does.
+    from there on no earlier one does. Nor does a segment that shares a key with one of a later era.
     """
     latest = dict(sorted((pair for pair in found if pair[1].keys), key=lambda pair: pair[1].era))
     eras, kept = [Era(1, 0.0)], {}
@@ -156,6 +159,8 @@ def _archive_after_loss(
             kept[number], era = summary.keys, summary.era
         if era > eras[-1].began_s:
             eras.append(Era(number, era))
+    last_era = {key: latest[number].era for number, keys in kept.items() for key in keys}
+    kept = {n: keys for n, keys in kept.items() if all(last_era[key] == latest[n].era for key in keys)}
     count = max([before.count, *kept])
     head = replace(before, count=count, eras=tuple(eras[1:]), given_up=())
     lost = (number for number in range(1, count + 1) if number not in kept)

@@ -15,4 +15,7 @@ known in the logs only by the checksum of its delivery. Another tester showed th
 **Again.** A tester of the operator's tools showed the same for a job that an earlier restore had known only from the logs. Its record now keeps the job's true `submitted_s`, by which it is told apart like
 a whole one: `test_a_job_that_an_earlier_restore_knew_only_from_the_logs_is_told_from_another`.
 
+A tester of that fix found a restore refused for such a record from an earlier release, whose `submitted_s` is the time of its event. It is now known by that event:
+`test_a_job_that_an_earlier_release_restored_from_the_logs_is_known_by_its_event`.
+
 **Cost.** The operator must say which job to keep, by leaving the other's lines out. So it is too for a key that had only one job, if that was found again and the logs lack its delivery, as when it failed.

@@ -257,6 +257,19 @@ def test_a_job_that_an_earlier_restore_knew_only_from_the_logs_is_told_from_anot
     assert restore_fleet(backup, SMALL, tmp_path / "data", (), first).admitted_later == ()
 
 
+def test_a_job_that_an_earlier_release_restored_from_the_logs_is_known_by_its_event(tmp_path: Path) -> None:
+    """That release gave its record the time of the event as `submitted_s`."""
+    api, lost = Api(), tmp_path / "lost"
+    api.records["recent"] = record = replace(api.records["recent"], fingerprint="", submitted_s=9.0)
+    log_admission(lost / "own", record.key, 8, logged_s=9)
+    log_admission(lost / "other", record.key, 8, logged_s=10)
+    backup = take_backup(api, tmp_path / "backup")
+    with pytest.raises(InputError, match=r"'recent' in .*other"):
+        restore_fleet(backup, SMALL, tmp_path / "data", (), read_later_events([lost / "other"]))
+    own = read_later_events([lost / "own"])
+    assert restore_fleet(backup, SMALL, tmp_path / "data", (), own).admitted_later == ()
+
+
 @pytest.mark.parametrize("given", ["data/events", "data/archive", "data/archive/events", "links"])
 def test_a_restore_reads_all_logs_of_a_data_folder_however_that_is_named(tmp_path: Path, given: str) -> None:
     log_admission(tmp_path / "data", "current", 2)
@@ -287,9 +300,12 @@ def test_a_restore_reads_a_compressed_log_to_its_end_or_stops(tmp_path: Path) ->
     first, second = (gzip.compress(line.encode()) for line in lines)
     (tmp_path / "events").mkdir()
     log = tmp_path / "events/site.jsonl@1.gz"
-    log.write_bytes(first[:20])
-    with pytest.raises(InputError, match=r"@1\.gz: is damaged"):
-        read_later_events([tmp_path])
+    for damaged in (first[:20], first[:1], b"", bytes(20) + first[20:]):
+        log.write_bytes(damaged)
+        with pytest.raises(InputError, match=r"@1\.gz: is damaged"):
+            read_later_events([tmp_path])
+    log.write_bytes(gzip.decompress(first))  # As the error advises.
+    assert read_later_events([tmp_path]).admitted.keys() == {"a"}
     log.write_bytes(first + second)
     assert read_later_events([tmp_path]).admitted.keys() == {"a", "b"}
 

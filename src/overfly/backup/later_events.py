@@ -39,6 +39,8 @@ class LaterEvents(Struct):
     """By key, the `delivered` event of its latest job."""
     folders: dict[str, dict[float, set[Path]]] = {}
     """By a job's key and `submitted_s`, the data folders whose logs tell of it."""
+    submissions: dict[tuple[str, float], float] = {}
+    """By the key and `t` of an event, its `submitted_s`."""
     last_s: float = -math.inf
 
     def has_reused_key_of(self, record: JobRecord) -> bool:
@@ -70,7 +72,12 @@ class LaterEvents(Struct):
     def _rivals_of(self, record: JobRecord) -> set[Path]:
         """Return the folders that tell of another job under the key of `record`, and not of its own."""
         jobs, delivered = self.folders.get(record.key, {}), self.delivered.get(record.key)
-        own = jobs.get(record.submitted_s, ())
+        own_s = record.submitted_s
+        if (
+            not record.fingerprint and own_s not in jobs
+        ):  # An earlier release's restore took an event's `t` for it.
+            own_s = self.submissions.get((record.key, own_s), own_s)
+        own = jobs.get(own_s, ())
         # A job that was found again has lost its own `submitted_s`. Only its product can show that it is in the logs.
         is_found = record.delivery and delivered and delivered.sha256 == record.delivery.sha256
         since_s = record.submitted_s if is_found and not record.fingerprint else -math.inf
@@ -108,6 +115,7 @@ def read_later_events(folders: Sequence[Path]) -> LaterEvents:
         for data, log in logs:
             for event in _job_events(log):
                 events.append(event)
+                found.submissions[event.job, event.t] = event.submitted_s
                 found.folders.setdefault(event.job, {}).setdefault(event.submitted_s, set()).add(data)
     # A log that was set aside shares lines with its copy.
     for event in sorted(dict.fromkeys(events), key=lambda event: event.t):
@@ -164,6 +172,12 @@ def _job_events(log: Path) -> Iterator[JobEvent]:
             f"{log}: cannot be read ({error.strerror}); try again, or move it out of the folder and leave a copy "
             "that `dd conv=noerror,sync` has made of it"
         ) from None
+    # A compressed log may have lost its start. What `zcat` has read of one may stand under its name.
+    if log.suffix == ".gz" and not data.startswith((_GZIP_MAGIC, b"{")):
+        raise InputError(
+            f"{log}: is damaged (its start is lost); put a whole copy in its place, or move it out of the folder. "
+            "A later job that no log tells of is forgotten"
+        )
     try:
         text = gzip.decompress(data) if data.startswith(_GZIP_MAGIC) else data
     except (zlib.error, gzip.BadGzipFile, EOFError) as error:

@@ -244,7 +244,8 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [other sites on old folders](bug-other-sites-on-old-folders.md) | an older bundle's copies were all edited, or the cluster was made anew |
 | [edited cluster files](bug-edited-cluster-files.md) | two sites on a host, another clock, and a token that outlived a renewal |
 | [plug-ins outgrew the radios](bug-plug-ins-outgrew-the-radios.md) | `size_limit` multiplies along a chain, and the job hung |
-| [an output that stayed failed its job](bug-output-that-stayed-failed-its-job.md) | a fleet with plug-ins now carries all that a node would keep |
+| [an output that stayed failed its job](bug-output-that-stayed-failed-its-job.md) | open in part: each of its pieces is judged as if it had to travel |
+| [a grown piece was never stored](bug-grown-piece-was-never-stored.md) | radios took more than a node could make durable in time |
 | [a scene kept nodes from starting](bug-scene-kept-nodes-from-starting.md) | each node judged every scene as it started |
 
 ### Other broken promises

@@ -4,8 +4,8 @@ Plans and stores count modelled megabytes, which are whatever a piece's label sa
 can put any bytes under any label, so the real ones have limits of their own. Each is far above what the figures in the
 fleet file lead to, since a raster has a least size, a product has tiles and overviews, and a plug-in may return more.
 
-What plug-ins in a row return in excess multiplies, while an output keeps the number of pieces that was planned. Any
-output may have to travel, for a later step, a spare or a repair. So a fleet with plug-ins has wider limits everywhere.
+What plug-ins in a row return in excess multiplies, so in a fleet with plug-ins a step may read and write more. A radio
+takes no more for that, since its node must make each piece durable within a fixed time (`store_deadline_s`).
 """
 
 from overfly.model.fleet import Fleet, Settings
@@ -24,9 +24,9 @@ _GROWTH = 8
 """Data may be this many times its planned size."""
 
 
-def bundle_bytes(fleet: Fleet) -> int:
+def bundle_bytes(settings: Settings) -> int:
     """Return the size of the largest bundle that a radio takes."""
-    return _piece_bytes(fleet.settings, may_have_grown=fleet.has_plug_ins)
+    return int(32e6 + 2e6 * settings.piece_mb / settings.byte_scale)
 
 
 def message_bytes(fleet: Fleet) -> int:
@@ -34,14 +34,12 @@ def message_bytes(fleet: Fleet) -> int:
 
     All that it has to send has come through a radio, unless steps run on the ground.
     """
-    return _LABEL_BYTES + (
-        _piece_bytes(fleet.settings, may_have_grown=True) if fleet.ground else bundle_bytes(fleet)
-    )
+    return _LABEL_BYTES + bundle_bytes(fleet.settings) * (_GROWTH if fleet.ground else 1)
 
 
 def step_bytes(fleet: Fleet, planned_mb: float) -> float:
     """Return the most that a step reads, or writes, where its plan expects `planned_mb`."""
-    slack_bytes = bundle_bytes(fleet) if fleet.has_plug_ins else _STEP_SLACK_BYTES
+    slack_bytes = _GROWTH * bundle_bytes(fleet.settings) if fleet.has_plug_ins else _STEP_SLACK_BYTES
     return slack_bytes + _GROWTH * 1e6 * planned_mb / fleet.settings.byte_scale
 
 
@@ -52,10 +50,6 @@ def job_bytes(fleet: Fleet, plan: Plan) -> float:
 
 def travelling_bytes(fleet: Fleet, node: str, size_mb: float, count: int, *, is_product: bool) -> int:
     """Return the most that other nodes would take of an output that `node` makes in `count` pieces."""
-    on_line = _piece_bytes(fleet.settings, may_have_grown=True)
-    in_pieces = count * (on_line if fleet.is_station(node) else bundle_bytes(fleet) - _HEADER_BYTES)
+    bundle = bundle_bytes(fleet.settings)
+    in_pieces = count * (_GROWTH * bundle if fleet.is_station(node) else bundle - _HEADER_BYTES)
     return min(in_pieces, WHOLE_BYTES) if is_product and not fleet.settings.is_large(size_mb) else in_pieces
-
-
-def _piece_bytes(settings: Settings, *, may_have_grown: bool) -> int:
-    return int(32e6 + 2e6 * settings.piece_mb / settings.byte_scale) * (_GROWTH if may_have_grown else 1)

@@ -1,12 +1,8 @@
 import asyncio
-from unittest.mock import patch
-
-from msgspec.structs import replace
 
 from overfly.dtn.wire.bundles import Codec, node_id
 from overfly.dtn.wire.messages import END, START, Init, Segment
 from overfly.model.bundles import Bundle, CustodySignal
-from overfly.model.fleet import OpCost
 from overfly.runtime.radio.link_faults import LinkFaults
 from overfly.runtime.radio.proofs import Proofs
 from tests.dtn.samples import FLEET, A, B, C, control_bundle, data_bundle
@@ -108,19 +104,6 @@ async def test_large_data_bundles_cross_both_ways_through_full_sockets(bench: Be
     while len(a.received) + len(b.received) < 6:
         await bench.settle()
     assert [bundle for _, bundle in a.received] == [bundle for _, bundle in b.received] == large
-
-
-@on_bench((10, 100))
-async def test_a_fleet_with_plug_ins_carries_a_piece_that_they_have_grown(bench: Bench) -> None:
-    with patch("tests.runtime.radio.bench.FLEET", replace(FLEET, ops={"own": OpCost(1, 1)})):
-        a, b = await bench.node(A), await bench.node(B)
-    await bench.run_to(20)
-    a.radio.transmit(B, grown := data_bundle(0, 9, data=bytes(45_000_000)))
-    await bench.run_to(25)
-    while not b.received and not a.failures:
-        await bench.settle()
-    assert not a.failures
-    assert [bundle == grown for _, bundle in b.received] == [True]
 
 
 @on_bench((10, 100))

@@ -86,7 +86,7 @@ class RadioContext:
 
     def connection(self, owner: Owner, *, to: str | None) -> Connection:
         """Return a new TCPCL connection to the node `to`, or for an incoming connection if `to` is None."""
-        transfer_mru = bundle_bytes(self.fleet)
+        transfer_mru = bundle_bytes(self.fleet.settings)
         return Connection(self.name, transfer_mru, owner, self.proofs or self.identity, to)
 
     def reject(self, connection: Connection, peer: str | None, error: WireError) -> None:

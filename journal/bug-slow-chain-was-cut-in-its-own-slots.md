@@ -27,5 +27,4 @@ and the three after it.
 
 Booking the longest slot that fits, or twice what a step had run, was tried too, and gained next to nothing.
 
-**Still open.** The last row is a bug, and `test_an_idle_fleet_delivers_a_job_whose_slow_steps_each_take_half_of_an_orbit_s_sunlight` is expected to fail for it. Its first cut cannot be avoided:
-a step must run without a break, and beyond its job's slots the energy may be promised to a job of which the satellite has yet to hear.
+The last row was [the next bug](bug-slow-chain-had-all-its-margin-or-none.md).

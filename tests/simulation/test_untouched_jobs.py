@@ -292,24 +292,15 @@ def test_a_late_job_does_not_fail_by_finding_out_one_step_at_a_time_that_its_ste
     assert len(stage.all("failure", kind="battery_low")) == 1
 
 
-@pytest.mark.parametrize(
-    "is_cut_short",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(reason="each cut costs an orbit", raises=AssertionError, strict=True),
-        ),
-    ],
-)
+@pytest.mark.parametrize(("is_cut_short", "seed"), [(False, 1), (True, 1), (True, 3)])
 def test_an_idle_fleet_delivers_a_job_whose_slow_steps_each_take_half_of_an_orbit_s_sunlight(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_cut_short: bool
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_cut_short: bool, seed: int
 ) -> None:
     """The case without cuts shows that there was time for the job."""
     if not is_cut_short:
         monkeypatch.setattr(Battery, "fits_the_margin", lambda *_: True)
     steps = ("s0", "capture"), ("s1", "mosaic", "s0"), ("s2", "mosaic", "s1"), ("s3", "mosaic", "s2")
     asked = job("a", *steps, size_mb=16_000, deadline_s=1.5 * HOUR_S)
-    stage = Timed(tmp_path, "hungry", [(200, asked)], variation=Variation(1, step_time=(3, 4)))
+    stage = Timed(tmp_path, "hungry", [(200, asked)], variation=Variation(seed, step_time=(3, 4)))
     stage.run(6 * HOUR_S)
     assert stage.all("delivered")

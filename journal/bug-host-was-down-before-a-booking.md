@@ -17,13 +17,13 @@ Two tests in `tests/planning/test_flight.py` told the planner of a restart, and 
 **Cost.** A capture is at least the longest turn away, which on Kestrel is 102 s and in the swarm's slowest fleet 740 s. After a restart of all sites, less is booked in the shadow until
 the satellites have answered. A gauge has one more field, and one without it is read as before. [The other page](bug-slow-step-took-energy.md) has figures for both fixes.
 
-## Still open
+## A host that was down while its satellite had contacts
 
 A satellite that had a crosslink, or could have had a booked pass, while its host was down may have been given any work meanwhile, for all that it knows. So may one whose gauge is lost.
-If it has missed no pass, and the sites have stayed up, a job can be booked on it in the minutes before its first telemetry comes down.
+If it has missed no pass, and the sites have stayed up, a job could be booked on it in the minutes before its first telemetry comes down.
 
 The satellite cannot close that alone. A host that was down for ten minutes, and one that worked for ten minutes and then came back from a snapshot, start with the same bytes.
-Nor can ground control wait for news of which it does not know. These were worked through, and not built:
+Nor can ground control wait for news of which it does not know. These were worked through, and not kept:
 
 | option | why not |
 |---|---|
@@ -32,7 +32,26 @@ Nor can ground control wait for news of which it does not know. These were worke
 | commands list all that the satellite has been sent lately, withdrawn or not | this would narrow the case, and not close it. Only a leader that has led all that time knows the list, and a satellite without a gauge also needs its charge |
 | always book as if the satellite were unsure | it would then have just enough for its standing contacts until sunrise. So every fleet with batteries would do nothing in its present eclipse, whatever its hosts do |
 
-Such a job is at least told the truth. Its `battery_low` event, and so `overfly explain`, names the restart and its time, for which a gauge has the new field `unsure_s`:
-`test_a_job_that_loses_its_energy_to_a_host_s_restart_is_named_for_that_before_it_is_late`. The check still calls it late with no excuse, since the fault was over before the booking.
+**Fix.** Ground control keeps slack. It plans a new job as if each satellite had been down since it last reported its charge, and so took itself to have worked flat out. To keep that
+time short, satellites report their charge every five minutes. Both are done only in a fleet on several hosts, since on one host the sites restart too, and know it.
+What a satellite assumes has not changed, so the reserve is as safe as it was.
 
-This does not prove that no fix exists. One would have to keep every command in the records, and let the reserve rest on them. The reserve is kept in every case now. `test_a_job_finds_its_energy_though_a_host_was_down_while_its_satellite_had_crosslinks` shows what is left.
+**Test.** `test_a_job_finds_its_energy_though_a_host_was_down_while_its_satellite_had_crosslinks` and the one after it.
+
+**Cost.** One more message from each satellite every five minutes, whose load on a real cluster was not measured. Less is booked in the shadow, and a job may be refused for energy that is only kept as slack.
+A new leader books less until the satellites have reported to it. These are simulated, one run each:
+
+| | 117 jobs of half an hour on `kestrel-flight.toml`: p50, p95, refused | of 10 jobs due in an hour, an idle fleet with weak arrays admits | 24 seeds from 55,000,000: admitted of 436, late |
+|---|---|---|---|
+| no slack | 28.3, 43.8, 0 | 8 | 403, 15 |
+| slack, without the reports | 62.1, 140.7, 2 | 0 | 398, 17 |
+| slack and reports, which was kept | 29.8, 52.6, 0 | 8 | 402, 18 |
+| slack for a lost gauge, in repairs too, where reports cannot help | 77.5, 132.1, 4 | not run | 385, 18 |
+
+The first two columns of the third row are from a draft, which took any word from a satellite for a report.
+
+**What the slack does not cover.** A gauge that is lost, or is older than the last report, makes a satellite assume more than the slack. And a repair may book the slack, since a job must not fail for it.
+Of about 20 simulated jobs that were booked just after a gauge was lost, none was late, but nothing rules it out. The last row shows what covering both would cost.
+
+Such a job would be told the truth. Its `battery_low` event, and so `overfly explain`, names the restart and its time, for which a gauge has the new field `unsure_s`:
+`test_a_job_that_loses_its_energy_to_a_host_s_restart_is_named_for_that_before_it_is_late`, which keeps no slack.

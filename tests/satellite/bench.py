@@ -78,6 +78,7 @@ class Bench:
         self.events: list[tuple[float, str, dict[str, Any]]] = []
         self.reports: list[Report] = []
         self._unanswered: list[tuple[str, int]] = []
+        self.is_in_cluster = False
         self.computer = OnBoardComputer(self, fleet, variation)
         self.core = SatelliteCore(self, fleet, FixedContacts())
         self.core.start()

@@ -10,6 +10,7 @@ from overfly.model.variation import EXACT, Variation
 from overfly.orbits.sky import Sky
 from overfly.runtime.node.gauge import FileGauge
 from overfly.satellite.battery import Battery
+from overfly.simulation.machine import Machine
 from overfly.workloads.faults import Fault
 from overfly.workloads.workload import Submission
 from tests.simulation.stage import Stage, job
@@ -233,14 +234,26 @@ def test_hours_of_idleness_before_the_sites_restart_are_not_taken_for_work(tmp_p
     assert min(level.charge_wh for level in stage.ground_control.committer.flight.levels()) > 1800
 
 
-@pytest.mark.xfail(
-    reason="ground control books energy before it hears that a satellite is unsure of it", strict=True
-)
+@pytest.fixture
+def in_a_cluster(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(Machine, "is_in_cluster", True)
+
+
+@pytest.mark.usefixtures("in_a_cluster")
 def test_a_job_finds_its_energy_though_a_host_was_down_while_its_satellite_had_crosslinks(
     tmp_path: Path,
 ) -> None:
     asked = long_step("a", 1500, below("small-battery", "s-010", 2850))
-    after_ten_minutes_down(tmp_path, "small-battery", 1700, asked).keeps_every_promise()
+    stage = after_ten_minutes_down(tmp_path, "small-battery", 1700, asked)
+    assert stage.keeps_every_promise().figures["delivered"] == 1
+    assert not stage.all("failure", kind="battery_low")
+
+
+@pytest.mark.usefixtures("in_a_cluster")
+def test_the_slack_for_a_restart_does_not_grow_while_a_cluster_is_idle(tmp_path: Path) -> None:
+    stage = Timed(tmp_path, "weak-array", [(15_000, job("a", ("cap", "capture"), lon=20, deadline_s=HOUR_S))])
+    stage.run(15_100)
+    assert stage.all("admitted")
 
 
 def test_a_job_that_loses_its_energy_to_a_host_s_restart_is_named_for_that_before_it_is_late(

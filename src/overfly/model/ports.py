@@ -421,6 +421,10 @@ class WorkerHost(Host, Protocol):
     @property
     def computer(self) -> Computer: ...
 
+    @property
+    def is_in_cluster(self) -> bool:
+        """Whether the fleet runs on several hosts, so that one of them may restart without the sites knowing."""
+
 
 class Seals(Protocol):
     """Signs what one satellite tells another, so that the relays between them need not be trusted."""

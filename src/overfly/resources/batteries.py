@@ -62,6 +62,7 @@ class Batteries:
             second_wh=np.column_stack((watts.capture, watts.compute, watts.downlink)) / HOUR_S,
             limit_wh=np.array([limits_of(fleet, s.name).booked_wh for s in fleet.satellites]),
         )
+        self._on_plan_wh = np.array([limits_of(fleet, s.name).on_plan_wh for s in fleet.satellites])
         self._chunks = [-1] * _CHUNKS
         self.first_bin, self.depths_wh = 0, np.zeros(count)
         """How far each battery is below full when this bin begins. Nothing earlier is read from the ledger."""
@@ -104,6 +105,12 @@ class Batteries:
         at = max(time_s // BIN_S + 1, self.first_bin)
         known, known_wh = self._known(satellite, at, at)
         return _depth_wh(self._books, self._ledger.timelines.busy, satellite, known, known_wh, at)
+
+    def worst_depths_wh(self, at_bin: int) -> Floats:
+        """Return the greatest depth that each satellite would assume, which leaves it enough for its standing drain."""
+        self._cover(at_bin, last := at_bin + REFILL_BINS)
+        sums_wh = np.cumsum(self._books.standing_wh[np.arange(at_bin, last) % _RING], axis=0)
+        return np.asarray(self._on_plan_wh - np.maximum(sums_wh.max(axis=0), 0))
 
     def drains_wh(self, at_bin: int) -> Floats:
         """Return each satellite's drain in one bin."""

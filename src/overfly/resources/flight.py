@@ -17,6 +17,7 @@ from overfly.contacts.plan import ContactPlan
 from overfly.model.fleet import Fleet
 from overfly.model.overview import BatteryLevel
 from overfly.model.plan import FlightNote, FlightState, Reservations
+from overfly.orbits.kernel import Floats
 from overfly.orbits.sky import Sky
 from overfly.resources import timelines as tl
 from overfly.resources.batteries import LOADS, Batteries
@@ -148,13 +149,18 @@ class FlightLog:
     def _allow_for_old_gauges(self, for_s: float) -> None:
         """Take each satellite to have worked flat out for this long, as one does whose gauge may be that old."""
         self._advance()
-        for node, satellite in enumerate(self._fleet.satellites):
-            power = self._fleet.capabilities[satellite.name].power
-            assert power is not None
-            most_wh = power.work_w * for_s / HOUR_S + power.downlink_w * self._pass_s / HOUR_S
+        for node, (satellite, most_wh) in enumerate(
+            zip(self._fleet.satellites, self._flat_out_wh(for_s), strict=True)
+        ):
             room_wh = limits_of(self._fleet, satellite.name).on_plan_wh - self._depths_wh[node]
             self._depths_wh[node] += max(min(most_wh, room_wh), 0)
             self.unsure.add(satellite.name)
+
+    def _flat_out_wh(self, for_s: float | Floats) -> Floats:
+        """Return what each satellite draws for work if it never rests, and then has a booked pass."""
+        powers = (self._fleet.capabilities[satellite.name].power for satellite in self._fleet.satellites)
+        work_w, downlink_w = np.array([(power.work_w, power.downlink_w) for power in powers if power]).T
+        return np.asarray(work_w * for_s / HOUR_S + downlink_w * self._pass_s / HOUR_S)
 
     def state(self) -> FlightState | None:
         """Return what a planner must know of the past, or None for a fleet without flight limits."""
@@ -163,6 +169,21 @@ class FlightLog:
         self._advance()
         arrays = self._depths_wh.tobytes(), self._captures.tobytes()
         return FlightState(self._bin * BIN_S, *arrays, tuple(sorted(self.unsure)))
+
+    def state_if_hosts_were_down(self) -> FlightState | None:
+        """Return `state`, as if each satellite's host had been down from its last report until now.
+
+        The satellite would then take itself to have worked flat out, and a job may be booked before it can say so.
+        """
+        state, batteries, fleet = self.state(), self.limits.batteries, self._fleet
+        if state is None or batteries is None:
+            return state
+        names = [satellite.name for satellite in fleet.satellites]
+        silent_s = self._now() - np.array([self._reported_s.get(name, 0) for name in names])
+        assumed_wh = self._depths_wh + self._flat_out_wh(silent_s + BIN_S)
+        depths_wh = np.maximum(self._depths_wh, np.minimum(assumed_wh, batteries.worst_depths_wh(self._bin)))
+        unsure = self.unsure | set(names).difference(self._reported_s)
+        return FlightState(state.at_s, depths_wh.tobytes(), state.captures, tuple(sorted(unsure)))
 
     def catch_up(self) -> None:
         """Bring `limits` up to the present."""

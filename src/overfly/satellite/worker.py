@@ -66,6 +66,9 @@ MEASUREMENTS = 8
 """Telemetry has at most this many measurements of steps, and as many of contacts."""
 _ROUNDING = 1e-12
 
+_CHARGE_GAP_S = 300
+"""In a cluster the charge is reported this often, since ground control keeps slack for all the time since."""
+
 
 class Worker(Agent):
     """A node that runs the steps and sends the pieces that its commands list, and reports how that goes."""
@@ -80,6 +83,8 @@ class Worker(Agent):
         if self._battery:
             self.bookings.pay, self._battery.is_idle = self._battery.take_pass, lambda: not self.jobs()
             self._battery.waiting_tasks = self.waiting_tasks
+            if host.is_in_cluster:
+                host.at(host.now() + _CHARGE_GAP_S, self._keep_reporting_charge)
         self._processors = Processors(host, Processor(host, fleet, self.store, self._supply, self), count)
         self._assignments: dict[str, Assignment] = {}
         self._ended_s: dict[str, float] = {}
@@ -306,6 +311,10 @@ class Worker(Agent):
         if output.job not in execution.held_up:
             about = [self.host.name]
             log_hold_up(self.host.log, "slow_step", about, [output.job], output, start=execution.start_s)
+
+    def _keep_reporting_charge(self) -> None:
+        self.report_charge()
+        self.host.at(self.host.now() + _CHARGE_GAP_S, self._keep_reporting_charge)
 
     def report_charge(self) -> None:
         self._send_telemetry_soon()

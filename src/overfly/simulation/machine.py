@@ -53,6 +53,7 @@ class Machine:
     gauge: Gauge
     signing_key: bytes | None = None
     sealing_key = b""
+    is_in_cluster = False
     witness = _NoWitness()
     seals = _NoSeals()
 

@@ -84,6 +84,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [a failed sync counted after a restart](bug-failed-sync-counted-after-a-restart.md) | a job was delivered with one durable copy |
 | [an odd file in the archive of logs](bug-odd-file-in-the-archive.md) | it ended the launcher |
 | [no restart after the logs were deleted](bug-no-restart-after-logs-were-deleted.md) | nor after the meters or the clock's file |
+| [a repair served unchecked parts](bug-repair-served-unchecked-parts.md) | a made-up piece went to clients until the copy had been summed |
 | [made-up pieces changed a product](bug-made-up-pieces-changed-a-product.md) | a site took loose pieces for a delivered product without summing them |
 | [a host took another cluster's folder](bug-host-took-another-clusters-folder.md) | its archive replaced the real one, and delivered jobs answered 404 |
 | [a copy that was set aside excused a late job](bug-set-aside-excused-a-late-job.md) | the check still counted its node as a holder |

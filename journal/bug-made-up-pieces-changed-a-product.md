@@ -12,8 +12,8 @@ of a small product too, on the strength of their own checksums. The download too
 
 **Test.** `test_made_up_pieces_do_not_change_a_product_that_was_delivered` and `test_a_large_product_without_bytes_is_sent_as_it_is`.
 
-**Cost.** A site that has restarted with a large product still in pieces serves it only once it has summed them again. The repair of a damaged copy still gathers parts before it can sum them,
-so a piece that is made up just then can be served until a true one has replaced it.
+**Cost.** A site that has restarted with a large product still in pieces serves it only once it has summed them again. The parts that a repair gathers
+[have a page of their own](bug-repair-served-unchecked-parts.md).
 
 **Again.** A tester of that fix had the station ask each site for a copy, and send its piece meanwhile. The sum failed, but the part stayed, and a site that was no product site served it for good.
 Now a part goes to a client only from a copy that has been whole at that site. See `test_a_made_up_piece_that_a_copy_has_gathered_goes_to_no_client`.

@@ -2,14 +2,17 @@
 
 from pathlib import Path
 
+import google_crc32c
 import pytest
 from msgspec.structs import replace
 
 from overfly.dtn.store import cut
 from overfly.ground.network import messages as msg
+from overfly.model.future import Future, spawn
 from overfly.model.job import Answer, Delivery, Parts
 from overfly.model.messages import Command, Report, StepError, Telecommand, Telemetry
 from overfly.model.plan import Output
+from overfly.model.ports import PARTS
 from tests.simulation.stage import Stage, chain
 
 PRODUCT = Delivery("ortho", {"ortho": 1}, "0" * 64, 1)
@@ -132,3 +135,65 @@ def test_a_made_up_piece_that_a_copy_has_gathered_goes_to_no_client(
     stage.run(600)
     assert stage.world.machines[site].core.products.shelf.read("a", delivery, 0) == data
     assert {stage.ask(site, "product", "a").body for site in sites} == {product}
+
+
+@pytest.mark.parametrize("is_new_copy", [False, True])
+def test_a_piece_that_is_made_up_during_a_repair_is_never_served(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_new_copy: bool
+) -> None:
+    monkeypatch.setattr("overfly.model.fleet.LARGE_REAL_MB", 0)
+    stage, plain = under_way(tmp_path)
+    stage.until("delivered")
+    stage.run(600)
+    product, delivery = stage.ask(stage.leader(), "product", "a").body, stage.record("a").delivery
+    machines, sites = stage.world.machines, stage.world.fleet.sites
+    site = next(site for site in sites if machines[site].core.products.has("a") != is_new_copy)
+    core, disk = machines[site].core, machines[site].disk
+    output = Output("a", delivery.step, delivery.attempts[delivery.step])
+    described = delivery.parts.count, delivery.size_mb, delivery.attempts, stage.now_s + 9000
+    true = cut(output, product, *described, is_product=True)[0][1]
+    piece, lie = cut(output, bytes(len(product)), *described, is_product=True)[0]
+    if not is_new_copy:
+        disk.put(PARTS, "0/a", disk.label(PARTS, "0/a"), b"rot")
+        assert core.products.read("a", delivery) is None
+    core.handle(msg.Forward(plain, piece, lie, stage.now_s))
+    served, get = set(), disk.get
+
+    def reading(bucket: str, key: str) -> bytes | None:
+        if (bucket, key) == (PARTS, "1/a"):
+            served.add((get(PARTS, "0/a"), core.products.read("a", delivery)))
+        return get(bucket, key)
+
+    monkeypatch.setattr(disk, "get", reading)
+    repair = spawn(core.products.ensure_copy("a", delivery))
+    stage.run(600)
+    assert lie in {held for held, _ in served}, "the repair has taken the piece"
+    assert {data for _, data in served} <= {None, true}
+    assert repair.result() and core.products.read("a", delivery) == true
+    if not is_new_copy:
+        replaced = stage.all("stored", node=site, job="a")
+        assert {event["offset_mb"] for event in replaced if event["t"] > stage.now_s - 601} == {0}
+
+
+def test_a_sum_does_not_vouch_for_a_piece_that_came_in_place_of_one_of_its_own(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("overfly.model.fleet.LARGE_REAL_MB", 0)
+    stage, plain = under_way(tmp_path)
+    monkeypatch.setattr("overfly.ground.products.shelf.Shelf.accept", lambda *_: None)
+    monkeypatch.setattr("overfly.dtn.store.Store.release_job", lambda *_: None)
+    monkeypatch.setattr("overfly.ground.products.store.ProductStore._secure_large", lambda *_: Future())
+    stage.until("delivered")
+    delivery, cores = (
+        stage.record("a").delivery,
+        [stage.world.machines[s].core for s in stage.world.fleet.sites],
+    )
+    core = next(core for core in cores if core.products.read("a", delivery, 1))
+    held = core.store.pieces(Output("a", delivery.step, delivery.attempts[delivery.step]))[1]
+    core.store.remove([held])
+    piece = replace(
+        held.piece, crc32c=google_crc32c.value(lie := bytes(len(core.products.read("a", delivery))))
+    )
+    core.handle(msg.Forward(plain, piece, lie, stage.now_s))
+    stage.run(1)
+    assert 1 in core.store.pieces(piece.output) and core.products.read("a", delivery, 1) is None

@@ -38,6 +38,8 @@ class LargeProductTransfer:
         """The pieces that are still to be fetched, for each station that is being fetched from."""
         self._sums: dict[Held, Delivery | None] = {}
         """The sums of whole outputs, each under its first piece, so that none is taken for pieces that come later."""
+        self._summed: dict[Held, set[Held]] = {}
+        """The pieces that went into each sum. Another may since have come in place of one that went bad."""
 
     def offered(self, offer: Offer) -> None:
         idle = offer.station not in self._offered
@@ -53,15 +55,18 @@ class LargeProductTransfer:
         """
         if (first := self._store.pieces(output)[0]) not in self._sums:
             self._sums = {other: sum_ for other, sum_ in self._sums.items() if self._store.holds(other)}
+            self._summed = {other: read for other, read in self._summed.items() if other in self._sums}
             self._sums[first] = None
             spawn(self._sum(first, on_summed))
         return self._sums.get(first)
 
     def has_summed(self, output: Output, delivery: Delivery) -> bool:
         """Return whether the pieces of `output` that are here have been found to make the product `delivery`."""
-        first = self._store.pieces(output).get(0)
-        found = self._sums.get(first) if first else None
-        return found is not None and (found.sha256, found.parts) == (delivery.sha256, delivery.parts)
+        pieces = self._store.pieces(output)
+        if 0 not in pieces or (found := self._sums.get(pieces[0])) is None:
+            return False
+        is_same = (found.sha256, found.parts) == (delivery.sha256, delivery.parts)
+        return is_same and self._summed[pieces[0]].issuperset(pieces.values())
 
     async def _collect(self, station: str) -> None:
         """Fetch the pieces that `station` has offered, one at a time, and stop if it does not answer.
@@ -86,14 +91,16 @@ class LargeProductTransfer:
 
     async def _sum(self, first: Held, on_summed: Callable[[], None]) -> None:
         label, output, digest, size_bytes = first.piece, first.piece.output, hashlib.sha256(), 0
+        read = set()
         for index in range(label.count):
             await next_turn(self._host)
             held = self._store.pieces(output).get(index)
             if held is None or (data := self._store.read(held)) is None:
                 self._sums.pop(first, None)
                 return
+            read.add(held)
             digest.update(data)
             size_bytes += len(data)
-        parts = Parts(label.count, size_bytes)
+        parts, self._summed[first] = Parts(label.count, size_bytes), read
         self._sums[first] = Delivery(output.step, label.lineage, digest.hexdigest(), label.output_mb, parts)
         on_summed()

@@ -8,6 +8,9 @@ A copy that fails a read is *doubted* until it has been read whole and matched i
 is read like any other, since the error may pass, and its other parts may be the last good ones. A part whose
 bytes are wrong is therefore logged as `set_aside`, and not as `released`, until it is `read_again` or `stored` anew.
 
+A part that a repair brings may have been made up by any station. It is *unchecked* until the whole copy has matched
+the product's checksum, and so is every part of a copy that has no entry.
+
 A station never holds both a product and pieces of it. The event log records byte ranges and not copies, so logging the
 release of either would say that the station had neither.
 """
@@ -29,6 +32,7 @@ from overfly.model.plan import Output
 from overfly.model.ports import PARTS, PRODUCTS, UNCLAIMED, Host
 
 _DOUBTED = "doubted products"
+_UNCHECKED = "unchecked parts"
 _CRC_BYTES = 4
 
 _decode = msgpack.Decoder(Delivery).decode
@@ -106,6 +110,11 @@ class Shelf:
         parts = (index for index in parts_of(delivery) if (key, index) not in self._corrupt)
         return [index for index in parts if self._label(key, delivery, index) is not None]
 
+    def is_checked(self, key: str, delivery: Delivery, index: int) -> bool:
+        """Return whether a part of a large product has been here since the whole copy last matched its checksum."""
+        is_new = self._host.disk.label(_UNCHECKED, f"{index}/{key}") is not None
+        return not is_new and (entry := self.entry(key)) is not None and _is_same(entry, delivery)
+
     def is_unreadable(self, key: str, index: int) -> bool:
         return (key, index) in self._unreadable
 
@@ -138,6 +147,7 @@ class Shelf:
         if delivery.parts is None:
             self.keep(key, delivery, data)
         else:
+            self._note_unchecked(key, index)
             self._host.disk.put(PARTS, f"{index}/{key}", part_label(data, delivery), data)
             self._host.disk.sync()
         self._note_stored(key, delivery, index, source)
@@ -164,6 +174,7 @@ class Shelf:
         if (data := self._store.read(held)) is None:
             return None
         self._make_way(key, delivery)
+        self._note_unchecked(key, index)
         self._move_in(held, delivery)
         self._corrupt.discard((key, index))
         return data
@@ -171,6 +182,8 @@ class Shelf:
     def keep(self, key: str, delivery: Delivery, data: bytes = b"") -> None:
         """Write the entry of a product that is whole here. `data` has the bytes of a small one."""
         self._host.disk.put(PRODUCTS, key, msgpack.encode(delivery), data)
+        for index in parts_of(delivery) if delivery.parts else ():
+            self._host.disk.delete(_UNCHECKED, f"{index}/{key}")
         self.trust(key, delivery)
 
     def trust(self, key: str, delivery: Delivery) -> None:
@@ -191,6 +204,11 @@ class Shelf:
     def _move_in(self, held: Held, delivery: Delivery) -> None:
         label = held.piece.crc32c.to_bytes(_CRC_BYTES) + msgpack.encode(delivery)
         self._store.move_out(held, PARTS, f"{held.piece.index}/{held.job}", label)
+
+    def _note_unchecked(self, key: str, index: int) -> None:
+        self._host.disk.put(_UNCHECKED, f"{index}/{key}", b"", b"")
+        if self.has(key):
+            self._mark(key)
 
     def _mark(self, key: str) -> None:
         self._doubted.add(key)

@@ -1,7 +1,8 @@
 """A station's delivered products: it reads them for clients and for other sites, verifies them, and mends them.
 
 A product is mended part by part, so it outlasts damage to every copy as long as each part is good somewhere.
-Any station can send pieces in a product's name, so loose pieces pass for it only once they have matched its checksum.
+Any station can send pieces in a product's name, so no client gets a piece or a part before the whole has matched its
+checksum.
 """
 
 import hashlib
@@ -69,11 +70,10 @@ class ProductStore:
     def read(self, key: str, delivery: Delivery, part: int = 0, *, is_to_keep: bool = False) -> bytes | None:
         """Return a small product, or one part of a large one, or None if this station has no good bytes of it.
 
-        A part that another site `is_to_keep` may be any loose piece, since that site sums its copy. A copy gathers
-        such pieces too, so its parts go to a client only once it has been whole here.
+        A part that another site `is_to_keep` may be unchecked, or any loose piece, since that site sums its copy.
         """
-        is_proven = delivery.parts is None or self.shelf.entry(key) is not None
-        if (is_proven or is_to_keep) and (data := self.shelf.read(key, delivery, part)) is not None:
+        may_serve = is_to_keep or delivery.parts is None or self.shelf.is_checked(key, delivery, part)
+        if may_serve and (data := self.shelf.read(key, delivery, part)) is not None:
             return data
         output = output_of(key, delivery)
         if delivery.parts is None:
@@ -139,11 +139,10 @@ class ProductStore:
         if not all([await self._mended(key, delivery, index) is not None for index in lacking]):
             return False
         sha256 = await self._sum(key, delivery)
-        if sha256 not in (
-            None,
-            delivery.sha256,
-        ):  # A part is wrong though it matches its label, so any may be.
-            for index in parts_of(delivery):
+        if sha256 not in (None, delivery.sha256):
+            # A part is wrong though it matches its label. No checked part gives way while an unchecked one may be it.
+            unchecked = [i for i in parts_of(delivery) if not self.shelf.is_checked(key, delivery, i)]
+            for index in unchecked or parts_of(delivery):
                 await self._fetch(key, delivery, index)
             sha256 = await self._sum(key, delivery)
         if sha256 != delivery.sha256:

@@ -86,6 +86,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [no restart after the logs were deleted](bug-no-restart-after-logs-were-deleted.md) | nor after the meters or the clock's file |
 | [a repair served unchecked parts](bug-repair-served-unchecked-parts.md) | a made-up piece went to clients until the copy had been summed |
 | [made-up pieces changed a product](bug-made-up-pieces-changed-a-product.md) | a site took loose pieces for a delivered product without summing them |
+| [nothing vouched for a segment](bug-nothing-vouched-for-a-segment.md) | another cluster's archive was served and spread, from a folder that named no cluster |
 | [a host took another cluster's folder](bug-host-took-another-clusters-folder.md) | its archive replaced the real one, and delivered jobs answered 404 |
 | [a copy that was set aside excused a late job](bug-set-aside-excused-a-late-job.md) | the check still counted its node as a holder |
 | [the coasts were mapped](bug-coasts-were-mapped.md) | damage to their cache changed products, or killed nodes |

@@ -14,5 +14,4 @@ It also refuses the folder of `overfly up`.
 
 **Cost.** A new key in `cluster.toml` and in `status.json`. Bundles that are made anew for old folders need the old `id`, which the refusal gives.
 
-**What it does not cover.** Two clusters that earlier versions made both have no `id`. A folder whose `status.json` and its spare are both gone is taken on trust, since damage must not keep a
-site from starting, and so is a single node's folder that is copied into another host's.
+**What it does not cover.** A folder that names no cluster. [The records now vouch for the archive](bug-nothing-vouched-for-a-segment.md) there too.

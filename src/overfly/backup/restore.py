@@ -37,7 +37,7 @@ from overfly.ground.network.membership import product_sites_in_order
 from overfly.ground.products.store import put_product
 from overfly.ground.records.archive import ArchivedJob, Segment, append_segment
 from overfly.ground.records.archiver import SEGMENT_JOBS
-from overfly.ground.records.schema import BACKED_UP, HEAD, PAUSE, Head, encode, pack
+from overfly.ground.records.schema import BACKED_UP, HEAD, PAUSE, Head, digest_key, encode, pack
 from overfly.model.backup import SavedJob, TokenHash
 from overfly.model.endpoints import ENDPOINTS
 from overfly.model.errors import InputError, OverflyError
@@ -181,6 +181,7 @@ def _fill(
     head = Head(sites.segments, cursor_base=first_cursor + len(failed))
     outages = {key_of(outage): msgpack.encode(outage) for outage in backup.outages()}
     records = {HEAD: encode(head), **outages, **initial_records(kept), **records_of(backup.trail())}
+    records |= sites.digests
     records[BACKED_UP] = encode(backup.manifest.mission_s)
     if backup.manifest.pause is not None:
         records[PAUSE] = encode(backup.manifest.pause)
@@ -263,6 +264,7 @@ class _Sites:
     def __init__(self, backup: Backup, fleet: Fleet, disks: Mapping[str, SqliteDisk]) -> None:
         self._backup, self._fleet, self._disks = backup, fleet, disks
         self.segments = self.products = self.last_cursor = 0
+        self.digests: dict[str, bytes] = {}
 
     def archive(self, jobs: list[SavedJob]) -> None:
         if not jobs:  # The loss of this segment's jobs was accepted.
@@ -274,8 +276,10 @@ class _Sites:
             for job in jobs
         )
         self.segments, self.last_cursor = self.segments + 1, filed[-1].revision
+        segment = Segment(self.segments, filed)
+        self.digests[digest_key(segment.number, segment.era)] = segment.digest()
         for disk in self._disks.values():
-            append_segment(disk, Segment(self.segments, filed))
+            append_segment(disk, segment)
 
     def close(self) -> None:
         for disk in self._disks.values():

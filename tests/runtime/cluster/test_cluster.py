@@ -301,6 +301,27 @@ def test_a_cluster_from_before_ids_keeps_its_folders_and_gives_them_to_no_other(
         start_up_to_its_nodes(tmp_path / "anew", data)
 
 
+@pytest.mark.parametrize(
+    "has_ids",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="nothing in it names a cluster"))],
+)
+def test_a_host_refuses_the_records_of_another_cluster_in_a_folder_without_a_status(
+    bundle: HostBundle, tmp_path: Path, has_ids: bool
+) -> None:
+    credentials.create(tmp_path / "anew", SMALL, bundle.cluster)
+    for folder in () if has_ids else (bundle.folder, tmp_path / "anew"):
+        (folder / "cluster.toml").write_text(cluster_text(replace(bundle.cluster, id=None)))
+        credentials.update(folder, None)
+    start_up_to_its_nodes(bundle.folder, data := tmp_path / "data")
+    assert not (data / hosting.STATUS).exists()
+    with pytest.raises(InputError, match="belongs to another cluster"):
+        start_up_to_its_nodes(tmp_path / "anew", data)
+    start_up_to_its_nodes(bundle.folder, data)
+    (named,) = data.glob("disks/nodes/*/cluster")
+    named.write_bytes(named.read_bytes()[:-1] + b"?")
+    start_up_to_its_nodes(bundle.folder, data)
+
+
 def test_a_host_refuses_the_folder_of_a_fleet_on_one_machine(bundle: HostBundle, tmp_path: Path) -> None:
     (tmp_path / "data/disks/nodes").mkdir(parents=True)
     write_with_spare(tmp_path / "data/state.json", b"{}")

@@ -9,10 +9,16 @@ is unknown.
 
 An accepted loss is the one exception: the numbers of lost segments are used again, or stand for empty ones. So each
 segment names its era, and a site removes those that the head does not include before it trusts its count.
+
+A disk may be another fleet's. So the records keep each segment's digest, and a site counts only segments that match.
+It answers from no other, and sets one aside when it needs its place. A segment has no digest if an earlier version
+sealed it, or if a loss took that. It then gets the digest of the copy that most sites have, or, if all have answered,
+that more have than any other.
 """
 
 import hashlib
 from bisect import bisect_right
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
@@ -22,7 +28,7 @@ from msgspec import Struct, msgpack
 from overfly.ground.network.calls import Calls
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import FetchSegment
-from overfly.ground.records.schema import SEGMENT, Head, decode_record, encode
+from overfly.ground.records.schema import SEGMENT, Head, decode_record, digest_key, encode
 from overfly.model.errors import Unavailable, Unreadable
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future
@@ -35,6 +41,7 @@ FETCH_WALL_S = 2.0
 _COUNT = "count of segments"
 _BY_KEY = "archived by key"
 _BY_PLACE = "archived by place"
+_SET_ASIDE = "segments set aside"
 _DIGEST_BYTES = 32
 
 
@@ -68,11 +75,17 @@ class Segment(Struct, frozen=True, array_like=True):
         body = encode(self)
         return hashlib.sha256(body).digest() + body
 
+    def digest(self) -> bytes:
+        """Return what tells this segment from any other. It is the same in whichever version encodes the records."""
+        jobs = [(job.revision, job.record.key, job.history) for job in self.jobs]
+        return hashlib.sha256(encode(jobs)).digest()[:16]
+
 
 class _IndexEntry(Struct, frozen=True, array_like=True):
     segment: int
     record: JobRecord
     era: float = 0.0
+    digest: bytes = b""
 
 
 class Summary(Struct, frozen=True, array_like=True):
@@ -81,6 +94,8 @@ class Summary(Struct, frozen=True, array_like=True):
     last_revision: int
     keys: tuple[str, ...]
     era: float = 0.0
+    digest: bytes = b""
+    """It is empty if an earlier version wrote the segment."""
 
 
 _decode_segment = msgpack.Decoder(Segment).decode
@@ -101,7 +116,8 @@ class Archive:
         self._disk = self._host.disk
         if self._disk.label(DAMAGE, DAMAGE) is not None:
             self._disk.delete(_COUNT, _COUNT)
-        self.count = int(self._disk.label(_COUNT, _COUNT) or 0)
+        self.count = 0
+        self._has_counted = False
         self.head = Head()
         """A head from the latest era that this site has heard of. Its count may be out of date."""
         self._lost: set[int] = set()
@@ -109,13 +125,31 @@ class Archive:
 
     async def follow(self, head: Head) -> None:
         """Make this site's archive hold what `head` says. Raise `Unavailable` if a segment cannot be fetched."""
+        if not self._has_counted:
+            count = await self._vouched_count()
+            if not self._has_counted:
+                self.count, self._has_counted = count, True
         if (head.lost_s or 0) > (self.head.lost_s or 0):
             self.head = head
             self._remove_others()
         await self.catch_up(head.count)
 
+    async def _vouched_count(self) -> int:
+        """Return the count that is on the disk, or 0 unless the records vouch for the last segment in it that has jobs.
+
+        The count rises only over segments that match, so that one speaks for all before it.
+        """
+        count = int(self._disk.label(_COUNT, _COUNT) or 0)
+        for number in range(count, 0, -1):
+            if (summary := _summary_in(self._disk, number)) is None:
+                break
+            if summary.keys:
+                entry = await self._host.records.get(digest_key(number, summary.era))
+                return count if entry and entry.value == summary.digest else 0
+        return 0
+
     def _remove_others(self) -> None:
-        """Remove the segments that an accepted loss has left out of the archive, with their index rows."""
+        """Set aside the segments that an accepted loss has left out of the archive, and remove their index rows."""
         for number, summary in summaries_in(self._disk.labels).items():
             if not _belongs(self.head, number, summary.era, is_empty=not summary.keys):
                 for label in [self._disk.label(_BY_KEY, key) for key in summary.keys]:
@@ -123,10 +157,16 @@ class Archive:
                         self._disk.delete(_BY_KEY, entry.record.key)
                         for bucket in (_bucket_of(None), _bucket_of(entry.record.owner)):
                             self._disk.delete(bucket, place_of(entry.record))
-                self._disk.delete(SEGMENTS, _name(number))
+                self._set_aside(number)
                 self.count = min(self.count, number - 1)
         self._disk.put(_COUNT, _COUNT, str(self.count).encode(), b"")
         self._disk.sync()
+
+    def _set_aside(self, number: int) -> None:
+        """Take a segment out of the archive, and keep its bytes."""
+        if (label := self._disk.label(SEGMENTS, _name(number))) is not None:
+            name = f"{_name(number)}/{hashlib.sha256(label).hexdigest()[:16]}"
+            self._disk.move(SEGMENTS, _name(number), _SET_ASIDE, name, label)
 
     async def find_lost(self, head: Head) -> list[int]:
         """Return the segments that this site lacks or has found corrupt, and that no other site has either."""
@@ -135,8 +175,7 @@ class Archive:
         for number in sorted(self._lost.union(range(self.count + 1, head.count + 1))):
             with suppress(SegmentLost):
                 self._lost.discard(number)
-                if self._intact(number) is None:
-                    await self._fetch(number)
+                await self._fetch(number)
         return sorted(self._lost)
 
     async def catch_up(self, count: int) -> None:
@@ -160,16 +199,35 @@ class Archive:
 
     async def _take_next(self) -> None:
         number, head = self.count + 1, self.head
-        if (segment := self._intact(number)) is not None:
-            await next_turn(self._host)
-        else:
-            segment = await self._fetch(number)
+        segment = await self._fetch(number)
+        await next_turn(self._host)
         if self.head is head:
+            self._make_way(segment)
             append_segment(self._disk, segment)
             self.count = number
 
+    def _make_way(self, segment: Segment) -> None:
+        """If the disk has another segment in this one's place, set that aside, and all that were sealed after it."""
+        here = _summary_in(self._disk, segment.number)
+        if here is None or here.digest == segment.digest():
+            return
+        if not here.digest and here.keys == tuple(job.record.key for job in segment.jobs):
+            own = self._intact(segment.number)
+            if own is None or own.digest() == segment.digest():
+                return
+        for number, summary in summaries_in(self._disk.labels).items():
+            if number >= segment.number and summary.era == here.era:
+                self._set_aside(number)
+        self._on_damage(
+            f"Segment {segment.number} of the archive was not the one that the records name, so this disk may be "
+            "another fleet's. It and the later ones were set aside."
+        )
+
     def record(self, key: str) -> JobRecord | None:
-        return record_in(self._disk.label, key, self.head)
+        return record_in(self._disk.label, key, self.head, self._counted_digest)
+
+    def _counted_digest(self, number: int, _era: float) -> bytes | None:
+        return self._summary(number).digest if number <= self.count else None
 
     async def history(self, key: str) -> bytes:
         label = self._disk.label(_BY_KEY, key)
@@ -179,7 +237,7 @@ class Archive:
 
     async def segment(self, number: int) -> Segment:
         """Return a segment that this site holds. If it is corrupt, copy it from another site first."""
-        segment = self._intact(number)
+        segment = self._intact(number) if number <= self.count else await self._fetch(number)
         if segment is None:
             segment = await self._fetch(number)
             _write_segment(self._disk, segment)
@@ -212,8 +270,8 @@ class Archive:
         """
         for place, label in self._disk.labels(_bucket_of(owner), after):
             record = decode_record(label)
-            # A segment that was lost, and has been given up, may have left its rows here.
-            if self.head.lost_s is None or self.record(record.key) == record:
+            # A segment that has been given up, or is another fleet's, may have left its rows here.
+            if self.record(record.key) == record:
                 yield place, record
 
     async def ended_after(self, revision: int, count: int) -> list[Change]:
@@ -232,31 +290,36 @@ class Archive:
         return changes
 
     def _summary(self, number: int) -> Summary:
-        label = self._disk.label(SEGMENTS, _name(number))
-        if label is None:
+        if (summary := _summary_in(self._disk, number)) is None:
             raise Unavailable(f"segment {number} of the archive is being replaced here")
-        return _decode_summary(label)
+        return summary
 
     async def _fetch(self, number: int) -> Segment:
-        """Fetch a segment from the records while it is still there, and otherwise from any site that has it."""
+        """Return the segment that the records vouch for, from them, from this disk, or from another site."""
         if self.head.has_given_up(number):
             return Segment(number, ())
-        entry = await self._host.records.get(SEGMENT + str(number))
+        name, sites = digest_key(number, self.head.era_of(number)), len(self._fleet.sites)
+        entry, vouched = await self._host.records.get_many([SEGMENT + str(number), name])
+        digest = vouched.value if vouched else None
         segment = self._verified(entry.value if entry else None, number)
-        answered = {self._host.name}
+        copies = {self._host.name: self._intact(number)}
         for site in self._membership.sites_leader_last():
+            segment = segment or _choice(list(copies.values()), digest, sites)
             if segment is None and site != self._host.name:
                 answer = await self._calls.ask(site, FETCH_WALL_S, FetchSegment, number)
-                segment = self._verified(answer.body, number)
                 if answer.code == 200:
-                    answered.add(site)
-        # An error in reading this site's own copy does not show that it is lost.
-        segment = segment or self._verified(self.read(number), number)
-        if segment is None and answered.issuperset(self._fleet.sites):
+                    copies[site] = self._verified(answer.body, number)
+        if segment is None and copies[self._host.name] is None:
+            # An error in reading this site's own copy does not show that it is lost.
+            copies[self._host.name] = self._verified(self.read(number), number)
+        segment = segment or _choice(list(copies.values()), digest, sites)
+        if segment is None and len(copies) == sites and (digest or not any(copies.values())):
             self._lost.add(number)
             raise SegmentLost(f"no site has segment {number} of the archive")
         if segment is None:
-            raise Unavailable(f"no site that holds segment {number} of the archive can be reached")
+            raise Unavailable(f"too few sites that hold segment {number} of the archive can be reached")
+        if digest is None and await self._host.records.commit({name: 0}, {name: segment.digest()}) is None:
+            return await self._fetch(number)
         return segment
 
     def _verified(self, encoded: bytes | None, number: int) -> Segment | None:
@@ -267,6 +330,21 @@ class Archive:
         return segment if segment.number == number and belongs else None
 
 
+def _choice(copies: list[Segment | None], digest: bytes | None, sites: int) -> Segment | None:
+    """Return the copy that has `digest`, or without one the copy that has won. `copies` has each site's answer."""
+    found = [(copy.digest(), copy) for copy in copies if copy is not None]
+    if digest is None and found:
+        (best, votes), *rest = Counter(its for its, _ in found).most_common()
+        if 2 * votes > sites or (len(copies) == sites and all(fewer < votes for _, fewer in rest)):
+            digest = best
+    return dict(found).get(digest) if digest else None
+
+
+def _summary_in(disk: Disk, number: int) -> Summary | None:
+    label = disk.label(SEGMENTS, _name(number))
+    return _decode_summary(label) if label else None
+
+
 def append_segment(disk: Disk, segment: Segment) -> None:
     """Write `segment` to a disk that has all earlier segments, and raise the disk's segment count to include it."""
     disk.put(_COUNT, _COUNT, str(segment.number).encode(), b"")
@@ -275,9 +353,10 @@ def append_segment(disk: Disk, segment: Segment) -> None:
 
 def _write_segment(disk: Disk, segment: Segment) -> None:
     """Write a segment and its index rows under one sync, so that a crash or a rollback keeps both or neither."""
+    digest = segment.digest()
     for job in segment.jobs:
         record = job.record
-        disk.put(_BY_KEY, record.key, encode(_IndexEntry(segment.number, record, segment.era)), b"")
+        disk.put(_BY_KEY, record.key, encode(_IndexEntry(segment.number, record, segment.era, digest)), b"")
         for bucket in (_bucket_of(None), _bucket_of(record.owner)):
             disk.put(bucket, place_of(record), encode(record), b"")
     if segment.jobs:
@@ -285,16 +364,26 @@ def _write_segment(disk: Disk, segment: Segment) -> None:
     else:
         before = disk.label(SEGMENTS, _name(segment.number - 1))
         last_revision = _decode_summary(before).last_revision if before else 0
-    summary = Summary(last_revision, tuple(job.record.key for job in segment.jobs), segment.era)
+    summary = Summary(last_revision, tuple(job.record.key for job in segment.jobs), segment.era, digest)
     disk.put(SEGMENTS, _name(segment.number), encode(summary), segment.encoded())
     disk.sync()
 
 
-def record_in(label_of: Callable[[str, str], bytes | None], key: str, head: Head) -> JobRecord | None:
-    """Return the archived record of job `key`, or None. `label_of` reads a label from a disk, as `Disk.label` does."""
+def record_in(
+    label_of: Callable[[str, str], bytes | None],
+    key: str,
+    head: Head,
+    digest_of: Callable[[int, float], bytes | None] | None = None,
+) -> JobRecord | None:
+    """Return the archived record of job `key`, or None. `label_of` reads a label from a disk, as `Disk.label` does.
+
+    `digest_of` says what the segment with a number and an era must be. Without it, the disk is taken on trust.
+    """
     label = label_of(_BY_KEY, key)
     entry = _decode_entry(label) if label else None
-    return entry.record if entry and head.includes(entry.segment, entry.era) else None
+    if entry is None or not head.includes(entry.segment, entry.era):
+        return None
+    return entry.record if digest_of is None or digest_of(entry.segment, entry.era) == entry.digest else None
 
 
 def summaries_in(labels: Callable[[str], Iterable[tuple[str, bytes]]]) -> dict[int, Summary]:

@@ -1,10 +1,10 @@
-"""Moves jobs that ended long ago from the replicated records to the archive, so that the records do not keep growing.
+"""Moves jobs that ended long ago from the replicated records to the archive, leaving one digest for each segment.
 
 A job moves in two writes, and either may be repeated, or made by any site:
 
 1. *Seal.* One compare-and-swap on the head takes the oldest ended jobs out of their own keys, puts them back as
-   `segment/N` with a checksum, and raises the head's count to N. Ended jobs never change, so what was read is
-   what is removed, and the swap lets only one segment N ever exist.
+   `segment/N` with a checksum, notes its digest, and raises the head's count to N. Ended jobs never change, so what
+   was read is what is removed, and the swap lets only one segment N ever exist.
 2. *Prune.* `segment/N` is deleted once most sites, and all that are reachable, have just said that the first N
    segments are synced to their disks.
 
@@ -30,7 +30,17 @@ from overfly.ground.network.calls import Calls
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Alarm, ReplicateSegments
 from overfly.ground.records.archive import Archive, ArchivedJob, Segment, SegmentLost
-from overfly.ground.records.schema import HEAD, HISTORY, JOB, LIVE, SEGMENT, decode_record, encode, head_of
+from overfly.ground.records.schema import (
+    HEAD,
+    HISTORY,
+    JOB,
+    LIVE,
+    SEGMENT,
+    decode_record,
+    digest_key,
+    encode,
+    head_of,
+)
 from overfly.ground.records.strays import take_in_products
 from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
@@ -129,6 +139,7 @@ class Archiver:
         put = {
             HEAD: encode(replace(head_of(head), count=segment.number)),
             SEGMENT + str(segment.number): segment.encoded(),
+            digest_key(segment.number, segment.era): segment.digest(),
         }
         delete = [kind + key for key in keys[: len(jobs)] for kind in (JOB, HISTORY)]
         revision = await self._host.records.commit({HEAD: head.revision if head else 0}, put, delete)

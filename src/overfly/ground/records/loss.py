@@ -3,6 +3,7 @@
 The sites' own disks may know more than the records, and for the rest this assumes the worst, as a restore does:
 
 - **An archived job is as the archive says,** even if the records are from before it was archived.
+- **A disk's segments count only up to the first that the records, or most other disks, contradict.**
 - **A segment of the archive that no disk has is given up,** and counts as empty from then on.
 - **A job whose product is on a disk was delivered,** since a site keeps a product only after that. If the records never
   knew the job, its owner and its steps are lost, but its key stays taken and an operator can fetch its product.
@@ -10,7 +11,8 @@ The sites' own disks may know more than the records, and for the rest this assum
 - **Any other job that was under way may have been delivered or cancelled.** It fails, and gets no second product.
 """
 
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 
 from msgspec import Struct, msgpack
@@ -28,6 +30,7 @@ from overfly.ground.records.schema import (
     UNLOGGED,
     Era,
     Head,
+    digest_key,
     encode,
 )
 from overfly.model.errors import Unavailable
@@ -77,6 +80,7 @@ def records_after_loss(
     before = msgpack.decode(old[HEAD], type=Head) if HEAD in old else Head()
     on_disks = (pair for site in remains for pair in site.products.items())
     products = dict(sorted(on_disks, key=lambda pair: _era_of(pair[1])))
+    digests = _digests(old, (pair for site in remains for pair in site.segments.items()))
     era = before.era_of(before.count)
     if (latest := old.get(SEGMENT + str(before.count))) is not None:
         jobs = _eras_of(records_of(latest))
@@ -84,9 +88,10 @@ def records_after_loss(
     segments = [
         pair
         for site in remains
-        for pair in site.segments.items()
+        for pair in _own_segments(site, digests)
         if not _was_given_up(pair[1], site, products, before)
     ]
+    records |= _digests(old, segments)
     head, archived = _archive_after_loss(before, segments, now_s)
     if head.count > before.count or not head.includes(before.count, era):
         records.pop(SEGMENT + str(before.count), None)
@@ -117,6 +122,29 @@ def records_after_loss(
         records |= {JOB + key: encode(record), HISTORY + key: schema.pack(history)}
     detail = "every other token was revoked, and the latest entries before this one may be lost"
     return appending(Act(now_s, FIRST_OPERATOR.signature, "loss_accepted", detail=detail), records)
+
+
+def _digests(old: Mapping[str, bytes], found: Iterable[tuple[int, Summary]]) -> dict[str, bytes]:
+    """Return what the segments `found` must be: as the `old` records say, or else as more disks do than not."""
+    votes = defaultdict[str, Counter[bytes]](Counter)
+    for number, summary in found:
+        if summary.keys:
+            votes[digest_key(number, summary.era)][summary.digest] += 1
+    digests = {}
+    for name, counts in votes.items():
+        best, most = counts.most_common(1)[0]
+        if digest := old.get(name, best if 2 * most > counts.total() else b""):
+            digests[name] = digest
+    return digests
+
+
+def _own_segments(site: Remains, digests: Mapping[str, bytes]) -> Iterator[tuple[int, Summary]]:
+    """Yield a disk's segments, up to the first that is not what it must be. Such a disk is another fleet's."""
+    for number, summary in sorted(site.segments.items()):
+        digest = digests.get(digest_key(number, summary.era), summary.digest)
+        if summary.keys and summary.digest not in (b"", digest):
+            return
+        yield number, summary
 
 
 def _era_of(delivery: Delivery) -> int:

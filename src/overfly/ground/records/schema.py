@@ -11,6 +11,7 @@
     hearings     when the latest leaders began to listen for overdue jobs' products: see `leader/hearings.py`.
     job.archive  the archive's head: how many segments there are.
     segment/N    the latest segment, until enough sites have it on their disks.
+    digest/ERA/N what segment N of that era must be: see `archive.py`.
     taken-in/SITE the latest accepted loss after which that site's products were given records: see `strays.py`.
     pause        why admission is paused, while it is.
     backed-up    the mission time that the latest backup shows.
@@ -49,6 +50,7 @@ PAUSE = "pause"
 BACKED_UP = "backed-up"
 HEAD = "job.archive"
 SEGMENT = "segment/"
+DIGEST = "digest/"
 JOBS_AND_HEAD = "job"
 """A key prefix that matches both `JOB` and `HEAD`.
 
@@ -245,6 +247,10 @@ def refusal_for_size(plan: Plan) -> Refusal | None:
         f"its plan would take {size_bytes:,} bytes of the job records, and may take {most_bytes:,}. A plan repeats the "
         "job's `key` and a step's `id` for every input and every transfer, so shorten those, or split the job"
     )
+
+
+def digest_key(number: int, era: float) -> str:
+    return f"{DIGEST}{float(era)!r}/{number}"
 
 
 def head_of(entry: Entry | None) -> Head:

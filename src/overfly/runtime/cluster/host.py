@@ -12,8 +12,9 @@
 
 import asyncio
 import time
+import zlib
 from collections.abc import Callable, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from datetime import datetime
 from pathlib import Path
 
@@ -30,7 +31,7 @@ from overfly.runtime.clock import MissionClock
 from overfly.runtime.cluster.credentials import HostBundle
 from overfly.runtime.cluster.file import Cluster
 from overfly.runtime.data_format import FORMAT_FILE, check_format, mark_format, take_over
-from overfly.runtime.durable import mend_from_spare, write_with_spare
+from overfly.runtime.durable import mend_from_spare, read_if_readable, write_durably, write_with_spare
 from overfly.runtime.etcd.copies import RECORDS_FOLDER, mark_new, unmark_new
 from overfly.runtime.host.injector import Injector
 from overfly.runtime.host.rotation import rotate_for_ever
@@ -43,6 +44,7 @@ from overfly.runtime.same_world import WorldDescription, describe_world, differe
 from overfly.runtime.stats import Stat
 from overfly.workloads.faults import read_faults, read_variation
 
+_OWNER = "cluster"
 STATUS = "status.json"
 RECORD = "record"
 _STATUS_WALL_S = 1.0
@@ -97,11 +99,15 @@ def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callab
         check_format(data, folders)
         left = _last_status(data / STATUS, bundle)
         start_s = max(left.mission_s if left else 0.0, bundle.cluster.mission_s(time.time()))
-        for site in set(names) & set(bundle.fleet.sites):
+        sites = set(names) & set(bundle.fleet.sites)
+        for site in sites:
+            _check_owner(folders.node(site), bundle)
+        for site in sites:
             if (data / STATUS).exists() or folders.node(site).exists() or bundle.has_started(site):
                 bundle.note_start(site)
             else:
                 _start_new(bundle, site, folders.node(site) / RECORDS_FOLDER)
+            _note_owner(folders.node(site), bundle)
         deployment = replace(_deploy(bundle, folders, names), variation=read_variation(options.faults_path))
         take_over(data)
         supervisor = Supervisor(deployment, names, bundle.cluster.speed, start_s)
@@ -117,6 +123,34 @@ def _start_new(bundle: HostBundle, site: str, records: Path) -> None:
     mark_new(records)
     if not bundle.note_start(site):
         unmark_new(records)
+
+
+def _note_owner(folder: Path, bundle: HostBundle) -> None:
+    """Name the cluster in a control site's own folder, which can be copied, or outlast the host's status."""
+    if (name := bundle.cluster.id) is not None and _owner_of(folder) is None:
+        with suppress(OSError):  # A disk that is full must not keep the host from starting.
+            folder.mkdir(parents=True, exist_ok=True)
+            write_durably(folder / _OWNER, f"{zlib.crc32(name.encode())} {name}".encode())
+
+
+def _owner_of(folder: Path) -> str | None:
+    """Return the `id` of the cluster that a site's folder names, or None if that is missing or damaged."""
+    checksum, _, name = (read_if_readable(folder / _OWNER) or b"").partition(b" ")
+    return name.decode() if name and checksum == b"%d" % zlib.crc32(name) else None
+
+
+def _check_owner(folder: Path, bundle: HostBundle) -> None:
+    if (owner := _owner_of(folder)) not in (None, bundle.cluster.id):
+        raise _of_another_cluster(folder, owner)
+
+
+def _of_another_cluster(folder: Path, owner: str | None) -> InputError:
+    edit = f'write id = "{owner}" in' if owner else "take `id` out of"
+    return InputError(
+        f"{folder}: belongs to another cluster, whose jobs would be taken for this one's; give this host its "
+        f"own folder, or a new one. Only if the bundles of that very cluster were lost and made anew, {edit} the "
+        "operator's cluster.toml, and run `overfly cluster update`"
+    )
 
 
 def _refuse_foreign(data: Path, folders: Folders) -> None:
@@ -200,12 +234,7 @@ def _last_status(path: Path, bundle: HostBundle) -> Status | None:
     else:
         changed = "the bundle is newer than the folder" if bundle.issued_for() else None
     if status.cluster != bundle.cluster.id:
-        edit = f'write id = "{status.cluster}" in' if status.cluster else "take `id` out of"
-        raise InputError(
-            f"{path.parent}: belongs to another cluster, whose jobs would be taken for this one's; give this host its "
-            f"own folder, or a new one. Only if the bundles of that very cluster were lost and made anew, {edit} the "
-            "operator's cluster.toml, and run `overfly cluster update`"
-        )
+        raise _of_another_cluster(path.parent, status.cluster)
     if changed and set(status.busy) & set(bundle.fleet.sites):
         raise InputError(
             f"{bundle.folder}: the fleet has changed ({changed}), but jobs were under way when this host stopped; "

@@ -23,7 +23,7 @@ from overfly.api import make_front, relay_to, serve
 from overfly.api.loss import explaining_loss, with_acceptance, witnessed
 from overfly.ground.records.archive import record_in
 from overfly.ground.records.loss import Remains, records_after_loss, remains_in
-from overfly.ground.records.schema import HEAD, Head, head_of
+from overfly.ground.records.schema import HEAD, Head, digest_key, head_of
 from overfly.model.job import JobRecord
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.etcd.copies import RECORDS_FOLDER
@@ -78,8 +78,14 @@ async def run_api_process(
     disk = DiskReader(folder)
 
     def archived(key: str) -> JobRecord | None:
-        replica = member.replica
-        return record_in(disk.label, key, head_of(replica.state.get(HEAD))) if replica else None
+        if (replica := member.replica) is None:
+            return None
+
+        def digest_of(number: int, era: float) -> bytes | None:
+            entry = replica.state.get(digest_key(number, era))
+            return entry.value if entry else None
+
+        return record_in(disk.label, key, head_of(replica.state.get(HEAD)), digest_of)
 
     behind = with_acceptance(relay_to(relay), member.loss, member.accept_loss)
     front = make_front(behind, records, archived, Tokens(records, deployment.token), reject)

@@ -1,0 +1,88 @@
+"""A site comes up on a disk with another fleet's archive. Nobody answers from that, and nothing of it is deleted."""
+
+from pathlib import Path
+
+import pytest
+from msgspec import msgpack
+
+from overfly.ground.records.archive import ArchivedJob, Segment, append_segment
+from overfly.ground.records.loss import found_again
+from overfly.model.listing import Query
+from overfly.model.ports import SEGMENTS
+from overfly.simulation.disk import MemoryDisk
+from tests.simulation.stage import Stage, chain
+from tests.simulation.test_accepted_loss import lose_the_records
+from tests.simulation.test_archive import at_desk, until_archived
+
+THEIRS = [Segment(n, (ArchivedJob(n, found_again(f"r{n}", None, 1)[0], b""),)) for n in (1, 2, 3)]
+
+
+def foreign_disk() -> MemoryDisk:
+    disk = MemoryDisk()
+    for segment in THEIRS:
+        append_segment(disk, segment)
+    return disk
+
+
+def restart(stage: Stage, disks: dict[str, MemoryDisk]) -> None:
+    for site, disk in disks.items():
+        stage.world.machines[site].kill()
+        stage.world.restart(site, disk)
+    stage.world.cluster.settle()
+
+
+def without_digests(disk: MemoryDisk) -> MemoryDisk:
+    """Return the disk as an earlier version would have left it."""
+    for bucket in (SEGMENTS, "archived by key"):
+        for key, label in list(disk.labels(bucket)):
+            disk.relabel(bucket, key, msgpack.encode(msgpack.decode(label)[:3]))
+    disk.sync()
+    return disk
+
+
+def answers_only_for_its_own(stage: Stage) -> None:
+    stage.run(1800)
+    for site in stage.world.fleet.sites:
+        assert [stage.ask(site, "status", key).code for key in ("a", "r1", "r3")] == [200, 404, 404]
+        assert [job.key for job in at_desk(stage, site, "list_jobs", Query()).jobs] == ["a"]
+
+
+@pytest.mark.parametrize("case", ["running", "upgraded", "records lost"])
+def test_another_fleets_archive_is_neither_served_nor_spread(tmp_path: Path, case: str) -> None:
+    stage = Stage(tmp_path, chain())
+    until_archived(stage)
+    world, (first, *others) = stage.world, stage.world.fleet.sites
+    disks = {first: foreign_disk()} | {site: world.machines[site].disk.after_crash() for site in others}
+    if case == "running":
+        restart(stage, {first: disks[first]})
+    elif case == "upgraded":
+        digests = [entry.key for entry in world.cluster.changed("digest/", 0)]
+        type(world.cluster).commit(world.cluster, {}, {}, digests)
+        restart(stage, {site: without_digests(disk) for site, disk in disks.items()})
+    else:
+        lose_the_records(stage, disks)
+    answers_only_for_its_own(stage)
+    disk = world.machines[first].disk
+    kept = [disk.get("segments set aside", key) for key, _ in disk.labels("segments set aside")]
+    assert kept == [segment.encoded() for segment in THEIRS]
+    for site in others:
+        restart(stage, {site: MemoryDisk()})
+        answers_only_for_its_own(stage)
+
+
+def test_a_segment_that_only_another_fleet_has_counts_as_lost(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain())
+    until_archived(stage)
+    sites = stage.world.fleet.sites
+    restart(stage, {site: foreign_disk() for site in sites})
+    stage.until("failure", kind="archive_lost")
+    assert {stage.ask(site, "status", key).code for site in sites for key in ("a", "r1")} == {503}
+
+
+def test_a_fleet_with_no_archive_yet_does_not_answer_from_anothers(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain())
+    stage.until("booked")
+    restart(stage, {stage.world.fleet.sites[-1]: foreign_disk()})
+    answers_only_for_its_own(stage)
+    until_archived(stage)
+    answers_only_for_its_own(stage)

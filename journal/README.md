@@ -124,6 +124,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [passing errors emptied the event logs](bug-passing-errors-emptied-event-logs.md) | a restore did not read the logs that were set aside |
 | [no restore without the bundles](bug-no-restore-without-the-bundles.md) | a new cluster's clock was behind the backup's, and no command would set it |
 | [a second loss revived a forgotten product](bug-second-loss-revived-a-forgotten-product.md) | it was given to the key's later job, and replaced that one's own |
+| [a later loss kept the wrong segments](bug-each-loss-was-judged-apart.md) | an old disk outvoted newer records, and one key was archived twice |
 | [the first old disk to return destroyed a product](bug-first-old-disk-destroyed-a-product.md) | a product that made way for another of its key was deleted |
 
 ### Wrong answers

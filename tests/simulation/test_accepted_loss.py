@@ -420,3 +420,30 @@ def test_a_segment_stays_given_up_if_a_later_one_has_one_of_its_keys(later_key: 
     remains = [archive_of("a"), archive_of(later_key, number=2, era=50.0)]
     head = head_of(Entry(HEAD, records_after_loss({}, remains, small(), 90.0)[HEAD], 1))
     assert (head.includes(1, 0.0), head.includes(2, 50.0)) == (later_key != "a", True)
+
+
+def head_after_loss(before: Head, *remains: Remains) -> Head:
+    return head_of(Entry(HEAD, records_after_loss({HEAD: encode(before)}, remains, small(), 9000.0)[HEAD], 1))
+
+
+def test_a_disk_from_between_two_losses_takes_no_segment_from_records_that_know_of_both() -> None:
+    head = head_after_loss(Head(1).after_loss((), 70.0), archive_of("b", era=50.0), archive_of("a"))
+    assert head.includes(1, 0.0)
+
+
+def test_records_from_between_two_losses_take_no_segment_from_a_disk_that_knows_of_both() -> None:
+    disk = Remains({1: Summary(1, ("a",)), 2: Summary(2, ("b",), 70.0)}, {})
+    head = head_after_loss(Head().after_loss((), 50.0), disk)
+    assert head.includes(1, 0.0) and head.includes(2, 70.0)
+
+
+def test_a_product_from_between_two_losses_takes_no_segment_from_a_disk_that_knows_of_both(
+    tmp_path: Path,
+) -> None:
+    stage = Stage(tmp_path, chain(), shape="dense")
+    until_archived(stage)
+    between = Remains({}, {"a": product_of_era(int(stage.now_s) - 60)})
+    lose_the_records(stage)
+    stage.run(1800)
+    disk = stage.world.machines[stage.leader()].disk.after_crash()
+    assert head_after_loss(Head(), between, remains_in(disk.labels)).includes(1, 0.0)

@@ -39,6 +39,7 @@ from overfly.model.ports import DAMAGE, SEGMENTS, Disk, SiteHost, next_turn
 FETCH_WALL_S = 2.0
 
 _COUNT = "count of segments"
+_LOSS = "latest loss that the segments match"
 _BY_KEY = "archived by key"
 _BY_PLACE = "archived by place"
 _SET_ASIDE = "segments set aside"
@@ -160,6 +161,7 @@ class Archive:
                 self._set_aside(number)
                 self.count = min(self.count, number - 1)
         self._disk.put(_COUNT, _COUNT, str(self.count).encode(), b"")
+        self._disk.put(_LOSS, _LOSS, str(self.head.lost_s).encode(), b"")
         self._disk.sync()
 
     def _set_aside(self, number: int) -> None:
@@ -389,6 +391,11 @@ def record_in(
 def summaries_in(labels: Callable[[str], Iterable[tuple[str, bytes]]]) -> dict[int, Summary]:
     """Return the summary of each segment on a disk, by number. `labels` lists a bucket, as `Disk.labels` does."""
     return {int(name): _decode_summary(label) for name, label in labels(SEGMENTS)}
+
+
+def loss_in(labels: Callable[[str], Iterable[tuple[str, bytes]]]) -> float:
+    """Return the latest accepted loss that the archive on a disk was made to match, or 0."""
+    return max((float(label) for _, label in labels(_LOSS)), default=0.0)
 
 
 def records_in(labels: Callable[[str], Iterable[tuple[str, bytes]]]) -> Iterator[JobRecord]:

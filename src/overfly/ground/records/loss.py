@@ -7,7 +7,8 @@ The sites' own disks may know more than the records, and for the rest this assum
 - **A segment of the archive that no disk has is given up,** and counts as empty from then on.
 - **A job whose product is on a disk was delivered,** since a site keeps a product only after that. If the records never
   knew the job, its owner and its steps are lost, but its key stays taken and an operator can fetch its product.
-- **After an earlier loss a key may have had several jobs.** Their attempts tell them apart, and the latest counts.
+- **After an earlier loss a key may have had several jobs, and a number several segments.** The records, each disk and
+  each product show the latest loss that they know of. Where they differ, the one that knows of the later loss counts.
 - **Any other job that was under way may have been delivered or cancelled.** It fails, and gets no second product.
 """
 
@@ -19,7 +20,7 @@ from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
 from overfly.ground.records import schema
-from overfly.ground.records.archive import Summary, records_in, records_of, summaries_in
+from overfly.ground.records.archive import Summary, loss_in, records_in, records_of, summaries_in
 from overfly.ground.records.schema import (
     HEAD,
     HISTORY,
@@ -56,15 +57,18 @@ class Remains(Struct, frozen=True):
     products: dict[str, Delivery]
     archived: dict[str, int] = {}
     """By key, the era of each archived job's own product, or 0 if it has none."""
+    lost_s: float = 0.0
+    """The latest accepted loss that the disk's archive was made to match, or 0."""
 
 
 def remains_in(labels: Callable[[str], Iterable[tuple[str, bytes]]]) -> Remains:
     """Read the remains from a disk. `labels` lists one of its buckets, as `Disk.labels` does."""
     products = {key: msgpack.decode(label, type=Delivery) for key, label in labels(PRODUCTS)}
-    archived = {}
+    archived, lost_s = {}, 0.0
     with suppress(Unavailable):  # A damaged row of the index must not keep the fleet down.
+        lost_s = loss_in(labels)
         archived = _eras_of(records_in(labels))
-    return Remains(summaries_in(labels), products, archived)
+    return Remains(summaries_in(labels), products, archived, lost_s)
 
 
 def _eras_of(jobs: Iterable[JobRecord]) -> dict[str, int]:
@@ -85,14 +89,10 @@ def records_after_loss(
     if (latest := old.get(SEGMENT + str(before.count))) is not None:
         jobs = _eras_of(records_of(latest))
         remains = [*remains, Remains({before.count: Summary(0, tuple(jobs), era)}, {}, jobs)]
-    segments = [
-        pair
-        for site in remains
-        for pair in _own_segments(site, digests)
-        if not _was_given_up(pair[1], site, products, before)
-    ]
-    records |= _digests(old, segments)
-    head, archived = _archive_after_loss(before, segments, now_s)
+    remains = [replace(site, segments=dict(_own_segments(site, digests))) for site in remains]
+    records |= _digests(old, (pair for site in remains for pair in site.segments.items()))
+    kept = _segments_to_keep(before, remains, products)
+    head, archived = _head_of(kept, before, now_s), {key for summary in kept.values() for key in summary.keys}
     if head.count > before.count or not head.includes(before.count, era):
         records.pop(SEGMENT + str(before.count), None)
     records[HEAD] = encode(head)
@@ -158,12 +158,42 @@ def _is_later(delivery: Delivery, record: JobRecord, head: Head) -> bool:
     return not is_its_own and _era_of(delivery) > head.first_revision // REVISIONS_PER_JOB
 
 
-def _was_given_up(segment: Summary, site: Remains, products: Mapping[str, Delivery], head: Head) -> bool:
-    """Return whether a later job has had one of the segment's keys, which shows that an earlier loss took it.
+def _segments_to_keep(
+    before: Head, remains: Sequence[Remains], products: Mapping[str, Delivery]
+) -> dict[int, Summary]:
+    """Return by number the segments that nothing contradicts which knows of a later loss.
 
-    Records that know of that loss, or of a later one, say in their `head` which segments count.
+    The records say of every segment whether it belongs. A disk says so only of those that it has, and a product
+    only whose its key is. No two segments share a number or a key, and none follows one of a later era.
     """
-    era = Head(lost_s=max(segment.era, head.lost_s or 0) or None).first_revision // REVISIONS_PER_JOB
+    claims, records_s = list[tuple[float, int, Summary, Remains]](), before.lost_s or 0
+    for site in remains:
+        # An earlier version noted no loss on the disk.
+        disk_s = max([site.lost_s, *(summary.era for summary in site.segments.values())])
+        claims += [
+            (max(disk_s, records_s), number, summary, site)
+            for number, summary in site.segments.items()
+            if summary.keys and (disk_s > records_s or before.includes(number, summary.era))
+        ]
+    kept, keys, spans = dict[int, Summary](), set[str](), dict[float, tuple[int, int]]()
+    for known_s, number, summary, site in sorted(claims, key=lambda claim: (-claim[0], -claim[2].era)):
+        is_in_order = all(
+            era == summary.era or (number > last if summary.era > era else number < first)
+            for era, (first, last) in spans.items()
+        )
+        is_free = number not in kept and keys.isdisjoint(summary.keys)
+        if is_in_order and is_free and not _has_lost_a_key(summary, known_s, site, products):
+            first, last = spans.get(summary.era, (number, number))
+            kept[number], spans[summary.era] = summary, (min(first, number), max(last, number))
+            keys.update(summary.keys)
+    return kept
+
+
+def _has_lost_a_key(
+    segment: Summary, known_s: float, site: Remains, products: Mapping[str, Delivery]
+) -> bool:
+    """Return whether another job took one of the segment's keys after a loss that is later than `known_s`."""
+    era = Head(lost_s=known_s or None).first_revision // REVISIONS_PER_JOB
     return any(
         _era_of(products[key]) > max(era, site.archived[key])
         for key in segment.keys
@@ -171,28 +201,15 @@ def _was_given_up(segment: Summary, site: Remains, products: Mapping[str, Delive
     )
 
 
-def _archive_after_loss(
-    before: Head, found: list[tuple[int, Summary]], now_s: float
-) -> tuple[Head, set[str]]:
-    """Return the head of the archive that can be made of the segments `found`, and the keys of its jobs.
-
-    Disks from both sides of an earlier loss may have different segments with one number. The later era counts, and
-    from there on no earlier one does. Nor does a segment that shares a key with one of a later era.
-    """
-    latest = dict(sorted((pair for pair in found if pair[1].keys), key=lambda pair: pair[1].era))
-    eras, kept = [Era(1, 0.0)], {}
-    for number in range(1, max([before.count, *latest]) + 2):
-        summary, era = latest.get(number), max(eras[-1].began_s, before.era_of(number))
-        if summary and summary.era >= era and not (before.has_given_up(number) and summary.era == era):
-            kept[number], era = summary.keys, summary.era
-        if era > eras[-1].began_s:
-            eras.append(Era(number, era))
-    last_era = {key: latest[number].era for number, keys in kept.items() for key in keys}
-    kept = {n: keys for n, keys in kept.items() if all(last_era[key] == latest[n].era for key in keys)}
+def _head_of(kept: Mapping[int, Summary], before: Head, now_s: float) -> Head:
+    """Return the head of an archive that has the segments `kept`, and has given up all others."""
+    eras = [Era(1, 0.0)]
+    for number, summary in sorted(kept.items()):
+        if summary.era > eras[-1].began_s:
+            eras.append(Era(number, summary.era))
     count = max([before.count, *kept])
     head = replace(before, count=count, eras=tuple(eras[1:]), given_up=())
-    lost = (number for number in range(1, count + 1) if number not in kept)
-    return head.after_loss(lost, now_s), {key for keys in kept.values() for key in keys}
+    return head.after_loss((number for number in range(1, count + 1) if number not in kept), now_s)
 
 
 def found_again(key: str, delivery: Delivery | None, now_s: float) -> tuple[JobRecord, JobHistory]:

@@ -295,6 +295,23 @@ def test_a_restore_stops_at_a_folder_of_logs_that_it_cannot_list(
         read_later_events([tmp_path])
 
 
+@pytest.mark.parametrize("link", ["data", "data/archive", "data/archive/events", "data/events"])
+def test_a_restore_stops_at_a_link_to_logs_that_leads_nowhere(tmp_path: Path, link: str) -> None:
+    """So it is when a volume is not mounted."""
+    log_admission(tmp_path / "other", "current", 2)
+    (tmp_path / link).parent.mkdir(parents=True, exist_ok=True)
+    (tmp_path / link).symlink_to(tmp_path / "unmounted")
+    with pytest.raises(InputError, match=f"{link}: is a link"):
+        read_later_events([tmp_path])
+
+
+def test_a_restore_stops_at_an_archive_that_leads_nowhere_beside_the_logs_it_is_given(tmp_path: Path) -> None:
+    log_admission(tmp_path, "current", 2)
+    (tmp_path / ARCHIVE).symlink_to(tmp_path / "unmounted")
+    with pytest.raises(InputError, match="archive: is a link"):
+        read_later_events([tmp_path / "events"])
+
+
 def test_a_restore_reads_a_compressed_log_to_its_end_or_stops(tmp_path: Path) -> None:
     lines = (json.dumps({"t": 1, "event": "admitted", "job": key}) + "\n" for key in ("a", "b"))
     first, second = (gzip.compress(line.encode()) for line in lines)

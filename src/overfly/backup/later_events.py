@@ -147,7 +147,9 @@ def _data_folders(folder: Path) -> set[Path]:
 
 
 def _logs_of(data: Path) -> list[Path]:
-    folders = (above / name for above in (data / ARCHIVE, data) for name in _LOG_FOLDERS)
+    folders = (
+        path for above in (data / ARCHIVE, data) for path in _listed(above) if path.name in _LOG_FOLDERS
+    )
     return [path for folder in folders for path in _listed(folder) if ".jsonl" in path.name]
 
 
@@ -157,6 +159,11 @@ def _listed(folder: Path) -> list[Path]:
         with os.scandir(folder) as entries:
             return sorted(Path(entry.path) for entry in entries)
     except (FileNotFoundError, NotADirectoryError):
+        if folder.is_symlink() and not folder.exists():
+            raise InputError(
+                f"{folder}: is a link to {folder.readlink()}, which is missing, and may hold event logs; "
+                "mount that, or remove the link"
+            ) from None
         return []
     except OSError as error:
         raise InputError(

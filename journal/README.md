@@ -88,6 +88,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [made-up pieces changed a product](bug-made-up-pieces-changed-a-product.md) | a site took loose pieces for a delivered product without summing them |
 | [nothing vouched for a segment](bug-nothing-vouched-for-a-segment.md) | another cluster's archive was served and spread, from a folder that named no cluster |
 | [a host took another cluster's folder](bug-host-took-another-clusters-folder.md) | its archive replaced the real one, and delivered jobs answered 404 |
+| [new bundles changed the clock](bug-new-bundles-changed-the-clock.md) | after the old ones were lost, mission time stood still or jumped |
 | [a copy that was set aside excused a late job](bug-set-aside-excused-a-late-job.md) | the check still counted its node as a holder |
 | [the coasts were mapped](bug-coasts-were-mapped.md) | damage to their cache changed products, or killed nodes |
 | [a disk's errors were crashes](bug-disk-errors-were-crashes.md) | a full disk, or a mapped file that was cut short, was taken for a bug |

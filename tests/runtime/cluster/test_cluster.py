@@ -288,6 +288,22 @@ def test_a_host_refuses_the_folder_of_another_cluster_of_the_same_fleet(
     start_up_to_its_nodes(credentials.update(tmp_path / "anew", None).folder, data)
 
 
+@pytest.mark.parametrize("clock", [{"speed": 60}, {"starts": datetime.fromtimestamp(2000.5, UTC)}])
+def test_bundles_that_were_lost_and_made_anew_get_the_cluster_s_clock_as_the_refusal_says(
+    bundle: HostBundle, tmp_path: Path, clock: dict[str, object]
+) -> None:
+    (data := tmp_path / "data").mkdir()
+    hosting.prepare_restored_host(data, bundle, 0)
+    credentials.create(anew := tmp_path / "anew", SMALL, replace(bundle.cluster, **clock))
+    with pytest.raises(InputError, match="belongs to another cluster") as refusal:
+        start_up_to_its_nodes(anew, data)
+    file = anew / "cluster.toml"
+    for line, name in re.findall(r"((id|speed|starts) = [^`\s]+)", str(refusal.value)):
+        file.write_text(re.sub(rf"(?m)^{name} = .*", line, file.read_text()))
+    assert credentials.update(anew, None).cluster == bundle.cluster
+    start_up_to_its_nodes(anew, data)
+
+
 def test_a_cluster_from_before_ids_keeps_its_folders_and_gives_them_to_no_other(
     bundle: HostBundle, tmp_path: Path
 ) -> None:

@@ -164,13 +164,20 @@ def update(folder: Path, fleet_path: Path | None) -> HostBundle:
             f"keep {epoch.isoformat()} and {', '.join(sites)}"
         )
     clock, world = _clock(cluster), bundle.issued_for() or {}
-    if changed := difference({key: world.get(key, value) for key, value in clock.items()}, clock):
+    changed = difference({key: world.get(key, value) for key, value in clock.items()}, clock)
+    if changed and not _has_taken_another_id(folder, cluster):
         raise InputError(
             f"{folder / CLUSTER}: {changed}, which would make mission time jump; give it its earlier value, "
             "or make a new cluster with `overfly cluster init`"
         )
     cluster = replace(cluster, hosts=place_again(fleet, cluster.hosts, old))
     return _issue(folder, fleet_path, cluster, bundle.token, may_have_run=True)
+
+
+def _has_taken_another_id(folder: Path, cluster: Cluster) -> bool:
+    """Return whether these bundles now stand in for another cluster's lost ones, whose clock they must take too."""
+    issued = {read_cluster(path).id for path in folder.glob(f"{HOSTS}/*/{CLUSTER}")}
+    return bool(issued) and cluster.id not in issued
 
 
 def renew_for_restore(folder: Path) -> HostBundle:

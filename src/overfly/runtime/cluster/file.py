@@ -61,6 +61,10 @@ class Cluster(Struct, frozen=True):
         return (unix_s - self.starts.timestamp()) * self.speed
 
     @property
+    def clock(self) -> tuple[float, datetime]:
+        return self.speed, self.starts
+
+    @property
     def addresses(self) -> dict[str, str]:
         """The address of each node's host."""
         return {node: host.address for host in self.hosts for node in host.nodes}

@@ -82,6 +82,8 @@ class Status(Struct, frozen=True):
     """The cluster's control sites, which share its records and products. An earlier version left them out."""
     cluster: str | None = None
     """The cluster's `id`, if it has one."""
+    clock: tuple[float, datetime] | None = None
+    """The cluster's `speed` and `starts`. An earlier version left them out."""
 
 
 def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callable[[Status], None]) -> None:
@@ -176,7 +178,7 @@ def prepare_restored_host(data: Path, bundle: HostBundle, from_s: float) -> None
     """
     fleet = bundle.fleet
     status = Status(from_s, 0, [], [], [], 0, bundle.cluster.restored, describe_world(fleet), fleet.sites)
-    status = replace(status, cluster=bundle.cluster.id)
+    status = replace(status, cluster=bundle.cluster.id, clock=bundle.cluster.clock)
     write_with_spare(data / STATUS, msgspec.json.encode(status) + b"\n")
     mark_format(data)
 
@@ -207,7 +209,7 @@ def _last_status(path: Path, bundle: HostBundle) -> Status | None:
     """Return the host's status when it last stopped, from the file at `path`, or None if there is none.
 
     Raises `InputError` if the file is damaged, if it and `bundle` are from different clusters or restores or
-    differ in their control sites or epoch, or if the fleet has changed while jobs were under way.
+    differ in their control sites, epoch or clock, or if the fleet has changed while jobs were under way.
     """
     mend_from_spare(path)
     if not path.exists():
@@ -233,6 +235,15 @@ def _last_status(path: Path, bundle: HostBundle) -> Status | None:
         changed = difference(status.world, world)
     else:
         changed = "the bundle is newer than the folder" if bundle.issued_for() else None
+    if status.clock is not None and status.clock != bundle.cluster.clock:
+        (speed, starts), name = status.clock, status.cluster
+        edit = f'write `id = "{name}"`' if name else "take `id` out"
+        raise InputError(
+            f"{path.parent}: belongs to another cluster, with another mission clock; give this host its own folder, "
+            "or a new one. Only if the bundles of that very cluster were lost: in the cluster.toml that a new "
+            f"`overfly cluster init` has made, {edit}, write `speed = {speed!r}` and `starts = {starts.isoformat()}`, "
+            "and then run `overfly cluster update`"
+        )
     if status.cluster != bundle.cluster.id:
         raise _of_another_cluster(path.parent, status.cluster)
     if changed and set(status.busy) & set(bundle.fleet.sites):
@@ -279,7 +290,10 @@ class _HostRun:
         now_s = supervisor.clock.now()
         crashes, restored = supervisor.crashes, self._bundle.cluster.restored
         sites, cluster = self._bundle.fleet.sites, self._bundle.cluster.id
-        return Status(now_s, len(names), down, serving, busy, crashes, restored, self._world, sites, cluster)
+        status = Status(
+            now_s, len(names), down, serving, busy, crashes, restored, self._world, sites, cluster
+        )
+        return replace(status, clock=self._bundle.cluster.clock)
 
     async def _log_usage(self) -> None:
         """Log a `usage` event at intervals, with the host's peak memory and its CPU time since the previous event.

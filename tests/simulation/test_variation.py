@@ -68,6 +68,14 @@ def test_a_job_is_not_planned_again_for_each_slip_of_a_processor_that_is_behind(
     stage.keeps_every_promise()
 
 
+def test_a_repair_leaves_no_slack_that_would_make_its_job_late(tmp_path: Path) -> None:
+    """With slack, the last product would miss a pass, and the next is after its deadline."""
+    jobs = (chain(key, deadline_s=2000, lon=40) for key in "abc")
+    stage = Stage(tmp_path, *jobs, shape="sparse", gap_s=30, variation=Variation(1, step_time=(2, 2)))
+    stage.keeps_every_promise()
+    assert [event["wait_s"] < 2000 for event in stage.all("delivered")] == [True] * 3
+
+
 @pytest.mark.parametrize("factor", [4, 12])
 def test_a_job_that_fails_for_an_oversize_output_says_so_and_names_no_node(
     tmp_path: Path, factor: float

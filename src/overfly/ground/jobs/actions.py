@@ -75,6 +75,8 @@ class RequestPlan(Struct):
     """Whether this only asks if there is such a plan. The one that comes back is not committed."""
     is_lenient: bool = False
     """Whether the plan may use nodes that could not read a scene for this job."""
+    is_tight: bool = False
+    """Whether the plan leaves no slack after a step that is behind."""
 
 
 class ExtendStorage(Struct):

@@ -245,22 +245,35 @@ class Replanner:
         causes = self._setbacks.causes(estimate, live)
         if not causes and estimate.is_behind:
             self.blamed = []
-            return RequestPlan("plan_broken" if is_delayed else "copy_lost", live.plan, self.blamed)
+            request = RequestPlan("plan_broken" if is_delayed else "copy_lost", live.plan, self.blamed)
+            return self._on_time_first(request, record, live, estimate)
         # If no new cause is found, keep blaming the nodes that caused the last repair.
         self.blamed = sorted(causes or live.revisions[-1].about)
         request = RequestPlan("plan_broken" if is_delayed else "copy_lost", live.plan, self.blamed)
         self._setbacks.log(request.cause, self.blamed, live)
         captures = sum(task.target is not None for task in live.plan.tasks)
         if is_delayed and self._may_hold(live, causes) and live.plan.delivery_s <= record.due_s:
-            return replace(request, by_s=record.due_s - live.unseen_s)
-        if is_delayed and live.reruns >= self._policy.max_reruns + captures - 1:
+            request = replace(request, by_s=record.due_s - live.unseen_s)
+        elif is_delayed and live.reruns >= self._policy.max_reruns + captures - 1:
             return self._with_rescue(request, live) or GiveUp(
                 f"given up after {live.reruns} repairs that ran a step again"
             )
-        if is_delayed and self._precautions.may_relent_for_time:
-            # Another try where a scene could not be read is better than a plan that is sure to be late.
-            on_time = replace(request, by_s=record.due_s - live.unseen_s)
-            return replace(on_time, otherwise=replace(on_time, is_lenient=True, otherwise=request))
+        return self._on_time_first(request, record, live, estimate)
+
+    def _on_time_first(
+        self, request: RequestPlan, record: JobRecord, live: LiveJob, estimate: JobEstimate
+    ) -> RequestPlan:
+        """Return requests that end in `request`, but first drop its precautions if that keeps the job on time.
+
+        No slack, or another try where a scene could not be read, is better than a plan that is sure to be late.
+        """
+        ways = [replace(request, by_s=record.due_s - live.unseen_s)]
+        if estimate.is_behind and self._slack_s(record, live) and self._state.now_s < ways[0].by_s:
+            ways.append(replace(ways[-1], is_tight=True))
+        if estimate.is_delayed and request.by_s == math.inf and self._precautions.may_relent_for_time:
+            ways.append(replace(ways[-1], is_lenient=True))
+        for way in reversed(ways) if len(ways) > 1 else ():
+            request = replace(way, otherwise=request)
         return request
 
     def _may_hold(self, live: LiveJob, causes: set[str]) -> bool:
@@ -336,7 +349,7 @@ class Replanner:
         self._planned_around = (
             self._setbacks.causes(estimate, live).difference(leaving) if is_broken else set()
         )
-        if estimate.is_behind and (slack_s := self._slack_s(record, live)):
+        if estimate.is_behind and not asked.is_tight and (slack_s := self._slack_s(record, live)):
             estimate = JobEstimate(self._state, basis, self._telemetry, leaving, slack_s=slack_s)
         progress = self._progress(live, estimate)
         # Avoid nodes that are merely suspected, except those that hold the job's data or have its steps waiting.

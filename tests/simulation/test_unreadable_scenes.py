@@ -151,3 +151,18 @@ def test_a_satellite_that_could_not_read_a_scene_is_tried_again_if_all_others_wo
         stage.until("failure", kind="operation_failed")
     gone.rename(tmp_path / "own.tif")
     assert stage.until("delivered", job="a")["wait_s"] < 1200
+
+
+def test_tiles_that_have_each_failed_once_are_tried_again_there_if_all_others_would_be_late(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    tiles = [(tile, "capture") for tile in "wxyz"]
+    mosaic = job("a", *tiles, ("join", "mosaic", *"wxyz"), size_mb=200, deadline_s=1200)
+    for step in mosaic["steps"][: len(tiles)]:
+        step |= {"lat": FARMLAND[0], "lon": FARMLAND[1]}
+    stage = over_a_scene(tmp_path, monkeypatch, mosaic)
+    gone = (tmp_path / "own.tif").rename(tmp_path / "gone")
+    for _ in tiles:
+        stage.until("failure", kind="operation_failed")
+    gone.rename(tmp_path / "own.tif")
+    assert stage.until("delivered", job="a")["wait_s"] < 1200

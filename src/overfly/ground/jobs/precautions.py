@@ -57,8 +57,9 @@ class Precautions:
 
     @property
     def may_relent_for_time(self) -> bool:
-        """Whether nodes that could not read a scene are avoided, and so many tries are left that one may go to them."""
-        return bool(self._failing()) and len(self._telemetry.failed_on) < TRIES // 2
+        """Whether nodes that could not read a scene are avoided, and each step has tries to spare for them."""
+        most_tries = max(map(len, self._telemetry.passing_errors.values()), default=0)
+        return bool(self._failing()) and most_tries < TRIES // 2
 
     def _failing(self) -> set[str]:
         """Return the nodes to avoid because they could not read a scene, which may be so only on their hosts."""

@@ -318,6 +318,8 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [too many signs of life](bug-too-many-signs-of-life.md) | Node's `fetch` hung up on the `100 Continue` of a fifth question |
 | [a station could not read a product](bug-a-station-could-not-read-a-product.md) | it stayed one of its two sites, and repairs landed there again |
 | [a scene that vanished](bug-a-scene-that-vanished.md) | the nodes read the user's own file, and now read a copy |
+| [tiles shared their tries](bug-tiles-shared-their-tries.md) | four that had each failed once counted as one that had failed four times |
+| [a low battery was told wrongly](bug-low-battery-was-told-wrongly.md) | a step that was cut short had no detail, and a first start was called a restart |
 | [tries that were not made](bug-tries-that-were-not-made.md) | nodes that had had a read error were avoided at any price |
 | [an order link that got 422](bug-an-order-link-that-got-422.md) | a search's own link lacked a field |
 | [the client misread answers](bug-the-client-misread-answers.md) | a wrong URL meant no such job, and a 429 meant bad input |

@@ -363,6 +363,23 @@ def test_a_restart_of_its_host_is_blamed_for_a_low_battery_only_until_that_has_b
     assert "lost its gauge at 1100 s" in details["tonight"] and details["too much"] == ""
 
 
+def test_a_step_that_is_cut_short_says_why_its_satellite_is_unsure_of_its_charge() -> None:
+    b = Bench(MemoryDisk(), 700, POWERED, variation=Variation(1, step_time=(2, 2)))
+    b.is_told(processing("a", 750, 1000, issued_s=701))
+    b.until(1300)
+    ((cut_s, detail),) = ((t, f["detail"]) for t, _, f in b.events if f.get("kind") == "battery_low")
+    assert cut_s > 1200 and "lost its gauge at 700 s" in detail
+
+
+def test_a_satellite_without_a_gauge_allows_that_this_is_its_first_start() -> None:
+    """It cannot tell that from a host that has lost its folder."""
+    b = Bench(MemoryDisk(), 1100, POWERED)
+    b.is_told(processing("a", 1200, 1300, issued_s=1101))
+    b.until(1400)
+    (detail,) = (f["detail"] for *_, f in b.events if f.get("kind") == "battery_low")
+    assert "at 1100 s, or first started then" in detail
+
+
 @pytest.mark.parametrize("step_s", [800, 1000, 700])
 def test_an_old_gauge_of_a_satellite_out_of_touch_allows_for_all_that_it_was_commanded(
     step_s: float, monkeypatch: pytest.MonkeyPatch

@@ -7,8 +7,8 @@ frozen meanwhile, it must ask again, and is given up if the battery cannot bear 
 Every load goes into the battery's gauge before it draws anything. So a restart changes nothing in these books, and
 what ground control booked without knowing of it still fits. If the gauge may be old, the satellite assumes that it
 has done all that it had been commanded, and worked flat out from when it could have had another command. If it is
-lost, it assumes the lowest charge that these rules allow. Until the battery is full again, a task that it refuses is
-logged with that cause.
+lost, it assumes the lowest charge that these rules allow. Until the battery is full again, a task that it refuses or
+cuts short is logged with that cause.
 
 Ground control may book a battery to its limit before it hears of any energy that was drawn outside a slot. So a step
 that is out of its slot, is slow, or has been drawn out by a pause, takes no more of that than the margin which no plan
@@ -140,11 +140,14 @@ class Battery:
         return self._power.battery_wh - depth_after(self._drain_wh(now, self._loads), self._depth_wh) - due_wh
 
     def doubt(self) -> str:
-        """Return in words why the charge is only assumed, or nothing if it is known."""
+        """Return in words why the charge is only assumed, or nothing if it is known.
+
+        A first start looks the same as a lost gauge.
+        """
         if not self._unsure_s:
             return ""
         return (
-            f"its host restarted or lost its gauge at {self._unsure_s:.0f} s, "
+            f"its host restarted or lost its gauge at {self._unsure_s:.0f} s, or first started then, "
             "and it has had to assume the worst of its charge since"
         )
 
@@ -389,7 +392,7 @@ class Consumer(Protocol):
     def report_charge(self) -> None:
         """Send telemetry soon."""
 
-    def give_up(self, execution: Execution, kind: str) -> None:
+    def give_up(self, execution: Execution, kind: str, detail: str) -> None:
         """Stop a task, for good, and log a `failure` event of the given `kind`."""
 
     def note_slowness(self, execution: Execution) -> None:
@@ -480,7 +483,7 @@ class Supply:
     def _cut_short(self, execution: Execution) -> None:
         if execution.step and execution.step.overran.done:
             self._consumer.note_slowness(execution)
-        self._consumer.give_up(execution, "battery_low")
+        self._consumer.give_up(execution, "battery_low", self._battery.doubt() if self._battery else "")
 
     def stop(self, execution: Execution) -> None:
         if self._battery and (load := self._loads.pop(execution, None)):

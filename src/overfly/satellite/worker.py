@@ -297,11 +297,11 @@ class Worker(Agent):
             unit.pending.pop(task.output, None)
         self.report_setback(job)
 
-    def give_up(self, execution: Execution, kind: str) -> None:
+    def give_up(self, execution: Execution, kind: str, detail: str) -> None:
         for unit in self._units():
             if execution in (unit.running, *unit.overrunning.values()):
                 unit.abandon(execution)
-        self.drop(execution.task, kind)
+        self.drop(execution.task, kind, detail)
         for unit in self._units():
             unit.advance()
 

@@ -18,6 +18,7 @@ from overfly.model.variation import Variation
 from overfly.satellite.worker import Worker
 from overfly.workloads.faults import Kind
 from tests.simulation.stage import Stage, chain, job
+from tests.simulation.test_ground_processing import merging_on_the_ground
 from tests.swarm.fleets import ALL_SHAPES, SHAPES
 
 WITH_A_PLUG_IN = SHAPES["five-sites"]._replace(tables="\n[op.own]\nmb_per_s = 10\noutput_ratio = 1\n")
@@ -208,6 +209,31 @@ def test_a_fleet_with_plug_ins_sends_no_piece_that_is_too_large_to_store_in_time
     monkeypatch.setitem(ALL_SHAPES, "with-a-plug-in", WITH_A_PLUG_IN)
     stage = Stage(tmp_path, chain(size_mb=400), shape="with-a-plug-in")
     assert stage.until("failed")["reason"].startswith("step mask: its output has")
+
+
+@pytest.mark.parametrize(
+    ("step", "op"), [("diff", "change"), ("join", "mosaic")], ids=["it leaves", "it stays"]
+)
+def test_a_station_sends_no_piece_that_is_too_large_to_store_in_time(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, step: str, op: str
+) -> None:
+    """A piece that comes over a line has the same time to become durable as one that comes by radio."""
+    stage, join = merging_on_the_ground(tmp_path)
+    (task,) = (task for task in stage.plan("a").tasks if task.output.step == step)
+    assert task.node == join.node
+    compute, count = imager.Imager.compute, stage.world.fleet.artifact(task.size_mb).piece_count
+    growth = bytes(count * 2_000_000)
+
+    def grown(self: imager.Imager, name: str, inputs: list[bytes], *args: object, **more: object) -> bytes:
+        shrunk = [bytes(data).removesuffix(growth) for data in inputs]
+        return compute(self, name, shrunk, *args, **more) + growth * (name == op)
+
+    monkeypatch.setattr(imager.Imager, "compute", grown)
+    monkeypatch.setattr("overfly.model.real_sizes.bundle_bytes", lambda _: 1_500_000)
+    if step == "join":
+        assert stage.keeps_every_promise().figures["delivered"] == 1
+    else:
+        assert stage.until("failed")["reason"].startswith("step diff: its output has")
 
 
 NO_RADIO_TAKES_IT = pytest.mark.xfail(

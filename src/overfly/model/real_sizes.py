@@ -48,8 +48,13 @@ def job_bytes(fleet: Fleet, plan: Plan) -> float:
     return step_bytes(fleet, sum(task.size_mb for task in plan.tasks))
 
 
-def travelling_bytes(fleet: Fleet, node: str, size_mb: float, count: int, *, is_product: bool) -> int:
-    """Return the most that other nodes would take of an output that `node` makes in `count` pieces."""
-    bundle = bundle_bytes(fleet.settings)
-    in_pieces = count * (_GROWTH * bundle if fleet.is_station(node) else bundle - _HEADER_BYTES)
+def travelling_bytes(
+    fleet: Fleet, node: str, size_mb: float, count: int, *, is_product: bool, is_to_leave: bool
+) -> int:
+    """Return the most that other nodes would take of an output that `node` makes in `count` pieces.
+
+    A line carries larger pieces than a radio, but they may not be stored in time. So no plan may count on that.
+    """
+    bundle, may_be_larger = bundle_bytes(fleet.settings), fleet.is_station(node) and not is_to_leave
+    in_pieces = count * (_GROWTH * bundle if may_be_larger else bundle - _HEADER_BYTES)
     return min(in_pieces, WHOLE_BYTES) if is_product and not fleet.settings.is_large(size_mb) else in_pieces

@@ -310,8 +310,11 @@ class Processor:
         A spare or a repair may have to move any output.
         """
         count, product = self._fleet.artifact(task.size_mb).piece_count, self._owner.is_product(task)
-        carried = travelling_bytes(self._fleet, self._host.name, size_mb, count, is_product=product)
-        if product or not self._owner.is_read_elsewhere(task):
+        leaves = product or self._owner.is_read_elsewhere(task)
+        carried = travelling_bytes(
+            self._fleet, self._host.name, size_mb, count, is_product=product, is_to_leave=leaves
+        )
+        if product or not leaves:
             return carried
         return min(carried, int(self._host.computer.most_bytes(task.size_mb)))
 

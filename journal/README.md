@@ -85,6 +85,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [an odd file in the archive of logs](bug-odd-file-in-the-archive.md) | it ended the launcher |
 | [no restart after the logs were deleted](bug-no-restart-after-logs-were-deleted.md) | nor after the meters or the clock's file |
 | [a repair served unchecked parts](bug-repair-served-unchecked-parts.md) | a made-up piece went to clients until the copy had been summed |
+| [a made-up part outlasted its repair](bug-a-made-up-part-outlasted-its-repair.md) | a salvage made it a checked part, and two sites fetched it from each other |
 | [made-up pieces changed a product](bug-made-up-pieces-changed-a-product.md) | a site took loose pieces for a delivered product without summing them |
 | [nothing vouched for a segment](bug-nothing-vouched-for-a-segment.md) | another cluster's archive was served and spread, from a folder that named no cluster |
 | [a host took another cluster's folder](bug-host-took-another-clusters-folder.md) | its archive replaced the real one, and delivered jobs answered 404 |
@@ -127,6 +128,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [a second loss revived a forgotten product](bug-second-loss-revived-a-forgotten-product.md) | it was given to the key's later job, and replaced that one's own |
 | [a later loss kept the wrong segments](bug-each-loss-was-judged-apart.md) | an old disk outvoted newer records, and one key was archived twice |
 | [the first old disk to return destroyed a product](bug-first-old-disk-destroyed-a-product.md) | a product that made way for another of its key was deleted |
+| [a product that was put by could not be reclaimed](bug-a-put-by-product-was-out-of-reach.md) | after one failed read, or once a second had been put by |
 
 ### Wrong answers
 
@@ -250,6 +252,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [plug-ins outgrew the radios](bug-plug-ins-outgrew-the-radios.md) | `size_limit` multiplies along a chain, and the job hung |
 | [an output that stayed failed its job](bug-output-that-stayed-failed-its-job.md) | open in part: each of its pieces is judged as if it had to travel |
 | [a grown piece was never stored](bug-grown-piece-was-never-stored.md) | radios took more than a node could make durable in time |
+| [a station sent pieces too large to store in time](bug-a-station-sent-grown-pieces.md) | a line took eight times what a radio takes, under the same deadline |
 | [a scene kept nodes from starting](bug-scene-kept-nodes-from-starting.md) | each node judged every scene as it started |
 
 ### Other broken promises
@@ -332,3 +335,4 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [a second client restarted the time](bug-a-second-client-restarted-the-time.md) | the first try was forgotten once one client had heard a refusal |
 | [a forgotten product kept out the next](bug-a-forgotten-product-kept-out-the-next.md) | a site asked by key whether it had a large product |
 | [a new job taken for an ended one](bug-a-new-job-taken-for-an-ended-one.md) | after an accepted loss, nodes refused a key that they remembered as ended |
+| [a later job's empty command was ignored](bug-an-empty-command-was-ignored.md) | it counted as issued at 0, and so before a forgotten job's end |

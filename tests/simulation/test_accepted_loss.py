@@ -8,7 +8,9 @@ from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
+from typer.testing import CliRunner
 
+from overfly.cli.app import app
 from overfly.ground.network.membership import product_sites_in_order
 from overfly.ground.network.messages import StationReport
 from overfly.ground.products.store import put_product
@@ -27,8 +29,10 @@ from overfly.ground.records.schema import (
     encode,
     head_of,
 )
+from overfly.model.errors import Unreadable
 from overfly.model.job import Delivery, JobRecord, Parts
 from overfly.model.listing import Query
+from overfly.model.messages import Command, Telecommand
 from overfly.model.plan import REVISIONS_PER_JOB
 from overfly.model.ports import DAMAGE, PRODUCTS, Entry
 from overfly.model.principal import FIRST_OPERATOR
@@ -398,6 +402,59 @@ def test_of_two_products_of_one_key_on_disks_that_come_back_neither_is_destroyed
         assert stage.record("a").delivery.attempts == product_of_era(0).attempts
     assert world.machines[sites[1]].core.products.shelf.has("a", stage.record("a").delivery)
     assert reclaimed(stage, sites[1], tmp_path) == products[5]
+
+
+def test_a_product_that_cannot_be_read_as_it_makes_way_can_be_reclaimed_later(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain("b"))
+    site = stage.world.machines[stage.leader()]
+    old, new = (
+        replace(product_of_era(0), sha256=hashlib.sha256(data).hexdigest()) for data in (b"old", b"new")
+    )
+    put_product(site.disk, "a", old, BytesIO(b"old").read)
+
+    def fail(*_: str) -> bytes:
+        raise Unreadable("Input/output error")
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(site.disk, "get", fail)
+        site.core.products.shelf.put("a", new, 0, b"new", "oregon")
+    assert reclaimed(stage, stage.leader(), tmp_path) == b"old"
+
+
+@pytest.mark.parametrize("parts", [None, Parts(2, 6)])
+@pytest.mark.parametrize("later_era", [0, 5])
+def test_each_of_the_products_that_have_made_way_at_one_site_can_be_reclaimed(
+    tmp_path: Path, parts: Parts | None, later_era: int
+) -> None:
+    """Across a restore, two jobs of one key may even have the same attempts."""
+    stage = Stage(tmp_path, chain("b"))
+    site = stage.world.machines[stage.leader()]
+    sums = {data: hashlib.sha256(data).hexdigest() for data in (b"first!", b"second", b"latest")}
+    for era, (data, sha256) in zip((0, later_era, 9), sums.items(), strict=True):
+        delivery = replace(product_of_era(era), sha256=sha256, parts=parts)
+        site.core.products.shelf.put("a", delivery, 0, data, "oregon")
+        put_product(site.disk, "a", delivery, BytesIO(data).read)
+    given = reclaimed(stage, stage.leader(), tmp_path)
+    (other,) = {b"first!", b"second"} - {given}
+    command = ["reclaim", "a", str(tmp_path / stage.leader()), "--out"]
+    assert sums[other] in CliRunner().invoke(app, [*command, str(tmp_path / "given")]).output
+    CliRunner().invoke(app, [*command, str(tmp_path / "other"), "--sha256", sums[other]])
+    assert (tmp_path / "other").read_bytes() == other
+
+
+@pytest.mark.parametrize("is_after_a_loss", [False, True])
+def test_an_end_from_before_a_loss_does_not_keep_out_a_later_job_s_empty_command(
+    tmp_path: Path, is_after_a_loss: bool
+) -> None:
+    """A repair sends such a command to a satellite that it has taken all the work from."""
+    stage = Stage(tmp_path, chain(not_before_s=5000), shape="dense")
+    node = stage.until("ordered")["node"]
+    assert stage.ask(stage.leader(), "cancel", "a").code == 200
+    stage.run(4 * 3600)
+    revision = 2 + is_after_a_loss * int(stage.now_s) * REVISIONS_PER_JOB
+    command = Command("a", revision, (), (), {}, "ortho", stage.now_s + 9000, {})
+    stage.world.machines[node].core.obey(Telecommand(command=command))
+    assert bool(stage.all("ordered", revision=revision)) == is_after_a_loss
 
 
 def archive_of(*keys: str, number: int = 1, era: float = 0.0) -> Remains:

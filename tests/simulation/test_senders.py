@@ -12,7 +12,8 @@ from overfly.model.future import Future, spawn
 from overfly.model.job import Answer, Delivery, Parts
 from overfly.model.messages import Command, Report, StepError, Telecommand, Telemetry
 from overfly.model.plan import Output
-from overfly.model.ports import PARTS
+from overfly.model.ports import DAMAGE, PARTS, PRODUCTS
+from overfly.simulation.disk import MemoryDisk
 from tests.simulation.stage import Stage, chain
 
 PRODUCT = Delivery("ortho", {"ortho": 1}, "0" * 64, 1)
@@ -197,3 +198,55 @@ def test_a_sum_does_not_vouch_for_a_piece_that_came_in_place_of_one_of_its_own(
     core.handle(msg.Forward(plain, piece, lie, stage.now_s))
     stage.run(1)
     assert 1 in core.store.pieces(piece.output) and core.products.read("a", delivery, 1) is None
+
+
+def with_a_made_up_part(stage: Stage, site: str) -> bytes:
+    """Have a repair at `site` bring a wrong first part of the product of `a`, and return the true one."""
+    products, delivery = stage.world.machines[site].core.products, stage.record("a").delivery
+    true = products.read("a", delivery)
+    products.shelf.put("a", delivery, 0, bytes(len(true)), site)
+    return true
+
+
+def test_a_salvage_that_keeps_a_made_up_part_does_not_make_it_a_checked_one(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("overfly.model.fleet.LARGE_REAL_MB", 0)
+    stage, _ = under_way(tmp_path)
+    stage.until("delivered")
+    stage.run(600)
+    world, delivery = stage.world, stage.record("a").delivery
+    site = next(site for site in world.fleet.sites if world.machines[site].core.products.has("a"))
+    true = with_a_made_up_part(stage, site)
+    old, disk = world.machines[site].disk, MemoryDisk()
+    for bucket in (PRODUCTS, PARTS):
+        for name, label in old.labels(bucket):
+            disk.put(bucket, name, label, old.get(bucket, name))
+    disk.put(DAMAGE, DAMAGE, b"rows are missing", b"")
+    disk.sync()
+    world.machines[site].kill()
+    world.restart(site, disk)
+    assert world.machines[site].core.products.read("a", delivery) is None
+    world.cluster.settle()
+    stage.run(1800)
+    assert world.machines[site].core.products.read("a", delivery) == true
+
+
+def test_two_sites_with_the_same_made_up_part_get_the_true_one_from_a_third(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("overfly.model.fleet.LARGE_REAL_MB", 0)
+    stage, _ = under_way(tmp_path)
+    stage.until("delivered")
+    stage.run(600)
+    machines, delivery = stage.world.machines, stage.record("a").delivery
+    sites = machines[stage.leader()].core.membership.product_sites("a", delivery.sites)[:3]
+    first, second, third = (machines[site].core.products for site in sites)
+    copied = spawn(third.ensure_copy("a", delivery))
+    stage.run(600)
+    assert copied.result()
+    (true,) = {with_a_made_up_part(stage, site) for site in sites[:2]}
+    repairs = [spawn(products.ensure_copy("a", delivery)) for products in (first, second)]
+    stage.run(600)
+    assert all(repair.result() for repair in repairs)
+    assert first.read("a", delivery) == second.read("a", delivery) == true

@@ -7,6 +7,7 @@ of that. But each piece tells its job's deadline, and after which accepted loss 
 says which job it is of, and pieces of different jobs are never joined.
 """
 
+import hashlib
 import math
 import os
 from collections import defaultdict
@@ -22,7 +23,7 @@ from overfly.model.bundles import Piece
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError, NotFound, Unavailable
 from overfly.model.messages import EXPIRY_S
-from overfly.model.plan import REVISIONS_PER_JOB
+from overfly.model.plan import loss_before_s
 from overfly.model.ports import PIECES, UNCLAIMED
 from overfly.runtime.node.disk import read_data, read_labels
 
@@ -36,10 +37,8 @@ class Maker(NamedTuple):
     """When the last loss was accepted before the job was submitted, or -1 if none had been."""
     due_s: float
     """Infinite for a delivered product that has made way for another of its key, which does not tell it."""
-
-    @classmethod
-    def of(cls, piece: Piece) -> "Maker":
-        return cls(piece.output.attempt // REVISIONS_PER_JOB - 1, round(piece.expires_s - EXPIRY_S, 3))
+    sha256: str
+    """The checksum of such a product, and empty for any other."""
 
     @property
     def submitted(self) -> str:
@@ -48,8 +47,9 @@ class Maker(NamedTuple):
         )
 
     def __str__(self) -> str:
-        due = f" and due at {self.due_s:.0f} s" if self.due_s < math.inf else ", delivered and forgotten"
-        return f"submitted {self.submitted}{due}"
+        if self.due_s < math.inf:
+            return f"submitted {self.submitted} and due at {self.due_s:.0f} s"
+        return f"submitted {self.submitted}, delivered with `--sha256 {self.sha256}` and forgotten"
 
 
 class _Copy(NamedTuple):
@@ -58,29 +58,48 @@ class _Copy(NamedTuple):
     key: str
     piece: Piece
 
+    @property
+    def maker(self) -> Maker:
+        due_s = round(self.piece.expires_s - EXPIRY_S, 3)
+        sha256 = "" if due_s < math.inf else self.key.rpartition("/")[2]
+        return Maker(loss_before_s(self.piece.output.attempt), due_s, sha256)
 
-def reclaim_product(job: str, folders: Iterable[Path], path: Path, due_s: float | None = None) -> Maker:
+    def read(self) -> bytes | None:
+        """Return the piece's bytes if they are intact."""
+        if (data := read_data(self.folder, self.bucket, self.key)) is None:
+            return None
+        if self.maker.sha256 and self.piece.count == 1:
+            return data if hashlib.sha256(data).hexdigest() == self.maker.sha256 else None
+        return data if is_intact(self.piece, data) else None
+
+
+def reclaim_product(
+    job: str, folders: Iterable[Path], path: Path, due_s: float | None = None, sha256: str | None = None
+) -> tuple[Maker, list[Maker]]:
     """Write the latest attempt of the product that is whole and intact in the stations' `folders` to a new file.
 
-    It is that of the job with the deadline `due_s`, or else of the latest job of which they have a piece.
+    It is that of the job with the deadline `due_s`, or the forgotten one with the checksum `sha256`, or else that of
+    the latest job of which they have a piece. Return that job, and the others of which they have a piece.
     """
     copies = [copy for folder in folders for copy in _copies_in(folder) if copy.piece.output.job == job]
-    makers = sorted({Maker.of(copy.piece) for copy in copies})
+    makers = sorted({copy.maker for copy in copies})
     fitting = [m for m in makers if due_s is None or math.isclose(m.due_s, due_s, abs_tol=_SAME_DEADLINE_S)]
+    fitting = [m for m in fitting if sha256 in (None, m.sha256)]
+    others = [m for m in makers if m not in fitting[-1:]]
     attempts: dict[tuple[int, int], list[_Copy]] = defaultdict(list)
-    for copy in (copy for copy in copies if Maker.of(copy.piece) in fitting[-1:]):
+    for copy in (copy for copy in copies if copy.maker in fitting[-1:]):
         attempts[copy.piece.output.attempt, copy.piece.count].append(copy)
     for _, attempt in sorted(attempts.items(), reverse=True):
         if all(part is not None for part in _parts(attempt)):
             _write(_parts(attempt), path)
-            return fitting[-1]
+            return fitting[-1], others
     found = (
         f"only part of the product of {job}, {fitting[-1]}"
         if fitting
         else f"nothing of that product of {job}"
     )
-    others = "".join(f" They have pieces of another, {m}." for m in makers if m not in fitting[-1:])
-    raise NotFound(f"These folders have {found}.{others} Name other stations' folders too.")
+    besides = "".join(f" They have pieces of another, {m}." for m in others)
+    raise NotFound(f"These folders have {found}.{besides} Name other stations' folders too.")
 
 
 def _copies_in(folder: Path) -> Iterator[_Copy]:
@@ -103,8 +122,8 @@ def _copies_in(folder: Path) -> Iterator[_Copy]:
 def _parts(copies: list[_Copy]) -> Iterator[bytes | None]:
     """Yield the bytes of each piece in turn, or None for one of which no copy is intact."""
     for index in range(copies[0].piece.count):
-        read = ((c.piece, read_data(c.folder, c.bucket, c.key)) for c in copies if c.piece.index == index)
-        yield next((data for piece, data in read if data is not None and is_intact(piece, data)), None)
+        read = (copy.read() for copy in copies if copy.piece.index == index)
+        yield next((data for data in read if data is not None), None)
 
 
 def _write(parts: Iterable[bytes | None], path: Path) -> None:

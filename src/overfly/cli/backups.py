@@ -123,16 +123,21 @@ def reclaim(
         float | None,
         typer.Option(help="The job's `due_s` in `overfly status --json`, if its key may have had another."),
     ] = None,
+    sha256: Annotated[
+        str | None, typer.Option(help="The checksum of a forgotten job's product, as this command gives it.")
+    ] = None,
     as_json: AsJson = False,
 ) -> None:
     """Read the product of a job that failed while the stations that had it were silent. The job stays failed."""
     from overfly.backup.unclaimed import reclaim_product
 
-    maker = reclaim_product(key, folders, out, due_s)
+    maker, others = reclaim_product(key, folders, out, due_s, sha256)
     if as_json:
         known_s = maker.due_s if maker.due_s < float("inf") else None
         return print_json({"key": key, "file": str(out), "submitted": maker.submitted, "due_s": known_s})
     print(f"{out} has the product of the job {key} that was {maker}.")
+    for other in others:
+        print(f"These folders also have pieces of another, {other}.")
     if due_s is None:
         print(
             "After an accepted loss or a restore, a later job may have that key. Its `due_s` is then another."

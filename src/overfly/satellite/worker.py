@@ -169,7 +169,8 @@ class Worker(Agent):
 
     def _is_from_before_its_end(self, command: Command) -> bool:
         issued_s = [task.issued_s for task in command.tasks] + [t.issued_s for t in command.transfers]
-        return max(issued_s, default=0.0) <= self._last_ends_s.get(command.job, -math.inf)
+        earliest_s = max(loss_before_s(command.revision), 0)
+        return max(issued_s, default=earliest_s) <= self._last_ends_s.get(command.job, -math.inf)
 
     def _is_waiting(self, transfer: Transfer) -> bool:
         """Return whether the job's latest command has `transfer`, and its pieces have not been handed to custody."""

@@ -71,13 +71,14 @@ class Fetcher:
             await sleep(self._host, early_s)
         return fetched
 
-    async def to_keep(self, key: str, delivery: Delivery, part: int) -> Fetched | None:
+    async def to_keep(self, key: str, delivery: Delivery, part: int, first: str = "") -> Fetched | None:
+        """Fetch a part for this site's own copy. The site `first` is asked before the others."""
         size_mb = COMING_MB if self._fleet.ground else delivery.part_mb / self._fleet.settings.byte_scale
         self._waiting.append((size_mb, turn := Future[None]()))
         self._let_in()
         await turn
         self._set_due(delivery)
-        fetched = await self._ask_sites(key, delivery, part, "copy")
+        fetched = await self._ask_sites(key, delivery, part, "copy", first)
         self._coming_mb.remove(size_mb)
         self._ended_s = self._host.now()
         call_next_turn(self._host, self._let_in)
@@ -124,7 +125,9 @@ class Fetcher:
             raise
         self._for_clients.pop(name).resolve(fetched)
 
-    async def _ask_sites(self, key: str, delivery: Delivery, part: int, purpose: Purpose) -> Fetched | None:
+    async def _ask_sites(
+        self, key: str, delivery: Delivery, part: int, purpose: Purpose, first: str = ""
+    ) -> Fetched | None:
         still_wall_s, by_s = PIECE_WALL_S if delivery.parts else FETCH_WALL_S, math.inf
         if purpose == "client" and self._fleet.ground:
             wait_s = self._fleet.policy.stations.download_wait_s
@@ -134,7 +137,9 @@ class Fetcher:
                 + self._fleet.line_s(delivery.part_mb)
                 + still_wall_s * self._host.speed
             )
-        for site in self._membership.product_sites(key, delivery.sites):
+        for site in sorted(
+            self._membership.product_sites(key, delivery.sites), key=lambda site: site != first
+        ):
             if site != self._host.name:
                 asked = self._calls.ask_for_data(
                     site, still_wall_s, by_s, Fetch, key, delivery, part, purpose

@@ -9,7 +9,8 @@ is read like any other, since the error may pass, and its other parts may be the
 bytes are wrong is therefore logged as `set_aside`, and not as `released`, until it is `read_again` or `stored` anew.
 
 A part that a repair brings may have been made up by any station. It is *unchecked* until the whole copy has matched
-the product's checksum, and so is every part of a copy that has no entry.
+the product's checksum, and so is every part of a copy that has no entry. Its own label says so, since a salvage may
+lose any other row.
 
 A station never holds both a product and pieces of it. The event log records byte ranges and not copies, so logging the
 release of either would say that the station had neither.
@@ -18,11 +19,10 @@ release of either would say that the station had neither.
 import hashlib
 import math
 from collections.abc import Callable, Iterable
-from contextlib import suppress
 from dataclasses import dataclass, field
 
 import google_crc32c
-from msgspec import msgpack
+from msgspec import msgpack, structs
 
 from overfly.dtn.store import Held, Store, log_span
 from overfly.model.bundles import Piece
@@ -32,10 +32,17 @@ from overfly.model.plan import Output
 from overfly.model.ports import PARTS, PRODUCTS, UNCLAIMED, Host
 
 _DOUBTED = "doubted products"
-_UNCHECKED = "unchecked parts"
 _CRC_BYTES = 4
 
+
+class _Owner(Delivery, frozen=True, omit_defaults=True):
+    """What the label of a part has after its CRC. Earlier releases read it as a `Delivery`."""
+
+    is_unchecked: bool = False
+
+
 _decode = msgpack.Decoder(Delivery).decode
+_decode_owner = msgpack.Decoder(_Owner).decode
 
 
 def output_of(key: str, delivery: Delivery) -> Output:
@@ -80,6 +87,8 @@ class Shelf:
             parts = self.parts_here(key, delivery) if delivery.parts else [0]
             if len(parts) == len(parts_of(delivery)):
                 self._log("kept", key, delivery, parts)
+                if delivery.parts and any(self._is_unchecked(key, index) for index in parts):
+                    self._mark(key)
             else:
                 self._mark(key)
                 for index in parts:
@@ -112,8 +121,8 @@ class Shelf:
 
     def is_checked(self, key: str, delivery: Delivery, index: int) -> bool:
         """Return whether a part of a large product has been here since the whole copy last matched its checksum."""
-        is_new = self._host.disk.label(_UNCHECKED, f"{index}/{key}") is not None
-        return not is_new and (entry := self.entry(key)) is not None and _is_same(entry, delivery)
+        entry = self.entry(key)
+        return entry is not None and _is_same(entry, delivery) and not self._is_unchecked(key, index)
 
     def is_unreadable(self, key: str, index: int) -> bool:
         return (key, index) in self._unreadable
@@ -147,8 +156,9 @@ class Shelf:
         if delivery.parts is None:
             self.keep(key, delivery, data)
         else:
-            self._note_unchecked(key, index)
-            self._host.disk.put(PARTS, f"{index}/{key}", part_label(data, delivery), data)
+            self._host.disk.put(
+                PARTS, f"{index}/{key}", part_label(data, self._unchecked(key, delivery)), data
+            )
             self._host.disk.sync()
         self._note_stored(key, delivery, index, source)
 
@@ -174,16 +184,17 @@ class Shelf:
         if (data := self._store.read(held)) is None:
             return None
         self._make_way(key, delivery)
-        self._note_unchecked(key, index)
-        self._move_in(held, delivery)
+        self._move_in(held, self._unchecked(key, delivery))
         self._corrupt.discard((key, index))
         return data
 
     def keep(self, key: str, delivery: Delivery, data: bytes = b"") -> None:
         """Write the entry of a product that is whole here. `data` has the bytes of a small one."""
-        self._host.disk.put(PRODUCTS, key, msgpack.encode(delivery), data)
+        disk, entry = self._host.disk, msgpack.encode(delivery)
+        disk.put(PRODUCTS, key, entry, data)
         for index in parts_of(delivery) if delivery.parts else ():
-            self._host.disk.delete(_UNCHECKED, f"{index}/{key}")
+            if self._is_unchecked(key, index) and (label := self._label(key, delivery, index)):
+                disk.relabel(PARTS, f"{index}/{key}", label[:_CRC_BYTES] + entry)
         self.trust(key, delivery)
 
     def trust(self, key: str, delivery: Delivery) -> None:
@@ -205,10 +216,15 @@ class Shelf:
         label = held.piece.crc32c.to_bytes(_CRC_BYTES) + msgpack.encode(delivery)
         self._store.move_out(held, PARTS, f"{held.piece.index}/{held.job}", label)
 
-    def _note_unchecked(self, key: str, index: int) -> None:
-        self._host.disk.put(_UNCHECKED, f"{index}/{key}", b"", b"")
+    def _unchecked(self, key: str, delivery: Delivery) -> _Owner:
+        """Doubt a copy that is about to get an unchecked part, and return what that part's label is to say."""
         if self.has(key):
             self._mark(key)
+        return _Owner(**structs.asdict(delivery), is_unchecked=True)
+
+    def _is_unchecked(self, key: str, index: int) -> bool:
+        named = (self._host.disk.label(PARTS, f"{index}/{key}") or b"")[_CRC_BYTES:]
+        return bool(named) and _decode_owner(named).is_unchecked
 
     def _mark(self, key: str) -> None:
         self._doubted.add(key)
@@ -242,21 +258,19 @@ class Shelf:
                 self._host.disk.delete(PARTS, f"{index}/{key}")
 
     def _put_by(self, key: str, delivery: Delivery, index: int) -> None:
-        """Move a part, which may be the last copy, to where `overfly reclaim` finds it. Its deadline is not known."""
+        """Move a part, which may be the last copy, to where `overfly reclaim` finds it.
+
+        Its deadline is not known, so its name ends in the product's checksum. A small product has no other.
+        """
         if (label := self._label(key, delivery, index)) is None:
             return
         disk, place, output = self._host.disk, _place(key, delivery, index), output_of(key, delivery)
-        if (
-            delivery.parts is None
-        ):  # Its label has no CRC. If it is bad or unreadable, it gets one that does not fit.
-            label = _crc(b"")
-            with suppress(Unreadable):
-                label = _crc(data) if matches(data := disk.get(*place) or b"", delivery) else label
-        crc32c, count = int.from_bytes(label[:_CRC_BYTES]), len(parts_of(delivery))
+        crc32c, count = int.from_bytes(label[:_CRC_BYTES]) if delivery.parts else 0, len(parts_of(delivery))
         piece = Piece(
             output, index, count, delivery.size_mb, delivery.attempts, crc32c, math.inf, is_product=True
         )
-        disk.move(*place, UNCLAIMED, f"{key}/{output.attempt}/{index}", msgpack.encode(piece))
+        name = f"{key}/{output.attempt}/{index}/{delivery.sha256}"
+        disk.move(*place, UNCLAIMED, name, msgpack.encode(piece))
 
     def _note_stored(self, key: str, delivery: Delivery, index: int, source: str) -> None:
         self._corrupt.discard((key, index))

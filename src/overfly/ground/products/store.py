@@ -7,7 +7,7 @@ checksum.
 
 import hashlib
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from msgspec import msgpack
 
@@ -142,9 +142,7 @@ class ProductStore:
         if sha256 not in (None, delivery.sha256):
             # A part is wrong though it matches its label. No checked part gives way while an unchecked one may be it.
             unchecked = [i for i in parts_of(delivery) if not self.shelf.is_checked(key, delivery, i)]
-            for index in unchecked or parts_of(delivery):
-                await self._fetch(key, delivery, index)
-            sha256 = await self._sum(key, delivery)
+            sha256 = await self._replace(key, delivery, unchecked or parts_of(delivery))
         if sha256 != delivery.sha256:
             return False
         if not self.shelf.has(key, delivery):
@@ -152,6 +150,19 @@ class ProductStore:
         self._verified_s = {other: at_s for other, at_s in self._verified_s.items() if at_s >= since_s}
         self._verified_s[key] = self._host.now()
         return True
+
+    async def _replace(self, key: str, delivery: Delivery, parts: Sequence[int]) -> str | None:
+        """Fetch `parts` again until the copy has the right checksum, and return its last one.
+
+        Each other site is asked first in turn, since any of them may have the same wrong part.
+        """
+        others = [s for s in self._membership.product_sites(key, delivery.sites) if s != self._host.name]
+        for first in others or [""]:
+            for index in parts:
+                await self._fetch(key, delivery, index, first)
+            if (sha256 := await self._sum(key, delivery)) in (None, delivery.sha256):
+                break
+        return sha256
 
     async def _sum(self, key: str, delivery: Delivery) -> str | None:
         """Read a large product, mending it on the way. Return its checksum, or None if a part cannot be had."""
@@ -167,11 +178,11 @@ class ProductStore:
         data = self.shelf.read(key, delivery, index)
         return await self._fetch(key, delivery, index) if data is None else data
 
-    async def _fetch(self, key: str, delivery: Delivery, index: int) -> bytes | None:
+    async def _fetch(self, key: str, delivery: Delivery, index: int, first: str = "") -> bytes | None:
         """Put a good part on the shelf, from this station's loose pieces or from another site, and return it."""
         if delivery.parts and (data := self.shelf.adopt(key, delivery, index)) is not None:
             return data
-        if (fetched := await self.fetcher.to_keep(key, delivery, index)) is None:
+        if (fetched := await self.fetcher.to_keep(key, delivery, index, first)) is None:
             return None
         self.shelf.put(key, delivery, index, fetched.data, fetched.source)
         return fetched.data

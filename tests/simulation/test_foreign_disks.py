@@ -6,10 +6,12 @@ import pytest
 from msgspec import msgpack
 
 from overfly.ground.records.archive import ArchivedJob, Segment, append_segment
-from overfly.ground.records.loss import found_again
+from overfly.ground.records.loss import found_again, records_after_loss, remains_in
+from overfly.ground.records.schema import HEAD, SEGMENT, Head, digest_key, encode
 from overfly.model.listing import Query
 from overfly.model.ports import SEGMENTS
 from overfly.simulation.disk import MemoryDisk
+from tests.fleets import small
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_accepted_loss import lose_the_records
 from tests.simulation.test_archive import at_desk, until_archived
@@ -68,6 +70,35 @@ def test_another_fleets_archive_is_neither_served_nor_spread(tmp_path: Path, cas
     for site in others:
         restart(stage, {site: MemoryDisk()})
         answers_only_for_its_own(stage)
+
+
+@pytest.mark.parametrize("older", ["theirs", "ours", "all"])
+def test_at_an_accepted_loss_most_disks_outvote_another_fleets_whichever_version_wrote_them(
+    tmp_path: Path, older: str
+) -> None:
+    stage = Stage(tmp_path, chain())
+    until_archived(stage)
+    world, (first, *others) = stage.world, stage.world.fleet.sites
+    disks = {first: foreign_disk()} | {site: world.machines[site].disk.after_crash() for site in others}
+    for site in {"theirs": [first], "ours": others, "all": disks}[older]:
+        without_digests(disks[site])
+    lose_the_records(stage, disks)
+    answers_only_for_its_own(stage)
+
+
+@pytest.mark.parametrize("left", ["digest", "segment"])
+def test_at_an_accepted_loss_the_records_outvote_older_disks_of_another_fleet(left: str) -> None:
+    own, disk = Segment(1, (ArchivedJob(1, found_again("a", None, 1)[0], b""),)), MemoryDisk()
+    old = {HEAD: encode(Head(1))}
+    if left == "digest":
+        append_segment(disk, own)
+        old[digest_key(1, 0.0)] = own.digest()
+    else:
+        old[SEGMENT + "1"] = own.encoded()
+    disks = without_digests(foreign_disk()), without_digests(foreign_disk()), disk
+    records = records_after_loss(old, [remains_in(disk.labels) for disk in disks], small(), 90.0)
+    head = msgpack.decode(records[HEAD], type=Head)
+    assert (head.count, head.given_up, records[digest_key(1, 0.0)]) == (1, (), own.digest())
 
 
 def test_a_segment_that_only_another_fleet_has_counts_as_lost(tmp_path: Path) -> None:

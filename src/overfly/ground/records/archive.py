@@ -408,6 +408,13 @@ def records_of(encoded: bytes) -> list[JobRecord]:
     return [job.record for job in _decode_segment(encoded[_DIGEST_BYTES:]).jobs]
 
 
+def summary_of(encoded: bytes) -> Summary:
+    """Return the summary of a segment that is still in the records. Such a segment always has jobs."""
+    segment = _decode_segment(encoded[_DIGEST_BYTES:])
+    keys = tuple(job.record.key for job in segment.jobs)
+    return Summary(segment.jobs[-1].revision, keys, segment.era, segment.digest())
+
+
 def _belongs(head: Head, number: int, era: float, *, is_empty: bool) -> bool:
     return head.has_given_up(number) if is_empty else head.includes(number, era)
 

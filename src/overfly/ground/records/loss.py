@@ -15,12 +15,13 @@ The sites' own disks may know more than the records, and for the rest this assum
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
+from typing import TypeVar
 
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
 from overfly.ground.records import schema
-from overfly.ground.records.archive import Summary, loss_in, records_in, records_of, summaries_in
+from overfly.ground.records.archive import Summary, loss_in, records_in, records_of, summaries_in, summary_of
 from overfly.ground.records.schema import (
     HEAD,
     HISTORY,
@@ -48,6 +49,7 @@ _GIVEN_UP = (
     "fetched then is still good. It will not run again; submit it under a new key"
 )
 _PRODUCT_ONLY = "the job's record was lost, and only its product is left"
+_Vote = TypeVar("_Vote")
 
 
 class Remains(Struct, frozen=True):
@@ -84,13 +86,15 @@ def records_after_loss(
     before = msgpack.decode(old[HEAD], type=Head) if HEAD in old else Head()
     on_disks = (pair for site in remains for pair in site.products.items())
     products = dict(sorted(on_disks, key=lambda pair: _era_of(pair[1])))
-    digests = _digests(old, (pair for site in remains for pair in site.segments.items()))
     era = before.era_of(before.count)
     if (latest := old.get(SEGMENT + str(before.count))) is not None:
-        jobs = _eras_of(records_of(latest))
-        remains = [*remains, Remains({before.count: Summary(0, tuple(jobs), era)}, {}, jobs)]
-    remains = [replace(site, segments=dict(_own_segments(site, digests))) for site in remains]
-    records |= _digests(old, (pair for site in remains for pair in site.segments.items()))
+        sealed = summary_of(latest)
+        records[digest_key(before.count, era)] = sealed.digest
+        remains = [*remains, Remains({before.count: sealed}, {}, _eras_of(records_of(latest)))]
+    digests = _digests(records, remains)
+    outlines = _outlines(digests, remains)
+    remains = [replace(site, segments=dict(_own_segments(site, digests, outlines))) for site in remains]
+    records |= _digests(records, remains)
     kept = _segments_to_keep(before, remains, products)
     head, archived = _head_of(kept, before, now_s), {key for summary in kept.values() for key in summary.keys}
     if head.count > before.count or not head.includes(before.count, era):
@@ -124,25 +128,52 @@ def records_after_loss(
     return appending(Act(now_s, FIRST_OPERATOR.signature, "loss_accepted", detail=detail), records)
 
 
-def _digests(old: Mapping[str, bytes], found: Iterable[tuple[int, Summary]]) -> dict[str, bytes]:
-    """Return what the segments `found` must be: as the `old` records say, or else as more disks do than not."""
-    votes = defaultdict[str, Counter[bytes]](Counter)
-    for number, summary in found:
-        if summary.keys:
-            votes[digest_key(number, summary.era)][summary.digest] += 1
-    digests = {}
-    for name, counts in votes.items():
-        best, most = counts.most_common(1)[0]
-        if digest := old.get(name, best if 2 * most > counts.total() else b""):
-            digests[name] = digest
-    return digests
+def _copies(remains: Sequence[Remains]) -> dict[str, list[Summary]]:
+    """Return all copies of each segment that has jobs, by the key of its digest."""
+    copies = defaultdict[str, list[Summary]](list)
+    for site in remains:
+        for number, summary in site.segments.items():
+            if summary.keys:
+                copies[digest_key(number, summary.era)].append(summary)
+    return copies
 
 
-def _own_segments(site: Remains, digests: Mapping[str, bytes]) -> Iterator[tuple[int, Summary]]:
+def _majority(votes: Sequence[_Vote]) -> _Vote | None:
+    return next((vote for vote, count in Counter(votes).items() if 2 * count > len(votes)), None)
+
+
+def _digests(records: Mapping[str, bytes], remains: Sequence[Remains]) -> dict[str, bytes]:
+    """Return what the segments on the disks must be: as the records say, or else as more disks do than not."""
+    return {
+        name: digest
+        for name, copies in _copies(remains).items()
+        if (digest := records.get(name) or _majority([copy.digest for copy in copies]))
+    }
+
+
+def _outlines(digests: Mapping[str, bytes], remains: Sequence[Remains]) -> dict[str, Summary]:
+    """Return what the summaries must be apart from their digests, since an earlier version wrote none.
+
+    A copy with the right digest decides. Without one, more disks must have it than not.
+    """
+    outlines = {}
+    for name, copies in _copies(remains).items():
+        if name in digests:
+            vouched = [copy for copy in copies if copy.digest == digests[name]]
+            copies = vouched or [copy for copy in copies if not copy.digest]
+        if outline := _majority([replace(copy, digest=b"") for copy in copies]):
+            outlines[name] = outline
+    return outlines
+
+
+def _own_segments(
+    site: Remains, digests: Mapping[str, bytes], outlines: Mapping[str, Summary]
+) -> Iterator[tuple[int, Summary]]:
     """Yield a disk's segments, up to the first that is not what it must be. Such a disk is another fleet's."""
     for number, summary in sorted(site.segments.items()):
-        digest = digests.get(digest_key(number, summary.era), summary.digest)
-        if summary.keys and summary.digest not in (b"", digest):
+        name, outline = digest_key(number, summary.era), replace(summary, digest=b"")
+        has_other_digest = summary.digest not in (b"", digests.get(name, summary.digest))
+        if summary.keys and (has_other_digest or outline != outlines.get(name, outline)):
             return
         yield number, summary
 

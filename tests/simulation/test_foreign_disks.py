@@ -13,7 +13,7 @@ from overfly.model.ports import SEGMENTS
 from overfly.simulation.disk import MemoryDisk
 from tests.fleets import small
 from tests.simulation.stage import Stage, chain
-from tests.simulation.test_accepted_loss import lose_the_records
+from tests.simulation.test_accepted_loss import archive_of, head_after_loss, lose_the_records
 from tests.simulation.test_archive import at_desk, until_archived
 
 THEIRS = [Segment(n, (ArchivedJob(n, found_again(f"r{n}", None, 1)[0], b""),)) for n in (1, 2, 3)]
@@ -117,3 +117,18 @@ def test_a_fleet_with_no_archive_yet_does_not_answer_from_anothers(tmp_path: Pat
     answers_only_for_its_own(stage)
     until_archived(stage)
     answers_only_for_its_own(stage)
+
+
+@pytest.mark.parametrize(
+    "era",
+    [
+        0.0,
+        pytest.param(
+            50.0,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no archive names its fleet"),
+        ),
+    ],
+)
+def test_one_disk_of_a_fleet_that_accepted_a_loss_does_not_displace_the_archive(era: float) -> None:
+    own, theirs = archive_of("own"), archive_of("theirs", era=era)
+    assert head_after_loss(Head(1), own, own, theirs).includes(1, 0.0)

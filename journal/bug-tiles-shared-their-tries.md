@@ -10,4 +10,5 @@
 
 **Test.** `test_tiles_that_have_each_failed_once_are_tried_again_there_if_all_others_would_be_late`.
 
-**Cost.** Over a copy that stays bad, a job of several tiles may now also spend four tries of a step on one node.
+**Cost.** Over a copy that stays bad, a job of several tiles may now also spend four tries of a step on one node. So its eight tries are used up sooner.
+With a scene that no node could read for about an hour, five of six simulated jobs that were due in 20 minutes then failed, where they had been delivered late.

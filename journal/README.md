@@ -91,6 +91,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [an older summary passed any vote](bug-older-summary-passed-any-vote.md) | at an accepted loss, another fleet's archive counted if an earlier version had written either |
 | [a host took another cluster's folder](bug-host-took-another-clusters-folder.md) | its archive replaced the real one, and delivered jobs answered 404 |
 | [new bundles changed the clock](bug-new-bundles-changed-the-clock.md) | after the old ones were lost, mission time stood still or jumped |
+| [a refusal condemned live folders](bug-refusal-condemned-live-folders.md) | if the bundles of a restored cluster were lost, each host said to move its folder aside |
 | [a copy that was set aside excused a late job](bug-set-aside-excused-a-late-job.md) | the check still counted its node as a holder |
 | [the coasts were mapped](bug-coasts-were-mapped.md) | damage to their cache changed products, or killed nodes |
 | [a disk's errors were crashes](bug-disk-errors-were-crashes.md) | a full disk, or a mapped file that was cut short, was taken for a bug |

@@ -304,6 +304,25 @@ def test_bundles_that_were_lost_and_made_anew_get_the_cluster_s_clock_as_the_ref
     start_up_to_its_nodes(anew, data)
 
 
+def test_a_restored_cluster_whose_bundles_were_lost_keeps_its_folders_by_doing_as_the_refusal_says(
+    bundle: HostBundle, tmp_path: Path
+) -> None:
+    restored = credentials.renew_for_restore(bundle.folder)
+    for folder, its in ("before", bundle), ("data", restored):
+        (tmp_path / folder).mkdir()
+        hosting.prepare_restored_host(tmp_path / folder, its, 0)
+    credentials.create(anew := tmp_path / "anew", SMALL, replace(bundle.cluster, speed=60))
+    with pytest.raises(InputError, match="keep the folder") as refusal:
+        start_up_to_its_nodes(anew, tmp_path / "data")
+    file = anew / "cluster.toml"
+    for line, name in re.findall(r"`((\w+) = [^`]+)`", str(refusal.value)):
+        file.write_text(f"{line}\n" + re.sub(rf"(?m)^{name} = .*", "", file.read_text()))
+    assert credentials.update(anew, None).cluster == restored.cluster
+    start_up_to_its_nodes(anew, tmp_path / "data")
+    with pytest.raises(InputError, match="move the folder aside"):
+        start_up_to_its_nodes(anew, tmp_path / "before")
+
+
 def test_a_cluster_from_before_ids_keeps_its_folders_and_gives_them_to_no_other(
     bundle: HostBundle, tmp_path: Path
 ) -> None:

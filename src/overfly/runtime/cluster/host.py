@@ -218,7 +218,13 @@ def _last_status(path: Path, bundle: HostBundle) -> Status | None:
         status = msgspec.json.decode(path.read_bytes(), type=Status)
     except UNDECODABLE as error:
         raise InputError(f"{path}: is damaged ({error}); delete it") from None
-    if status.restored != bundle.cluster.restored:
+    restored = bundle.cluster.restored
+    if status.restored is not None and (restored is None or restored < status.restored):
+        raise InputError(
+            f"{path.parent}: this folder is from a restore that the bundle does not know of; keep the folder, "
+            f"and use the newest bundle of its cluster. {_advice_for_lost_bundles(status)}"
+        )
+    if status.restored != restored:
         raise InputError(
             f"{path.parent}: this folder and the bundle are from different sides of a restore, and its nodes may hold "
             "data of jobs that the fleet has forgotten; use the newest bundle, and move the folder aside"
@@ -236,13 +242,9 @@ def _last_status(path: Path, bundle: HostBundle) -> Status | None:
     else:
         changed = "the bundle is newer than the folder" if bundle.issued_for() else None
     if status.clock is not None and status.clock != bundle.cluster.clock:
-        (speed, starts), name = status.clock, status.cluster
-        edit = f'write `id = "{name}"`' if name else "take `id` out"
         raise InputError(
             f"{path.parent}: belongs to another cluster, with another mission clock; give this host its own folder, "
-            "or a new one. Only if the bundles of that very cluster were lost: in the cluster.toml that a new "
-            f"`overfly cluster init` has made, {edit}, write `speed = {speed!r}` and `starts = {starts.isoformat()}`, "
-            "and then run `overfly cluster update`"
+            f"or a new one. {_advice_for_lost_bundles(status)}"
         )
     if status.cluster != bundle.cluster.id:
         raise _of_another_cluster(path.parent, status.cluster)
@@ -252,6 +254,20 @@ def _last_status(path: Path, bundle: HostBundle) -> Status | None:
             "start all hosts with their earlier bundles, and let the jobs end first"
         )
     return status
+
+
+def _advice_for_lost_bundles(status: Status) -> str:
+    """Return a sentence that tells how to make new bundles for the folder that has this status."""
+    edits = [f'write `id = "{status.cluster}"`' if status.cluster else "take `id` out"]
+    if status.clock is not None:
+        speed, starts = status.clock
+        edits.append(f"write `speed = {speed!r}` and `starts = {starts.isoformat()}`")
+    if status.restored is not None:
+        edits.append(f"put `restored = {status.restored.isoformat()}` above the hosts")
+    return (
+        "Only if the bundles of that very cluster were lost: in the cluster.toml that a new "
+        f"`overfly cluster init` has made, {', '.join(edits)}, and then run `overfly cluster update`"
+    )
 
 
 class _HostRun:

@@ -50,8 +50,8 @@ A new leader books less until the satellites have reported to it. These are simu
 
 The first two columns of the third row are from a draft, which took any word from a satellite for a report.
 
-**What the slack does not cover.** A gauge that is lost, or is older than the last report, makes a satellite assume more than the slack. And a repair may book the slack, since a job must not fail for it.
-Of about 20 simulated jobs that were booked just after a gauge was lost, none was late, but nothing rules it out. The last row shows what covering both would cost.
+**What the slack does not cover.** A gauge that is lost, or is older than the last report, made a satellite assume more than the slack. On a fleet with weak arrays, most jobs that were booked just then
+were late, which took [another fix](bug-lost-gauge-outran-the-slack.md). And a repair may book the slack, since a job must not fail for it. The last row shows what more slack for both would have cost.
 
-Such a job would be told the truth. Its `battery_low` event, and so `overfly explain`, names the restart and its time, for which a gauge has the new field `unsure_s`:
+A job that loses its energy so is told the truth. Its `battery_low` event, and so `overfly explain`, names the restart and its time, for which a gauge has the new field `unsure_s`:
 `test_a_job_that_loses_its_energy_to_a_host_s_restart_is_named_for_that_before_it_is_late`, which keeps no slack.

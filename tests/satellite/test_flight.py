@@ -397,6 +397,29 @@ def test_an_old_gauge_of_a_satellite_out_of_touch_allows_for_all_that_it_was_com
     assert b.charge_wh - 64 * POWER.compute_w / 3600 < b.restarted().charge_wh <= b.charge_wh
 
 
+@pytest.mark.parametrize("told_s", [1010, 1500, SUNRISE_S + 100])
+@pytest.mark.parametrize("gauge", ["old", "lost"])
+def test_its_own_report_is_as_good_as_a_gauge_of_that_age_and_no_better(gauge: str, told_s: float) -> None:
+    """A step runs from the report until the restart, and another may run before the report is brought back."""
+    b = Bench(fleet=ROOMY)
+    b.is_told(processing("before", 100, 790))
+    old = replace(b.gauge.read(), may_be_old=True)
+    b.until(780)
+    b.is_told()
+    report = b.now() - 1, b.charge_wh
+    b.until(1000)
+    sure = b.restarted(MemoryDisk())
+    b.gauge = MemoryGauge()
+    if gauge == "old":
+        b.gauge.record(old)
+    unsure = b.restarted(MemoryDisk())
+    for each in (sure, unsure):
+        each.is_told(processing("after", 1100, 1200, issued_s=1000))
+        each.until(told_s)
+        each.is_told(charges=(report,))
+    assert sure.charge_wh - 2 * 60 * POWER.compute_w / 3600 < unsure.charge_wh <= sure.charge_wh
+
+
 def test_a_step_that_the_battery_refuses_outside_its_slot_is_reported_as_needing_a_new_one() -> None:
     b = Bench(fleet=POWERED)
     b.is_told(replace(processing("late", 1000, 700), allowance_s=1800))

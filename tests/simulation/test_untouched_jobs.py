@@ -37,6 +37,7 @@ OWN_SHAPES = {
     "slow-turns-passes-only": PASSES_ONLY._replace(slew="\nslew_deg_per_s = 0.25\nsettle_s = 20"),
     "hungry": SHAPES["five-sites"]._replace(tables=POWER),
     "large-battery": PASSES_ONLY._replace(tables=POWER.replace("battery_wh = 300", "battery_wh = 2000")),
+    "weak-dozen": ALL_SHAPES["weak-array"]._replace(satellites=12, planes=3),
     "hungry-passes-only": PASSES_ONLY._replace(tables=POWER),
 }
 
@@ -245,6 +246,34 @@ def test_a_job_finds_its_energy_though_a_host_was_down_while_its_satellite_had_c
 ) -> None:
     asked = long_step("a", 1500, below("small-battery", "s-010", 2850))
     stage = after_ten_minutes_down(tmp_path, "small-battery", 1700, asked)
+    assert stage.keeps_every_promise().figures["delivered"] == 1
+    assert not stage.all("failure", kind="battery_low")
+
+
+def after_a_host_is_replaced(folder: Path, from_s: float, asked: Json) -> Timed:
+    """All satellites come back without their gauges, and a job comes before they have been heard."""
+    satellites = [satellite.name for satellite in fleet_of("weak-dozen").satellites]
+
+    def played(folder: Path, jobs: Sequence[tuple[float, Json]]) -> Timed:
+        stage = Timed(folder, "weak-dozen", jobs)
+        stage.run(from_s)
+        restart_hosts(stage, folder, 10, *satellites)
+        for name in satellites:
+            stage.world.machines[name].gauge.record(None)
+        return stage
+
+    rehearsal = played(folder / "rehearsal", jobs := [(from_s + 15, asked)])
+    rehearsal.run(70)
+    return played(folder / "run", with_little_margin(rehearsal, jobs))
+
+
+@pytest.mark.usefixtures("in_a_cluster")
+@pytest.mark.parametrize(("from_s", "satellite", "over_s"), [(8130, "s-003", 8940), (8620, "s-009", 8930)])
+def test_a_job_finds_its_energy_though_its_satellite_has_just_lost_its_gauge(
+    tmp_path: Path, from_s: float, satellite: str, over_s: float
+) -> None:
+    asked = long_step("a", 600, below("weak-dozen", satellite, over_s))
+    stage = after_a_host_is_replaced(tmp_path, from_s, asked)
     assert stage.keeps_every_promise().figures["delivered"] == 1
     assert not stage.all("failure", kind="battery_low")
 

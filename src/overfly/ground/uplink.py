@@ -3,6 +3,8 @@
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from overfly.contacts.routes import Reach, Router
 from overfly.dtn.forwarding import address
 from overfly.dtn.signatures import Signer
@@ -37,6 +39,11 @@ class CommandRouter:
             self._broken = broken
             self._unbroken = Router(state.fleet, state.contacts.without(broken)) if broken else self._whole
         return self._unbroken
+
+    def with_charges(self, satellite: str, telecommand: Telecommand) -> Telecommand:
+        """Add to a command the reports of the charge on which its plan may rest."""
+        charges = self._state.charges(satellite)
+        return replace(telecommand, charges=charges) if charges and telecommand.command else telecommand
 
     def reach(self, until_s: float) -> Reach:
         """Return when a telecommand could reach each satellite that is not suspected, if that is by `until_s`."""
@@ -88,6 +95,6 @@ class Uplinks:
         if way and not way.route:
             self.tell(way.station, Order(telecommand))
         elif way:
-            body = self.signer.sign(satellite, telecommand)
+            body = self.signer.sign(satellite, self.router.with_charges(satellite, telecommand))
             self.tell(way.station, Uplink(address(way.station, satellite, body, way.route)))
         return way

@@ -102,6 +102,8 @@ class Telecommand(Struct, frozen=True, array_like=True):
     """The nodes that may have lost the copies that they took before the time given for each."""
     is_unbooked: bool = False
     """Whether the `command` goes by a route that its plan has not reserved, as a second copy does."""
+    charges: tuple[tuple[float, float], ...] = ()
+    """The satellite's own last reports of its charge, as (`at_s`, `charge_wh`), in case it has lost its gauge since."""
 
 
 DetourKey = tuple[Output, int, str, float]
@@ -243,9 +245,9 @@ decode_telemetry = msgpack.Decoder(Telemetry).decode
 
 def encode(message: Telecommand | Telemetry) -> bytes:
     is_short = isinstance(message, Telecommand) and not (
-        message.cancelled or message.lost or message.is_unbooked
+        message.cancelled or message.lost or message.is_unbooked or message.charges
     )
-    plain = msgpack.encode(structs.astuple(message)[:-3] if is_short else message)
+    plain = msgpack.encode(structs.astuple(message)[:-4] if is_short else message)
     is_large = isinstance(message, Telecommand) and len(plain) >= COMPRESS_FROM_BYTES
     return msgpack.encode(zlib.compress(plain, 1)) if is_large else plain
 

@@ -7,8 +7,9 @@ frozen meanwhile, it must ask again, and is given up if the battery cannot bear 
 Every load goes into the battery's gauge before it draws anything. So a restart changes nothing in these books, and
 what ground control booked without knowing of it still fits. If the gauge may be old, the satellite assumes that it
 has done all that it had been commanded, and worked flat out from when it could have had another command. If it is
-lost, it assumes the lowest charge that these rules allow. Until the battery is full again, a task that it refuses or
-cuts short is logged with that cause.
+lost, it assumes the lowest charge that these rules allow. In a cluster, a command brings back its own last report,
+which is as good as a gauge of that age. Until the battery is full again, a task that it refuses or cuts short is logged
+with that cause.
 
 Ground control may book a battery to its limit before it hears of any energy that was drawn outside a slot. So a step
 that is out of its slot, is slow, or has been drawn out by a pause, takes no more of that than the margin which no plan
@@ -106,13 +107,13 @@ class Battery:
         self._margin_wh = _UNBOOKED_SHARE * (self._limits.on_plan_wh - self._limits.booked_wh)
         self._chunks: LruCache[int, Floats] = LruCache(8)
         now_s = host.now()
-        pass_s = fleet.pointing_s + contacts.longest_s
+        pass_s = (fleet.pointing_s + contacts.longest_s) * any(contacts.bookable_antennas.values())
         reading = host.gauge.read()
         self._unsure_s = now_s if reading is None or reading.may_be_old else reading.unsure_s
         if reading is None:
             reading = self._worst_reading(pass_s)
         elif reading.may_be_old:
-            reading = self._brought_up_to_date(reading, pass_s * any(contacts.bookable_antennas.values()))
+            reading = self._brought_up_to_date(reading, pass_s)
         since_s = now_s - _FULL_BINS * BIN_S
         if max((reading.at_s, *(end_s for _, end_s, _, _ in reading.loads))) < since_s:
             # The battery has been full since then, and so there is no need to follow it from further back.
@@ -126,6 +127,9 @@ class Battery:
         """How far below full the battery is when the bin `_bin` begins, at most."""
         self._booked_wh = reading.depth_wh - reading.unbooked_wh
         """The same, but without what was drawn outside the slots."""
+        self._boot_s, self._first_bin = now_s, self._bin
+        self._drained_wh = self._from_full_wh = 0.0
+        """The drain from `_first_bin` to `_bin`, and the depth to which that would have taken a full battery."""
         self.is_idle: Callable[[], bool] = lambda: False
         """Tells whether the satellite has no job, and no data of any."""
         self.waiting_tasks: Callable[[], Iterable[Task]] = tuple
@@ -138,6 +142,22 @@ class Battery:
         unbooked = (load for load in self._loads if not load.is_booked)
         due_wh = sum(max(k.end_s - max(k.start_s, now * BIN_S), 0) * k.watts for k in unbooked) / HOUR_S
         return self._power.battery_wh - depth_after(self._drain_wh(now, self._loads), self._depth_wh) - due_wh
+
+    def recall(self, at_s: float, charge_wh: float) -> None:
+        """Assume no worse than having worked flat out from a report of `charge_wh` until this start.
+
+        Ground control keeps that much slack. The report is this satellite's own, so nothing rests on the records.
+        """
+        first = int(at_s // BIN_S)
+        is_of_use = self._first_bin - _FULL_BINS < first <= self._first_bin and at_s < self._boot_s
+        if not (self._unsure_s and is_of_use):
+            return
+        drain_wh = self._standing_wh(first, self._first_bin) + self._power.work_w * BIN_S / HOUR_S
+        depth_wh = depth_after(drain_wh, self._power.battery_wh - charge_wh)
+        depth_wh += self._power.work_w * (self._boot_s - self._first_bin * BIN_S) / HOUR_S
+        self._depth_wh = min(self._depth_wh, max(depth_wh + self._drained_wh, self._from_full_wh))
+        self._booked_wh = min(self._booked_wh, self._depth_wh)
+        self._record()
 
     def doubt(self) -> str:
         """Return in words why the charge is only assumed, or nothing if it is known.
@@ -322,7 +342,10 @@ class Battery:
         until = int(min(self._host.now(), math.inf, *open_s) // BIN_S)
         if until > self._bin:
             self._booked_wh = self._booked_after_wh(until, self._loads)
-            self._depth_wh, self._bin = depth_after(self._drain_wh(until, self._loads), self._depth_wh), until
+            drain_wh = self._drain_wh(until, self._loads)
+            self._depth_wh, self._bin = depth_after(drain_wh, self._depth_wh), until
+            self._drained_wh += float(drain_wh.sum())
+            self._from_full_wh = depth_after(drain_wh, self._from_full_wh)
             self._loads = [load for load in self._loads if load.is_open or load.end_s > until * BIN_S]
             if self._unsure_s and self._unsure_s < until * BIN_S and not self._depth_wh:
                 self._unsure_s = None

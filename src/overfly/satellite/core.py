@@ -84,6 +84,9 @@ class SatelliteCore(Worker):
         if (telecommand := self._signer.open_telecommand(body)) is None:
             return
         self._sure.hear(self._signer.sent_s)
+        for at_s, charge_wh in telecommand.charges:
+            if self._battery:
+                self._battery.recall(at_s, charge_wh)
         for link in telecommand.cancelled:
             self._cancel_link(
                 Contact(link.b if link.a == self.host.name else link.a, link.start_s, link.end_s, 0)

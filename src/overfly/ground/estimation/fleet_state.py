@@ -46,6 +46,8 @@ class FleetState:
         self.performance = Performance()
         """How steps and links have been seen to perform. It is replaced, never changed, as telemetry comes in."""
         self.slips = Slips()
+        self._charges: dict[str, dict[float, tuple[float, float]]] = {}
+        """Each satellite's last report of its charge, by the start after which it was made."""
         self._blamed_s: dict[str, float] = {}
         """When each node was last blamed for the setback of any job."""
         self._resent_s = 0.0
@@ -71,6 +73,15 @@ class FleetState:
         policy = self.fleet.policy.repair
         allowance_s = round(policy.allowance_s * self.performance.spread)
         return min(allowance_s, policy.max_allowance_s) if allowance_s > ON_TIME_S else 0
+
+    def note_charge(self, satellite: str, boot_s: float, at_s: float, charge_wh: float) -> None:
+        """Keep a report to send back. One from before the latest start stays, since a plan may just have used it."""
+        reports = self._charges.get(satellite, {})
+        reports[boot_s] = max(reports.get(boot_s, (at_s, charge_wh)), (at_s, charge_wh))
+        self._charges[satellite] = dict(sorted(reports.items())[-2:])
+
+    def charges(self, satellite: str) -> tuple[tuple[float, float], ...]:
+        return tuple(self._charges.get(satellite, {}).values())
 
     def patience_s(self, plan: Plan, due_s: float) -> float:
         """Return how far the plan's work on the ground may be behind its slots. It is 0 unless a station lags."""

@@ -355,6 +355,8 @@ class Leader:
             self.incidents.damage(node, telemetry.damaged_s)
         self.learning.heard(telemetry)
         charge_wh = telemetry.charge_wh
+        if charge_wh is not None and self._host.is_in_cluster:
+            self.state.note_charge(node, telemetry.boot_s, telemetry.at_s, charge_wh)
         if charge_wh is not None and self.committer.flight.report(node, telemetry.at_s, charge_wh):
             self.term.spawn(self.writer.save_legacy)
         unknown = dict.fromkeys(self.jobs.vacating.heard(telemetry, self.jobs.controllers))

@@ -38,6 +38,7 @@ OWN_SHAPES = {
     "hungry": SHAPES["five-sites"]._replace(tables=POWER),
     "large-battery": PASSES_ONLY._replace(tables=POWER.replace("battery_wh = 300", "battery_wh = 2000")),
     "weak-dozen": ALL_SHAPES["weak-array"]._replace(satellites=12, planes=3),
+    "weak-passes-only": ALL_SHAPES["weak-array"]._replace(satellites=8, planes=2, terminals=0),
     "hungry-passes-only": PASSES_ONLY._replace(tables=POWER),
 }
 
@@ -283,6 +284,17 @@ def test_the_slack_for_a_restart_does_not_grow_while_a_cluster_is_idle(tmp_path:
     stage = Timed(tmp_path, "weak-array", [(15_000, job("a", ("cap", "capture"), lon=20, deadline_s=HOUR_S))])
     stage.run(15_100)
     assert stage.all("admitted")
+
+
+def test_a_job_that_is_refused_only_for_the_slack_is_told_so(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    jobs = [(9000, long_step("a", 600, below("weak-passes-only", "s-003", 9400)) | {"deadline_s": HOUR_S})]
+    alone = Timed(tmp_path / "alone", "weak-passes-only", jobs)
+    alone.run(9100)
+    monkeypatch.setattr(Machine, "is_in_cluster", True)
+    stage = Timed(tmp_path / "cluster", "weak-passes-only", jobs)
+    assert alone.all("admitted") and "kept as slack" in stage.until("refused")["reason"]
 
 
 def test_a_job_that_loses_its_energy_to_a_host_s_restart_is_named_for_that_before_it_is_late(

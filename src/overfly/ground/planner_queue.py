@@ -184,13 +184,15 @@ class PlannerQueue:
             request = make_request(
                 asked_s + max(self._lead.lead_s(kind, planning_s), moves_take_s if others else 0)
             )
-            flight, keeps_slack = self._committer.flight, host.is_in_cluster and request.progress is None
+            flight = self._committer.flight
+            keeps_slack = host.is_in_cluster and flight.limits.batteries and request.progress is None
             request = replace(
                 request,
                 avoid=request.avoid | will_be_out,
                 broken=request.broken | self._state.cancelled.ahead(asked_s),
                 performance=self._state.performance,
                 flight=flight.state_if_hosts_were_down() if keeps_slack else flight.state(),
+                without_slack=flight.state() if keeps_slack else None,
             )
             request = _with_others(request, others, survey) if others else request
             proposal = await host.planners.plan(request)

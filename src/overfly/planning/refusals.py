@@ -15,6 +15,10 @@ _MAX_PIECES = 200_000
 _MAX_NAMED = 6
 NO_ENERGY = "the batteries of the satellites that could do its work have too little energy left"
 UNSURE_OF_ENERGY = "ground control has yet to hear, after a restart, how much energy the satellites have"
+KEPT_AS_SLACK = (
+    "the energy that it needs is kept as slack until the satellites next report their charge, "
+    "in case their hosts have restarted"
+)
 NO_STORAGE = (
     "the satellites that could hold its data have too little storage left for all its outputs at once, "
     "beside the room that is kept for other jobs and for repairs"

@@ -182,8 +182,7 @@ class FlightLog:
         silent_s = self._now() - np.array([self._reported_s.get(name, 0) for name in names])
         assumed_wh = self._depths_wh + self._flat_out_wh(silent_s + BIN_S)
         depths_wh = np.maximum(self._depths_wh, np.minimum(assumed_wh, batteries.worst_depths_wh(self._bin)))
-        unsure = self.unsure | set(names).difference(self._reported_s)
-        return FlightState(state.at_s, depths_wh.tobytes(), state.captures, tuple(sorted(unsure)))
+        return FlightState(state.at_s, depths_wh.tobytes(), state.captures, state.unsure)
 
     def catch_up(self) -> None:
         """Bring `limits` up to the present."""

@@ -34,6 +34,7 @@ Nor can ground control wait for news of which it does not know. These were worke
 
 **Fix.** Ground control keeps slack. It plans a new job as if each satellite had been down since it last reported its charge, and so took itself to have worked flat out. To keep that
 time short, satellites report their charge every five minutes. Both are done only in a fleet on several hosts, since on one host the sites restart too, and know it.
+At first it counted addresses, so hosts that shared one kept no slack, as a tester saw in the code: `test_hosts_that_share_an_address_are_still_a_cluster`.
 What a satellite assumes has not changed, so the reserve is as safe as it was.
 
 **Test.** `test_a_job_finds_its_energy_though_a_host_was_down_while_its_satellite_had_crosslinks` and the one after it.

@@ -134,6 +134,8 @@ class Deployment(Struct, frozen=True):
     """
     variation: Variation = EXACT
     """How the world departs from the fleet's figures. It is for the radio and the computer, and never for a core."""
+    is_in_cluster: bool = False
+    """Whether the fleet has several hosts. They may share an address, so the layout does not tell."""
 
     def __post_init__(self) -> None:
         for node, host in () if self.tls else self.layout.hosts.items():

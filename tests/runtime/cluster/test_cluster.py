@@ -43,6 +43,15 @@ def test_no_two_control_sites_share_a_host() -> None:
         place(FLEET, ORBIT)
 
 
+def test_hosts_that_share_an_address_are_still_a_cluster(
+    bundle: HostBundle, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(hosting, "prepare_machine", Mock())
+    hosts = tuple(replace(host, address="192.0.2.1") for host in bundle.cluster.hosts)
+    shared = replace(bundle, cluster=replace(bundle.cluster, hosts=hosts))
+    assert hosting._deploy(shared, Mock(), hosts[0].nodes).is_in_cluster
+
+
 def test_a_bundle_has_only_its_own_secrets(bundle: HostBundle) -> None:
     assert not list(bundle.credentials.glob("*.key"))
     for host in bundle.cluster.hosts:

@@ -202,7 +202,8 @@ def _deploy(bundle: HostBundle, folders: Folders, names: Sequence[str]) -> Deplo
     fleet, etcd = bundle.fleet, prepare_machine(bundle.fleet)
     token = bundle.token if set(names) & set(fleet.sites) else ""
     workers = planner_workers(fleet, beside_satellites=not all(map(fleet.is_station, names)))
-    return Deployment(fleet, bundle.cluster.layout(fleet), folders, token, etcd, workers, bundle.credentials)
+    layout, several = bundle.cluster.layout(fleet), len(bundle.cluster.hosts) > 1
+    return Deployment(fleet, layout, folders, token, etcd, workers, bundle.credentials, is_in_cluster=several)
 
 
 def _last_status(path: Path, bundle: HostBundle) -> Status | None:

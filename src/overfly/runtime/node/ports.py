@@ -56,7 +56,7 @@ class ProcessHost:
     witness: Witnessing
 
     def __init__(self, deployment: Deployment, name: str, contacts: ContactPlan) -> None:
-        self.is_in_cluster = len(set(deployment.layout.hosts.values())) > 1
+        self.is_in_cluster = deployment.is_in_cluster
         fleet, folders = deployment.fleet, deployment.folders
         self.name, self._folder = name, folders.node(name)
         self.clock = MissionClock.open(folders.clock)

@@ -3,7 +3,7 @@
 import asyncio
 import shutil
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
 
 import httpx
@@ -14,13 +14,14 @@ from overfly.aio.rpc import Streams
 from overfly.api.loss import witnessed
 from overfly.api.replies import as_json
 from overfly.model.errors import Unavailable
+from overfly.model.ports import Entry
 from overfly.runtime.etcd.binary import find_etcd
-from overfly.runtime.etcd.copies import mark_new
+from overfly.runtime.etcd.copies import Copies, mark_new
 from overfly.runtime.etcd.exchange import StatusExchange
-from overfly.runtime.etcd.lineage import Mark
+from overfly.runtime.etcd.lineage import Lineage, Mark
 from overfly.runtime.etcd.member import Member
 from overfly.runtime.etcd.rules import MemberStatus, Phase
-from overfly.runtime.etcd.state import encode_commit
+from overfly.runtime.etcd.state import Progress, Snapshot, encode_commit
 from overfly.runtime.etcd.witnesses import Witness, Witnesses
 from overfly.security.identity import Identity
 from overfly.security.rejections import Rejections
@@ -137,6 +138,55 @@ def test_old_disks_deny_no_job_while_every_witness_is_silent(
     shutil.rmtree(disk)
     old.rename(disk)
     assert not asyncio.run(denies("late", then_admit=False))
+
+
+@pytest.mark.parametrize("remedy", ["move it aside", "accept the loss"])
+def test_the_newer_records_of_another_cluster_do_not_replace_those_of_most_sites(
+    tmp_path: Path, remedy: str
+) -> None:
+    addresses, alarms = free_addresses(3), list[object]()
+    keys, stranger = issue_keys(addresses, tmp_path / "keys"), addresses[0].name
+    for name in (address.name for address in addresses):
+        generation, key = (2000, "theirs") if name == stranger else (1000, "ours")
+        progress = Progress(generation, lineage=Lineage().after(Mark(0, 1)))
+        Copies(tmp_path / name, ignore).create("old", Snapshot(progress, (Entry(key, b"", 1),)))
+
+    def log(_: str, **fields: object) -> None:
+        if fields.get("kind") == "records_lost":
+            alarms.append(fields["about"])
+
+    async def served(*, accept: bool) -> list[str] | None:
+        """Start all sites. Return the keys that they serve, or None if they wait for an operator in vain."""
+        alarms.clear()
+        async with AsyncExitStack() as stack:
+            members = []
+            for name in (address.name for address in addresses):
+                identity = Identity(keys, name, Rejections(ignore))
+                members.append(
+                    Member(
+                        name,
+                        addresses,
+                        tmp_path / name,
+                        find_etcd(),
+                        founding=False,
+                        log=log,
+                        identity=identity,
+                    )
+                )
+                await stack.enter_async_context(running(members[-1]))
+            while not (replica := members[0].replica):
+                if alarms and not accept:
+                    return None
+                if members[0].is_lost() and accept:
+                    members[0].accept_loss()
+                await asyncio.sleep(0.02)
+            return [key for key in ("ours", "theirs") if replica.state.get(key)]
+
+    assert asyncio.run(served(accept=False)) is None
+    assert alarms[0] == [stranger]
+    if remedy == "move it aside":
+        (tmp_path / stranger).rename(tmp_path / "aside")
+    assert asyncio.run(served(accept=remedy == "accept the loss")) == ["ours"]
 
 
 def test_a_site_that_wakes_to_a_new_generation_raises_no_alarm(

@@ -57,6 +57,31 @@ def test_idle_sites_join_a_quorum_or_all_elect_the_newest_log(
             assert rules.next_move(site, statuses, 3) == moves.get(site, "wait")
 
 
+def descended(*generations: int, since: int = 0) -> MemberStatus:
+    return replace(idle(1, 1, of=generations[-1]), history=frozenset(generations), since=since)
+
+
+@pytest.mark.parametrize(
+    ("copies", "is_lost", "winner"),
+    [
+        ([descended(0, 10), descended(0, 10, 20), descended(0, 30)], True, "b"),
+        ([descended(0, 10), descended(0, 10, 20), descended(0, 15)], False, "b"),
+        ([descended(0, 10), descended(0, 10), descended(0, 10, 30)], False, "c"),
+        ([descended(0, 10), descended(0, 10, 20), descended(0, 10, 30)], False, "c"),
+        ([descended(0, 10), descended(0, 10), descended(30, since=30)], False, "c"),
+        ([descended(0, 10), descended(0, 10), idle(1, 1, of=30)], False, "c"),
+        ([descended(0, 10), idle(), descended(0, 30)], False, "c"),
+    ],
+)
+def test_a_log_that_does_not_descend_from_those_of_most_sites_is_never_elected(
+    copies: list[MemberStatus], is_lost: bool, winner: str
+) -> None:
+    statuses = dict(zip("abc", copies, strict=True))
+    assert rules.awaits_operator(statuses, 3) == is_lost
+    statuses["a"] = replace(statuses["a"], accepted=rules.labels_of(statuses))
+    assert [site for site in statuses if rules.next_move(site, statuses, 3) == "recover"] == [winner]
+
+
 def test_a_generation_is_higher_than_any_noted_or_logged() -> None:
     assert rules.next_generation({"a": idle(7, 1, of=2), "b": idle()}) == 3
     assert rules.next_generation({"a": idle(1, 1, of=2), "b": idle(generation=5)}) == 6

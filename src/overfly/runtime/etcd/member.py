@@ -252,6 +252,10 @@ class Member:
             self._on_disk, damaged = records.progress, not self._copies.is_whole
             new = self._copies.is_new and not damaged
             self._status = replace(self._status, phase=Phase.IDLE, newest=newest, damaged=damaged, new=new)
+            if newest != Position():
+                lineage = records.progress.lineage
+                history = frozenset({newest.generation, *(end.generation for end in lineage.ends)})
+                self._status = replace(self._status, history=history, since=lineage.since)
             self._log("etcd_idle", generation=newest.generation, term=newest.term, index=newest.entry)
             if (move := await self._next_move()) == "join":
                 # A site that joins fetches newer records, and need not keep these in memory too.
@@ -293,6 +297,11 @@ class Member:
             return (
                 bad,
                 f"the job records of {', '.join(bad)} are missing or damaged, so the latest may be lost",
+            )
+        if foreign := rules.with_foreign_copy(self._statuses, len(self._sites)):
+            return foreign, (
+                f"the job records of {', '.join(foreign)} do not descend from those of most sites, so that folder "
+                "seems to be another cluster's. If it is, move it aside and start its host again, and nothing is lost"
             )
         return sorted(self._sites), (
             "the job records had got further than any control site now has them, so most sites are on old or empty "

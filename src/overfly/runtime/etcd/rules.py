@@ -44,6 +44,9 @@ never forgets, so:
    have got (`witnesses.py`). They tell only of committed writes, which rule 4 keeps, so a newest log that lacks one
    proves that the limit was passed, and the records count as lost. If that proof comes after the recovery, every member
    stands down.
+11. **The newest log must descend from what most sites have.** By rule 4, every later generation descends from one that
+   most sites took part in. A newer log that does not is *foreign*, from another cluster's disk. The records then
+   count as lost, and if an operator accepts that, the newest of the other logs wins.
 
 Rule 2 has one gap: etcd cannot make a removal conditional. Only the leader's site removes members, right after a
 linearizable read of the membership. If it were frozen between the read and the removal, and woke during another site's
@@ -116,6 +119,10 @@ class MemberStatus(Struct, frozen=True):
     """Whether the site's last member took the leader's database, and could not catch up from it."""
     lacks: frozenset[Mark] = frozenset()
     """The marks that some node remembers, and that the site's records fall short of."""
+    history: frozenset[int] = frozenset()
+    """The generation of the site's newest copy, and those that it descends from. It is set while the site is idle."""
+    since: int = 0
+    """That copy's `Lineage.since`."""
 
 
 Statuses = Mapping[str, MemberStatus]
@@ -160,10 +167,24 @@ def _newest_lacks_a_mark(statuses: Statuses) -> bool:
     return any(status.lacks for status in statuses.values() if status.newest == newest)
 
 
+def with_foreign_copy(statuses: Statuses, sites: int) -> list[str]:
+    """Return the idle sites whose copy is later than a generation of most sites, and not descended from it."""
+    holders = Counter(generation for status in statuses.values() for generation in status.history)
+    common = max((generation for generation, count in holders.items() if count > sites // 2), default=-1)
+    return sorted(
+        site
+        for site, status in statuses.items()
+        if status.history and common not in status.history and status.since <= common < max(status.history)
+    )
+
+
 def is_lost(statuses: Statuses, sites: int) -> bool:
-    """Return whether all sites are idle, and their newest log may lack a commit (rule 9) or does (rule 10)."""
+    """Return whether all sites are idle, and their newest log may lack a commit (rules 9 to 11)."""
     if not _all_idle(statuses, sites):
         return False
+    newest = max(status.newest for status in statuses.values())
+    if any(statuses[site].newest == newest for site in with_foreign_copy(statuses, sites)):
+        return True
     is_new = all(status.new for status in statuses.values())
     return _newest_lacks_a_mark(statuses) or (len(without_whole_copy(statuses)) > sites // 2 and not is_new)
 
@@ -180,14 +201,15 @@ def _all_idle(statuses: Statuses, sites: int) -> bool:
 def next_move(me: str, statuses: Statuses, sites: int) -> Literal["join", "recover", "wait"]:
     """Decide whether the idle site `me` joins a running etcd cluster, recovers by starting a new one, or waits.
 
-    See rules 1, 4 and 9.
+    See rules 1, 4, 9 and 11.
     """
     if any(status.quorate for status in statuses.values()):
         return "join"
     if not _all_idle(statuses, sites) or awaits_operator(statuses, sites):
         return "wait"
-    newest = max(status.newest for status in statuses.values())
-    winners = sorted(site for site, status in statuses.items() if status.newest == newest)
+    own = statuses.keys() - with_foreign_copy(statuses, sites)
+    newest = max(statuses[site].newest for site in own)
+    winners = sorted(site for site in own if statuses[site].newest == newest)
     # Sites with equally new logs take turns, so that one whose etcd cannot start does not block the rest.
     return "recover" if winners[next_generation(statuses) % len(winners)] == me else "wait"
 

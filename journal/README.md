@@ -279,6 +279,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [no room for a spare](bug-no-room-for-a-spare.md) | open: an overloaded fleet that had lost half its satellites left a piece alone for over three hours |
 | [repairs chased a slow processor](bug-repairs-chased-a-slow-processor.md) | each left no slack after an end that kept slipping |
 | [slack made a job late](bug-slack-made-a-job-late.md) | it cost a pass, and the next was after the deadline |
+| [slack got a retake refused](bug-slack-refused-a-retake.md) | only a repair asked again without it |
 | [a restart gave the room for spares to the wrong outputs](bug-restart-misplaced-spares.md) | captures that had never left a satellite filled its neighbours, and two outputs that had lost a holder stayed alone for six hours |
 | [lost product taken for slow](bug-lost-product-taken-for-slow.md) | the wait for slow pieces ends before the deadline |
 | [noise waived promise 5](bug-noise-waived-promise-5.md) | a late or failed job must still be named |

@@ -6,7 +6,9 @@ from pathlib import Path
 import pytest
 
 from overfly.model.variation import Variation
-from tests.simulation.stage import Stage, chain
+from tests.simulation.stage import Stage, chain, job
+from tests.simulation.test_outages import take_out
+from tests.weather.files import write_grib
 
 
 def mask_s(stage: Stage) -> float:
@@ -74,6 +76,38 @@ def test_a_repair_leaves_no_slack_that_would_make_its_job_late(tmp_path: Path) -
     stage = Stage(tmp_path, *jobs, shape="sparse", gap_s=30, variation=Variation(1, step_time=(2, 2)))
     stage.keeps_every_promise()
     assert [event["wait_s"] < 2000 for event in stage.all("delivered")] == [True] * 3
+
+
+def test_a_job_is_planned_around_an_outage_though_there_is_no_time_for_slack(tmp_path: Path) -> None:
+    jobs = (chain(key, deadline_s=3000, lon=43) for key in "abcd")
+    stage = Stage(tmp_path, *jobs, shape="sparse", gap_s=30, variation=Variation(1, step_time=(3, 3)))
+    for _ in range(2):
+        stage.until("replanned", job="a")
+    take_out(stage, "svalbard", 1950, 900)
+    stage.keeps_every_promise()
+    assert [event["wait_s"] < 3000 for event in stage.all("delivered")] == [True] * 4
+
+
+def test_a_cloudy_tile_is_captured_again_though_there_is_no_time_for_slack(tmp_path: Path) -> None:
+    """The last job is repaired for a slow step just before its tile turns out to be cloudy."""
+    captures = ("west", "capture"), ("east", "capture")
+    masks = ("w", "cloud_mask", "west"), ("e", "cloud_mask", "east")
+    steps = *captures, *masks, ("wo", "orthorectify", "w"), ("join", "mosaic", "wo", "e")
+    jobs = [job(key, *steps, deadline_s=6000, lon=-154) for key in "abc"]
+    for mosaic in jobs:
+        mosaic["steps"][1]["max_cloud_percent"] = 20
+    grib = write_grib(tmp_path / "clearing.grib2", {0: 100, 1: 0, 12: 0})
+    stage = Stage(
+        tmp_path,
+        *jobs,
+        shape="sparse",
+        gap_s=30,
+        variation=Variation(10, step_time=(1, 4)),
+        weather=f'grib = "{grib}"\nforecast_skill = 0',
+        policy="cloud = { persistence_s = 1, patience_s = 600 }",
+    )
+    stage.keeps_every_promise()
+    assert [event["wait_s"] < 6000 for event in stage.all("delivered", job="c")] == [True]
 
 
 @pytest.mark.parametrize("factor", [4, 12])

@@ -75,8 +75,8 @@ class RequestPlan(Struct):
     """Whether this only asks if there is such a plan. The one that comes back is not committed."""
     is_lenient: bool = False
     """Whether the plan may use nodes that could not read a scene for this job."""
-    is_tight: bool = False
-    """Whether the plan leaves no slack after a step that is behind."""
+    has_slack: bool = False
+    """Whether the plan leaves slack after a step that is behind. If so, `otherwise` asks for one that leaves none."""
 
 
 class ExtendStorage(Struct):

@@ -263,16 +263,20 @@ class Replanner:
     def _on_time_first(
         self, request: RequestPlan, record: JobRecord, live: LiveJob, estimate: JobEstimate
     ) -> RequestPlan:
-        """Return requests that end in `request`, but first drop its precautions if that keeps the job on time.
+        """Return requests that end in `request`, and take only those precautions that cost no deadline and no plan.
 
         No slack, or another try where a scene could not be read, is better than a plan that is sure to be late.
         """
-        ways = [replace(request, by_s=record.due_s - live.unseen_s)]
-        if estimate.is_behind and self._slack_s(record, live) and self._state.now_s < ways[0].by_s:
-            ways.append(replace(ways[-1], is_tight=True))
-        if estimate.is_delayed and request.by_s == math.inf and self._precautions.may_relent_for_time:
-            ways.append(replace(ways[-1], is_lenient=True))
-        for way in reversed(ways) if len(ways) > 1 else ():
+        on_time, may_be_late = replace(request, by_s=record.due_s - live.unseen_s), request.by_s == math.inf
+        wants_slack = estimate.is_behind and self._slack_s(record, live) > 0
+        ways: list[RequestPlan] = []
+        if wants_slack and self._state.now_s < on_time.by_s:
+            ways = [replace(on_time, has_slack=True), on_time]
+        if may_be_late and estimate.is_delayed and self._precautions.may_relent_for_time:
+            ways = [*(ways or [on_time]), replace(on_time, is_lenient=True)]
+        if may_be_late and wants_slack:
+            ways.append(replace(request, has_slack=True))
+        for way in reversed(ways):
             request = replace(way, otherwise=request)
         return request
 
@@ -349,7 +353,7 @@ class Replanner:
         self._planned_around = (
             self._setbacks.causes(estimate, live).difference(leaving) if is_broken else set()
         )
-        if estimate.is_behind and not asked.is_tight and (slack_s := self._slack_s(record, live)):
+        if asked.has_slack and estimate.is_behind and (slack_s := self._slack_s(record, live)):
             estimate = JobEstimate(self._state, basis, self._telemetry, leaving, slack_s=slack_s)
         progress = self._progress(live, estimate)
         # Avoid nodes that are merely suspected, except those that hold the job's data or have its steps waiting.

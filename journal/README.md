@@ -294,6 +294,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [a slow step failed its job on full batteries](bug-slow-step-failed-on-full-batteries.md) | a plan pauses for a refill, and a large battery has a wider margin |
 | [a slow chain was cut in its own slots](bug-slow-chain-was-cut-in-its-own-slots.md) | a step may draw in any slot of its job, and a late job books all of its steps as slow |
 | [a slow chain had all its margin or none](bug-slow-chain-had-all-its-margin-or-none.md) | a late job books its other steps for as long as it has time for |
+| [a slow step was cut twice](bug-slow-step-was-cut-twice.md) | a late job first tries the margin of a second cut, and the case that is left |
 | [a host was down just before a booking](bug-host-was-down-before-a-booking.md) | what an unsure satellite assumes, and the slack that ground control keeps for it |
 | [a lost gauge outran the slack](bug-lost-gauge-outran-the-slack.md) | commands bring a satellite its own last report of its charge |
 | [slack was called a low battery](bug-slack-was-called-a-low-battery.md) | a refusal that is only for the slack says so |

@@ -26,5 +26,4 @@ The first job was also delivered with the next 12 seeds, after one cut each. Wit
 That first cut cannot be avoided: a step must run without a break, and beyond its job's slots the energy may be promised to a job of which the satellite has yet to hear.
 So the test's job is delivered two hours later than it would be without cuts, and a job with less than that to spare could still fail. None of those above did.
 
-**Still open.** A tester of this fix found two jobs that fail for their cuts, among 52 random ones that were each alone on their fleet. In both the same step is cut twice, since half as long again as it had run is still too short.
-`test_an_idle_fleet_delivers_a_job_whose_slow_step_had_far_to_go_when_it_was_cut_short` is expected to fail for that.
+Other jobs did, which was [the next bug](bug-slow-step-was-cut-twice.md).

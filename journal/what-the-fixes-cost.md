@@ -27,7 +27,7 @@ So the fixes cost the main job no latency and no refusals, but [a third of the s
 Only the batteries' cost was measured in runs. The rest follows from the fixes.
 
 - **Batteries.** A slow step is [cut short](bug-slow-step-took-energy.md), and no capture is booked [within the longest turn](bug-host-was-down-before-a-booking.md). In 56 seeds that vary,
-  869 jobs were admitted in place of 874, with 592 new plans in place of 496. A job that needs three times its battery was [delivered in one run of five](bug-slow-step-failed-on-full-batteries.md), where it had been in three. That is [mostly mended](bug-slow-chain-was-cut-in-its-own-slots.md).
+  869 jobs were admitted in place of 874, with 592 new plans in place of 496. A job that needs three times its battery was [delivered in one run of five](bug-slow-step-failed-on-full-batteries.md), where it had been in three. That is [mostly mended](bug-slow-chain-was-cut-in-its-own-slots.md), though a late job that was cut short [may be up to two hours later](bug-slow-step-was-cut-twice.md) for its wider margins.
   In a cluster, [slack for a host's restart](bug-host-was-down-before-a-booking.md) took the p95 of half an hour's jobs from 43.8 to 52.6 minutes.
 - **Availability.** A recovery with no plain station in reach [takes 21 s longer](bug-old-disks-raised-no-alarm.md), and a node with [a bad sector](bug-bad-sector-kept-a-node-down.md) is down for about 25 s.
   While a station is silent, a job that is beyond repair [may fail three hours later](bug-detour-to-a-silent-station.md). While stations lag, a repair [may wait half an hour](bug-lags-that-lose-slots.md).

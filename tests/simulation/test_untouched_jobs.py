@@ -360,10 +360,7 @@ def test_an_idle_fleet_delivers_a_job_whose_slow_steps_each_take_half_of_an_orbi
     assert stage.all("delivered")
 
 
-_CUT_TWICE = pytest.mark.xfail(reason="each cut costs an orbit", raises=AssertionError, strict=True)
-
-
-@pytest.mark.parametrize("is_cut_short", [False, pytest.param(True, marks=_CUT_TWICE)])
+@pytest.mark.parametrize("is_cut_short", [False, True])
 def test_an_idle_fleet_delivers_a_job_whose_slow_step_had_far_to_go_when_it_was_cut_short(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_cut_short: bool
 ) -> None:
@@ -373,5 +370,22 @@ def test_an_idle_fleet_delivers_a_job_whose_slow_step_had_far_to_go_when_it_was_
     steps = ("s0", "capture"), ("s1", "mosaic", "s0"), ("s2", "mosaic", "s1")
     asked = job("a", *steps, size_mb=16_000, deadline_s=HOUR_S)
     stage = Timed(tmp_path, "hungry", [(3800, asked)], variation=Variation(1019, step_time=(3, 4)))
+    stage.run(7 * HOUR_S)
+    assert stage.all("delivered")
+
+
+_CUT_TWICE = pytest.mark.xfail(reason="each cut costs an orbit", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize("is_cut_short", [False, pytest.param(True, marks=_CUT_TWICE)])
+def test_an_idle_fleet_without_crosslinks_delivers_a_job_that_is_cut_short_twice(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_cut_short: bool
+) -> None:
+    """The case without cuts shows that there was time for the job."""
+    if not is_cut_short:
+        monkeypatch.setattr(Battery, "fits_the_margin", lambda *_: True)
+    steps = ("s0", "capture"), ("s1", "mosaic", "s0"), ("s2", "mosaic", "s1")
+    asked = job("a", *steps, size_mb=16_000, deadline_s=1.5 * HOUR_S)
+    stage = Timed(tmp_path, "hungry-passes-only", [(2000, asked)], variation=Variation(17, step_time=(2, 3)))
     stage.run(7 * HOUR_S)
     assert stage.all("delivered")

@@ -43,6 +43,18 @@ Only the batteries' cost was measured in runs. The rest follows from the fixes.
   [a `change` with holes](bug-change-looked-back-through-a-hole.md) may have other bytes, so `overfly check` must be of the release that made them.
 - **The API.** A change may get 428 if its client sends `Overfly-Confirm`, and otherwise gets the first bytes of its answer ahead. Another's STAPI order gets 403, and no longer 404.
 
+## Since `4966c4d`
+
+- **Latency.** After a [step is cut short](bug-slow-chain-had-all-its-margin-or-none.md), a late job books longer slots. Repairs [leave slack](bug-slack-made-a-job-late.md) after a step that is behind,
+  which can take slots that another job wanted. A cluster with batteries refuses some jobs for its slack, and says so.
+- **Availability.** After the upgrade, archived and unknown keys get 503 until the sites have [compared their segments](bug-nothing-vouched-for-a-segment.md). A wall clock that is
+  [set back](bug-site-served-on-a-standing-clock.md) costs an election. A part [under repair](bug-repair-served-unchecked-parts.md) comes from another site or gets 503.
+  A job in a hurry [uses up its tries](bug-tiles-shared-their-tries.md) at an unreadable scene sooner.
+- **Room.** One more copy of the scenes under `run` and `simulate`, 19 MB of coasts in some processes, and one more process at a site that draws detections. A product that
+  [makes way](bug-first-old-disk-destroyed-a-product.md) for another of its key is never freed.
+- **Now refused.** Another cluster's folder, a bundle with other sites or another clock than its folder, `change` over a mosaic without its tag, and a restore whose logs are cut short or out of reach.
+- **Formats.** `cluster.toml`, `status.json`, the records, gauges, telecommands and the sites' own messages have new fields. Products of a fleet with `[weather]` have other checksums.
+
 ## The leader's loop
 
 `python -m benchmarks main_job` plays three busy hours of the reference day on real processes, and asks for speed 120. The simulator gives the same p95

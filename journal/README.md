@@ -130,7 +130,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [no restore without the bundles](bug-no-restore-without-the-bundles.md) | a new cluster's clock was behind the backup's, and no command would set it |
 | [a second loss revived a forgotten product](bug-second-loss-revived-a-forgotten-product.md) | it was given to the key's later job, and replaced that one's own |
 | [a later loss kept the wrong segments](bug-each-loss-was-judged-apart.md) | an old disk outvoted newer records, and one key was archived twice |
-| [another fleet's loss outvoted the archive](bug-a-foreign-loss-outvoted-the-archive.md) | open: no archive names its fleet |
+| [another fleet's loss outvoted the archive](bug-a-foreign-loss-outvoted-the-archive.md) | the disk that knew of the latest loss was believed, whosever it was |
 | [the first old disk to return destroyed a product](bug-first-old-disk-destroyed-a-product.md) | a product that made way for another of its key was deleted |
 | [a product that was put by could not be reclaimed](bug-a-put-by-product-was-out-of-reach.md) | after one failed read, or once a second had been put by |
 

@@ -174,7 +174,9 @@ def test_a_try_that_was_given_up_accepts_no_later_loss_of_the_records() -> None:
         losses.append("second")
         return True
 
-    app = with_acceptance(AsyncMock(), lambda: losses[-1], lambda: not accepted.append(losses[-1]))
+    app = with_acceptance(
+        AsyncMock(), lambda: losses[-1], lambda: not accepted.append(losses[-1]), AsyncMock()
+    )
     scope = {"type": "http", "method": "POST", "path": ACCEPT_LOSS, "holder": FIRST_OPERATOR}
     asyncio.run(app(scope | {IS_WAITING: is_waiting}, AsyncMock(), send := AsyncMock()))
     assert (send.call_args_list[0].args[0]["status"], accepted) == (503, [])

@@ -11,11 +11,14 @@ import psutil
 import pytest
 
 from overfly.client import Client
+from overfly.ground.records.archive import ArchivedJob, Segment, append_segment
+from overfly.ground.records.loss import found_again
+from overfly.model.errors import Refused
 from overfly.model.fleet_file import load_fleet
 from overfly.model.ports import PRODUCTS
 from overfly.model.principal import Principal
 from overfly.runtime.etcd.witnesses import Witness
-from overfly.runtime.node.disk import DiskReader
+from overfly.runtime.node.disk import DiskReader, SqliteDisk
 from tests.cluster.fleets import PATIENCE_WALL_S, events, eventually, overfly, survivors, three_site_fleet
 from tests.cluster.test_damaged_nodes import running
 from tests.cluster.test_up import JOB, Up, up
@@ -137,6 +140,32 @@ def test_a_forgotten_job_is_failed_though_the_fleet_has_restarted_with_new_keys(
     with running(file, data) as fleet:
         accept_loss(fleet, data, "a")
         eventually(lambda: fleet.ask("GET", "/a").json().get("status") == "failed", fleet.launcher)
+
+
+def test_a_loss_is_not_accepted_while_a_folder_of_another_history_would_displace_the_archive(
+    tmp_path: Path,
+) -> None:
+    file, data = three_site_fleet(tmp_path, "archive_after_h = 0.01"), tmp_path / "data"
+    with running(file, data) as fleet:
+        assert fleet.ask("POST", "", JOB | {"key": "own", "not_before_s": 200_000}).is_success
+        assert fleet.ask("DELETE", "/own").is_success
+        eventually(lambda: events(data, "archived"))
+    _, second, third = (data / "disks/nodes" / site for site in SITES)
+    shutil.rmtree(second / "etcd")
+    shutil.rmtree(third)
+    disk = SqliteDisk(third)
+    append_segment(disk, Segment(1, (ArchivedJob(1, found_again("theirs", None, 1)[0], b""),), era=50.0))
+    disk.close()
+    with running(file, data) as fleet, Client.from_folder(data) as client:
+        eventually(lambda: all("accept-loss" in str(readiness(fleet, url)) for url in fleet.urls))
+        with pytest.raises(Refused, match=f"the folders of {third.name} would displace"):
+            client.accept_loss()
+        assert not events(data, "loss_accepted")
+    shutil.rmtree(third)
+    with running(file, data) as fleet:
+        accept_loss(fleet, data, "own")
+        assert fleet.ask("GET", "/own").json()["status"] == "cancelled"
+        assert fleet.ask("GET", "/theirs").status_code == 404
 
 
 def holders(data: Path, key: str) -> list[str]:

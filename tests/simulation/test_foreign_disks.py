@@ -1,19 +1,21 @@
 """A site comes up on a disk with another fleet's archive. Nobody answers from that, and nothing of it is deleted."""
 
+import re
 from pathlib import Path
 
 import pytest
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from overfly.ground.records.archive import ArchivedJob, Segment, append_segment
-from overfly.ground.records.loss import found_again, records_after_loss, remains_in
-from overfly.ground.records.schema import HEAD, SEGMENT, Head, digest_key, encode
+from overfly.ground.records.loss import Remains, dispute, found_again, records_after_loss, remains_in
+from overfly.ground.records.schema import HEAD, JOB, SEGMENT, Head, digest_key, encode
 from overfly.model.listing import Query
 from overfly.model.ports import SEGMENTS
 from overfly.simulation.disk import MemoryDisk
 from tests.fleets import small
 from tests.simulation.stage import Stage, chain
-from tests.simulation.test_accepted_loss import archive_of, head_after_loss, lose_the_records
+from tests.simulation.test_accepted_loss import archive_of, head_after_loss, lose_the_records, product_of_era
 from tests.simulation.test_archive import at_desk, until_archived
 
 THEIRS = [Segment(n, (ArchivedJob(n, found_again(f"r{n}", None, 1)[0], b""),)) for n in (1, 2, 3)]
@@ -119,16 +121,66 @@ def test_a_fleet_with_no_archive_yet_does_not_answer_from_anothers(tmp_path: Pat
     answers_only_for_its_own(stage)
 
 
-@pytest.mark.parametrize(
-    "era",
-    [
-        0.0,
-        pytest.param(
-            50.0,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no archive names its fleet"),
-        ),
-    ],
-)
-def test_one_disk_of_a_fleet_that_accepted_a_loss_does_not_displace_the_archive(era: float) -> None:
-    own, theirs = archive_of("own"), archive_of("theirs", era=era)
+def sides(old: dict[str, bytes], *disks: Remains) -> tuple[str, ...] | None:
+    """Return who would displace whom, of the sites x, y and z. The first has the records."""
+    reason = dispute(old, "x", dict(zip("xyz", disks, strict=True)))
+    return (
+        re.findall(r"folders of (.*) would displace jobs in those of (.*?)\.", reason)[0] if reason else None
+    )
+
+
+EMPTY = Remains({}, {})
+
+
+@pytest.mark.parametrize("old", [{}, {HEAD: encode(Head(1))}], ids=["no records", "records"])
+def test_one_disk_of_a_fleet_that_accepted_a_loss_does_not_displace_the_archive(
+    old: dict[str, bytes],
+) -> None:
+    own, theirs = archive_of("own"), archive_of("theirs", era=50.0)
+    assert sides(old, own, own, theirs) == ("z", "x, y")
+    assert sides(old, own, theirs, theirs) == ("y, z", "x")
+    assert sides(old, own, own, EMPTY) is sides({}, EMPTY, EMPTY, theirs) is None
+
+
+def test_one_disk_of_a_fleet_that_accepted_no_loss_is_outvoted() -> None:
+    own, theirs = archive_of("own"), archive_of("theirs")
+    assert sides({HEAD: encode(Head(1))}, own, own, theirs) is None
     assert head_after_loss(Head(1), own, own, theirs).includes(1, 0.0)
+    assert sides({}, own, EMPTY, theirs) == ("x", "z")
+
+
+def test_a_disk_from_before_a_restore_does_not_displace_the_restored_archive() -> None:
+    """The restore has put the same job in a segment of era 0."""
+    restored, earlier = archive_of("a"), archive_of("a", number=2, era=50.0)
+    assert sides({}, restored, restored, earlier) == ("z", "x, y")
+
+
+def test_records_from_before_a_restore_do_not_displace_the_restored_archive() -> None:
+    restored, earlier = archive_of("a", "b"), archive_of("a")
+    old = {HEAD: encode(Head(1)), digest_key(1, 0.0): earlier.segments[1].digest}
+    assert sides(old, earlier, restored, restored) == ("x", "y, z")
+    assert sides(old, earlier, restored, EMPTY) == ("x", "y")
+    assert sides(old, earlier, earlier, restored) is None
+
+
+def test_a_loss_that_the_records_do_not_know_of_displaces_nothing_of_theirs() -> None:
+    record = found_again("a", product_of_era(0), 0)[0]
+    assert sides({HEAD: encode(Head(1))}, EMPTY, EMPTY, archive_of("b", era=50.0)) == ("z", "x")
+    assert sides({JOB + "a": encode(record)}, EMPTY, EMPTY, Remains({}, {"a": product_of_era(5)})) == (
+        "z",
+        "x",
+    )
+
+
+def test_a_product_from_after_an_unknown_loss_displaces_no_job_of_its_key() -> None:
+    earlier, later = (Remains({}, {"a": product_of_era(era)}) for era in (0, 5))
+    for own in (archive_of("a"), earlier):
+        assert sides({}, own, own, later) == ("z", "x, y")
+    assert sides({}, replace(earlier, lost_s=4.0), later, later) is None
+
+
+def test_an_old_disk_is_no_cause_for_dispute_if_it_only_lags_or_the_records_know_better() -> None:
+    first, second = archive_of("a"), archive_of("b", number=2, era=50.0)
+    assert sides({}, first, EMPTY, Remains(first.segments | second.segments, {})) is None
+    latest = {HEAD: encode(Head(1).after_loss((), 70.0))}
+    assert sides(latest, first, first, archive_of("b", era=50.0)) is None

@@ -49,11 +49,17 @@ def witnessed(front: ASGIApp, tell_witness: Callable[[], Awaitable[None]]) -> AS
     return route
 
 
-def with_acceptance(site: ASGIApp, loss: Callable[[], object], accept_loss: Callable[[], bool]) -> ASGIApp:
+def with_acceptance(
+    site: ASGIApp,
+    loss: Callable[[], object],
+    accept_loss: Callable[[], bool],
+    refusal: Callable[[], Awaitable[str | None]],
+) -> ASGIApp:
     """Wrap `site` with the call that accepts a loss. `accept_loss` returns whether the records were lost.
 
     If they were not, the call goes on to the site, as the archive may be. `loss` tells one loss from another, so
-    that a try which was given up accepts no later one: see `ground/network/tickets.py`.
+    that a try which was given up accepts no later one: see `ground/network/tickets.py`. `refusal` returns why the
+    sites will not go on after all, if so.
     """
 
     async def accept(scope: Scope) -> ASGIApp:
@@ -62,9 +68,13 @@ def with_acceptance(site: ASGIApp, loss: Callable[[], object], accept_loss: Call
         if (noted := loss()) and not (await scope[IS_WAITING]() and loss() == noted):
             return respond(UNSURE)
         try:
-            return as_json(200, {"accepted": True}) if accept_loss() else site
+            if not accept_loss():
+                return site
         except Unavailable as error:
             return as_json(503, {"reason": str(error)})
+        if reason := await refusal():
+            return as_json(409, {"reason": reason})
+        return as_json(200, {"accepted": True})
 
     async def route(scope: Scope, receive: Receive, send: Send) -> None:
         answer = await accept(scope) if (scope["method"], scope["path"]) == ("POST", ACCEPT_LOSS) else site

@@ -9,6 +9,8 @@ The sites' own disks may know more than the records, and for the rest this assum
   knew the job, its owner and its steps are lost, but its key stays taken and an operator can fetch its product.
 - **After an earlier loss a key may have had several jobs, and a number several segments.** The records, each disk and
   each product show the latest loss that they know of. Where they differ, the one that knows of the later loss counts.
+- **But no folder is taken at its word against others.** One of another fleet, or from before a restore, may know of a
+  later loss too, and no vote tells it from this fleet's own. Where `dispute` finds two sides, an operator removes one.
 - **Any other job that was under way may have been delivered or cancelled.** It fails, and gets no second product.
 """
 
@@ -84,17 +86,9 @@ def records_after_loss(
     # Without its `LEADER` entry, a leader that was paused through all this can write nothing.
     records = {key: value for key, value in old.items() if key != LEADER}
     before = msgpack.decode(old[HEAD], type=Head) if HEAD in old else Head()
-    on_disks = (pair for site in remains for pair in site.products.items())
-    products = dict(sorted(on_disks, key=lambda pair: _era_of(pair[1])))
-    era = before.era_of(before.count)
-    if (latest := old.get(SEGMENT + str(before.count))) is not None:
-        sealed = summary_of(latest)
-        records[digest_key(before.count, era)] = sealed.digest
-        remains = [*remains, Remains({before.count: sealed}, {}, _eras_of(records_of(latest)))]
-    digests = _digests(records, remains)
-    outlines = _outlines(digests, remains)
-    remains = [replace(site, segments=dict(_own_segments(site, digests, outlines))) for site in remains]
-    records |= _digests(records, remains)
+    products, era = _latest_products(remains), before.era_of(before.count)
+    remains, digests = _vouched(old, before, remains)
+    records |= digests
     kept = _segments_to_keep(before, remains, products)
     head, archived = _head_of(kept, before, now_s), {key for summary in kept.values() for key in summary.keys}
     if head.count > before.count or not head.includes(before.count, era):
@@ -126,6 +120,112 @@ def records_after_loss(
         records |= {JOB + key: encode(record), HISTORY + key: schema.pack(history)}
     detail = "every other token was revoked, and the latest entries before this one may be lost"
     return appending(Act(now_s, FIRST_OPERATOR.signature, "loss_accepted", detail=detail), records)
+
+
+def dispute(old: Mapping[str, bytes], home: str, sites: Mapping[str, Remains]) -> str | None:
+    """Return why the loss cannot be accepted, if the folders of some sites would displace what others have.
+
+    `home` is the site that has the records `old`. No site is on both sides, so an operator can end any dispute.
+    """
+    for losers, causes in _conflicts(old, home, sites):
+        if losers and (rivals := {name for cause in causes if cause.isdisjoint(losers) for name in cause}):
+            return (
+                f"the loss was not accepted, and nothing was changed: the folders of {', '.join(sorted(rivals))} "
+                f"would displace jobs in those of {', '.join(sorted(losers))}. One side is another fleet's, or is "
+                "from before a restore or an earlier accepted loss. Stop the sites of that side, move their folders "
+                "aside, start them again, and run `overfly accept-loss` again"
+            )
+    return None
+
+
+def _conflicts(
+    old: Mapping[str, bytes], home: str, sites: Mapping[str, Remains]
+) -> Iterator[tuple[set[str], list[set[str]]]]:
+    """Yield the sites that would lose something, and for each thing that may be the cause, those that have it."""
+    before = msgpack.decode(old[HEAD], type=Head) if HEAD in old else Head()
+    products = _latest_products(sites.values())
+    remains, _ = _vouched(old, before, list(sites.values()))
+    kept = {n: replace(its, digest=b"") for n, its in _segments_to_keep(before, remains, products).items()}
+    claimed = _holders(
+        (name, number, summary)
+        for name, site in zip([*sites, home], remains, strict=False)
+        for _, number, summary, _ in _claims(before, [site])
+    )
+    winners = {number: claimed[number, summary] for number, summary in kept.items()}
+
+    def with_product(key: str) -> set[str]:
+        return {name for name, site in sites.items() if _era_at(site, key) == _era_of(products[key])}
+
+    # One disk against another.
+    for (number, summary), losers in claimed.items():
+        if kept.get(number) != summary:
+            keys = [key for key in summary.keys if key in products and _era_of(products[key])]
+            yield losers, [*winners.values(), *map(with_product, keys)]
+    archived = {key for summary in kept.values() for key in summary.keys}
+    eras = {name: _latest_era(site, before) for name, site in sites.items()}
+    for key, delivery in products.items():
+        if JOB + key not in old and key not in archived:
+            behind = {
+                name for name in sites if key in sites[name].products and eras[name] < _era_of(delivery)
+            }
+            yield behind, [with_product(key)]
+    if not old:
+        return
+
+    # A disk against the records.
+    yield {home}, [winners[n] for n, summary in kept.items() if not before.includes(n, summary.era)]
+    for key, delivery in products.items():
+        if JOB + key in old and _is_later(delivery, schema.decode_record(old[JOB + key]), before):
+            yield {home}, [with_product(key)]
+
+    # The records against as many disks as bear them out. They may have come with a foreign folder themselves.
+    on_disks = ((name, *pair) for name, site in sites.items() for pair in site.segments.items())
+    backers = {home}.union(*winners.values())
+    for (number, summary), losers in _holders(on_disks).items():
+        is_overruled = summary.keys and kept.get(number) != summary and home not in losers
+        if is_overruled and len(losers) >= len(backers - losers):
+            yield losers, [backers - losers]
+
+
+def _holders(copies: Iterable[tuple[str, int, Summary]]) -> dict[tuple[int, Summary], set[str]]:
+    """Return the sites that have each segment, by its number and its summary without the digest."""
+    holders = defaultdict[tuple[int, Summary], set[str]](set)
+    for name, number, summary in copies:
+        holders[number, replace(summary, digest=b"")].add(name)
+    return holders
+
+
+def _latest_era(site: Remains, before: Head) -> int:
+    """Return the latest era, as in `_era_of`, that a site's disk or the records know of."""
+    lost_s = max(site.lost_s, before.lost_s or 0)
+    noted = Head(lost_s=lost_s or None).first_revision // REVISIONS_PER_JOB
+    return max([noted, *map(_era_of, site.products.values())])
+
+
+def _era_at(site: Remains, key: str) -> int | None:
+    return _era_of(site.products[key]) if key in site.products else None
+
+
+def _latest_products(remains: Iterable[Remains]) -> dict[str, Delivery]:
+    on_disks = (pair for site in remains for pair in site.products.items())
+    return dict(sorted(on_disks, key=lambda pair: _era_of(pair[1])))
+
+
+def _vouched(
+    old: Mapping[str, bytes], before: Head, remains: Sequence[Remains]
+) -> tuple[list[Remains], dict[str, bytes]]:
+    """Return the remains with only the segments that count, and the digests of those.
+
+    A segment that is still in the records comes last, like one more disk.
+    """
+    if (latest := old.get(SEGMENT + str(before.count))) is not None:
+        sealed = summary_of(latest)
+        old = {**old, digest_key(before.count, before.era_of(before.count)): sealed.digest}
+        remains = [*remains, Remains({before.count: sealed}, {}, _eras_of(records_of(latest)))]
+    digests = _digests(old, remains)
+    outlines = _outlines(digests, remains)
+    own = [replace(site, segments=dict(_own_segments(site, digests, outlines))) for site in remains]
+    return own, _digests(old, own)
 
 
 def _copies(remains: Sequence[Remains]) -> dict[str, list[Summary]]:
@@ -189,6 +289,17 @@ def _is_later(delivery: Delivery, record: JobRecord, head: Head) -> bool:
     return not is_its_own and _era_of(delivery) > head.first_revision // REVISIONS_PER_JOB
 
 
+def _claims(before: Head, remains: Sequence[Remains]) -> Iterator[tuple[float, int, Summary, Remains]]:
+    """Yield each copy of a segment that the records do not rule out, after the latest loss that it has outlasted."""
+    records_s = before.lost_s or 0
+    for site in remains:
+        # An earlier version noted no loss on the disk.
+        disk_s = max([site.lost_s, *(summary.era for summary in site.segments.values())])
+        for number, summary in site.segments.items():
+            if summary.keys and (disk_s > records_s or before.includes(number, summary.era)):
+                yield max(disk_s, records_s), number, summary, site
+
+
 def _segments_to_keep(
     before: Head, remains: Sequence[Remains], products: Mapping[str, Delivery]
 ) -> dict[int, Summary]:
@@ -197,15 +308,7 @@ def _segments_to_keep(
     The records say of every segment whether it belongs. A disk says so only of those that it has, and a product
     only whose its key is. No two segments share a number or a key, and none follows one of a later era.
     """
-    claims, records_s = list[tuple[float, int, Summary, Remains]](), before.lost_s or 0
-    for site in remains:
-        # An earlier version noted no loss on the disk.
-        disk_s = max([site.lost_s, *(summary.era for summary in site.segments.values())])
-        claims += [
-            (max(disk_s, records_s), number, summary, site)
-            for number, summary in site.segments.items()
-            if summary.keys and (disk_s > records_s or before.includes(number, summary.era))
-        ]
+    claims = _claims(before, remains)
     kept, keys, spans = dict[int, Summary](), set[str](), dict[float, tuple[int, int]]()
     for known_s, number, summary, site in sorted(claims, key=lambda claim: (-claim[0], -claim[2].era)):
         is_in_order = all(

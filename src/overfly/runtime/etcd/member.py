@@ -63,6 +63,12 @@ REFUSE_AFTER_S = 3.0
 """After this long without a quorum, calls fail at once instead of waiting for an election."""
 WITNESS_WAIT_S = 0.5
 """The longest that the answer to a change waits for a witness, since ground control must work without any."""
+REFUSAL_WAIT_S = 8.0
+"""The longest that an operator who accepts a loss waits to hear of a refusal. A later one is only logged."""
+
+
+class Disputed(Exception):
+    """The sites' disks disagree, and only an operator can tell which are the fleet's own."""
 
 
 class Mended(NamedTuple):
@@ -76,8 +82,11 @@ class AfterLoss(NamedTuple):
 
     remains: Callable[[], bytes] = lambda: b""
     """Return what this site knows about jobs apart from the records. It may raise `Unavailable`."""
-    mend: Callable[[Mapping[str, bytes], Sequence[bytes]], Mended] = lambda records, _: Mended(records)
-    """Return the records with which to go on, from the newest that are left and the remains at every site."""
+    mend: Callable[[Mapping[str, bytes], Mapping[str, bytes]], Mended] = lambda old, _: Mended(old)
+    """Return the records with which to go on, from the newest that are left and the remains at every site.
+
+    It may raise `Disputed`.
+    """
 
 
 _AS_THEY_ARE = AfterLoss()
@@ -175,6 +184,18 @@ class Member:
         self._status = replace(self._status, accepted=rules.labels_of(self._statuses))
         return True
 
+    async def refusal(self) -> str | None:
+        """Wait for the sites to act on the loss that was just accepted here. Return why they will not, or None."""
+        consent, until_s = self._status.accepted, time.monotonic() + REFUSAL_WAIT_S
+        while time.monotonic() < until_s:
+            for status in self._statuses.values():
+                if status.refused and status.refused[0] == consent:
+                    return status.refused[1]
+                if status.phase is Phase.VOTING:
+                    return None
+            await asyncio.sleep(STEP_S)
+        return None
+
     @property
     def _statuses(self) -> Statuses:
         self._weigh_marks()
@@ -242,6 +263,7 @@ class Member:
         self._status = MemberStatus(
             Phase.LOOKING, label, generation=was.generation, bad_snapshot=was.bad_snapshot, lacks=was.lacks
         )
+        self._status = replace(self._status, refused=was.refused)
 
     async def _live(self) -> None:
         if self._founding:
@@ -337,6 +359,11 @@ class Member:
                 records = await self._after_accepted_loss(records)
             except Unavailable as error:
                 return self._log("etcd_standing_down", outlook="hopeless", reason=str(error))
+            except Disputed as error:  # This site now takes a new label, which ends the consent.
+                self._status = replace(self._status, refused=(rules.labels_of(before), str(error)))
+                return self._log(
+                    "failure", kind="records_lost", about=sorted(before), jobs=[], reason=str(error)
+                )
             self._log("loss_accepted", about=rules.without_whole_copy(before))
         elif self._status.newest == Position():
             self._log("records_created")
@@ -355,8 +382,10 @@ class Member:
         Any revision may have been handed out, as a term or a cursor. New cursors start from the Unix time in
         microseconds, as they do at a restore. That exceeds them all, since no fleet makes a million commits a second.
         """
-        remains = [await self._exchange.fetch_records(other.name, remains=True) for other in self._others]
-        remains.append(await self._share(remains=True))
+        remains = {
+            other.name: await self._exchange.fetch_records(other.name, remains=True) for other in self._others
+        }
+        remains[self._me.name] = await self._share(remains=True)
         records = {entry.key: entry.value for entry in old.entries}
         mended = await asyncio.to_thread(self._after_loss.mend, records, remains)
         return old.changed_to(mended.records, after=time.time_ns() // 1000 - mended.cursor_base)

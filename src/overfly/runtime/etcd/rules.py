@@ -115,6 +115,8 @@ class MemberStatus(Struct, frozen=True):
     """Whether the site was started on a new host, and has never served. It is set while the site is idle."""
     accepted: frozenset[str] = frozenset()
     """The labels that all the sites had when an operator accepted a loss of the records at this site."""
+    refused: tuple[frozenset[str], str] | None = None
+    """The labels in the latest such consent that this site would not act on, and its reason."""
     bad_snapshot: bool = False
     """Whether the site's last member took the leader's database, and could not catch up from it."""
     lacks: frozenset[Mark] = frozenset()

@@ -12,7 +12,7 @@ import hmac
 import os
 import socket
 import traceback
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 from functools import partial
 from pathlib import Path
 from typing import NoReturn
@@ -22,12 +22,12 @@ from msgspec import msgpack
 from overfly.api import make_front, relay_to, serve
 from overfly.api.loss import explaining_loss, with_acceptance, witnessed
 from overfly.ground.records.archive import record_in
-from overfly.ground.records.loss import Remains, records_after_loss, remains_in
+from overfly.ground.records.loss import Remains, dispute, records_after_loss, remains_in
 from overfly.ground.records.schema import HEAD, Head, digest_key, head_of
 from overfly.model.job import JobRecord
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.etcd.copies import RECORDS_FOLDER
-from overfly.runtime.etcd.member import AfterLoss, Member, Mended
+from overfly.runtime.etcd.member import AfterLoss, Disputed, Member, Mended
 from overfly.runtime.etcd.records import EtcdRecords
 from overfly.runtime.etcd.witnesses import Witness, Witnesses
 from overfly.runtime.layout import Deployment
@@ -72,7 +72,7 @@ async def run_api_process(
         cut=cut,
         identity=identity,
         witnesses=_witnesses(deployment, name, identity, cut),
-        after_loss=_after_loss(deployment, folder),
+        after_loss=_after_loss(deployment, name, folder),
     )
     records = EtcdRecords(member)
     disk = DiskReader(folder)
@@ -87,7 +87,7 @@ async def run_api_process(
 
         return record_in(disk.label, key, head_of(replica.state.get(HEAD)), digest_of)
 
-    behind = with_acceptance(relay_to(relay), member.loss, member.accept_loss)
+    behind = with_acceptance(relay_to(relay), member.loss, member.accept_loss, member.refusal)
     front = make_front(behind, records, archived, Tokens(records, deployment.token), reject)
     front = witnessed(front, member.tell_witness)
     api = serve(explaining_loss(front, member.is_lost), listener, crash, identity if deployment.tls else None)
@@ -109,11 +109,13 @@ def _witnesses(
     return witnesses
 
 
-def _after_loss(deployment: Deployment, folder: Path) -> AfterLoss:
-    def mend(old: Mapping[str, bytes], sent: Sequence[bytes]) -> Mended:
-        remains = [msgpack.decode(encoded, type=Remains) for encoded in sent]
+def _after_loss(deployment: Deployment, name: str, folder: Path) -> AfterLoss:
+    def mend(old: Mapping[str, bytes], sent: Mapping[str, bytes]) -> Mended:
+        remains = {site: msgpack.decode(encoded, type=Remains) for site, encoded in sent.items()}
+        if reason := dispute(old, name, remains):
+            raise Disputed(reason)
         now_s = MissionClock.open(deployment.folders.clock).now()
-        records = records_after_loss(old, remains, deployment.fleet, now_s)
+        records = records_after_loss(old, list(remains.values()), deployment.fleet, now_s)
         records.pop(TOKENS, None)  # Any of them may have been revoked since.
         return Mended(records, msgpack.decode(records[HEAD], type=Head).cursor_base)
 

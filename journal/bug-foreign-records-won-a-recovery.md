@@ -12,8 +12,7 @@ raise `records_lost` and name its site (rule 11 in `etcd/rules.py`). They do not
 
 **Test.** `test_the_newer_records_of_another_cluster_do_not_replace_those_of_most_sites`, and `test_a_log_that_does_not_descend_from_those_of_most_sites_is_never_elected`.
 
-**Cost.** Two more fields in a site's status. A copy from before lineages lists no ancestors. So if such a version was stopped in the middle of a recovery, the alarm can be false,
-and emptying the site that it names ends it.
+**Cost.** Two more fields in a site's status. At first the rule also [condemned a true log](bug-a-true-log-was-called-foreign.md).
 
-**Still open.** A copy need not account for generations before a loss that it accepted, or before its last 64. And the first generation of `overfly up`, or after a restore, has the
+**Still open.** A copy need not account for generations before a loss that it accepted, before its last 64, or before it had a lineage. And the first generation of `overfly up`, or after a restore, has the
 same number in every fleet. See the README's known issues.

@@ -82,6 +82,13 @@ def test_a_log_that_does_not_descend_from_those_of_most_sites_is_never_elected(
     assert [site for site in statuses if rules.next_move(site, statuses, 3) == "recover"] == [winner]
 
 
+@pytest.mark.parametrize("newest", [descended(20), descended(20, 30)])
+def test_a_log_from_before_lineages_is_not_foreign_for_listing_no_ancestors(newest: MemberStatus) -> None:
+    statuses = {"a": descended(10), "b": descended(10), "c": newest}
+    assert not rules.awaits_operator(statuses, 3)
+    assert [site for site in statuses if rules.next_move(site, statuses, 3) == "recover"] == ["c"]
+
+
 def test_a_generation_is_higher_than_any_noted_or_logged() -> None:
     assert rules.next_generation({"a": idle(7, 1, of=2), "b": idle()}) == 3
     assert rules.next_generation({"a": idle(1, 1, of=2), "b": idle(generation=5)}) == 6

@@ -170,13 +170,18 @@ def _newest_lacks_a_mark(statuses: Statuses) -> bool:
 
 
 def with_foreign_copy(statuses: Statuses, sites: int) -> list[str]:
-    """Return the idle sites whose copy is later than a generation of most sites, and not descended from it."""
+    """Return the idle sites whose copy is later than a generation of most sites, and not descended from it.
+
+    A copy tells nothing of what came before the oldest generation that it lists, since earlier versions listed none.
+    """
     holders = Counter(generation for status in statuses.values() for generation in status.history)
     common = max((generation for generation, count in holders.items() if count > sites // 2), default=-1)
     return sorted(
         site
         for site, status in statuses.items()
-        if status.history and common not in status.history and status.since <= common < max(status.history)
+        if status.history
+        and common not in status.history
+        and max(status.since, min(status.history)) <= common < max(status.history)
     )
 
 

@@ -297,6 +297,22 @@ def test_a_job_that_is_refused_only_for_the_slack_is_told_so(
     assert alone.all("admitted") and "kept as slack" in stage.until("refused")["reason"]
 
 
+@pytest.mark.usefixtures("in_a_cluster")
+def test_a_refusal_for_a_charge_that_was_reported_after_a_restart_says_that_it_may_be_assumed(
+    tmp_path: Path,
+) -> None:
+    satellites = [satellite.name for satellite in fleet_of("weak-dozen").satellites]
+    asked = [long_step(name, 600, below("weak-dozen", name, 9200)) for name in satellites]
+    stage = Timed(tmp_path, "weak-dozen", [(8500, each | {"deadline_s": 2400}) for each in asked])
+    stage.run(7000)
+    restart_hosts(stage, tmp_path, 10, *satellites)
+    for name in satellites:
+        stage.world.machines[name].gauge.record(None)
+    stage.run(1600)
+    reasons = [event["reason"] for event in stage.all("refused") if "too little energy" in event["reason"]]
+    assert reasons and all("only assumed" in reason for reason in reasons)
+
+
 def test_a_job_that_loses_its_energy_to_a_host_s_restart_is_named_for_that_before_it_is_late(
     tmp_path: Path,
 ) -> None:

@@ -193,6 +193,7 @@ class PlannerQueue:
                 performance=self._state.performance,
                 flight=flight.state_if_hosts_were_down() if keeps_slack else flight.state(),
                 without_slack=flight.state() if keeps_slack else None,
+                restarted=self._state.unsure_of_charge(asked_s) if keeps_slack else frozenset(),
             )
             request = _with_others(request, others, survey) if others else request
             proposal = await host.planners.plan(request)

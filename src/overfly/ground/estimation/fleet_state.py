@@ -9,6 +9,7 @@ while it may be waiting to be read, or a leader that has fallen behind would rep
 
 from collections.abc import Iterable
 
+from overfly.contacts.energy import REFILL_BINS
 from overfly.contacts.plan import ContactPlan
 from overfly.ground.estimation.cancelled import CancelledLinks
 from overfly.ground.estimation.failure_detector import FailureDetector
@@ -22,6 +23,7 @@ from overfly.model.messages import ON_TIME_S
 from overfly.model.performance import Performance
 from overfly.model.plan import Plan
 from overfly.model.ports import Host
+from overfly.resources.timelines import BIN_S
 
 RESEND_GAP_WALL_S = 0.01
 """Jobs take turns this far apart to ask for confirmations of their products.
@@ -73,6 +75,11 @@ class FleetState:
         policy = self.fleet.policy.repair
         allowance_s = round(policy.allowance_s * self.performance.spread)
         return min(allowance_s, policy.max_allowance_s) if allowance_s > ON_TIME_S else 0
+
+    def unsure_of_charge(self, now_s: float) -> frozenset[str]:
+        """Return the satellites whose batteries may not have been full since their hosts restarted."""
+        since_s = max(now_s - 2 * REFILL_BINS * BIN_S, 0)
+        return frozenset(s.name for s in self.fleet.satellites if self.detector.boot_s(s.name) > since_s)
 
     def note_charge(self, satellite: str, boot_s: float, at_s: float, charge_wh: float) -> None:
         """Keep a report to send back. One from before the latest start stays, since a plan may just have used it."""

@@ -1,0 +1,14 @@
+# After a host was replaced, jobs were refused for low batteries that were not low
+
+**How it showed.** The host of 12 satellites with weak arrays was started on an empty folder. For over an hour the idle cluster refused 10 to 12 of 12 quotes, since "the batteries have too little energy left".
+
+**Found by.** A tester of an earlier fix, on real processes.
+
+**Cause.** A satellite that has lost its gauge reports the worst charge that it could have, and ground control took a report for a measurement.
+Its [better report from before](bug-lost-gauge-outran-the-slack.md) comes back only with a command, and a refused job causes none.
+
+**Fix.** In a cluster, for eight hours after any satellite's start, a refusal for energy says that the low charge may be only assumed, why, and to try again later.
+
+**Test.** `test_a_refusal_for_a_charge_that_was_reported_after_a_restart_says_that_it_may_be_assumed`.
+
+**Cost.** Only the words have changed, so those jobs are still refused. Telemetry does not tell an assumed charge from a known one, so a battery that really is low gets the same words in those hours.

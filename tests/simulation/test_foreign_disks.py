@@ -184,3 +184,10 @@ def test_an_old_disk_is_no_cause_for_dispute_if_it_only_lags_or_the_records_know
     assert sides({}, first, EMPTY, Remains(first.segments | second.segments, {})) is None
     latest = {HEAD: encode(Head(1).after_loss((), 70.0))}
     assert sides(latest, first, first, archive_of("b", era=50.0)) is None
+
+
+def test_a_refusal_says_to_bring_the_fleet_s_own_old_folder_back_since_it_may_have_a_last_copy() -> None:
+    old_disk = replace(archive_of("a"), products={"a": product_of_era(0)})
+    newer = Remains(old_disk.segments | archive_of("b", number=2, era=50.0).segments, {})
+    reason = dispute({HEAD: encode(Head(1))}, "x", {"x": old_disk, "y": newer, "z": newer}) or ""
+    assert "put them back once the fleet serves" in reason

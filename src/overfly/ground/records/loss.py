@@ -133,7 +133,9 @@ def dispute(old: Mapping[str, bytes], home: str, sites: Mapping[str, Remains]) -
                 f"the loss was not accepted, and nothing was changed: the folders of {', '.join(sorted(rivals))} "
                 f"would displace jobs in those of {', '.join(sorted(losers))}. One side is another fleet's, or is "
                 "from before a restore or an earlier accepted loss. Stop the sites of that side, move their folders "
-                "aside, start them again, and run `overfly accept-loss` again"
+                "aside, start them again, and run `overfly accept-loss` again. Keep those folders. If they are this "
+                "fleet's own, from before an earlier loss, put them back once the fleet serves, one site at a time, "
+                "since they may have the only copy of a product"
             )
     return None
 

@@ -90,6 +90,16 @@ def test_every_promise_holds_under_hardship(family: range) -> None:
     assert problems(family[:6]) == {}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue, not yet traced")
+def test_a_job_that_fails_under_cloud_and_faults_is_named_for_a_fault_that_touched_it() -> None:
+    assert play(60_921_633).problems == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue, not yet traced")
+def test_a_lone_piece_gets_a_spare_in_a_tight_fleet_under_a_surge() -> None:
+    assert play(4_921_893).problems == []
+
+
 def test_one_seed_gives_one_result_in_any_process() -> None:
     seeds = range(18)
     script = f"from tests.swarm.seeds import play; print(*(play(seed).digest for seed in reversed({seeds})))"

@@ -7,7 +7,8 @@
 **Cause.** A satellite that has lost its gauge reports the worst charge that it could have, and ground control took a report for a measurement.
 Its [better report from before](bug-lost-gauge-outran-the-slack.md) comes back only with a command, and a refused job causes none.
 
-**Fix.** In a cluster, for eight hours after any satellite's start, a refusal for energy says that the low charge may be only assumed, why, and to try again later.
+**Fix.** In a cluster, for eight hours after any satellite's start, a refusal for energy says that the low charge may be only assumed, why, and that it may help to try again later.
+At first it said to try again. A tester of this fix got that advice for a job that can never fit, after one satellite's plain reboot.
 
 **Test.** `test_a_refusal_for_a_charge_that_was_reported_after_a_restart_says_that_it_may_be_assumed`.
 

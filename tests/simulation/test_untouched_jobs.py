@@ -311,6 +311,7 @@ def test_a_refusal_for_a_charge_that_was_reported_after_a_restart_says_that_it_m
     stage.run(1600)
     reasons = [event["reason"] for event in stage.all("refused") if "too little energy" in event["reason"]]
     assert reasons and all("only assumed" in reason for reason in reasons)
+    assert all("may help" in reason for reason in reasons)
 
 
 def test_a_job_that_loses_its_energy_to_a_host_s_restart_is_named_for_that_before_it_is_late(

@@ -16,7 +16,8 @@ _MAX_NAMED = 6
 NO_ENERGY = "the batteries of the satellites that could do its work have too little energy left"
 ASSUMED_NO_ENERGY = (
     f"{NO_ENERGY}, or that is only assumed: a satellite whose host has just restarted "
-    "assumes the worst of its charge until the Sun has had time to fill its battery, so try again later"
+    "assumes the worst of its charge until the Sun has had time to fill its battery, "
+    "so it may help to try again later"
 )
 UNSURE_OF_ENERGY = "ground control has yet to hear, after a restart, how much energy the satellites have"
 KEPT_AS_SLACK = (

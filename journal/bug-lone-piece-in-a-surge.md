@@ -1,11 +1,13 @@
-# A piece had one holder for nearly three hours in a surge (open)
+# A piece had one holder for nearly three hours in a surge
 
-**How it showed.** In a tight fleet with faults, noise and a surge, `step5` of `job-5` lost its copy on s-002 at 4,800 s, and had only s-007 until 15,118 s.
+**How it showed.** In a tight fleet with faults, noise and a surge, a piece lost its copy on s-002 at 4,800 s, and had only s-007 until 15,118 s.
 
 **Found by.** The swarm, seed 4921893.
 
-**Cause.** Not traced. The seed passes at `4966c4d`, where other jobs are admitted, so a later fix may have caused it or only brought it out.
+**Cause.** The custody signal for that copy had been lost. So s-007 took the piece for one that was never copied, though its siblings had been, and others got the scarce room for spares first.
 
-**Fix.** None has been tried.
+**Fix.** A piece counts as never copied only if no piece of its output is known to have been.
 
-**Test.** `test_a_lone_piece_gets_a_spare_in_a_tight_fleet_under_a_surge`, which is expected to fail.
+**Test.** `test_a_lone_piece_gets_a_spare_in_a_tight_fleet_under_a_surge`.
+
+**Cost.** Some pieces that really were never copied now rank with those that lost a holder. An output whose every signal was lost is still ranked too low.

@@ -90,12 +90,11 @@ def test_every_promise_holds_under_hardship(family: range) -> None:
     assert problems(family[:6]) == {}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue, not yet traced")
-def test_a_job_that_fails_under_cloud_and_faults_is_named_for_a_fault_that_touched_it() -> None:
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the check looks no further than the event")
+def test_the_check_excuses_a_job_whose_only_satellite_was_lost_long_before_its_slot() -> None:
     assert play(60_921_633).problems == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue, not yet traced")
 def test_a_lone_piece_gets_a_spare_in_a_tight_fleet_under_a_surge() -> None:
     assert play(4_921_893).problems == []
 

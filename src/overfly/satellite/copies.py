@@ -25,7 +25,6 @@ one, and then to the rest, by how long there has been no word. Last come the out
 the satellite that made them. Most of those want a spare only since a restart has made it unsure of that.
 """
 
-import math
 from collections.abc import Callable, Iterable
 
 from overfly.dtn.custody import MAX_DETOURS, Custody
@@ -99,9 +98,13 @@ class CopyKeeper:
 
     def note_alone(self, holdings: Iterable[Holding]) -> None:
         """Take in that no other holder of these pieces is known."""
-        for held in self._store.resting_among(holdings):
-            if not held.other_holder and held.other_holder_s > -math.inf:
+        alone = list(self._store.resting_among(holdings))
+        # A custody signal can be lost, so a piece may have been copied if any other of its output was.
+        for held in alone:
+            siblings = self._store.pieces(held.piece.output).values()
+            if all(other.is_as_made or other in self._never_copied for other in siblings):
                 self._never_copied.add(held)
+        for held in alone:
             held.seen_alone()
         self.review()
 

@@ -1,4 +1,4 @@
-# The check missed a loss that came before the slot (open)
+# The check missed a loss that came before the slot
 
 **How it showed.** A job waited for daylight, with a slot on s-013 from 66,680 s. That satellite stopped for good at 17,651 s, and was named for the job at 47,145 s. No other could serve, so the job failed.
 The check called that unexcused.
@@ -7,7 +7,9 @@ The check called that unexcused.
 
 **Cause.** `Dependencies.hit` looks for an overlap only up to the event. It extends a reservation backwards only for a job that was booked again.
 
-**Fix.** None has landed. For a failed job, it should also accept a stopping fault that was in force at the event and overlaps a booked span before the deadline. A trial of that passed
-the seed. It makes the check accept more, so it needs a test that a fault which ends before the span is still no excuse, and a review.
+**Fix.** The fault took away what the job had booked, so by promise 5 the check was wrong. `Dependencies.took_slot` accepts one more case. The job failed, its last plan was made by the time of the event,
+and a fault that stops the node or its contacts held from the event into that plan's reservation there, which began before the deadline and the job's end.
 
-**Test.** `test_the_check_excuses_a_job_whose_only_satellite_was_lost_long_before_its_slot`, which is expected to fail.
+**Test.** `test_the_check_excuses_a_job_whose_only_satellite_was_lost_long_before_its_slot`, and `test_a_fault_that_lasts_into_the_slot_of_a_failed_job_is_an_excuse`, which breaks each condition in turn.
+
+**Cost.** None.

@@ -92,6 +92,43 @@ def test_a_reservation_is_also_given_up_by_a_repair_that_only_the_next_leader_lo
     draft.passes()
 
 
+@pytest.mark.parametrize(
+    "flaw",
+    [
+        None,
+        "is over before the slot",
+        "strikes after the event",
+        "slot is after the deadline",
+        "slot is after the end",
+        "slot was booked after the event",
+        "slot had been dropped",
+        "job is only late",
+    ],
+)
+def test_a_fault_that_lasts_into_the_slot_of_a_failed_job_is_an_excuse(
+    draft: Draft, flaw: str | None
+) -> None:
+    make_late(draft)
+    booked, from_s = draft.event("booked"), 400 if flaw == "slot is after the deadline" else 250
+    without = {"nodes": booked["nodes"], "spans": {}}
+    with_slot = {"nodes": [*booked["nodes"], SPARE], "spans": {SPARE: [from_s, from_s + 50]}}
+    booked |= {"revision": 1} | (without if flaw == "slot was booked after the event" else with_slot)
+    if flaw == "slot was booked after the event":
+        draft.log(200, "alpha", "booked", job="j", revision=2, **with_slot)
+    if flaw == "slot had been dropped":
+        draft.log(15, "alpha", "booked", job="j", revision=2, **without)
+    if flaw != "job is only late":
+        draft.drop("delivered")
+        del draft.history[2:]
+        ended_s = 200 if flaw == "slot is after the end" else 4000
+        draft.log(ended_s, "alpha", "failed", job="j", reason="no new plan could be found")
+    at_s = 50 if flaw == "strikes after the event" else 20
+    draft.fault(at_s, "pause", SPARE, 200 if flaw == "is over before the slot" else 5000)
+    blame(draft, 45, SPARE)
+    counts = check(draft.write()).counts
+    assert counts[Rule.FAILED] + counts[Rule.LATE] == (flaw is not None)
+
+
 def test_a_fault_at_a_holder_of_the_data_is_an_excuse(draft: Draft) -> None:
     make_late(draft)
     draft.event("booked")["spans"] = {CAMERA: [10, 205]}

@@ -90,7 +90,6 @@ def test_every_promise_holds_under_hardship(family: range) -> None:
     assert problems(family[:6]) == {}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the check looks no further than the event")
 def test_the_check_excuses_a_job_whose_only_satellite_was_lost_long_before_its_slot() -> None:
     assert play(60_921_633).problems == []
 

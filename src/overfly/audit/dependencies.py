@@ -9,7 +9,7 @@ from overfly.audit.context import Audit
 from overfly.audit.events import Booked, Ordered, Replanned, Stored
 from overfly.audit.holdings import usable_changes
 from overfly.audit.job_log import ANSWERED, JobLog
-from overfly.audit.outages import KILLS, ONE_SHOT, STOPS, Outage
+from overfly.audit.outages import KILLS, NO_CONTACT, ONE_SHOT, STOPS, Outage
 from overfly.audit.tolerance import SIZE_MB, SKEW_S
 
 
@@ -56,6 +56,18 @@ class Dependencies:
         ):
             return True
         return self._overlap(spans, from_s, min(until_s, by_s))
+
+    def took_slot(self, node: str, outage: Outage, at_s: float) -> bool:
+        """Return whether `outage` held at `at_s`, and lasted into what a failed job's last plan had booked on `node`.
+
+        Such a job has no repair to show that it gave the reservation up. The plan must have been made by `at_s`.
+        """
+        log, plans = self._log, self._log.all(Booked)
+        if log.ending != "failed" or outage.kind not in NO_CONTACT or not plans:
+            return False
+        made_s = min(plan.t for plan in plans if plan.revision == plans[-1].revision)
+        from_s, _ = (plans[-1].spans or {}).get(node, (math.inf, -math.inf))
+        return max(made_s, outage.begin_s) <= at_s <= from_s < min(outage.end_s, log.due_s, log.ended_s)
 
     def touched(self, node: str, from_s: float, until_s: float) -> bool:
         """Return whether the job depended on the node at some time in this span."""

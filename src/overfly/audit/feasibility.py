@@ -3,7 +3,8 @@
 An event excuses a job if all of this holds for one node that it names:
 - The node really had a fault, which had begun by the time of the event.
 - Before the deadline, the fault overlapped something that the job had at that node: a reservation, data, or a wait for
-  ground control.
+  ground control. The overlap began by the time of the event, unless the fault then lasted into a reservation of a
+  failed job's last plan.
 - The event was logged by the deadline. A plan delivers before that, so ground control always knows by then that
   something is missing. Only if it was itself out may it log the event later, as soon as it has recovered or has
   admitted the job. So no node can excuse a late job by listing faults afterwards.
@@ -186,7 +187,12 @@ def _untimely(
 ) -> str | None:
     """Return why none of the `faults` both hit the job and was logged by `due_s`, or None if one was."""
     by_s = min(failure.t, due_s)
-    if not (outages := [outage for node, outage in faults if dependencies.hit(node, outage, by_s)]):
+    outages = [
+        outage
+        for node, outage in faults
+        if dependencies.hit(node, outage, by_s) or dependencies.took_slot(node, outage, failure.t)
+    ]
+    if not outages:
         return "names no fault that overlapped anything that the job had reserved or held"
     # Ground control cannot name a job of which it has not heard yet.
     known_s = max([due_s, *(booked.t for booked in log.all(Booked)[:1])])

@@ -270,7 +270,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [a download ignored the line](bug-download-ignored-the-line.md) | what one site fetched for a client crossed at no rate |
 | [slow turner dropped a capture](bug-slow-turner-dropped-a-capture.md) | only the latest start was tried |
 | [first start blamed](bug-first-start-blamed.md) | a first start is no fault |
-| [late piece pushed another out](bug-late-piece-pushed-another-out.md) | it gives way, and a delayed command is logged |
+| [late piece pushed another out](bug-late-piece-pushed-another-out.md) | it gives way, and a delayed command or a push by jitter is logged |
 | [start put off unlogged](bug-start-put-off-unlogged.md) | a short delay can cost a night |
 | [a slow plan hid an outage](bug-slow-plan-hid-an-outage.md) | trouble was looked for from the plan's end, and not from the job's first try |
 | [a wait for a plan was lost with its leader](bug-wait-for-a-plan-lost-with-its-leader.md) | the next one admitted a job that was late, and named no cause |

@@ -48,6 +48,18 @@ With the fix none had.
 **Cost.** One more field in a data bundle's source route. In those runs there were 165 repairs in place of 160, the mean wait stayed at 29.7 minutes, and four
 jobs were late either way.
 
-**Still open: the same chain can begin with jitter.** A piece that is 7 s late for no cause leaves 27 s of a contact for 30 s of pieces, so one must lose it, and no host need have lagged
-enough to log that. `test_a_data_bundle_that_is_late_by_jitter_costs_no_contact_to_jobs_whose_pieces_come_one_by_one` is expected to fail.
-Logging an `overrun` for such a piece was tried, and taken out. It also fired twice in the swarm, which has no jitter, so it blamed a host falsely and could have hidden other bugs.
+## The same chain could begin with jitter
+
+A piece that is 7 s late for no cause leaves 27 s of a contact for 30 s of pieces, so one must lose it, and no host need have lagged enough to log that.
+The contract lets a slow host cost time, but only if an `overrun` says so. A first try logged one in the simulator too, which has no jitter. It fired twice
+in the swarm, where it blamed a host falsely and could have hidden other bugs, and was taken out.
+
+**Fix.** Only real radios log it now. Once a piece has come late for no cause, an `overrun` names each job whose piece then cannot cross before the contact's
+last 2 s, or is pushed over 4 s beyond its slot, which may lose it a later contact. A piece that is held up, has no slot, or came over 20 s late is not logged.
+Having every late piece give way would only move the loss to its own job, and far more often, since few contacts are full.
+
+**Tests.** `test_a_job_that_loses_its_contact_since_jitter_made_a_piece_late_is_named`, and in `tests/dtn/test_pacing.py`
+`test_an_overrun_names_each_job_that_jitter_costs_its_contact` and the four after it. They replace one that asked that only the late piece may lose the contact.
+
+**Cost.** The pushed job still loses that time. The event is about the sender, though the lag may be another host's. A piece that is late for a cause of which the
+sender knows nothing is taken for jitter.

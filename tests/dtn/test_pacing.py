@@ -211,17 +211,75 @@ def test_a_data_bundle_that_is_a_little_late_costs_no_contact_to_jobs_whose_piec
     assert {bundle.sequence for bundle in link.unsent()} <= {1}
 
 
-@pytest.mark.xfail(
-    reason="a piece that jitter has made late keeps its slot, and pushes the next", strict=True
-)
-def test_a_data_bundle_that_is_late_by_jitter_costs_no_contact_to_jobs_whose_pieces_come_one_by_one() -> None:
-    link = pacer(end_s=134)
-    link.offer_data_bundle(data_bundle(1, slot=(100, 110)), 107)
-    link.offer_data_bundle(of_another_job(data_bundle(2, slot=(110, 120))), 108)
+def jittery_pacer(end_s: float, *, has_jitter: bool = True) -> tuple[Pacer, list[str]]:
+    """Return a link, and the jobs that it names in overruns."""
+    named: list[str] = []
+
+    def log(_: str, kind: str, about: list[str], jobs: list[str], lag_s: float) -> None:
+        assert (kind, about, lag_s > 0) == ("overrun", [A], True)
+        named.extend(jobs)
+
+    return Pacer(FLEET, A, Contact(B, 0, end_s, 80), log=log, has_jitter=has_jitter), named
+
+
+def offer_a_row(link: Pacer, first: DataBundle, late_s: float) -> None:
+    """Offer three jobs' pieces one by one, for slots from 100 to 130 s. Only the first comes late."""
+    link.offer_data_bundle(first, 100 + late_s)
+    drain(link, second_s := max(108, 100 + late_s))
+    link.offer_data_bundle(of_another_job(data_bundle(2, slot=(110, 120)), "second"), second_s)
     drain(link, 119)
     link.offer_data_bundle(of_another_job(data_bundle(3, slot=(120, 130)), "third"), 119)
     drain(link)
-    assert {bundle.sequence for bundle in link.unsent()} <= {1}
+
+
+@pytest.mark.parametrize("late_s", [3, 4.5, 7, 9])
+def test_an_overrun_names_each_job_that_jitter_costs_its_contact(late_s: float) -> None:
+    """At 3 s the last piece still crosses, but its custody signal may not."""
+    link, named = jittery_pacer(end_s=134)
+    offer_a_row(link, data_bundle(1, slot=(100, 110)), late_s)
+    lost = {bundle.piece.output.job for bundle in link.unsent() if isinstance(bundle, DataBundle)}
+    assert (lost or {"third"}) <= set(named)
+
+
+def test_an_overrun_names_the_jobs_that_jitter_pushes_too_far_for_their_later_contacts() -> None:
+    link, named = jittery_pacer(end_s=1000)
+    offer_a_row(link, data_bundle(1, slot=(100, 110)), 7)
+    assert named == ["second", "third"]
+
+
+def test_an_overrun_names_the_job_of_a_piece_that_jitter_brings_too_late_for_the_contact() -> None:
+    link, named = jittery_pacer(end_s=114)
+    link.offer_data_bundle(of_another_job(data_bundle(slot=(100, 110))), 105)
+    assert named == ["other"]
+
+
+@pytest.mark.parametrize(
+    ("first", "late_s", "has_jitter"),
+    [
+        (data_bundle(1, slot=(100, 110)), 1.5, True),
+        (held_up(data_bundle(1, slot=(100, 110))), 7, True),
+        (data_bundle(1, slot=(100, 110), detours=1), 7, True),
+        (data_bundle(1, slot=(0, 10)), 7, True),
+        (data_bundle(1, slot=(100, 110)), 7, False),
+    ],
+    ids=["within the guard", "held up", "on a detour", "far too late", "simulated"],
+)
+def test_no_host_is_blamed_for_a_piece_that_does_no_harm_or_is_not_late_by_jitter(
+    first: DataBundle, late_s: float, has_jitter: bool
+) -> None:
+    link, named = jittery_pacer(end_s=134, has_jitter=has_jitter)
+    offer_a_row(link, first, late_s)
+    assert named == []
+
+
+def test_no_host_is_blamed_for_a_pause_or_for_a_slot_that_was_booked_again() -> None:
+    (paused, named), (rebooked, also_named) = jittery_pacer(134), jittery_pacer(134)
+    for link in (paused, rebooked):
+        link.offer_data_bundle(booked(1, (100, 110), at_s=5), 101)
+    paused.delay(30, now_s=132)
+    rebooked.offer_data_bundle(booked(2, (102, 112), at_s=50), 102)
+    drain(rebooked)
+    assert named == also_named == []
 
 
 @pytest.mark.parametrize(("offered_s", "is_held_up"), [(99, False), (103, True)])

@@ -5,6 +5,7 @@
 | `slow_step` | an output, and its step's `start` | the step has had its booked time, or runs into a later slot |
 | `large_output` | an output | it leaves a job without room in a store, or without its slot in a contact |
 | `slow_contact` | the contact's `peer` and `start` | a piece or a command misses its slot in a contact below its rate |
+| `overrun` | `lag_s` | on real processes, jitter may cost a piece a contact |
 
 Each is `about` only the node that logs it. Naming a peer would say that it has reason to doubt that peer's copies.
 """
@@ -20,6 +21,8 @@ Log = Callable[..., None]
 
 COMMAND_SLIP_S = 1.0
 """A command that a slow contact delays by no more than this is not logged, since its guard time allows for that."""
+_PUSH_S = 1.0
+"""A piece that waits no longer than this for the link has not been pushed."""
 
 
 def log_hold_up(
@@ -81,3 +84,39 @@ class ContactWatch:
         elif oversize:
             self._named.add(job)
             log_hold_up(self._log, "large_output", about, [job], oversize, **named)
+
+
+class JitterWatch:
+    """Logs the jobs that the jitter of hosts may cost a contact, in one direction of this one.
+
+    The lag may be another host's, or the sum of several that were each too short to be logged.
+    """
+
+    def __init__(self, log: Log, node: str, contact: Contact, guard_s: float) -> None:
+        """`guard_s` is the time that plans leave free at the end of a contact."""
+        self._log, self._node, self._guard_s = log, node, guard_s
+        self._last_safe_s = contact.end_s - guard_s / 2
+        """A piece that is across any later may not be confirmed."""
+        self._soonest_s: dict[int, float] = {}
+        """When each watched piece would be across if it had the link to itself, by its sequence number."""
+        self._has_lagged = False
+        self._named: set[str] = set()
+
+    def offered(self, bundle: DataBundle, soonest_s: float) -> None:
+        """Watch a piece that has come with a claim to its slot, and that nothing has held up."""
+        self._soonest_s[bundle.sequence] = soonest_s
+        self._has_lagged |= soonest_s > bundle.source_route.route[0].end_s
+
+    def forget(self, sequences: Iterable[int]) -> None:
+        for sequence in sequences:
+            self._soonest_s.pop(sequence, None)
+
+    def ends(self, bundle: DataBundle, ends_s: float) -> None:
+        """Note that `bundle` has crossed at `ends_s`, or cannot before then."""
+        job, lag_s = bundle.piece.output.job, ends_s - bundle.source_route.route[0].end_s
+        soonest_s = self._soonest_s.pop(bundle.sequence, None)
+        if soonest_s is None or lag_s <= 0 or not self._has_lagged or job in self._named:
+            return
+        if ends_s > self._last_safe_s or (lag_s > self._guard_s and ends_s > soonest_s + _PUSH_S):
+            self._named.add(job)
+            self._log("failure", kind="overrun", about=[self._node], jobs=[job], lag_s=round(lag_s, 1))

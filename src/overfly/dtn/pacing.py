@@ -10,6 +10,8 @@ has had its airtime.
 - One that is only a little late keeps its slot, unless it would make another job's piece miss a contact of its route.
   That absorbs jitter. A piece that something has *held up* may not even make another job's late, since that one could
   lose a contact for it later, and nothing would name its job.
+- Jitter can add up, or push a row of pieces, beyond what a contact's guard time absorbs, though no host has lagged
+  enough to log that. So an `overrun` names the jobs that it may cost a contact: see `JitterWatch`.
 - But if the contact is below its rate, or a piece is oversize, slots are too short. Bundles then keep the booked order
   however late they are, and one that is nearly across is not preempted.
 - Of two data bundles in one slot, the one that was booked later has it. Ground control never books a slot twice, so it
@@ -26,7 +28,7 @@ from itertools import pairwise
 
 from msgspec.structs import replace
 
-from overfly.dtn.hold_ups import ContactWatch, Log
+from overfly.dtn.hold_ups import ContactWatch, JitterWatch, Log
 from overfly.model.bundles import Bundle, ControlBundle, CustodySignal, DataBundle
 from overfly.model.contact import Contact
 from overfly.model.fleet import Fleet
@@ -48,13 +50,18 @@ class Pacer:
         rate_factor: float = 1.0,
         log: Log = lambda *_, **__: None,
         closes_s: Callable[[str, Hop], float] = lambda *_: math.inf,
+        *,
+        has_jitter: bool = False,
     ) -> None:
         """Pace at `rate_factor` times the contact's rate, and `log` the jobs that variation holds up.
 
-        `closes_s` tells when the contact closes over which a node makes a later hop.
+        `closes_s` tells when the contact closes over which a node makes a later hop. A simulation does not
+        have jitter, so there no host is blamed for a piece that is late.
         """
         self._hop_closes_s, self._hop_guard_s = closes_s, fleet.settings.hop_guard_s
         self._watch = ContactWatch(log, node, contact, is_slow=rate_factor < 1)
+        self._jitter = JitterWatch(log, node, contact, fleet.settings.close_guard_s)
+        self._has_jitter = has_jitter
         mbps = contact.out_mbps * rate_factor
         share = 1.0 if fleet.is_station(node) else fleet.settings.control_share
         self._control_bytes_per_s = mbps * 1e6 / 8
@@ -89,6 +96,10 @@ class Pacer:
     def offer_data_bundle(self, data_bundle: DataBundle, now_s: float) -> None:
         assert self._data_mb_per_s > 0, "job data never goes up from a station"
         self._watch.offered(data_bundle)
+        if self._has_jitter and not self._is_held_up(data_bundle):
+            soonest_s = now_s + self._airtime_s(data_bundle)
+            if self._slot_s(data_bundle, soonest_s) < math.inf:
+                self._jitter.offered(data_bundle, soonest_s)
         now_s = max(now_s, self._control_free_s)
         if (ends_s := now_s + self._airtime_s(data_bundle)) > self._closes_s:
             self._give_up(data_bundle, now_s, ends_s)
@@ -143,7 +154,7 @@ class Pacer:
             done.append(self._control.popleft()[1])
         while self._on_air is not None and self._ends_s <= now_s:
             if not (data_bundle := self._on_air[-1]).is_deleted:
-                self._watch.ends(data_bundle, self._on_air[2], self._ends_s)
+                self._note_end(data_bundle, self._on_air[2], self._ends_s)
                 done.append(self._as_it_crosses(data_bundle))
             self._start_next(self._ends_s)
         return done
@@ -194,6 +205,7 @@ class Pacer:
                 withdrawn.add(sequence if route.issued_s < issued_s else new.sequence)
         if withdrawn:
             self._withdrawn |= withdrawn
+            self._jitter.forget(withdrawn)
             self._waiting = sorted((math.inf, *q[1:]) if q[1] in withdrawn else q for q in self._waiting)
             if self._on_air is not None and self._on_air[1] in withdrawn:
                 self._on_air = math.inf, *self._on_air[1:]
@@ -262,7 +274,12 @@ class Pacer:
     def _give_up(self, data_bundle: DataBundle, offered_s: float, ends_s: float) -> None:
         """Set aside a data bundle that would be across only at `ends_s`, after the contact has closed."""
         self._too_long.append(data_bundle)
+        self._note_end(data_bundle, offered_s, ends_s)
+
+    def _note_end(self, data_bundle: DataBundle, offered_s: float, ends_s: float) -> None:
         self._watch.ends(data_bundle, offered_s, ends_s)
+        if not (self._watch.is_behind or self._is_held_up(data_bundle)):
+            self._jitter.ends(data_bundle, ends_s)
 
     def _airtime_s(self, data_bundle: DataBundle) -> float:
         return data_bundle.piece.size_mb / self._data_mb_per_s

@@ -1,8 +1,10 @@
 import asyncio
 
+from msgspec.structs import replace
+
 from overfly.dtn.wire.bundles import Codec, node_id
 from overfly.dtn.wire.messages import END, START, Init, Segment
-from overfly.model.bundles import Bundle, CustodySignal
+from overfly.model.bundles import Bundle, CustodySignal, DataBundle
 from overfly.runtime.radio.link_faults import LinkFaults
 from overfly.runtime.radio.proofs import Proofs
 from tests.dtn.samples import FLEET, A, B, C, control_bundle, data_bundle
@@ -68,6 +70,20 @@ async def test_the_time_for_which_a_sender_is_frozen_is_no_airtime(bench: Bench)
     assert a.unsent == [data_bundle(5), data_bundle(6)]
     job = data_bundle().piece.output.job
     assert a.failures == [{"event": "failure", "kind": "paused_sender", "about": [A], "jobs": [job]}]
+
+
+@on_bench((0, 134))
+async def test_a_job_that_loses_its_contact_since_jitter_made_a_piece_late_is_named(bench: Bench) -> None:
+    a, _ = await bench.pair()
+    for number, (job, offered_s) in enumerate({"late": 107, "second": 108, "third": 119}.items()):
+        await bench.run_to(offered_s)
+        bundle = data_bundle(number, slot=(100 + 10 * number, 110 + 10 * number))
+        piece = replace(bundle.piece, output=replace(bundle.piece.output, job=job))
+        a.radio.transmit(B, replace(bundle, piece=piece))
+    await bench.run_to(140)
+    (lost,) = a.unsent
+    assert isinstance(lost, DataBundle)
+    assert ("overrun", [lost.piece.output.job]) in [(event["kind"], event["jobs"]) for event in a.failures]
 
 
 @on_bench((10, 100))

@@ -48,7 +48,9 @@ class Link:
         self._dialling: asyncio.Task[None] | None = None
         self._opened = self._reported = self._broken = self._cancelled = False
         rate_factor = radio.variation.rate_factor(radio.name, contact.peer, contact.start_s)
-        self._pacer = Pacer(radio.fleet, radio.name, contact, rate_factor, radio.log, radio.closes_s)
+        self._pacer = Pacer(
+            radio.fleet, radio.name, contact, rate_factor, radio.log, radio.closes_s, has_jitter=True
+        )
         self._frozen_s = radio.clock.frozen_s
         self._alarm_s = math.inf
         self._encoded: deque[bytes] = deque()

@@ -259,6 +259,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [an output that stayed failed its job](bug-output-that-stayed-failed-its-job.md) | open in part: each of its pieces is judged as if it had to travel |
 | [a grown piece was never stored](bug-grown-piece-was-never-stored.md) | radios took more than a node could make durable in time |
 | [a station sent pieces too large to store in time](bug-a-station-sent-grown-pieces.md) | a line took eight times what a radio takes, under the same deadline |
+| [a grown spare stalled a station](bug-grown-spare-stalled-a-station.md) | a piece that could not be stored in time was sent again at once, for ever |
 | [a scene kept nodes from starting](bug-scene-kept-nodes-from-starting.md) | each node judged every scene as it started |
 
 ### Other broken promises

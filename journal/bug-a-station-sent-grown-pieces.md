@@ -11,4 +11,4 @@ The hang itself was not repeated over a line.
 
 **Test.** `test_a_station_sends_no_piece_that_is_too_large_to_store_in_time`.
 
-**Cost.** Such a job also fails where the clock is so slow that its pieces could have been stored. An output that is to stay on its station keeps the wider bound, so a spare of it may still be given up as an `overrun`.
+**Cost.** Such a job also fails where the clock is so slow that its pieces could have been stored. An output that is to stay on its station keeps the wider bound, so [a spare of it](bug-grown-spare-stalled-a-station.md) may still be given up as an `overrun`.

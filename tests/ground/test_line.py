@@ -8,9 +8,11 @@ import pytest
 from overfly.ground.network import messages as msg
 from overfly.ground.network.border import vetted
 from overfly.ground.network.line import Crossing, Line
+from overfly.model.real_sizes import bundle_bytes
 from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.machine import Machine
 from overfly.simulation.timeline import Timeline
+from tests.dtn.samples import data_bundle
 from tests.fleets import small_ground
 
 A, B, C = "oregon", "svalbard", "singapore"
@@ -176,3 +178,17 @@ def test_a_plain_station_is_believed_that_its_line_is_busy_for_hours() -> None:
     assert line.grant(msg.AskTurn(A, "1", 0, 2, msg.Slot(0, 9000, 0), 8998, True, None)).verdict == "granted"
     busy = line.grant(msg.AskTurn(C, "2", 0, 2, None, 0, True, None))
     assert vetted(fleet, plain, msg.encode(busy), 0).verdict == "busy"
+
+
+@pytest.mark.parametrize("is_grown", [False, True])
+def test_a_piece_that_no_radio_would_take_is_sent_ever_more_seldom_while_it_is_not_confirmed(
+    is_grown: bool,
+) -> None:
+    """Each try stalls the receiver, which may never store so much in time."""
+    network, sent_s = Network(), list[float]()
+    bundle = data_bundle(data=bytes(bundle_bytes(small_ground(100).settings) + is_grown))
+    network.lines[A].carry(
+        Crossing(B, 25, lambda: True, lambda: sent_s.append(network.timeline.now_s), bundle=bundle)
+    )
+    network.timeline.run_until(4 * 3600)
+    assert 5 < len(sent_s) < 15 if is_grown else len(sent_s) > 400

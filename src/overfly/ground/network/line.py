@@ -29,6 +29,7 @@ from overfly.model.bundles import DataBundle
 from overfly.model.fleet import Fleet
 from overfly.model.messages import ON_TIME_S
 from overfly.model.ports import Host
+from overfly.model.real_sizes import bundle_bytes
 from overfly.model.vetting import AHEAD_S
 
 IDLE_WAIT_S = 0.5
@@ -61,6 +62,8 @@ class Crossing:
     """The data, if it is a piece in custody. It is then sent again for as long as it is wanted."""
     is_for_client: bool = False
     """Whether it is a product that the peer only passes on to a client. It gives way to a copy that is to be kept."""
+    retry_s: float = 0.0
+    """How long the piece last waited to be sent again, if it is one that waits."""
 
 
 @dataclass(slots=True, eq=False)
@@ -238,7 +241,17 @@ class Line:
                 self._host.at(self._host.now() + self._answer_s(), partial(self._send_again, crossing))
 
     def _send_again(self, crossing: Crossing) -> None:
-        if crossing.is_wanted():
+        """Queue a piece that has not been confirmed.
+
+        One that is larger than a radio takes may never be stored in time, and stalls its receiver at each try. So it
+        waits twice as long each time.
+        """
+        if not crossing.is_wanted():
+            return
+        if crossing.bundle and len(crossing.bundle.loaded().data) > bundle_bytes(self._fleet.settings):
+            crossing.retry_s = 2 * (crossing.retry_s or self._answer_s())
+            self._host.at(self._host.now() + crossing.retry_s, partial(self.carry, crossing))
+        else:
             self.carry(crossing)
 
     # Receiving

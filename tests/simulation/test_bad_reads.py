@@ -14,7 +14,7 @@ from overfly.model.errors import Unreadable
 from overfly.model.ports import PARTS, PIECES, PRODUCTS, UNCLAIMED
 from overfly.simulation.disk import MemoryDisk
 from tests.simulation.stage import Stage, chain, early_and_late_capture, job
-from tests.simulation.test_readiness import until_ready
+from tests.simulation.test_readiness import is_ready, until_ready
 
 HOUR_S = 3600
 
@@ -90,6 +90,30 @@ def test_a_copy_that_stays_unreadable_is_replaced(stage: Stage, failing: list) -
     stage.until("stored", node=site)
     until_ready(stage, site)
     assert site in keepers(stage)
+
+
+@pytest.mark.parametrize("cure", ["time", "another write"])
+def test_a_site_is_not_ready_while_it_cannot_read_the_copy_that_it_has_mended(
+    stage: Stage, failing: list, cure: str
+) -> None:
+    site = keepers(stage)[0]
+    disk, before = stage.world.machines[site].disk, len(stage.all("stored", node=site))
+    place = (PARTS, "1/a") if stage.record("a").delivery.parts else (PRODUCTS, "a")
+
+    def writes() -> int:
+        return len(stage.all("stored", node=site)) - before
+
+    failing.append(lambda *read: read == (disk, *place) and writes() < 3)
+    stage.until("stored", node=site)
+    for _ in range(5):
+        stage.run(5 * stage.world.timeline.speed)
+        assert not is_ready(stage, site)
+    assert writes() == 1, "a bad disk does not fetch its products without a break"
+    if cure == "time":
+        failing.clear()
+    until_ready(stage, site)
+    assert site in keepers(stage) and writes() == (1 if cure == "time" else 3)
+    assert not stage.all("failure", kind="product_lost")
 
 
 def test_reads_that_give_wrong_bytes_for_a_while_lose_no_product(stage: Stage) -> None:

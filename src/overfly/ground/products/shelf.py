@@ -124,6 +124,9 @@ class Shelf:
         entry = self.entry(key)
         return entry is not None and _is_same(entry, delivery) and not self._is_unchecked(key, index)
 
+    def is_doubted(self, key: str) -> bool:
+        return key in self._doubted
+
     def is_unreadable(self, key: str, index: int) -> bool:
         return (key, index) in self._unreadable
 
@@ -149,6 +152,11 @@ class Shelf:
             self._log("set_aside", key, self.entry(key) or delivery, [index])
         self._doubt(self._corrupt, key, index, "A product did not match its checksum.")
         return None
+
+    def read_back(self, key: str, delivery: Delivery, index: int) -> bytes | None:
+        """Read a part that has just been written, from the device as far as that can be done."""
+        self._host.disk.uncache(*_place(key, delivery, index))
+        return self.read(key, delivery, index)
 
     def put(self, key: str, delivery: Delivery, index: int, data: bytes, source: str) -> None:
         """Store a part that has come from `source`, in place of any that was here. A small product is then whole."""

@@ -25,6 +25,8 @@ from overfly.model.ports import PARTS, PRODUCTS, Disk, Host, next_turn
 
 VERIFIED_WALL_S = 60.0
 """A large product that was verified this recently is assumed intact. Rereading it takes longer than callers wait."""
+REWRITE_WALL_S = 60.0
+"""A part that could not be read back is only read again for this long, since fetching it again may not help either."""
 
 
 def put_product(disk: Disk, key: str, delivery: Delivery, read: Callable[[int], bytes]) -> bool:
@@ -63,6 +65,8 @@ class ProductStore:
         """Set when a product fails a read, so that the scrubber starts a round."""
         self._securing: dict[tuple[str, str], Future[bool]] = {}
         self._verified_s: dict[str, float] = {}
+        self._rewrite_s: dict[tuple[str, int], float] = {}
+        """When each part that could not be read back may be fetched again, by key and index."""
 
     def has(self, key: str) -> bool:
         return self.shelf.has(key)
@@ -179,12 +183,21 @@ class ProductStore:
         return await self._fetch(key, delivery, index) if data is None else data
 
     async def _fetch(self, key: str, delivery: Delivery, index: int, first: str = "") -> bytes | None:
-        """Put a good part on the shelf, from this station's loose pieces or from another site, and return it."""
+        """Put a good part on the shelf, from this station's loose pieces or from another site, and return it.
+
+        A part of a doubted copy is read back, since the disk that spoiled it once may spoil it again.
+        """
+        if self._host.now() < self._rewrite_s.get((key, index), -math.inf):
+            return None
         if delivery.parts and (data := self.shelf.adopt(key, delivery, index)) is not None:
             return data
         if (fetched := await self.fetcher.to_keep(key, delivery, index, first)) is None:
             return None
+        was_doubted = self.shelf.is_doubted(key)
         self.shelf.put(key, delivery, index, fetched.data, fetched.source)
+        if was_doubted and self.shelf.read_back(key, delivery, index) is None:
+            self._rewrite_s[key, index] = self._host.now() + REWRITE_WALL_S * self._host.speed
+            return None
         return fetched.data
 
     def _doubted(self, reason: str) -> None:

@@ -193,6 +193,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [incidents out of order](bug-incidents-out-of-order.md) | an outage stayed open for good, and a withdrawn one took its jobs with it |
 | [`change` looked back through a hole](bug-change-looked-back-through-a-hole.md) | cloud in a before or an after showed older changes |
 | [cloud beside the order](bug-cloud-beside-the-order.md) | it counted towards a capture's cloud, and so did clear ground there |
+| [uncovered ground counted as clear](bug-uncovered-ground-counted-as-clear.md) | a tile that scenes cover in part weighed in full in `eo:cloud_cover` |
 | [a mask and an infinity were dropped](bug-mask-and-infinity-dropped.md) | a plug-in's masked pixels became data, and `--from inf` called off every outage |
 | [`--since` took the first capture](bug-since-took-the-first-capture.md) | a tile that was captured later showed a change that its product already had |
 | [measures were mixed up](bug-measures-mixed-up.md) | built-in steps took every fourth band for near infrared, or for the last input's |

@@ -19,11 +19,13 @@ from overfly.model.fleet import Weather
 from overfly.model.job import Delivery, JobRecord
 from overfly.orders.stac import EXTENSIONS, stac_item
 from tests.fleets import small
+from tests.imaging.scenes import FARMLAND
+from tests.imaging.test_imagery import CLOUD, fleet_of, write_scene
 from tests.weather.files import write_grib
 
 
-def item_of(*shots, weather=None):
-    imager = Imager(replace(small(), weather=weather))
+def item_of(*shots, weather=None, fleet=None):
+    imager = Imager(replace(fleet or small(), weather=weather))
     tiles = [imager.capture(shot, 3000, product=False) for shot in shots]
     product = imager.compute("mosaic", tiles, 2700, product=True)
     delivery = Delivery("mosaic", {"cap0": 1, "mosaic": 2}, hashlib.sha256(product).hexdigest(), 2700)
@@ -126,3 +128,14 @@ def test_only_the_ground_that_a_product_shows_counts_towards_the_cloud_of_its_it
     shots = Shot("a-001", 38, 23, 36_000, 12, 80, outline), Shot("a-001", 38, 25, 36_000, 12, 80, clear)
     stated = item_of(*shots, weather=weather)[0]["properties"]["eo:cloud_cover"]
     assert stated == pytest.approx(100 * share / (1 + share), abs=1)
+
+
+def test_ground_that_no_scene_covers_does_not_count_towards_the_cloud_of_an_item(tmp_path):
+    write_scene(tmp_path / "overcast.tif", CLOUD, CLOUD)
+    fleet, (lat, lon) = fleet_of(tmp_path, "overcast.tif"), FARMLAND
+    covered, bare = (Shot("a-001", lat + north, lon, 43_200, 12, 80) for north in (0, 0.3))
+    stated = [
+        item_of(*shots, weather=Weather(), fleet=fleet)[0]["properties"]["eo:cloud_cover"]
+        for shots in ([covered], [covered, bare], [bare])
+    ]
+    assert stated == pytest.approx([100, 100, 0], abs=1)

@@ -41,6 +41,14 @@ def cloud_percent(raster: Raster) -> float:
     return 100 * int(np.count_nonzero(is_cloud(raster) & shown)) / max(int(np.count_nonzero(shown)), 1)
 
 
+def data_share(raster: Raster) -> float:
+    """Return the share of the ordered ground for which a capture has data."""
+    if (has_data := raster.has_data).all():
+        return 1.0
+    ordered = ordered_in_capture(raster)
+    return int(np.count_nonzero(has_data & ordered)) / max(int(np.count_nonzero(ordered)), 1)
+
+
 def without_clouds(raster: Raster) -> Words:
     """Return the raster with no data where it has cloud, and next to that."""
     clear: Words = _erase(raster.words, _find(raster.words))

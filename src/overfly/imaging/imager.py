@@ -21,7 +21,7 @@ from msgspec.structs import replace
 from overfly.imaging import conditions
 from overfly.imaging.camera import Earth, photograph, window_of
 from overfly.imaging.clipping import ordered
-from overfly.imaging.clouds import cloud_percent
+from overfly.imaging.clouds import cloud_percent, data_share
 from overfly.imaging.cog import write_cog
 from overfly.imaging.encoding import decode, encode, lineage_of
 from overfly.imaging.extent import extent_of
@@ -160,9 +160,9 @@ class Imager:
             raster.grid, shot.time_s
         ):
             return raster
-        return replace(
-            raster, shots=(replace(raster.shots[0], cloud_percent=round(cloud_percent(raster), 1)),)
-        )
+        cloud, share = round(cloud_percent(raster), 1), round(data_share(raster), 4)
+        shot = replace(raster.shots[0], cloud_percent=cloud, data_share=share if share < 1 else None)
+        return replace(raster, shots=(shot,))
 
     def _pixels(self, size_mb: float) -> int:
         return round(size_mb * self._pixels_per_mb)

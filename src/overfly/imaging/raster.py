@@ -37,6 +37,8 @@ class Shot(Struct, frozen=True, omit_defaults=True):
     """This and `outline` are those of the capture's `Step`."""
     cloud_percent: float | None = None
     """What the mask finds in the capture. It is noted on board if the fleet has `[weather]`, and there is daylight."""
+    data_share: float | None = None
+    """The share of the ordered ground that `cloud_percent` is of, if the fleet's scenes do not cover all of it."""
 
 
 class Band(Struct, frozen=True, array_like=True):

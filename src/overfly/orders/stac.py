@@ -86,14 +86,19 @@ def _grid_properties(shown: Provenance) -> dict[str, object]:
 
 def _cloud_cover(shown: Provenance) -> dict[str, object]:
     """Return the property for the cloud that the mask found in the product's captures, or none if any is unknown."""
-    known = [(shot.cloud_percent, _ground(shot)) for shot in shown.shots if shot.cloud_percent is not None]
+    known = [(shot.cloud_percent, _weight(shot)) for shot in shown.shots if shot.cloud_percent is not None]
     if len(known) < len(shown.shots):
         return {}
     return {"eo:cloud_cover": round(fmean(*zip(*known, strict=True)), 1)}
 
 
+def _weight(shot: Shot) -> float:
+    """Return for how much ground a capture has data. It is never 0, since a product may have no data at all."""
+    return _ground(shot) * (1 if shot.data_share is None else max(shot.data_share, 1e-9))
+
+
 def _ground(shot: Shot) -> float:
-    """Return about how much ground a capture shows.
+    """Return about how much ground was ordered of a capture.
 
     As in clipping, a place is within an outline if an odd number of edges pass west of it. That is measured along a
     fixed number of parallels, so tangled rings take no longer than others.

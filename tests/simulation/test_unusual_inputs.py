@@ -69,3 +69,18 @@ def test_the_longest_chain_costs_a_repair_and_not_the_leader_when_its_satellite_
     stage.inject(Fault(capture.start_s - 5, "dropout", capture.node, for_s=3000))
     stage.keeps_every_promise()
     assert stage.all("replanned")
+
+
+@pytest.mark.parametrize("lacking", ["the operation", "a second scene"])
+def test_a_repeat_is_known_by_a_fleet_that_can_no_longer_do_its_job(tmp_path: Path, lacking: str) -> None:
+    """A backup may be restored into a fleet with other operations or imagery."""
+    old = job("a", ("cap", "capture"), ("diff", "change", "cap"))
+    stage = Stage(tmp_path, old)
+    stage.until("delivered")
+    service = stage.world.machines[site := stage.leader()].core.service
+    if lacking == "the operation":
+        service.fleet = replace(service.fleet, ops={"mosaic": service.fleet.ops["mosaic"]})
+    else:
+        service.fleet = replace(service.fleet, scenes=("one.tif",))
+    again = [old, old | {"key": "b"}, old | {"deadline_s": 9000}]
+    assert [stage.ask(site, "submit", raw["key"], raw).code for raw in again] == [200, 422, 422]

@@ -135,20 +135,32 @@ class _OperationJson(Table, frozen=True):
 
 def parse_job(raw: object, fleet: Fleet) -> Job:
     """Validate the decoded JSON `raw` and return it as a `Job`. Raise `InputError` if anything in it is invalid."""
+    job = _parse_form(raw, fleet)
+    _check_inputs(job.steps, fleet)
+    for step in job.steps:
+        if step.max_cloud_percent is not None:
+            _check_cloud_limit(job, step, fleet)
+    return job
+
+
+def job_for_any_fleet(raw: object) -> Job | None:
+    """Return `raw` as a `Job`, or None if its form is invalid whatever operations and imagery a fleet has."""
+    try:
+        return _parse_form(raw, None)
+    except InputError:
+        return None
+
+
+def _parse_form(raw: object, fleet: Fleet | None) -> Job:
     job = convert(raw, _JobJson, "job")
     steps: dict[str, Step] = {}
     for position, raw_step in enumerate(job.steps):
         step = _parse_step(raw_step, f"steps[{position}]", fleet)
         if steps.setdefault(step.id, step) is not step:
             raise InputError(f"steps[{position}]: `id` {step.id!r} is repeated; give each step its own")
-    parsed = Job(
+    return Job(
         job.key, _in_order(steps), job.priority, job.deadline_s, job.not_before_s, job.start, job.if_cloudy
     )
-    _check_inputs(parsed.steps, fleet)
-    for step in parsed.steps:
-        if step.max_cloud_percent is not None:
-            _check_cloud_limit(parsed, step, fleet)
-    return parsed
 
 
 def key_of(raw: object) -> str | None:
@@ -242,10 +254,10 @@ def _input_mb(step: Step, sizes_mb: Mapping[str, float]) -> float:
     return sum(sizes_mb[source] for source in step.inputs)
 
 
-def _parse_step(raw: object, place: str, fleet: Fleet) -> Step:
+def _parse_step(raw: object, place: str, fleet: Fleet | None) -> Step:
     step = convert(raw, _StepJson, place)
-    place, ops = f"step {step.id!r}", (CAPTURE, *fleet.ops, DOWNLINK)
-    if step.op not in ops:
+    place = f"step {step.id!r}"
+    if fleet is not None and step.op not in (ops := (CAPTURE, *fleet.ops, DOWNLINK)):
         raise InputError(f"{place}: `op` {shown(step.op)} is unknown; {suggestion(step.op, ops)}")
     kind: type[Table] = _CaptureJson if step.op == CAPTURE else _OperationJson
     fields = msgspec.structs.asdict(convert(raw, kind, place))

@@ -24,10 +24,11 @@ from overfly.ground.records.registry import Registry
 from overfly.ground.records.schema import HEAD, head_of
 from overfly.ground.repeats import answer_cancel, answer_repeat
 from overfly.ground.service.entry_points import answered
+from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
 from overfly.model.history import JobHistory
 from overfly.model.job import Answer, JobRecord, Quote
-from overfly.model.job_format import parse_job
+from overfly.model.job_format import job_for_any_fleet, parse_job
 from overfly.model.listing import Changes, Page, Query
 from overfly.model.messages import Run
 from overfly.model.ports import SiteHost
@@ -66,7 +67,16 @@ class JobService:
 
         If there is no leader, answer only if the job's key is already in use, and otherwise with 503.
         """
-        received_s, job = self._host.now(), replace(parse_job(raw, self.fleet), dates_s=dates_s)
+        received_s = self._host.now()
+        try:
+            job = replace(parse_job(raw, self.fleet), dates_s=dates_s)
+        except InputError:
+            # Before a restore, the fleet may have had what this job needs.
+            if (old := job_for_any_fleet(raw)) and (record := await self._registry.shown(old.key)):
+                answer = answer_repeat(record, replace(old, dates_s=dates_s), who)
+                if answer.code == 200:
+                    return answer
+            raise
         # If this site was just paused, the request may be hours old, and the job's time must not count from now.
         if self._membership.leader is not None and not self._membership.has_just_woken:
             wall_s = DATED_WALL_S if dates_s else LEADER_WALL_S

@@ -12,6 +12,7 @@ import uvloop
 from msgspec.structs import replace
 from starlette.types import Receive, Scope, Send
 
+from overfly.api.replies import segment_of
 from overfly.api.stapi.app import make_stapi
 from overfly.api.waiting import IS_WAITING
 from overfly.ground.records.loss import found_again
@@ -274,3 +275,17 @@ def test_an_order_states_no_type_for_the_product_of_a_plug_in_that_the_fleet_no_
     answering(site, JobHistory(found_again("k", DELIVERY, 7200)[0], Job("k", steps), (), (), ()))
     links = uvloop.run(site.get("orders/k")).json()["links"]
     assert [link.get("type") for link in links if link["rel"] == "product"] == [None]
+
+
+@pytest.mark.parametrize("key", ["port.17", "pört 17/a?b#c", "a%2Eb", ".."])
+def test_an_orders_id_is_its_key_and_its_links_lead_to_it(site: Site, key: str) -> None:
+    async def scenario() -> None:
+        answer = await site.post("orders", 24, 72, order_parameters={"key": key})
+        links = {link["rel"]: link["href"] for link in answer.json()["links"]}
+        assert answer.json()["id"] == key and answer.headers["location"] == links["self"]
+        assert links["self"] == f"http://site/stapi/orders/{segment_of(key)}"
+        assert links["monitor"] == f"{links['self']}/statuses"
+        assert links["alternate"] == f"http://site/v1/jobs/{segment_of(key)}"
+        assert (await site.get("orders")).json()["features"][0]["id"] == key
+
+    uvloop.run(scenario())

@@ -13,13 +13,14 @@ from stapi_fastapi.models.product import Product
 from stapi_fastapi.routers.product_router import ProductRouter
 from stapi_fastapi.routers.root_router import RootRouter
 from stapi_pydantic import Link, OpportunityPayload, OrderPayload
+from starlette.datastructures import URL
 from starlette.exceptions import HTTPException
 from starlette.responses import RedirectResponse
 from starlette.types import ASGIApp, Receive, Scope, Send
 
 from overfly.api.description import MEANINGS, offline_app, with_token
 from overfly.api.limits import replaying
-from overfly.api.replies import as_json, json_body, refuse_other_parameters
+from overfly.api.replies import as_json, json_body, refuse_other_parameters, segment_of
 from overfly.api.stapi.geometry import GeometryWorker
 from overfly.api.stapi.opportunities import Opportunities, PlanSummary
 from overfly.api.stapi.orders import Orders
@@ -54,6 +55,13 @@ class _Root(RootRouter):
         self.product_routers[product.id] = router = _Product(product, self, *args, **kwargs)
         self.product_ids = list(self.product_routers)
         self.include_router(router, prefix=f"/products/{product.id}")
+
+    def generate_order_href(self, request: Request, order_id: str) -> URL:
+        """Return an order's address. The library would put its id into that as it is."""
+        return super().generate_order_href(request, segment_of(order_id))
+
+    def generate_order_statuses_href(self, request: Request, order_id: str) -> URL:
+        return super().generate_order_statuses_href(request, segment_of(order_id))
 
 
 def make_stapi(service: JobService, prefix: str, docs_url: str) -> ASGIApp:

@@ -161,9 +161,7 @@ class Orders:
 
     async def _order(self, history: JobHistory, request: Request) -> Order[OrderStatus]:
         record, captures = history.record, [step for step in history.job.steps if step.op == CAPTURE]
-        # The library puts ids into links as they are, and URL parsers would tidy "." and ".." away.
-        order_id = segment_of(record.key)
-        job_url = f"{request.base_url}v1/jobs/{order_id}"
+        job_url = f"{request.base_url}v1/jobs/{segment_of(record.key)}"
         links = [Link(job_url, rel="alternate", type="application/json", title="The job in the native API")]
         if record.delivery:
             assets = {"product": self._product_type(history.job), **_VIEWS}
@@ -190,7 +188,7 @@ class Orders:
             },
         }
         order = Order[OrderStatus].model_validate(
-            {"id": order_id, "geometry": geometry, "properties": properties, "links": links}
+            {"id": record.key, "geometry": geometry, "properties": properties, "links": links}
         )
         order.properties.search_parameters.filter = filter_of(captures[0]) if captures else None
         return order

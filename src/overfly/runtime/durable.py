@@ -5,8 +5,9 @@ import hashlib
 import os
 import shutil
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import BinaryIO
 
 _SPARE = ".spare"
 _DRAFT = ".unfinished"
@@ -30,6 +31,17 @@ def write_durably(path: Path, data: bytes) -> None:
         os.fsync(file.fileno())
     draft.replace(path)
     sync_folder(path.parent)
+
+
+def make_room(file: BinaryIO, size: int) -> None:
+    """Give a file that is to be mapped at least `size` bytes, and their room on the disk if there is any.
+
+    A write to a hole in a mapped file kills the process if the disk has filled up by then.
+    """
+    if os.fstat(file.fileno()).st_size < size:
+        file.truncate(size)
+        with suppress(OSError):
+            os.posix_fallocate(file.fileno(), 0, size)
 
 
 @contextmanager

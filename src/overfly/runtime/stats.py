@@ -5,6 +5,7 @@ from enum import IntEnum
 from pathlib import Path
 
 from overfly.model.fleet import Fleet
+from overfly.runtime.durable import make_room
 
 
 class Stat(IntEnum):
@@ -32,7 +33,7 @@ class NodeStats:
         self._index = fleet.index
         size = len(fleet.names) * len(Stat) * 8
         with path.open("a+b") as file:
-            file.truncate(size)
+            make_room(file, size)
             self._page = mmap.mmap(file.fileno(), size)
         self._numbers = memoryview(self._page).cast("d")
 

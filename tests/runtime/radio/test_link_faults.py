@@ -1,6 +1,9 @@
 from pathlib import Path
 
+import pytest
+
 from overfly.runtime.radio.link_faults import LinkFaults
+from overfly.runtime.stats import NodeStats
 from tests.dtn.samples import FLEET, STATION, A, B, C
 
 
@@ -34,3 +37,11 @@ def test_isolated_stations_reach_only_their_own_group(tmp_path: Path) -> None:
     assert link_faults.cut(STATION, "dubai")
     link_faults.set_isolated([])
     assert not link_faults.cut(STATION, "são tomé")
+
+
+@pytest.mark.parametrize("mapped", [LinkFaults, NodeStats])
+def test_a_mapped_file_needs_no_more_room_once_it_is_made(tmp_path: Path, mapped: type) -> None:
+    """On a full disk, the first write to a hole in a mapped file kills the process."""
+    mapped(tmp_path / "file", FLEET)
+    made = (tmp_path / "file").stat()
+    assert made.st_blocks * 512 >= made.st_size > 0

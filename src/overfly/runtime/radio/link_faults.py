@@ -6,11 +6,11 @@ in orbit: from what fails to arrive.
 
 import fcntl
 import mmap
-import os
 from collections.abc import Collection
 from pathlib import Path
 
 from overfly.model.fleet import Fleet
+from overfly.runtime.durable import make_room
 
 _FLAGS = 3
 _BLACKOUT, _MISS, _SIDE = range(_FLAGS)
@@ -26,8 +26,7 @@ class LinkFaults:
         self._stations = [station.name for station in fleet.stations]
         size = len(fleet.names) * _FLAGS * _FLAG_BYTES
         with path.open("a+b") as file:
-            if os.fstat(file.fileno()).st_size < size:
-                file.truncate(size)
+            make_room(file, size)
             self._flags = memoryview(mmap.mmap(file.fileno(), size)).cast("i")
 
     def set_blackout(self, node: str, on: bool) -> None:

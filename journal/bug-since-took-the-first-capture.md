@@ -10,5 +10,5 @@
 
 **Test.** `test_each_tile_looks_back_to_when_the_earlier_product_captured_it`.
 
-**Cost.** A tile has one such time, so if it straddles two earlier tiles, the nearer counts for all of it. The same area gives the same tiles.
+**Cost.** It left [a tile over two earlier ones](bug-a-tile-had-one-baseline.md) with one such time.
 An order that an earlier version made may now be another job, so that its repeat gets 409.

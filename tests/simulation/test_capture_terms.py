@@ -131,5 +131,7 @@ def test_a_refusal_names_the_terms_that_cannot_be_met(tmp_path: Path, terms: Jso
 def test_a_change_is_refused_if_it_would_look_back_to_its_own_future(tmp_path: Path) -> None:
     stage = Stage(tmp_path, asking(chain(), baseline_s=2 * HOUR_S))
     assert "a change looks back" in stage.until("refused")["reason"]
+    in_part = asking(chain("c"), baselines=[[-20, -140, 2 * HOUR_S]])
+    assert "one of the `baselines`" in stage.ask(stage.leader(), "submit", "c", in_part).reason
     later = asking(chain("b", deadline_s=6 * HOUR_S), baseline_s=2 * HOUR_S, window=window(2, 6))
     assert stage.ask(stage.leader(), "submit", "b", later).code == 201

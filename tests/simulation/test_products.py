@@ -11,7 +11,7 @@ from overfly.imaging import imager, registry
 from overfly.imaging.product import describe
 from overfly.imaging.raster import Detections
 from overfly.model.job_format import job_to_json
-from overfly.orders.recipes import Terms, write_job
+from overfly.orders.recipes import Look, Terms, write_job
 from tests.simulation.stage import Stage, job
 
 
@@ -30,6 +30,17 @@ def test_an_outline_reaches_the_camera_and_outlives_a_repair(tmp_path: Path) -> 
     about = describe(product_of(stage, "a"))
     assert about.bounds.bbox == pytest.approx(area.bounds, abs=0.001)
     assert {shot.baseline_s for shot in about.shots} == {-1e7}
+    stage.keeps_every_promise()
+
+
+def test_the_earlier_captures_under_a_tile_reach_the_camera_across_the_antimeridian(tmp_path: Path) -> None:
+    looks = Look(-20, 179.9, -2e7), Look(-20, -179.91, -1e7), Look(-20, -179.7, -3e7)
+    terms = Terms(key="a", start="now", min_sun_elevation_deg=None, tile_mb=1200, earlier=looks)
+    stage = Stage(
+        tmp_path, job_to_json(write_job("change", shapely.Point(180, -20).__geo_interface__, terms))
+    )
+    stage.until("delivered")
+    assert [shot.baselines for shot in describe(product_of(stage, "a")).shots] == [looks[:2]]
     stage.keeps_every_promise()
 
 

@@ -134,6 +134,7 @@ def shot_of(event: Captured, step: Step) -> Shot:
         event.azimuth_deg,
         step.outline,
         step.baseline_s,
+        step.baselines,
     )
 
 

@@ -237,7 +237,8 @@ def _in_floats(shot: Shot) -> Shot:
     lat, lon, time_s, off_nadir_deg, azimuth_deg = (number + 0.0 for number in numbers)
     outline = tuple(tuple((x + 0.0, y + 0.0) for x, y in ring) for ring in shot.outline)
     baseline_s = None if shot.baseline_s is None else shot.baseline_s + 0.0
-    return Shot(shot.satellite, lat, lon, time_s, off_nadir_deg, azimuth_deg, outline, baseline_s)
+    baselines = tuple((y + 0.0, x + 0.0, past_s + 0.0) for y, x, past_s in shot.baselines)
+    return Shot(shot.satellite, lat, lon, time_s, off_nadir_deg, azimuth_deg, outline, baseline_s, baselines)
 
 
 def _earth_of(fleet: Fleet) -> Earth:

@@ -15,13 +15,14 @@ from msgspec.structs import astuple, replace
 from numba import njit
 from numpy.typing import NDArray
 
-from overfly.imaging.camera import TILE_DEG, Earth, window_of
+from overfly.imaging.camera import TILE_DEG, Earth, tile_bounds, window_of
 from overfly.imaging.clouds import WATER_INFRARED, without_clouds
 from overfly.imaging.grid import Bounds, Grid, grid_over, lon_stretch, union, wrap_lon
 from overfly.imaging.packed import band, clamp, gather, mix, pixel, spread
 from overfly.imaging.raster import BANDS, NEAR_INFRARED, Band, Raster, Shot, Words, as_pixels, blank
 from overfly.imaging.rims import rim_of
 from overfly.imaging.warp import paint, resample, windows
+from overfly.model.job import beside
 
 VEGETATION_CHANGE = "vegetation change"
 UNLIKE_MEASURES = "unlike measures"
@@ -198,7 +199,26 @@ def _baseline(grid: Grid, shots: Sequence[Shot], earth: Earth) -> Words:
                 if shot.baseline_s is None
                 else earth.cloudless(part, shot.baseline_s)
             )
+            for lat, lon, time_s in shot.baselines:
+                _draw_past(past[rows, columns], part, tile_bounds(lat, lon), earth, time_s)
     return past
+
+
+def _draw_past(canvas: Words, grid: Grid, area: Bounds, earth: Earth, time_s: float) -> None:
+    """Draw the ground of that time on the pixels whose centres lie in `area`. The grid may be skewed."""
+    across, down = np.arange(grid.width) + 0.5, np.arange(grid.height)[:, None] + 0.5
+    lons, lats = (
+        beside(grid.lon, area.west) + across * grid.lon_per_column,
+        grid.lat + down * grid.lat_per_row,
+    )
+    if not grid.is_north_up:
+        lons, lats = lons + down * grid.lon_per_row, lats + across * grid.lat_per_column
+    inside = (area.west <= lons) & (lons < area.east) & (area.south <= lats) & (lats < area.north)
+    if inside.any():
+        (left, right), (top, bottom) = (np.flatnonzero(inside.any(axis))[[0, -1]].tolist() for axis in (0, 1))
+        box = np.s_[top : bottom + 1, left : right + 1]
+        ground = earth.cloudless(grid.window(top, left, bottom + 1 - top, right + 1 - left), time_s)
+        np.copyto(canvas[box], ground, where=inside[box])
 
 
 def _covered_by(shot: Shot, grid: Grid) -> Iterator[tuple[slice, slice]]:

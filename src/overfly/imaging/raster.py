@@ -10,7 +10,7 @@ from msgspec import Struct
 from numpy.typing import DTypeLike, NDArray
 
 from overfly.imaging.grid import Bounds, Grid
-from overfly.model.job import Outline
+from overfly.model.job import Baselines, Outline
 
 BANDS = 4
 FULL_REFLECTANCE = 400
@@ -34,7 +34,8 @@ class Shot(Struct, frozen=True, omit_defaults=True):
     azimuth_deg: float
     outline: Outline = ()
     baseline_s: float | None = None
-    """This and `outline` are those of the capture's `Step`."""
+    baselines: Baselines = ()
+    """These two and `outline` are those of the capture's `Step`."""
     cloud_percent: float | None = None
     """What the mask finds in the capture. It is noted on board if the fleet has `[weather]`, and there is daylight."""
     data_share: float | None = None

@@ -26,6 +26,8 @@ IfCloudy = Literal["fail", "deliver_best"]
 """What becomes of a job when a tile has been too cloudy, and there is no time left to capture it again."""
 Outline = tuple[tuple[tuple[float, float], ...], ...]
 """An area, as rings of (longitude, latitude). A ring within another is a hole in it."""
+Baselines = tuple[tuple[float, float, float], ...]
+"""Tiles, each as the latitude and longitude of its centre and a mission time. Later ones lie on top."""
 
 
 def beside(lon: float, other_lon: float) -> float:
@@ -50,6 +52,8 @@ class Step(Struct, frozen=True, omit_defaults=True):
     """The part of a capture's tile that is wanted, if not all. `size_mb` is then that of the box around it."""
     baseline_s: float | None = None
     """The mission time of the past imagery that `change` compares a capture with, if not the default."""
+    baselines: Baselines = ()
+    """Where `change` looks back to another time than `baseline_s`."""
 
     def window_s(self, epoch: datetime) -> tuple[float, float]:
         """Return `window` in mission seconds. Without one, it is all of time."""

@@ -41,11 +41,17 @@ DAYLIGHT_DEG = 10.0
 """How high the Sun must be at the captures of an order that does not say."""
 MAX_OUTLINE_POSITIONS = 256
 """The most positions in a capture's outline, which goes up to the satellite with each command."""
+MAX_BASELINES = 9
+"""A tile lies over at most so many tiles of an order."""
 MIN_OUTLINE_DEG, _OUTLINE_REACH_DEG = 0.00015, 0.1
 """The least width and height of an outline, and how far it may lie from its tile's centre, in degrees of latitude."""
 GEOTIFF, GEOJSON = "image/tiff", "application/geo+json"
 _RINGS = "a list of rings, each a list of three or more positions: [longitude, latitude]"
 _Ring = Annotated[tuple[tuple[Longitude, Latitude], ...], Meta(min_length=3)]
+_PastTime = Annotated[float, Meta(ge=-1e10, le=1e10)]
+_BASELINES = Meta(
+    max_length=MAX_BASELINES, description=f"a list of at most {MAX_BASELINES} tiles: [lat, lon, mission time]"
+)
 _NAME = f"printable text of 1 to {MAX_NAME_CHARS} characters"
 _Name = Annotated[str, Meta(description=_NAME)]
 _WINDOW = 'two times with their zones, such as ["2027-01-04T09:00:00Z", "2027-01-04T12:00:00Z"]'
@@ -90,7 +96,8 @@ class _CaptureJson(Table, frozen=True):
     max_off_nadir_deg: Annotated[float, Meta(ge=0.1, le=90)] | None = None
     max_cloud_percent: Annotated[float, Meta(ge=0, le=100)] | None = None
     outline: Annotated[tuple[_Ring, ...], Meta(description=_RINGS)] = ()
-    baseline_s: Annotated[float, Meta(ge=-1e10, le=1e10)] | None = None
+    baseline_s: _PastTime | None = None
+    baselines: Annotated[tuple[tuple[Latitude, Longitude, _PastTime], ...], _BASELINES] = ()
     inputs: Annotated[tuple[object, ...], Meta(description="left out")] = ()
 
     def __post_init__(self) -> None:
@@ -360,7 +367,9 @@ def _step_to_json(step: Step) -> dict[str, object]:
     numbers = {name: float(value) for name in names if (value := getattr(step, name)) is not None}
     window = {"window": [time.isoformat() for time in step.window]} if step.window else {}
     rings = [[[lon + 0.0, lat + 0.0] for lon, lat in ring] for ring in step.outline]
-    return {"id": step.id, "op": step.op, **numbers, **window, **({"outline": rings} if rings else {})}
+    tiles = [[number + 0.0 for number in tile] for tile in step.baselines]
+    lists = {name: value for name, value in (("outline", rings), ("baselines", tiles)) if value}
+    return {"id": step.id, "op": step.op, **numbers, **window, **lists}
 
 
 def planned_type(job: Job, fleet: Fleet) -> str | None:

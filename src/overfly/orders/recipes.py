@@ -7,6 +7,7 @@ import math
 import secrets
 from collections.abc import Iterable
 from datetime import datetime
+from functools import partial
 from typing import TYPE_CHECKING, Literal, NamedTuple
 
 from msgspec import Struct
@@ -14,8 +15,8 @@ from msgspec.structs import replace
 
 from overfly.model.errors import InputError
 from overfly.model.fields import suggestion
-from overfly.model.job import CAPTURE, CLOUD_MASK, DOWNLINK, IfCloudy, Job, Start, Step, beside
-from overfly.model.job_format import DAYLIGHT_DEG, DEFAULT_DEADLINE_S
+from overfly.model.job import CAPTURE, CLOUD_MASK, DOWNLINK, Baselines, IfCloudy, Job, Start, Step, beside
+from overfly.model.job_format import DAYLIGHT_DEG, DEFAULT_DEADLINE_S, MAX_BASELINES
 
 if TYPE_CHECKING:
     from overfly.orders.areas import Tile
@@ -75,16 +76,36 @@ class Terms(Struct, frozen=True, kw_only=True):
     """The size of a capture of a whole tile. One of a part of a tile is smaller in proportion."""
     baseline_s: float | None = None
     earlier: tuple[Look, ...] = ()
-    """The captures of an earlier product. Each tile then looks back to the nearest, and not to `baseline_s`."""
+    """The captures of an earlier product. A tile then looks back to those that it lies over, or else to the nearest."""
 
     def baseline_of(self, tile: "Tile") -> float | None:
         """Return the time that `change` looks back to in a tile. Of two captures of one place, the later counts."""
+        return min(self.earlier, key=partial(_remoteness, tile)).time_s if self.earlier else self.baseline_s
 
-        def remoteness(look: Look) -> tuple[float, float]:
-            east_deg = (beside(look.lon, tile.lon) - tile.lon) * math.cos(math.radians(tile.lat))
-            return round(math.hypot(look.lat - tile.lat, east_deg), 6), -look.time_s
+    def baselines_of(self, tile: "Tile") -> Baselines:
+        """Return the earlier captures that a tile lies over, as a mosaic layers them, unless one time does for all."""
+        under = (look for look in self.earlier if _overlap(look, tile))
+        nearest = sorted(under, key=partial(_remoteness, tile))[:MAX_BASELINES]
+        if {look.time_s for look in nearest} <= {self.baseline_of(tile)}:
+            return ()
+        return tuple(sorted(nearest, key=lambda look: (look.lat, beside(look.lon, tile.lon), look.time_s)))
 
-        return min(self.earlier, key=remoteness).time_s if self.earlier else self.baseline_s
+
+def _remoteness(tile: "Tile", look: Look) -> tuple[float, float]:
+    east_deg = (beside(look.lon, tile.lon) - tile.lon) * math.cos(math.radians(tile.lat))
+    return round(math.hypot(look.lat - tile.lat, east_deg), 6), -look.time_s
+
+
+def _overlap(look: Look, tile: "Tile") -> bool:
+    from overfly.imaging.camera import (  # loads NumPy, which most commands can do without
+        tile_bounds,
+        window_of,
+    )
+
+    old, new = tile_bounds(look.lat, look.lon), window_of(tile)
+    turn_deg = beside(old.west, new.west) - old.west
+    is_level = old.south < new.north and new.south < old.north
+    return is_level and old.west + turn_deg < new.east and new.west < old.east + turn_deg
 
 
 DEFAULT_TERMS = Terms()
@@ -114,10 +135,10 @@ def job_over(tiles: Iterable["Tile"], recipe: str, terms: Terms) -> Job:
         max_cloud_percent=terms.max_cloud_percent,
     )
     for number, tile in enumerate(tiles):
-        size_mb, baseline_s = terms.tile_mb * round(tile.share, 12), terms.baseline_of(tile)
-        steps.append(
-            replace(capture, id=f"cap{number}", size_mb=size_mb, baseline_s=baseline_s, **tile._asdict())
+        placed = replace(
+            capture, id=f"cap{number}", size_mb=terms.tile_mb * round(tile.share, 12), **tile._asdict()
         )
+        steps.append(replace(placed, baseline_s=terms.baseline_of(tile), baselines=terms.baselines_of(tile)))
         for name, op in _FOR_EACH_TILE.items():
             steps.append(Step(f"{name}{number}", op, (steps[-1].id,)))
         ends.append(steps[-1].id)

@@ -115,7 +115,7 @@ def _tasks(draft: Draft, revision: int, residual: ResidualPlan | None) -> dict[s
             size_mb=graph.declared_mb[step.id],
             issued_s=issued_s,
             inputs=inputs,
-            target=Target(step.lat, step.lon, window_end_s, step.outline, step.baseline_s)
+            target=Target(step.lat, step.lon, window_end_s, step.outline, step.baseline_s, step.baselines)
             if step.op == CAPTURE
             else None,
         )

@@ -142,7 +142,8 @@ def _command_mb(duties: list[Task | Transfer], way: CommandRoute) -> float:
 def _command_bytes(duty: Task | Transfer) -> int:
     if isinstance(duty, Transfer):
         return _HOP_BYTES * (1 + len(duty.route))
-    return _TASK_BYTES + (_POSITION_BYTES * sum(map(len, duty.target.outline)) if duty.target else 0)
+    positions = sum(map(len, duty.target.outline)) + 2 * len(duty.target.baselines) if duty.target else 0
+    return _TASK_BYTES + _POSITION_BYTES * positions
 
 
 def _sends(draft: Draft, way: CommandRoute) -> Iterator[_Send]:

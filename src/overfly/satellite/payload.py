@@ -221,7 +221,7 @@ class Camera:
         assert target is not None
         view = self._sky.view(self._host.name, target.lat, target.lon, start_s)
         tilt_deg, azimuth_deg = round(view.off_nadir_deg, 2), round(view.azimuth_deg, 2)
-        name, framing = self._host.name, (target.outline, target.baseline_s)
+        name, framing = self._host.name, (target.outline, target.baseline_s, target.baselines)
         return Shot(name, target.lat, target.lon, start_s, tilt_deg, azimuth_deg, *framing)
 
 

@@ -16,10 +16,12 @@ async def refusal_unplanned(job: Job, fleet: Fleet, start_s: float, clock: Clock
     """Return why a job that starts at `start_s` cannot be served whatever capacity there is, or None."""
     for step in job.steps:
         first_s = max(start_s, step.window_s(fleet.epoch)[0])
-        if step.baseline_s is not None and step.baseline_s > first_s:
+        is_own_later = step.baseline_s is not None and step.baseline_s > first_s
+        if is_own_later or any(time_s > first_s for *_, time_s in step.baselines):
+            field = "the `baseline_s`" if is_own_later else "one of the `baselines`"
             first = (fleet.epoch + timedelta(seconds=int(first_s))).isoformat()
             return Refusal(
-                f"the `baseline_s` of '{step.id}' may be later than its capture, and a change looks back; "
+                f"{field} of '{step.id}' may be later than its capture, and a change looks back; "
                 f"give a time before {first}, which is mission second {first_s:.0f}"
             )
     empty = 0

@@ -11,4 +11,4 @@ latest job. Following the alarm's advice, or accepting the loss, lost that job.
 
 **Test.** `test_a_log_from_before_lineages_is_not_foreign_for_listing_no_ancestors`.
 
-**Cost.** Another cluster's records are not recognised if their lineage begins after this cluster last recovered. That is part of a known issue.
+**Cost.** Another cluster's records are not recognised if their lineage begins after this cluster last recovered. A host now [refuses them](bug-foreign-records-won-a-recovery.md) before any recovery.

@@ -14,5 +14,16 @@ raise `records_lost` and name its site (rule 11 in `etcd/rules.py`). They do not
 
 **Cost.** Two more fields in a site's status. At first the rule also [condemned a true log](bug-a-true-log-was-called-foreign.md).
 
-**Still open.** A copy need not account for generations before a loss that it accepted, before its last 64, or before it had a lineage. And the first generation of `overfly up`, or after a restore, has the
-same number in every fleet. See the README's known issues.
+**What that left.** A copy need not account for generations before a loss that it accepted, before its last 64, or before it had a lineage. And the first generation of `overfly up`, or after a restore, has the
+same number in every fleet. So no comparison of logs can be enough, and two old folders of one fleet hold nothing else that ties either to a bundle.
+
+**The second fix.** What cannot be told is refused. Each copy of the records now names its cluster, and that cluster's latest restore, from the moment at which it appears, in two files (`etcd/owner.py`). A host refuses a folder in which
+a copy names another cluster or none, or whose status or database has no name to go with it. A site checks its copies again whenever it starts, since its folder can be changed while its host runs. An operator says once, with
+`overfly cluster adopt`, that a folder from an earlier version is the cluster's own. That command starts nothing, so it cannot be left in a service's command line as an option could.
+A cluster without an `id` goes by the hash of its certificate authority, which all its bundles share, and keeps that as its `id` when its keys are renewed.
+
+**Tests.** `test_a_host_refuses_the_records_of_another_cluster_in_a_folder_without_a_status`, the three before it, and `test_a_cluster_from_before_ids_goes_on_once_its_folders_are_adopted`.
+
+**Cost.** One command on each host at the upgrade, and again for a disk from before it. A host or site that is refused is down until then. Two more synced files for each new etcd member.
+
+**What it does not cover.** An operator who adopts another cluster's folder, or copies one fleet's files into the folder of `overfly up`, which has all its sites' disks in one place. Rule 11 is then the only guard.

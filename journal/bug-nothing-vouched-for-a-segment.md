@@ -16,4 +16,4 @@ One digest chained over all would not grow, but it cannot check a single segment
 **Cost.** The records grow by a key of 16 bytes for each segment. A site reads them once for each segment that it takes in, also after a salvage. After the upgrade each site takes in
 its whole archive once, and an old segment that few sites have waits until all answer. Segments that an accepted loss leaves out are now kept on the disk.
 
-**What it does not cover.** [The copy of the job records](bug-foreign-records-won-a-recovery.md) in a folder that names no cluster. No key can name it instead, since an operator may renew them all.
+**What it does not cover.** [The copy of the job records](bug-foreign-records-won-a-recovery.md) in a folder that names no cluster. A host now refuses such a folder.

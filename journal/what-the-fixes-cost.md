@@ -52,7 +52,7 @@ Only the batteries' cost was measured in runs. The rest follows from the fixes.
   A job in a hurry [uses up its tries](bug-tiles-shared-their-tries.md) at an unreadable scene sooner.
 - **Room.** One more copy of the scenes under `run` and `simulate`, 19 MB of coasts in some processes, and one more process at a site that draws detections. A product that
   [makes way](bug-first-old-disk-destroyed-a-product.md) for another of its key is never freed.
-- **Now refused.** Another cluster's folder, a bundle with other sites or another clock than its folder, `change` over a mosaic without its tag, and a restore whose logs are cut short or out of reach.
+- **Now refused.** Another cluster's folder, one from an earlier version until it is [adopted](bug-foreign-records-won-a-recovery.md), a bundle with other sites or another clock than its folder, `change` over a mosaic without its tag, and a restore whose logs are cut short or out of reach.
 - **Formats.** `cluster.toml`, `status.json`, the records, gauges, telecommands and the sites' own messages have new fields. Products of a fleet with `[weather]` have other checksums.
 
 ## The leader's loop

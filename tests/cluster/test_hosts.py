@@ -1,6 +1,7 @@
 """Each procedure of docs/operations.md, on real processes."""
 
 import json
+import re
 import shutil
 import time
 from collections.abc import Iterator
@@ -78,6 +79,21 @@ def test_a_replaced_site_never_founds_and_old_disks_bring_all_back(hosts: Hosts,
     hosts.start(*NAMES)
     assert product(hosts, "first") == first
     assert deliver(hosts, "second")
+
+
+def test_a_cluster_from_before_ids_goes_on_once_its_folders_are_adopted(hosts: Hosts, tmp_path: Path) -> None:
+    for file in hosts.bundles.rglob("cluster.toml"):
+        file.write_text(re.sub(r"(?m)^id = .*", "", file.read_text()))
+    hosts.start(*NAMES)
+    first = deliver(hosts, "first")
+    hosts.stop(*NAMES)
+    for path in list(tmp_path.glob("h?/disks/nodes/**/cluster*")):
+        path.unlink()
+    for name in NAMES:
+        assert "names no cluster" in command(*hosts.arguments(name), fails=True)
+        command("cluster", "adopt", *hosts.arguments(name)[1:])
+    hosts.start(*NAMES)
+    assert product(hosts, "first") == first
 
 
 def test_hosts_that_have_all_lost_their_folders_are_no_new_fleet(hosts: Hosts) -> None:

@@ -115,5 +115,10 @@ _add_group(
     panel=_RUNNING,
 )
 _add_group(
-    "cluster", "Write a cluster file, and each host's keys.", cluster.init, cluster.update, panel=_SPREADING
+    "cluster",
+    "Write a cluster file, and each host's keys.",
+    cluster.init,
+    cluster.update,
+    cluster.adopt,
+    panel=_SPREADING,
 )

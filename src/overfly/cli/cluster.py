@@ -65,6 +65,18 @@ def update(
         print(f"Only if this cluster has never run, first delete {folder / credentials.HOSTS}/*/*.started.")
 
 
+def adopt(
+    bundle: Annotated[Path, typer.Argument(help="This host's bundle.")],
+    data: Annotated[Path, typer.Option(help="The folder that this host has run on.")],
+    as_json: AsJson = False,
+) -> None:
+    """Say that a stopped host's folder from an earlier version is this cluster's own, and no other's."""
+    from overfly.runtime.cluster.host import adopt as name
+
+    name(bundle, data)
+    show({"adopted": str(data)}, f"{data} now names this cluster. Start its host.", as_json)
+
+
 def host(
     bundle: Annotated[Path, typer.Argument(help="This host's bundle.")],
     data: Annotated[Path, typer.Option(help="The folder for the nodes' disks and this host's record.")],

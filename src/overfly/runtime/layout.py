@@ -15,6 +15,7 @@ from overfly.model.fleet import Fleet
 from overfly.model.variation import EXACT, Variation
 from overfly.runs.events import EventLog
 from overfly.runtime.etcd.address import MemberAddress
+from overfly.runtime.etcd.owner import Owner
 from overfly.security.identity import Address
 from overfly.security.trust import AUTHORITY
 
@@ -136,6 +137,8 @@ class Deployment(Struct, frozen=True):
     """How the world departs from the fleet's figures. It is for the radio and the computer, and never for a core."""
     is_in_cluster: bool = False
     """Whether the fleet has several hosts. They may share an address, so the layout does not tell."""
+    owner: Owner | None = None
+    """The cluster whose folders the control sites have. A fleet of `overfly up` has none."""
 
     def __post_init__(self) -> None:
         for node, host in () if self.tls else self.layout.hosts.items():

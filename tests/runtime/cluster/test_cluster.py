@@ -9,6 +9,7 @@ from datetime import UTC, datetime
 from pathlib import Path
 from unittest.mock import Mock
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -22,7 +23,9 @@ from overfly.runtime.cluster.file import Cluster, Host, cluster_text
 from overfly.runtime.cluster.host_faults import read_host_faults
 from overfly.runtime.cluster.placement import place
 from overfly.runtime.durable import write_with_spare
-from overfly.runtime.etcd.copies import Copies
+from overfly.runtime.etcd.copies import RECORDS_FOLDER, Copies, write_first_copy
+from overfly.runtime.etcd.state import Snapshot
+from overfly.runtime.node.disk import SqliteDisk
 from tests.fleets import SMALL
 
 FLEET = load_fleet(SMALL)
@@ -332,23 +335,67 @@ def test_a_restored_cluster_whose_bundles_were_lost_keeps_its_folders_by_doing_a
         start_up_to_its_nodes(anew, tmp_path / "before")
 
 
-def test_a_cluster_from_before_ids_keeps_its_folders_and_gives_them_to_no_other(
+def from_before_ids(bundles: Path) -> None:
+    for file in bundles.rglob("cluster.toml"):
+        file.write_text(re.sub(r"(?m)^id = .*", "", file.read_text()))
+
+
+def records_in(data: Path, bundle: HostBundle) -> Path:
+    (site,) = set(bundle.cluster.hosts[0].nodes) & set(FLEET.sites)
+    return hosting.host_folders(data).node(site) / RECORDS_FOLDER
+
+
+@pytest.mark.parametrize("left", ["status", "database", "records", "records in a named folder"])
+def test_a_cluster_from_before_ids_keeps_the_folders_that_it_adopts_and_gives_them_to_no_other(
+    bundle: HostBundle, tmp_path: Path, left: str
+) -> None:
+    credentials.create(anew := tmp_path / "anew", SMALL, bundle.cluster)
+    from_before_ids(tmp_path)
+    (data := tmp_path / "data").mkdir()
+    if left == "status":
+        write_with_spare(data / hosting.STATUS, msgspec.json.encode(hosting.Status(0, 0, [], [], [], 0)))
+    elif left == "database":
+        SqliteDisk(records_in(data, bundle).parent).close()
+    else:
+        if left != "records":
+            start_up_to_its_nodes(bundle.folder, data)
+        write_first_copy(records_in(data, bundle), {"job": b""})
+    with pytest.raises(InputError, match=r"names no cluster.*overfly cluster adopt"):
+        start_up_to_its_nodes(bundle.folder, data)
+    hosting.adopt(bundle.folder / "hosts/g0", data)
+    start_up_to_its_nodes(bundle.folder, data)
+    start_up_to_its_nodes(credentials.update(bundle.folder, None).folder, data)
+    with pytest.raises(InputError, match="belongs to another cluster"):
+        start_up_to_its_nodes(anew, data)
+    with pytest.raises(InputError, match="belongs to another cluster"):
+        hosting.adopt(anew / "hosts/g0", data)
+
+
+def test_a_host_refuses_job_records_from_the_other_side_of_a_restore(
     bundle: HostBundle, tmp_path: Path
 ) -> None:
-    credentials.create(tmp_path / "anew", SMALL, bundle.cluster)
-    (bundle.folder / "cluster.toml").write_text(cluster_text(replace(bundle.cluster, id=None)))
-    (data := tmp_path / "data").mkdir()
-    hosting.prepare_restored_host(data, old := credentials.update(bundle.folder, None), 0)
-    assert old.cluster.id is None
-    start_up_to_its_nodes(old.folder, data)
-    with pytest.raises(InputError, match="belongs to another cluster"):
-        start_up_to_its_nodes(tmp_path / "anew", data)
+    Copies(records_in(data := tmp_path / "data", bundle), Mock(), bundle.owner).create("a", Snapshot())
+    credentials.renew_for_restore(bundle.folder)
+    with pytest.raises(InputError, match="different sides of a restore"):
+        start_up_to_its_nodes(bundle.folder, data)
 
 
-@pytest.mark.parametrize(
-    "has_ids",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="nothing in it names a cluster"))],
-)
+def test_each_copy_of_the_records_names_its_cluster_though_it_loses_any_one_file(
+    bundle: HostBundle, tmp_path: Path
+) -> None:
+    credentials.create(anew := tmp_path / "anew", SMALL, bundle.cluster)
+    copies = Copies(records_in(data := tmp_path / "data", bundle), Mock(), bundle.owner)
+    copies.create("a", Snapshot())
+    for path in list(copies["a"].folder.iterdir()):
+        path.rename(tmp_path / "aside")
+        with pytest.raises(InputError, match="belongs to another cluster"):
+            start_up_to_its_nodes(anew, data)
+        start_up_to_its_nodes(bundle.folder, data)
+        (tmp_path / "aside").rename(path)
+        next(data.glob("disks/nodes/*/cluster")).unlink()
+
+
+@pytest.mark.parametrize("has_ids", [True, False])
 def test_a_host_refuses_the_records_of_another_cluster_in_a_folder_without_a_status(
     bundle: HostBundle, tmp_path: Path, has_ids: bool
 ) -> None:

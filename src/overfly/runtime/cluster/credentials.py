@@ -15,6 +15,7 @@ So all hosts that can talk to each other agree on both.
 """
 
 import filecmp
+import hashlib
 import re
 import secrets
 import shutil
@@ -36,6 +37,7 @@ from overfly.model.fleet_file import copy_fleet, load_fleet
 from overfly.runtime.cluster.file import Cluster, Host, check_cluster, cluster_text, read_cluster
 from overfly.runtime.cluster.placement import place_again
 from overfly.runtime.durable import replacing_files, write_durably
+from overfly.runtime.etcd.owner import Owner
 from overfly.runtime.same_world import WorldDescription, describe_world, difference
 from overfly.security.tokens import new_token
 from overfly.security.trust import AUTHORITY, is_nodes_certificate, issue_credentials
@@ -67,6 +69,23 @@ class HostBundle(Struct, frozen=True):
                 "again, or make the change for all hosts with `overfly cluster update`"
             )
         return bundle
+
+    @property
+    def id(self) -> str:
+        """The cluster's `id`. One that an earlier version made has none, and goes by its certificate authority.
+
+        All its bundles have the same authority. When they are issued again, this is written down as its `id`.
+        """
+        if self.cluster.id is not None:
+            return self.cluster.id
+        try:
+            return hashlib.sha256((self.credentials / AUTHORITY).read_bytes()).hexdigest()[:16]
+        except OSError as error:
+            raise InputError(f"{error.filename}: {error.strerror}; copy it from another bundle") from None
+
+    @property
+    def owner(self) -> Owner:
+        return Owner(self.id, self.cluster.restored.timestamp() if self.cluster.restored else None)
 
     def issued_for(self) -> WorldDescription | None:
         """Return the world that the credentials were issued for, or None for a bundle from version 0.1.0."""
@@ -170,7 +189,7 @@ def update(folder: Path, fleet_path: Path | None) -> HostBundle:
             f"{folder / CLUSTER}: {changed}, which would make mission time jump; give it its earlier value, "
             "or make a new cluster with `overfly cluster init`"
         )
-    cluster = replace(cluster, hosts=place_again(fleet, cluster.hosts, old))
+    cluster = replace(cluster, hosts=place_again(fleet, cluster.hosts, old), id=bundle.id)
     return _issue(folder, fleet_path, cluster, bundle.token, may_have_run=True)
 
 
@@ -182,7 +201,8 @@ def _has_taken_another_id(folder: Path, cluster: Cluster) -> bool:
 
 def renew_for_restore(folder: Path) -> HostBundle:
     """Reissue all host bundles with new keys and a new token, which locks out the nodes from before a restore."""
-    cluster = replace(HostBundle.open(folder, any_clock=True).cluster, restored=datetime.now(UTC))
+    bundle = HostBundle.open(folder, any_clock=True)
+    cluster = replace(bundle.cluster, restored=datetime.now(UTC), id=bundle.id)
     return _issue(folder, folder / FLEET, cluster, new_token())
 
 

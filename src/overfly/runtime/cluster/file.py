@@ -54,7 +54,7 @@ class Cluster(Struct, frozen=True):
     """When `overfly restore` last rebuilt the cluster. A host will not start on a folder that was in use before then.
     """
     id: str | None = None
-    """Tells this cluster's data folders from any other's. A cluster that an earlier version made has none."""
+    """Tells this cluster's data folders from any other's. Without one, `HostBundle.id` stands in."""
 
     def mission_s(self, unix_s: float) -> float:
         """Return the mission time at a Unix time. It is negative before the start."""

@@ -12,9 +12,8 @@
 
 import asyncio
 import time
-import zlib
 from collections.abc import Callable, Sequence
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from datetime import datetime
 from pathlib import Path
 
@@ -31,8 +30,12 @@ from overfly.runtime.clock import MissionClock
 from overfly.runtime.cluster.credentials import HostBundle
 from overfly.runtime.cluster.file import Cluster
 from overfly.runtime.data_format import FORMAT_FILE, check_format, mark_format, take_over
-from overfly.runtime.durable import mend_from_spare, read_if_readable, write_durably, write_with_spare
+from overfly.runtime.durable import mend_from_spare, write_with_spare
 from overfly.runtime.etcd.copies import RECORDS_FOLDER, mark_new, unmark_new
+from overfly.runtime.etcd.owner import (
+    of_another_cluster,
+    of_no_cluster,
+)
 from overfly.runtime.host.injector import Injector
 from overfly.runtime.host.rotation import rotate_for_ever
 from overfly.runtime.host.supervisor import Supervisor
@@ -40,11 +43,11 @@ from overfly.runtime.host.usage import Usage, live_cpu_s
 from overfly.runtime.launch.local import claim, planner_workers, prepare_machine, until_signalled
 from overfly.runtime.launch.up import STATE
 from overfly.runtime.layout import Deployment, Folders
+from overfly.runtime.node.site_folder import adopt_site, check_site, name_site
 from overfly.runtime.same_world import WorldDescription, describe_world, difference
 from overfly.runtime.stats import Stat
 from overfly.workloads.faults import read_faults, read_variation
 
-_OWNER = "cluster"
 STATUS = "status.json"
 RECORD = "record"
 _STATUS_WALL_S = 1.0
@@ -81,7 +84,7 @@ class Status(Struct, frozen=True):
     sites: tuple[str, ...] | None = None
     """The cluster's control sites, which share its records and products. An earlier version left them out."""
     cluster: str | None = None
-    """The cluster's `id`, if it has one."""
+    """The cluster's `id`. An earlier version left it out."""
     clock: tuple[float, datetime] | None = None
     """The cluster's `speed` and `starts`. An earlier version left them out."""
 
@@ -100,16 +103,18 @@ def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callab
         _refuse_foreign(data, folders)
         check_format(data, folders)
         left = _last_status(data / STATUS, bundle)
+        if left is not None and left.cluster is None:
+            raise of_no_cluster(data)
         start_s = max(left.mission_s if left else 0.0, bundle.cluster.mission_s(time.time()))
         sites = set(names) & set(bundle.fleet.sites)
         for site in sites:
-            _check_owner(folders.node(site), bundle)
+            check_site(folders.node(site), bundle.owner)
         for site in sites:
             if (data / STATUS).exists() or folders.node(site).exists() or bundle.has_started(site):
                 bundle.note_start(site)
             else:
                 _start_new(bundle, site, folders.node(site) / RECORDS_FOLDER)
-            _note_owner(folders.node(site), bundle)
+            name_site(folders.node(site), bundle.owner)
         deployment = replace(_deploy(bundle, folders, names), variation=read_variation(options.faults_path))
         take_over(data)
         supervisor = Supervisor(deployment, names, bundle.cluster.speed, start_s)
@@ -127,32 +132,23 @@ def _start_new(bundle: HostBundle, site: str, records: Path) -> None:
         unmark_new(records)
 
 
-def _note_owner(folder: Path, bundle: HostBundle) -> None:
-    """Name the cluster in a control site's own folder, which can be copied, or outlast the host's status."""
-    if (name := bundle.cluster.id) is not None and _owner_of(folder) is None:
-        with suppress(OSError):  # A disk that is full must not keep the host from starting.
-            folder.mkdir(parents=True, exist_ok=True)
-            write_durably(folder / _OWNER, f"{zlib.crc32(name.encode())} {name}".encode())
-
-
-def _owner_of(folder: Path) -> str | None:
-    """Return the `id` of the cluster that a site's folder names, or None if that is missing or damaged."""
-    checksum, _, name = (read_if_readable(folder / _OWNER) or b"").partition(b" ")
-    return name.decode() if name and checksum == b"%d" % zlib.crc32(name) else None
-
-
-def _check_owner(folder: Path, bundle: HostBundle) -> None:
-    if (owner := _owner_of(folder)) not in (None, bundle.cluster.id):
-        raise _of_another_cluster(folder, owner)
-
-
-def _of_another_cluster(folder: Path, owner: str | None) -> InputError:
-    edit = f'write id = "{owner}" in' if owner else "take `id` out of"
-    return InputError(
-        f"{folder}: belongs to another cluster, whose jobs would be taken for this one's; give this host its "
-        f"own folder, or a new one. Only if the bundles of that very cluster were lost and made anew, {edit} the "
-        "operator's cluster.toml, and run `overfly cluster update`"
-    )
+def adopt(bundle_folder: Path, data: Path) -> None:
+    """Name a stopped host's folder as that of the bundle's cluster, unless anything shows that it is another's."""
+    bundle, data = HostBundle.open(bundle_folder), data.absolute()
+    folders = host_folders(data)
+    if not folders.nodes.is_dir() and not (data / STATUS).exists():
+        raise InputError(
+            f"--data: {data} is not a host's folder; name the one that `overfly host` has refused"
+        )
+    with ExitStack() as held:
+        claim(data, folders, held)
+        _refuse_foreign(data, folders)
+        check_format(data, folders)
+        left = _last_status(data / STATUS, bundle)
+        for site in set(bundle.host.nodes) & set(bundle.fleet.sites):
+            adopt_site(folders.node(site), bundle.owner)
+        if left is not None:
+            write_with_spare(data / STATUS, msgspec.json.encode(replace(left, cluster=bundle.id)) + b"\n")
 
 
 def _refuse_foreign(data: Path, folders: Folders) -> None:
@@ -178,7 +174,9 @@ def prepare_restored_host(data: Path, bundle: HostBundle, from_s: float) -> None
     """
     fleet = bundle.fleet
     status = Status(from_s, 0, [], [], [], 0, bundle.cluster.restored, describe_world(fleet), fleet.sites)
-    status = replace(status, cluster=bundle.cluster.id, clock=bundle.cluster.clock)
+    status = replace(status, cluster=bundle.id, clock=bundle.cluster.clock)
+    for site in fleet.sites:
+        adopt_site(host_folders(data).node(site), bundle.owner)
     write_with_spare(data / STATUS, msgspec.json.encode(status) + b"\n")
     mark_format(data)
 
@@ -203,7 +201,8 @@ def _deploy(bundle: HostBundle, folders: Folders, names: Sequence[str]) -> Deplo
     token = bundle.token if set(names) & set(fleet.sites) else ""
     workers = planner_workers(fleet, beside_satellites=not all(map(fleet.is_station, names)))
     layout, several = bundle.cluster.layout(fleet), len(bundle.cluster.hosts) > 1
-    return Deployment(fleet, layout, folders, token, etcd, workers, bundle.credentials, is_in_cluster=several)
+    deployment = Deployment(fleet, layout, folders, token, etcd, workers, bundle.credentials)
+    return replace(deployment, is_in_cluster=several, owner=bundle.owner)
 
 
 def _last_status(path: Path, bundle: HostBundle) -> Status | None:
@@ -247,8 +246,8 @@ def _last_status(path: Path, bundle: HostBundle) -> Status | None:
             f"{path.parent}: belongs to another cluster, with another mission clock; give this host its own folder, "
             f"or a new one. {_advice_for_lost_bundles(status)}"
         )
-    if status.cluster != bundle.cluster.id:
-        raise _of_another_cluster(path.parent, status.cluster)
+    if status.cluster is not None and status.cluster != bundle.id:
+        raise of_another_cluster(path.parent, status.cluster)
     if changed and set(status.busy) & set(bundle.fleet.sites):
         raise InputError(
             f"{bundle.folder}: the fleet has changed ({changed}), but jobs were under way when this host stopped; "
@@ -275,6 +274,7 @@ class _HostRun:
     def __init__(self, bundle: HostBundle, supervisor: Supervisor, data: Path, events: EventLog) -> None:
         self._bundle, self._supervisor, self._data, self._events = bundle, supervisor, data, events
         self._world = describe_world(bundle.fleet)
+        self._cluster = bundle.id
         self._usage = Usage()
 
     async def run(self, injector: Injector, keep_mb: float, on_ready: Callable[[Status], None]) -> None:
@@ -306,7 +306,7 @@ class _HostRun:
         busy = [name for name in counted if stats[name, Stat.JOBS]]
         now_s = supervisor.clock.now()
         crashes, restored = supervisor.crashes, self._bundle.cluster.restored
-        sites, cluster = self._bundle.fleet.sites, self._bundle.cluster.id
+        sites, cluster = self._bundle.fleet.sites, self._cluster
         status = Status(
             now_s, len(names), down, serving, busy, crashes, restored, self._world, sites, cluster
         )

@@ -27,6 +27,7 @@ from overfly.runtime.etcd.checksums import (
     verified,
     with_checksum,
 )
+from overfly.runtime.etcd.owner import Owner, name_copy
 from overfly.runtime.etcd.rules import Position
 from overfly.runtime.etcd.state import Progress, Snapshot, State
 from overfly.runtime.etcd.wal import Bookmark, read_entries
@@ -52,6 +53,10 @@ class Copy:
         self.folder = folder
         self._checkpoint, self._log = folder / _CHECKPOINT, folder / "member/wal"
         self._applied = folder / "applied"
+
+    @property
+    def has_records(self) -> bool:
+        return self._checkpoint.exists() or (self.folder / _RESCUED).exists()
 
     def read(self) -> tuple[Position, Snapshot, Damaged | None]:
         """Read this copy of the job records, up to the first damage.
@@ -160,8 +165,9 @@ def _verified_checkpoint(path: Path) -> memoryview:
 
 
 class Copies:
-    def __init__(self, folder: Path, alarm: Callable[[Damaged], None]) -> None:
-        self._folder, self._alarm = folder, alarm
+    def __init__(self, folder: Path, alarm: Callable[[Damaged], None], owner: Owner | None = None) -> None:
+        """Each new copy is named as that of `owner`. A fleet of `overfly up` has none."""
+        self._folder, self._alarm, self._owner = folder, alarm, owner
         self._scrap, self._aside, self._note = folder / "scrap", folder / "damaged", folder / "generation"
         self._damaged: set[Path] = set()
         self._read_to: dict[str, Position] = {}
@@ -253,6 +259,8 @@ class Copies:
         self._make_folder()
         shutil.rmtree(self._scrap, ignore_errors=True)
         self._scrap.mkdir(mode=0o700)
+        if self._owner is not None:
+            name_copy(self._scrap, self._owner)
         if snapshot is None:
             (self._scrap / _JOINING).touch(mode=0o600)
             sync_folder(self._scrap)

@@ -28,6 +28,7 @@ from overfly.runtime.etcd.incarnation import BadSnapshot, Incarnation
 from overfly.runtime.etcd.labels import founder_label, fresh_label
 from overfly.runtime.etcd.lineage import Lineage, Mark
 from overfly.runtime.etcd.links import guard_peers, keep_links, make_socket_folder, watch_sockets
+from overfly.runtime.etcd.owner import Owner
 from overfly.runtime.etcd.process import EtcdProcess, cluster_flags
 from overfly.runtime.etcd.replica import Replica
 from overfly.runtime.etcd.rules import MemberEntry, MemberStatus, Phase, Position, Statuses
@@ -106,6 +107,7 @@ class Member:
         witnesses: Witnesses | None = None,
         cut: Callable[[str, str], bool] = lambda a, b: False,
         after_loss: AfterLoss = _AS_THEY_ARE,
+        owner: Owner | None = None,
     ) -> None:
         self.replica: Replica | None = None
         """The job records in memory, while this site may serve reads and writes of them. Otherwise None."""
@@ -117,7 +119,7 @@ class Member:
         self._on_disk: Progress | None = None
         """How far the newest copy on the disk goes, while the site is idle."""
         self._cut: Callable[[str], bool] = lambda other: cut(name, other)
-        self._copies = Copies(folder.absolute(), self._alarm)
+        self._copies = Copies(folder.absolute(), self._alarm, owner)
         self._founding = founding and not self._copies.labels()
         self._exchange = StatusExchange(
             self._me, self._others, self._answer, self._share, self._cut, identity

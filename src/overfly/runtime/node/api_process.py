@@ -73,6 +73,7 @@ async def run_api_process(
         identity=identity,
         witnesses=_witnesses(deployment, name, identity, cut),
         after_loss=_after_loss(deployment, name, folder),
+        owner=deployment.owner,
     )
     records = EtcdRecords(member)
     disk = DiskReader(folder)

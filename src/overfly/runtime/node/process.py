@@ -46,6 +46,7 @@ from overfly.runtime.node.ports import (
     crash_on_loop_errors,
 )
 from overfly.runtime.node.records_proxy import RecordsProxy
+from overfly.runtime.node.site_folder import check_site, name_site
 from overfly.runtime.node.step_processes import StepProcesses, fork_step_processes
 from overfly.runtime.overrun import ROUND_WALL_S, OverrunWatch
 from overfly.runtime.stats import NodeStats, Stat
@@ -81,11 +82,15 @@ class NodeProcess:
         if self._fleet.is_station(self._name):
             self._step_connections = fork_step_processes(self._fleet, self._name)
         if self._name in self._fleet.sites:
+            folder = self._deployment.folders.node(self._name)
+            if owner := self._deployment.owner:  # The folder may have been changed since its host started.
+                check_site(folder, owner)
+                name_site(folder, owner)
             # Every job depends on a control site, so give sites a higher CPU priority than satellites.
             raise_priority()
             fork_server = start_fork_server(planner)
             # Only a cluster marks its sites as new. On one host the clock waits for them, so any delay is a fault.
-            is_new = note_first_start(self._deployment.folders.node(self._name) / RECORDS_FOLDER)
+            is_new = note_first_start(folder / RECORDS_FOLDER)
             uvloop.run(self._as_site(fork_server, *self._fork_api_process(founding), is_new=is_new))
         elif self._fleet.is_station(self._name):
             uvloop.run(self._as_station())

@@ -1,0 +1,50 @@
+"""Keeps a cluster's control site from starting on a folder that nothing shows to be that cluster's own.
+
+The folder names the cluster, and so does each copy of the job records in it, since either can be copied without the
+other, or outlast the host's status.
+"""
+
+from contextlib import suppress
+from pathlib import Path
+
+from overfly.runtime.etcd.copies import RECORDS_FOLDER, Copy
+from overfly.runtime.etcd.owner import (
+    OWNER,
+    Owner,
+    is_named,
+    name_copy,
+    of_no_cluster,
+    read_owner,
+    refuse_another,
+    write_owner,
+)
+from overfly.runtime.node.database import DATABASE
+
+
+def check_site(folder: Path, owner: Owner) -> None:
+    """Raise `InputError` if anything in a site's folder names another cluster, or its data names none."""
+    refuse_another(folder, copies := _copies(folder), owner)
+    if any(Copy(copy).has_records and not is_named(copy) for copy in copies):
+        raise of_no_cluster(folder)
+    if (folder / DATABASE).exists() and not any(map(is_named, [folder, *copies])):
+        raise of_no_cluster(folder)
+
+
+def name_site(folder: Path, owner: Owner) -> None:
+    if read_owner(folder / OWNER) is None:
+        with suppress(OSError):  # A disk that is full must not keep the host from starting.
+            folder.mkdir(parents=True, exist_ok=True)
+            write_owner(folder / OWNER, owner.cluster)
+
+
+def adopt_site(folder: Path, owner: Owner) -> None:
+    """Name all that is in a site's folder as `owner`'s, unless any of it names another."""
+    refuse_another(folder, copies := _copies(folder), owner)
+    for copy in copies:
+        name_copy(copy, owner)
+    if folder.exists():
+        write_owner(folder / OWNER, owner.cluster)
+
+
+def _copies(folder: Path) -> list[Path]:
+    return sorted(folder.glob(f"{RECORDS_FOLDER}/member-*/"))

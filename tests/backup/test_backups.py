@@ -312,6 +312,25 @@ def test_a_restore_stops_at_an_archive_that_leads_nowhere_beside_the_logs_it_is_
         read_later_events([tmp_path / "events"])
 
 
+@pytest.mark.parametrize(
+    ("place", "is_link"),
+    [("own/archive", True), ("own/archive", False), ("own/archive/events", True), ("other", False)],
+)
+def test_a_restore_stops_at_an_empty_folder_where_a_volume_of_logs_may_belong(
+    tmp_path: Path, place: str, is_link: bool
+) -> None:
+    log_admission((lost := tmp_path / "lost") / "own", "current", 2)
+    (lost / "own/meters").mkdir()
+    (mount := tmp_path / "mount" if is_link else lost / place).mkdir()
+    if is_link:
+        (lost / place).parent.mkdir(exist_ok=True)
+        (lost / place).symlink_to(mount)
+    with pytest.raises(InputError, match=f"{place}: is empty"):
+        read_later_events([lost])
+    (mount / "lost+found").mkdir()
+    assert read_later_events([lost]).admitted.keys() == read_later_events([lost / "own"]).admitted.keys()
+
+
 def test_a_restore_reads_a_compressed_log_to_its_end_or_stops(tmp_path: Path) -> None:
     lines = (json.dumps({"t": 1, "event": "admitted", "job": key}) + "\n" for key in ("a", "b"))
     first, second = (gzip.compress(line.encode()) for line in lines)

@@ -143,6 +143,9 @@ def _data_folders(folder: Path) -> set[Path]:
         if (real := os.path.realpath(path)) not in seen:
             seen.add(real)
             waiting += [inner for inner in _listed(path) if inner.name != "lost+found"]
+    if found and not any(folder.resolve().is_relative_to(data) for data in found):
+        for inner in _listed(folder):  # Each may be meant for a host's folder.
+            _refuse_empty(inner)
     return found
 
 
@@ -157,7 +160,7 @@ def _listed(folder: Path) -> list[Path]:
     """Return what is in a folder, if it is one. To pass over one that cannot be listed would free its jobs' keys."""
     try:
         with os.scandir(folder) as entries:
-            return sorted(Path(entry.path) for entry in entries)
+            listed = sorted(Path(entry.path) for entry in entries)
     except (FileNotFoundError, NotADirectoryError):
         if folder.is_symlink() and not folder.exists():
             raise InputError(
@@ -169,6 +172,17 @@ def _listed(folder: Path) -> list[Path]:
         raise InputError(
             f"{folder}: cannot be listed ({error.strerror}), and may hold event logs; make it readable, or move it away"
         ) from None
+    if not listed and (folder.is_symlink() or folder.name == ARCHIVE):
+        _refuse_empty(folder)
+    return listed
+
+
+def _refuse_empty(folder: Path) -> None:
+    if folder.name != "lost+found" and folder.is_dir() and not any(folder.iterdir()):
+        raise InputError(
+            f"{folder}: is empty, as it is if a volume with event logs is not mounted there; mount that, or "
+            "remove the folder or put any file in it"
+        )
 
 
 def _job_events(log: Path) -> Iterator[JobEvent]:

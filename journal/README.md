@@ -89,6 +89,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [made-up pieces changed a product](bug-made-up-pieces-changed-a-product.md) | a site took loose pieces for a delivered product without summing them |
 | [nothing vouched for a segment](bug-nothing-vouched-for-a-segment.md) | another cluster's archive was served and spread, from a folder that named no cluster |
 | [an older summary passed any vote](bug-older-summary-passed-any-vote.md) | at an accepted loss, another fleet's archive counted if an earlier version had written either |
+| [foreign segments outlasted their check](bug-foreign-segments-outlasted-their-check.md) | an empty one hid a real job, and later ones came back at an accepted loss |
 | [foreign records won a recovery](bug-foreign-records-won-a-recovery.md) | the newest log was elected, whichever cluster had written it |
 | [advice removed a last copy](bug-advice-removed-a-last-copy.md) | a refused `accept-loss` did not say to bring the fleet's own folder back |
 | [a true log was called foreign](bug-a-true-log-was-called-foreign.md) | after an upgrade, the alarm said to remove the only copy of a job |

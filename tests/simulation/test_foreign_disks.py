@@ -15,7 +15,13 @@ from overfly.model.ports import SEGMENTS
 from overfly.simulation.disk import MemoryDisk
 from tests.fleets import small
 from tests.simulation.stage import Stage, chain
-from tests.simulation.test_accepted_loss import archive_of, head_after_loss, lose_the_records, product_of_era
+from tests.simulation.test_accepted_loss import (
+    archive_of,
+    head_after_loss,
+    lose_the_records,
+    product_of_era,
+    until_admitted,
+)
 from tests.simulation.test_archive import at_desk, until_archived
 
 THEIRS = [Segment(n, (ArchivedJob(n, found_again(f"r{n}", None, 1)[0], b""),)) for n in (1, 2, 3)]
@@ -118,6 +124,32 @@ def test_a_fleet_with_no_archive_yet_does_not_answer_from_anothers(tmp_path: Pat
     restart(stage, {stage.world.fleet.sites[-1]: foreign_disk()})
     answers_only_for_its_own(stage)
     until_archived(stage)
+    answers_only_for_its_own(stage)
+
+
+def test_a_segment_that_only_another_history_gave_up_does_not_count_here(tmp_path: Path) -> None:
+    """So it is with a disk from before a restore, whose earlier segments are the restored ones."""
+    stage = Stage(tmp_path, chain())
+    until_archived(stage)
+    site = stage.world.fleet.sites[0]
+    disk = stage.world.machines[site].disk.after_crash()
+    append_segment(disk, Segment(2, ()))
+    restart(stage, {site: disk})
+    until_admitted(stage, "b")
+    stage.until("archived")
+    for _ in range(20):
+        assert stage.ask(site, "status", "b").code == 200
+        stage.run(1)
+
+
+def test_what_a_foreign_disk_sealed_after_its_own_loss_does_not_come_back_at_the_next(tmp_path: Path) -> None:
+    stage, disk = Stage(tmp_path, chain()), MemoryDisk()
+    until_archived(stage)
+    for segment in (THEIRS[0], replace(THEIRS[2], number=2, era=50.0)):
+        append_segment(disk, segment)
+    restart(stage, {stage.world.fleet.sites[0]: disk})
+    answers_only_for_its_own(stage)
+    lose_the_records(stage)
     answers_only_for_its_own(stage)
 
 

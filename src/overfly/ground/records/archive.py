@@ -136,9 +136,9 @@ class Archive:
         await self.catch_up(head.count)
 
     async def _vouched_count(self) -> int:
-        """Return the count that is on the disk, or 0 unless the records vouch for the last segment in it that has jobs.
+        """Return the number of the last counted segment on the disk that has jobs, if the records vouch for it, or 0.
 
-        The count rises only over segments that match, so that one speaks for all before it.
+        The count rises only over segments that match, so that one speaks for all before it, but for no empty one after.
         """
         count = int(self._disk.label(_COUNT, _COUNT) or 0)
         for number in range(count, 0, -1):
@@ -146,7 +146,7 @@ class Archive:
                 break
             if summary.keys:
                 entry = await self._host.records.get(digest_key(number, summary.era))
-                return count if entry and entry.value == summary.digest else 0
+                return number if entry and entry.value == summary.digest else 0
         return 0
 
     def _remove_others(self) -> None:
@@ -218,7 +218,10 @@ class Archive:
             if own is None or own.digest() == segment.digest():
                 return
         for number, summary in summaries_in(self._disk.labels).items():
-            if number >= segment.number and summary.era == here.era:
+            is_own = summary.era != here.era and _belongs(
+                self.head, number, summary.era, is_empty=not summary.keys
+            )
+            if number >= segment.number and not is_own:
                 self._set_aside(number)
         self._on_damage(
             f"Segment {segment.number} of the archive was not the one that the records name, so this disk may be "

@@ -218,6 +218,14 @@ def test_an_old_disk_is_no_cause_for_dispute_if_it_only_lags_or_the_records_know
     assert sides(latest, first, first, archive_of("b", era=50.0)) is None
 
 
+def test_a_refusal_says_which_side_is_older_since_moving_the_other_aside_would_drop_the_later_jobs() -> None:
+    first, second = archive_of("a"), archive_of("b", number=2, era=50.0)
+    newer = Remains(first.segments | second.segments, {}, lost_s=50.0)
+    reason = dispute({HEAD: encode(Head(1))}, "x", {"x": first, "y": newer, "z": newer}) or ""
+    assert "the side to move is that of x," in reason
+    assert "the side to move" not in (dispute({}, "x", {"x": first, "y": EMPTY, "z": archive_of("c")}) or "")
+
+
 def test_a_refusal_says_to_bring_the_fleet_s_own_old_folder_back_since_it_may_have_a_last_copy() -> None:
     old_disk = replace(archive_of("a"), products={"a": product_of_era(0)})
     newer = Remains(old_disk.segments | archive_of("b", number=2, era=50.0).segments, {})

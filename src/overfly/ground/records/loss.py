@@ -136,8 +136,21 @@ def dispute(old: Mapping[str, bytes], home: str, sites: Mapping[str, Remains]) -
                 "aside, start them again, and run `overfly accept-loss` again. Keep those folders. If they are this "
                 "fleet's own, from before an earlier loss, put them back once the fleet serves, one site at a time, "
                 "since they may have the only copy of a product"
-            )
+            ) + _which_is_older(sites, losers, rivals)
     return None
+
+
+def _which_is_older(sites: Mapping[str, Remains], *sides: set[str]) -> str:
+    """Return a sentence that names the side whose disks know of no loss as late as the other's, if there is one."""
+    (era, older), (later_era, _) = sorted(
+        (max(_latest_era(sites[name], Head()) for name in side), sorted(side)) for side in sides
+    )
+    if era == later_era:
+        return ""
+    return (
+        f". If no folder is another fleet's or from before a restore, the side to move is that of {', '.join(older)}, "
+        "since the other knows of a later loss"
+    )
 
 
 def _conflicts(

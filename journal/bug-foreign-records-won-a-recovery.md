@@ -22,7 +22,7 @@ a copy names another cluster or none, or whose status or database has no name to
 `overfly cluster adopt`, that a folder from an earlier version is the cluster's own. That command starts nothing, so it cannot be left in a service's command line as an option could.
 A cluster without an `id` goes by the hash of its certificate authority, which all its bundles share, and keeps that as its `id` when its keys are renewed.
 
-**Tests.** `test_a_host_refuses_the_records_of_another_cluster_in_a_folder_without_a_status`, the three before it, and `test_a_cluster_from_before_ids_goes_on_once_its_folders_are_adopted`.
+**Tests.** `test_a_host_refuses_the_records_of_another_cluster_in_a_folder_without_a_status`, the three before it and the one after, and `test_a_cluster_from_before_ids_goes_on_once_its_folders_are_adopted`.
 
 **Cost.** One command on each host at the upgrade, and again for a disk from before it. A host or site that is refused is down until then. Two more synced files for each new etcd member.
 

@@ -25,6 +25,7 @@ from overfly.runtime.cluster.placement import place
 from overfly.runtime.durable import write_with_spare
 from overfly.runtime.etcd.copies import RECORDS_FOLDER, Copies, write_first_copy
 from overfly.runtime.etcd.state import Snapshot
+from overfly.runtime.node import process
 from overfly.runtime.node.disk import SqliteDisk
 from tests.fleets import SMALL
 
@@ -411,6 +412,19 @@ def test_a_host_refuses_the_records_of_another_cluster_in_a_folder_without_a_sta
     (named,) = data.glob("disks/nodes/*/cluster")
     named.write_bytes(named.read_bytes()[:-1] + b"?")
     start_up_to_its_nodes(bundle.folder, data)
+
+
+def test_a_site_refuses_records_that_were_put_in_its_folder_while_its_host_ran(
+    bundle: HostBundle, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(hosting, "prepare_machine", Mock())
+    monkeypatch.setattr(process, "hold_sigcont", Mock())
+    monkeypatch.setattr(process, "NodeStats", Mock())
+    monkeypatch.setattr(process, "fork_step_processes", lambda *_: pytest.fail("the site has started"))
+    write_first_copy(records := records_in(tmp_path, bundle), {"job": b""})
+    deployment = hosting._deploy(bundle, hosting.host_folders(tmp_path), [site := records.parent.name])
+    with pytest.raises(InputError, match="names no cluster"):
+        process.NodeProcess(deployment, site, Mock()).run(Mock(), founding=False)
 
 
 def test_a_host_refuses_the_folder_of_a_fleet_on_one_machine(bundle: HostBundle, tmp_path: Path) -> None:

@@ -79,13 +79,13 @@ class NodeProcess:
     def run(self, planner: Proposer, *, founding: bool) -> None:
         """Run the node for ever. `founding` is true only on the very first start of a fleet."""
         hold_sigcont()
+        folder, owner = self._deployment.folders.node(self._name), self._deployment.owner
+        if owner and self._name in self._fleet.sites:  # The folder may have changed since its host started.
+            check_site(folder, owner)
+            name_site(folder, owner)
         if self._fleet.is_station(self._name):
             self._step_connections = fork_step_processes(self._fleet, self._name)
         if self._name in self._fleet.sites:
-            folder = self._deployment.folders.node(self._name)
-            if owner := self._deployment.owner:  # The folder may have been changed since its host started.
-                check_site(folder, owner)
-                name_site(folder, owner)
             # Every job depends on a control site, so give sites a higher CPU priority than satellites.
             raise_priority()
             fork_server = start_fork_server(planner)

@@ -286,14 +286,11 @@ class Client:
             path = f"/v1/changes?{_query_string(after=cursor, key=key)}"
             with closing(self._call("GET", path, stream=True)) as response:
                 try:
-                    for line in response.iter_lines():
-                        if line.startswith("id: "):
-                            event = int(line[4:]) if line[4:].isdigit() else line[4:]
-                        elif line.startswith("data: "):
-                            yield Update(event, msgspec.json.decode(line[6:], type=JobRecord))
-                            cursor = event
-                        elif not line:
-                            cursor = event
+                    for event in _whole_events(response.iter_bytes()):
+                        if said := event.get(b"id"):
+                            cursor = int(said) if said.isdigit() else said.decode()
+                        if b"data" in event:
+                            yield Update(cursor, msgspec.json.decode(event[b"data"], type=JobRecord))
                 except httpx.RequestError:
                     self._move_on()
 
@@ -586,6 +583,15 @@ def _path(key: str) -> str:
     if not key:
         raise InputError("the key is empty; `overfly list` shows the jobs and their keys")
     return f"/v1/jobs/{_segment(key)}"
+
+
+def _whole_events(chunks: Iterator[bytes]) -> Iterator[dict[bytes, bytes]]:
+    """Yield the fields of each server-sent event. A site may end its stream within one, which is then left out."""
+    rest = b""
+    for chunk in chunks:
+        *events, rest = (rest + chunk).split(b"\n\n")
+        for event in events:
+            yield dict(line.partition(b": ")[::2] for line in event.split(b"\n"))
 
 
 def _query_string(**parameters: object) -> str:

@@ -384,6 +384,20 @@ def test_the_changes_from_now_on_begin_at_the_call(site, tmp_path):
         changes.close()
 
 
+@pytest.mark.parametrize("end", ["id: 1", 'id: 19\ndata: {"key', "id: 19\ndata: {}\n"])
+def test_a_stream_that_ends_within_an_event_goes_on_from_the_last_whole_one(site, tmp_path, end):
+    def event(cursor, status):
+        job = json.dumps(record(status) | {"reason": "two\u2028lines"}, ensure_ascii=False)
+        return f"id: {cursor}\nevent: job\ndata: {job}\n\n"
+
+    site.script += [(200, (event(8, "accepted") + end).encode()), (200, event(19, "failed").encode())]
+    with Client.from_folder(tmp_path) as client:
+        changes = client.changes(0)
+        assert [next(changes).cursor for _ in range(2)] == [8, 19]
+        assert site.seen[-1][1] == "/v1/changes?after=8"
+        changes.close()
+
+
 @pytest.mark.parametrize("code", [408, 429])
 def test_a_request_that_came_too_slowly_or_too_soon_is_sent_again(site, code):
     site.script += [(code, b""), (201, record("accepted"))]

@@ -34,6 +34,7 @@ from tests.cluster.fleets import (
 from tests.fleets import JOB, SMALL
 from tests.imaging.test_imagery import FOREST, write_scene
 from tests.simulation.test_unreadable_scenes import over_farmland
+from tests.weather.files import write_grib
 
 ODD_VALUES = [
     None,
@@ -133,9 +134,12 @@ def test_it_carries_on_after_a_stop_and_after_a_kill(tmp_path: Path) -> None:
 @pytest.mark.parametrize("data", ["data", "."], ids=["elsewhere", "in place"])
 def test_jobs_need_no_scene_of_the_users_once_it_has_started(tmp_path: Path, data: str) -> None:
     scene = write_scene(tmp_path / "own.tif", FOREST, FOREST)
+    grib = write_grib(tmp_path / "own.grib2", {0: 0, 6: 0})
     fleet = three_site_fleet(tmp_path, 'imagery = "own.tif"').rename(tmp_path / "fleet.toml")
+    fleet.write_text(fleet.read_text().replace("[weather]", '[weather]\ngrib = "own.grib2"'))
     with up(fleet, tmp_path / data) as running:
         scene.unlink()
+        grib.unlink()
         assert running.ask("POST", "", over_farmland()).status_code in (200, 201)
         assert running.product("a")
 

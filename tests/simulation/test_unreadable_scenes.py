@@ -17,6 +17,7 @@ from tests.simulation.stage import Stage, chain, job
 from tests.swarm import trial
 from tests.swarm.fleets import text_of
 from tests.swarm.jobs import Json
+from tests.weather.files import write_grib
 
 
 def over_farmland(*steps: tuple[str, ...], **more: object) -> Json:
@@ -100,6 +101,14 @@ def test_a_scene_that_has_gone_breaks_no_promise(
         scene.unlink()
     assert stage.keeps_every_promise().figures["delivered"] == 1
     assert not any(Path(copy).exists() for copy in stage.world.fleet.scenes)
+
+
+def test_a_grib_file_that_has_gone_breaks_no_promise(tmp_path: Path) -> None:
+    grib = write_grib(tmp_path / "own.grib2", {0: 0, 6: 0})
+    stage = Stage(tmp_path, over_farmland(), weather=f'dark = false\ngrib = "{grib}"')
+    stage.until("booked", job="a")
+    grib.unlink()
+    assert stage.keeps_every_promise().figures["delivered"] == 1
 
 
 def test_a_step_that_keeps_failing_to_read_a_scene_is_tried_on_other_satellites(

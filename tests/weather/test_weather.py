@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from overfly.imaging.encoding import decode, encode
 from overfly.imaging.imager import Imager, check_ops, cloud_in
 from overfly.imaging.raster import Shot
-from overfly.model.errors import InputError, OverflyError
+from overfly.model.errors import InputError, OverflyError, SceneUnreadable
 from overfly.model.fleet import Fleet, Weather
 from overfly.model.fleet_file import copy_fleet, load_fleet
 from overfly.weather.forecast import Forecast
@@ -110,6 +110,20 @@ def test_a_grib_file_goes_with_a_copy_of_its_fleet_and_a_wrong_one_is_explained(
         check_ops(load_fleet(path))
     write_grib(tmp_path / "w.grib2", {0: 100, 6: 100})
     assert cloud_in(capture(load_fleet(copy_fleet(path, tmp_path / "copy")), 10, 179.95, 0)) > 99
+
+
+def test_a_node_starts_and_plans_without_its_grib_file_and_uses_it_once_it_is_back(tmp_path: Path) -> None:
+    path = write_grib(tmp_path / "w.grib2", {0: 100, 6: 100})
+    fleet, shot = with_weather(grib=str(path), forecast_skill=0.9), Shot("a-000", 10, 179.95, 0, 12, 80)
+    started_before, gone = Imager(fleet), path.rename(tmp_path / "gone")
+    imagers, forecast = (started_before, Imager(fleet)), Forecast(fleet)
+    for imager in imagers:
+        with pytest.raises(SceneUnreadable, match=r"w\.grib2"):
+            imager.capture(shot, 3000, product=False)
+    assert forecast.chance_clear(10, 179.95, np.zeros(1), 0.2, 0) == [1]
+    gone.rename(path)
+    assert all(cloud_in(imager.capture(shot, 3000, product=False)) > 99 for imager in imagers)
+    assert forecast.chance_clear(10, 179.95, np.zeros(1), 0.2, 0) < [1]
 
 
 @pytest.mark.parametrize("whole_sky", ["10 0 0 255 0 0", "200 0 0 255 0 0", "1 0 0 255 0 0", "1 0 0 8 0 0"])

@@ -35,6 +35,7 @@ from overfly.audit.variation import check_variation
 from overfly.audit.verdict import Rule, Verdict
 from overfly.model.job import DOWNLINK, Job
 from overfly.processes.parallel import side_by_side
+from overfly.weather.truth import cloud_cover
 
 FORK_FROM_CONTACTS = 20_000
 """A smaller record is checked sooner than processes can be forked for it."""
@@ -47,6 +48,7 @@ _Group = Callable[[Audit, Sequence[JobLog]], Figures]
 def check(folder: Path) -> Verdict:
     """Check the record in `folder`. Raises `InputError` if it is not the readable record of a run."""
     audit = Audit(read_record(folder))
+    cloud_cover(audit.fleet)  # A GRIB file that cannot be read spoils the record, and is no breach.
     logs = gather_job_logs(audit.record)
     groups = (
         _check_jobs,

@@ -5,6 +5,10 @@ of which as much is drawn as gives that share. So neighbouring tiles join up, an
 """
 
 import math
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from functools import cached_property
+from pathlib import Path
 
 import numpy as np
 from numba import njit
@@ -17,6 +21,7 @@ from overfly.imaging.noise import BILLOW, levels_of
 from overfly.imaging.packed import gather, mix, spread
 from overfly.imaging.raster import Words
 from overfly.imaging.terrain import WIND, axes_of, under_clouds
+from overfly.model.errors import InputError, SceneUnreadable
 from overfly.model.fleet import FULL_LIGHT_DEG, Fleet
 from overfly.orbits.earth import days_since_j2000, ground_point, sun_elevation_deg
 from overfly.weather.truth import CloudCover, SeededCover, cloud_cover
@@ -32,19 +37,31 @@ _THICKNESS = np.array([-200, *np.quantile(-levels_of(BILLOW), np.arange(1, 64) /
 
 
 class Conditions:
-    """An `Earth` as it looks under the fleet's weather."""
+    """An `Earth` as it looks under the fleet's weather.
+
+    Every node makes one as it starts, so making one never fails. A bad GRIB file fails the captures that need it.
+    """
 
     def __init__(self, ground: Earth, fleet: Fleet) -> None:
-        self._ground, self._cover, self._epoch = ground, cloud_cover(fleet), fleet.epoch
+        self._ground, self._fleet, self._epoch = ground, fleet, fleet.epoch
+        with suppress(InputError):
+            _ = self._cover
         self._is_dark_at_night = fleet.weather is not None and fleet.weather.dark
-        # The weather's cloud replaces that of the synthetic Earth, and comes on top of any in the user's scenes.
-        self._under_the_weather = ground.cloudless if self._cover and not fleet.scenes else ground.seen
         self.cloudless, self.earlier, self.tags = ground.cloudless, ground.earlier, ground.tags
 
+    @cached_property
+    def _cover(self) -> CloudCover | None:
+        return cloud_cover(self._fleet)
+
     def seen(self, grid: Grid, time_s: float) -> Words:
-        words = np.array(self._under_the_weather(grid, time_s))
-        if self._cover is not None:
-            _cloud_over(words, grid, self._cover, time_s)
+        with _reading_the_weather(self._fleet):
+            cover = self._cover
+        # The weather's cloud replaces that of the synthetic Earth, and comes on top of any in the user's scenes.
+        under_it = self._ground.cloudless if cover and not self._fleet.scenes else self._ground.seen
+        words = np.array(under_it(grid, time_s))
+        if cover is not None:
+            with _reading_the_weather(self._fleet):
+                _cloud_over(words, grid, cover, time_s)
         if darkness := self.darkness(grid, time_s):
             _darken(words, darkness)
         return words
@@ -58,6 +75,19 @@ class Conditions:
         days = np.array([days_since_j2000(self._epoch) + time_s / 86_400])
         sun_deg = float(sun_elevation_deg(ground_point(lat, lon).up, days)[0])
         return 16 * math.floor(16 - 16 * np.interp(sun_deg, (_DUSK_DEG, FULL_LIGHT_DEG), (0, 1)) ** 2)
+
+
+@contextmanager
+def _reading_the_weather(fleet: Fleet) -> Iterator[None]:
+    """The GRIB file was sound when the fleet started, so an error is this host's, and may pass."""
+    try:
+        yield
+    except InputError as error:
+        assert fleet.weather and fleet.weather.grib
+        name = Path(fleet.weather.grib).name
+        raise SceneUnreadable(
+            f"the weather's file {name} cannot be read. An operator must put a whole copy in its place"
+        ) from error
 
 
 def _cloud_over(words: Words, grid: Grid, cover: CloudCover, time_s: float) -> None:

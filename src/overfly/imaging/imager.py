@@ -39,6 +39,7 @@ from overfly.model.future import Future
 from overfly.model.ports import PlugInCall
 from overfly.processes.limited import LimitedProcess, Limits, Misbehaved
 from overfly.processes.memory import growing_by_at_most
+from overfly.weather.truth import cloud_cover
 
 MEMORY_BYTES, MEMORY_PER_BYTE = 4e9, 12
 """The address space that a built-in operation may take, and the increase in that for each byte that it reads or writes.
@@ -210,7 +211,7 @@ def check_ops(fleet: Fleet, *, stand_ins: bool = False) -> None:
                 f"fleet file, [op] {name}: its plug-in cannot be loaded: its import {error}. "
                 "Mend or reinstall that package, or raise its limits."
             ) from None
-    _earth_of(fleet)
+    cloud_cover(fleet)
     if fleet.scenes:
         from overfly.imaging.imagery import Imagery  # loads GDAL, which other fleets can do without
 

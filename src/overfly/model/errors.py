@@ -13,7 +13,7 @@ class InputError(OverflyError):
 
 
 class SceneUnreadable(OverflyError):
-    """One of the user's scenes could not be read. That may pass, or be so on only one host."""
+    """One of the user's scenes, or the weather, could not be read. That may pass, or be so on only one host."""
 
 
 class Refused(OverflyError):

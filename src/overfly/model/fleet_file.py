@@ -169,8 +169,11 @@ def copy_fleet(path: Path, folder: Path) -> Path:
     return copy
 
 
-def with_scenes_copied(fleet: Fleet, folder: Path) -> Fleet:
-    """Return `fleet` with copies of its scenes in `folder`, so that what becomes of the user's files harms no job."""
+def with_files_copied(fleet: Fleet, folder: Path) -> Fleet:
+    """Return `fleet` with copies of its scenes and weather in `folder`, so that no job needs the user's own files."""
+    if fleet.weather and fleet.weather.grib:
+        _copy_files({"weather.grib": Path(fleet.weather.grib)}, folder)
+        fleet = replace(fleet, weather=replace(fleet.weather, grib=str(folder.absolute() / "weather.grib")))
     if not fleet.scenes:
         return fleet
     _, sources = gather_scenes([Path(scene) for scene in fleet.scenes])

@@ -20,7 +20,7 @@ from overfly.ground.planner_queue import workers_wanted
 from overfly.imaging.imager import check_ops
 from overfly.imaging.registry import not_installed
 from overfly.model.fleet import Fleet
-from overfly.model.fleet_file import load_fleet, with_scenes_copied
+from overfly.model.fleet_file import load_fleet, with_files_copied
 from overfly.planning.planner import warm_up
 from overfly.processes.parallel import usable_cores
 from overfly.processes.worker import Worker
@@ -132,9 +132,9 @@ class Simulation:
             scenario.out, scenario.fleet_path, scenario.workload_path, scenario.faults_path, buffered=True
         )
         self._held = ExitStack()
-        if fleet.scenes:
+        if fleet.scenes or (fleet.weather and fleet.weather.grib):
             scenes = self._held.enter_context(TemporaryDirectory(prefix="overfly-"))
-            fleet = with_scenes_copied(fleet, Path(scenes))
+            fleet = with_files_copied(fleet, Path(scenes))
         events = ShardLogs(fleet, record)
         self.world = world = World(
             fleet, contacts or ContactPlan(fleet), events, seed, noise, variation, speed

@@ -10,6 +10,7 @@ from functools import cached_property
 
 import numpy as np
 
+from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
 from overfly.orbits.kernel import Floats
 from overfly.weather.patterns import pattern
@@ -29,8 +30,14 @@ class Forecast:
         """Return, for each time, the chance that cloud covers at most the share `most` of a place.
 
         The chances are those of the forecast of `issued_s`, and are calibrated: of the looks that it gives 40%, about
-        40% are clear. Without a forecast they are all 1.
+        40% are clear. Without a forecast they are all 1, and so they are while the weather's file cannot be read.
         """
+        try:
+            return self._chance_clear(lat, lon, time_s, most, issued_s)
+        except InputError:
+            return np.ones(len(time_s))
+
+    def _chance_clear(self, lat: float, lon: float, time_s: Floats, most: float, issued_s: float) -> Floats:
         if not (self._weather and self._weather.forecast_skill and self._truth):
             return np.ones(len(time_s))
         climate, mean, deviation = self._climate

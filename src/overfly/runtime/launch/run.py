@@ -17,7 +17,7 @@ from overfly.aio.rpc import decoder, encode
 from overfly.contacts.plan import ContactPlan
 from overfly.imaging.registry import not_installed
 from overfly.model.fleet import Fleet
-from overfly.model.fleet_file import load_fleet, with_scenes_copied
+from overfly.model.fleet_file import load_fleet, with_files_copied
 from overfly.runs.record import EVENTS_FOLDER, Record
 from overfly.runs.summary import Summary
 from overfly.runtime.host.injector import Injector
@@ -76,7 +76,7 @@ class _Run:
         for stale in (folders.work, folders.logs):
             shutil.rmtree(stale, ignore_errors=True)
         held.callback(self._tidy)
-        self._fleet = with_scenes_copied(fleet, folders.work)
+        self._fleet = with_files_copied(fleet, folders.work)
         deployment = replace(deployment, fleet=self._fleet)
         renew_credentials(deployment)
 

@@ -25,7 +25,7 @@ from overfly.model.decoding import UNDECODABLE
 from overfly.model.endpoints import ENDPOINTS, Endpoints
 from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
-from overfly.model.fleet_file import copy_fleet, load_fleet, plan_copy, with_scenes_copied
+from overfly.model.fleet_file import copy_fleet, load_fleet, plan_copy, with_files_copied
 from overfly.model.own_files import refuse_taken
 from overfly.runtime.data_format import check_format, mark_format, take_over
 from overfly.runtime.durable import (
@@ -103,13 +103,15 @@ def up(
             start_s = _resume_s(data, folders, fleet)
             _save_state(data, deployment, world)
         take_over(data)
-        # The nodes read copies of the scenes, so what becomes of the user's files harms no job.
+        # The nodes read copies of the scenes and the weather, so what becomes of the user's files harms no job.
         if (data / _USERS_FLEET).exists():
-            deployment = replace(deployment, fleet=with_scenes_copied(fleet, folders.work))
+            deployment = replace(deployment, fleet=with_files_copied(fleet, folders.work))
         else:
             copy = copy_fleet(fleet_path, data)
-            if fleet.scenes:
-                deployment = replace(deployment, fleet=replace(fleet, scenes=load_fleet(copy).scenes))
+            if fleet.scenes or fleet.weather:
+                copied = load_fleet(copy)
+                own = replace(fleet, scenes=copied.scenes, weather=copied.weather)
+                deployment = replace(deployment, fleet=own)
         renew_credentials(deployment)
         supervisor = Supervisor(deployment, fleet.names, speed, start_s)
         supervisor.will_govern()

@@ -1,13 +1,16 @@
 """The lines between stations, at 100 Mbps. A piece of 250 MB takes 20 s."""
 
+import sys
 from functools import partial
+from itertools import count
 from random import Random
 
 import pytest
 
 from overfly.ground.network import messages as msg
 from overfly.ground.network.border import vetted
-from overfly.ground.network.line import Crossing, Line
+from overfly.ground.network.line import Line
+from overfly.ground.network.line_queue import Crossing
 from overfly.model.real_sizes import bundle_bytes
 from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.machine import Machine
@@ -192,3 +195,22 @@ def test_a_piece_that_no_radio_would_take_is_sent_ever_more_seldom_while_it_is_n
     )
     network.timeline.run_until(4 * 3600)
     assert 5 < len(sent_s) < 15 if is_grown else len(sent_s) > 400
+
+
+def calls_to_carry(pieces: int) -> int:
+    """Count the calls that it takes to queue so many pieces at once, and to send them all."""
+    network, calls = Network(), count()
+    sys.setprofile(lambda *_: next(calls))
+    try:
+        for i in range(pieces):
+            slot = msg.Slot(300 + i, 301 + i, 0) if i % 4 == 0 else None
+            network.send(str(i), A, (B, C)[i % 2], slot, size_mb=5)
+        assert len(network.played()) == pieces
+    finally:
+        sys.setprofile(None)
+    return next(calls)
+
+
+def test_a_piece_costs_a_station_no_more_for_the_many_that_wait_with_it() -> None:
+    """Thousands of spares, queued when a site fell silent, once kept every station busy for minutes on end."""
+    assert calls_to_carry(600) < 15 * calls_to_carry(60)

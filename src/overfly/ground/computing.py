@@ -17,7 +17,8 @@ from overfly.contacts.plan import ContactPlan
 from overfly.dtn.store import Held
 from overfly.ground.network import messages as msg
 from overfly.ground.network.lag import LagWatch
-from overfly.ground.network.line import Crossing, Line
+from overfly.ground.network.line import Line
+from overfly.ground.network.line_queue import Crossing
 from overfly.ground.products.sender import ProductSender
 from overfly.ground.station import StationCore
 from overfly.model.bundles import Bundle, CustodySignal, DataBundle, SourceRoute

@@ -23,6 +23,7 @@ from itertools import count
 
 from overfly.dtn.hold_ups import log_hold_up
 from overfly.ground.network import messages as msg
+from overfly.ground.network.line_queue import Crossing, LineQueue, Queued
 from overfly.ground.network.membership import SILENT_WALL_S
 from overfly.ground.network.messages import TURN_S, Slot
 from overfly.model.bundles import DataBundle
@@ -46,45 +47,9 @@ _BUSY_S = AHEAD_S / 2
 _ROUNDING_S = 1e-6
 
 
-@dataclass(slots=True, eq=False)
-class Crossing:
-    """Some job data that is to cross the line."""
-
-    peer: str
-    size_mb: float
-    is_wanted: Callable[[], bool]
-    """Returns whether the data is still to go. It is dropped if not."""
-    send: Callable[[], None]
-    """Sends the bytes, once they have had their turns."""
-    is_under_way: bool = True
-    """Whether its job is under way. A copy of a product that has been delivered gives way to such data."""
-    bundle: DataBundle | None = None
-    """The data, if it is a piece in custody. It is then sent again for as long as it is wanted."""
-    is_for_client: bool = False
-    """Whether it is a product that the peer only passes on to a client. It gives way to a copy that is to be kept."""
-    retry_s: float = 0.0
-    """How long the piece last waited to be sent again, if it is one that waits."""
-
-
-@dataclass(slots=True, eq=False)
-class _Queued:
-    """A crossing, and how far it has come."""
-
-    crossing: Crossing
-    slot: Slot | None
-    ready_s: float
-    unasked_s: float
-    uncrossed_s: float
-    """How much of its time on the line has yet to be asked for, and to be had."""
-
-    @property
-    def rank(self) -> tuple[float, bool]:
-        return self.slot.end_s if self.slot else math.inf, not self.crossing.is_under_way
-
-
 @dataclass(slots=True)
 class _Turn:
-    queued: _Queued
+    queued: Queued
     start_s: float
     duration_s: float
     frozen_s: float
@@ -97,7 +62,7 @@ class Line:
     def __init__(self, host: Host, fleet: Fleet, tell: Callable[[str, msg.Message], None]) -> None:
         self._host, self._fleet, self._tell = host, fleet, tell
         self._boot_s, self._serial, self._frozen_s = host.now(), count(), host.frozen_s
-        self.queue: list[_Queued] = []
+        self.queue = LineQueue()
         self._turns: dict[str, _Turn] = {}
         self._out_s = self._in_s = host.now()
         """Until when the line is taken, outwards and inwards."""
@@ -115,7 +80,7 @@ class Line:
         """Queue data, to cross in `slot` if it has one and can keep it, and otherwise in idle time."""
         duration_s, now_s = self._fleet.line_s(crossing.size_mb), self._host.now()
         ready_s = max(now_s, slot.start_s) if slot else now_s
-        self.queue.append(_Queued(crossing, slot, ready_s, duration_s, duration_s))
+        self.queue.add(Queued(crossing, slot, ready_s, duration_s, duration_s))
         self._advance()
 
     def awaits(self, turn_id: str, station: str) -> bool:
@@ -139,7 +104,7 @@ class Line:
         if answer.verdict == "busy":
             self._ask_again(turn, answer.until_s)
             return None
-        self.queue = [other for other in self.queue if other is not queued]
+        self.queue.discard(queued)
         self._advance()
         return queued.crossing.bundle
 
@@ -151,12 +116,12 @@ class Line:
         while self._out_s <= now_s and (queued := self._next(now_s)):
             start_s = max(self._out_s, queued.ready_s, now_s - self._catch_up_s())
             if not queued.crossing.is_wanted():
-                self.queue.remove(queued)
+                self.queue.discard(queued)
             elif queued.slot and start_s + queued.unasked_s > queued.slot.end_s + ON_TIME_S:
                 self._lose_slot(queued)
             else:
                 self._ask(queued, start_s)
-        due_s = max(self._out_s, min(map(self._due_s, self._contenders()), default=math.inf))
+        due_s = max(self._out_s, min(map(self._due_s, self.queue.contenders(now_s)), default=math.inf))
         if due_s < self._wake_s:
             self._wake_s = due_s
             host.at(due_s, partial(self._wake, due_s))
@@ -166,34 +131,28 @@ class Line:
             self._wake_s = math.inf
             self._advance()
 
-    def _next(self, now_s: float) -> _Queued | None:
+    def _next(self, now_s: float) -> Queued | None:
         """Return what is to have the next turn: the piece whose slot ends first, or else what has waited longest."""
-        due = [queued for queued in self._contenders() if self._due_s(queued) <= now_s]
+        due = [queued for queued in self.queue.contenders(now_s) if self._due_s(queued) <= now_s]
         slots = {queued.slot for queued in due if queued.slot}
-        free = (queued for queued in due if not any(slot.displaces(queued.slot) for slot in slots))
-        return min(free, key=lambda queued: queued.rank, default=None)
+        due.sort(key=lambda queued: queued.rank)
+        return next((q for q in due if not any(slot.displaces(q.slot) for slot in slots)), None)
 
-    def _contenders(self) -> list[_Queued]:
-        """Return what may have turns. Copies of products go one at a time, since each is of use only when whole."""
-        copies = (queued for queued in self.queue if not queued.crossing.is_under_way)
-        copy = min(copies, key=lambda queued: queued.crossing.is_for_client, default=None)
-        return [queued for queued in self.queue if queued.crossing.is_under_way or queued is copy]
-
-    def _due_s(self, queued: _Queued) -> float:
+    def _due_s(self, queued: Queued) -> float:
         return max(queued.ready_s, 0 if queued.slot else self._busy_until_s.get(queued.crossing.peer, 0))
 
-    def _lose_slot(self, queued: _Queued) -> None:
-        queued.slot = None
+    def _lose_slot(self, queued: Queued) -> None:
+        self.queue.take_slot_from(queued)
         if (bundle := queued.crossing.bundle) and bundle.piece.is_oversize:
             output = bundle.piece.output
             log_hold_up(self._host.log, "large_output", [self._host.name], [output.job], output)
 
-    def _ask(self, queued: _Queued, start_s: float) -> None:
+    def _ask(self, queued: Queued, start_s: float) -> None:
         host, crossing, turn_id = self._host, queued.crossing, f"{self._boot_s}/{next(self._serial)}"
         duration_s = min(queued.unasked_s, TURN_S)
         queued.unasked_s -= duration_s
         if queued.unasked_s <= _ROUNDING_S:
-            self.queue.remove(queued)
+            self.queue.discard(queued)
         self._out_s = start_s + duration_s
         self._turns[turn_id] = _Turn(queued, start_s, duration_s, host.frozen_s)
         # A receiver that is to pass the piece on needs its route, even if it has the piece.
@@ -203,9 +162,8 @@ class Line:
             if bundle and not bundle.source_route.route[1:]
             else None
         )
-        same = (
-            q for q in self.queue if queued.slot and (q.slot, q.crossing.peer) == (queued.slot, crossing.peer)
-        )
+        in_slot = self.queue.in_slot(queued.slot) if queued.slot else []
+        same = (other for other in in_slot if other.crossing.peer == crossing.peer)
         times = start_s, duration_s, queued.slot, sum(other.unasked_s for other in same)
         self._tell(crossing.peer, msg.AskTurn(host.name, turn_id, *times, crossing.is_under_way, piece))
         host.at(host.now() + self._answer_s(), partial(self._note_overdue, turn_id))
@@ -213,7 +171,8 @@ class Line:
     def _note_overdue(self, turn_id: str) -> None:
         if turn := self._turns.get(turn_id):
             silent_s = self._host.now() + SILENT_WALL_S * self._host.speed
-            turn.is_overdue, turn.queued.slot = True, None
+            turn.is_overdue = True
+            self.queue.take_slot_from(turn.queued)
             self._busy_until_s[turn.queued.crossing.peer] = silent_s
             self._host.at(silent_s, partial(self._give_up, turn_id))
 
@@ -224,7 +183,7 @@ class Line:
     def _ask_again(self, turn: _Turn, at_s: float) -> None:
         queued = turn.queued
         if queued.unasked_s <= _ROUNDING_S:
-            self.queue.insert(0, queued)
+            self.queue.add(queued, first=True)
         queued.ready_s, queued.unasked_s = at_s, queued.unasked_s + turn.duration_s
         self._busy_until_s[queued.crossing.peer] = at_s
         self._advance()

@@ -9,7 +9,8 @@ from functools import partial
 from typing import NamedTuple
 
 from overfly.ground.network.calls import QUEUED, Calls
-from overfly.ground.network.line import Crossing, Line
+from overfly.ground.network.line import Line
+from overfly.ground.network.line_queue import Crossing
 from overfly.ground.network.messages import Fetch, Purpose
 from overfly.ground.products.store import ProductStore
 from overfly.model.ports import Clock

@@ -228,6 +228,36 @@ def test_mission_time_stands_while_the_whole_host_is_frozen(tmp_path: Path) -> N
         assert fleet.product("rotterdam").startswith(b"II")
 
 
+BUSY_ON_A_SIGNAL = """
+import os, signal
+
+def stay_busy(*_):
+    while os.path.exists({flag!r}):
+        pass
+
+signal.signal(signal.SIGUSR2, stay_busy)
+"""
+
+
+def test_the_clock_is_slowed_while_a_node_is_too_busy_to_say_that_it_lags(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    data, flag = tmp_path / "data", tmp_path / "busy"
+    flag.touch()
+    (tmp_path / "sitecustomize.py").write_text(BUSY_ON_A_SIGNAL.format(flag=str(flag)))
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    with up(three_site_fleet(tmp_path), data) as fleet:
+        assert fleet.ask("POST", "", JOB).status_code in (200, 201)
+        assert fleet.product("rotterdam").startswith(b"II")
+        clock = MissionClock.open(data / "disks" / "clock")
+        fleet.named("a-001")[0].send_signal(signal.SIGUSR2)
+        try:
+            eventually(lambda: clock.speed < 5, fleet.launcher)
+        finally:
+            flag.unlink()
+        eventually(lambda: clock.speed > 20, fleet.launcher)
+
+
 def test_a_site_whose_api_process_dies_starts_again_with_its_jobs(tmp_path: Path) -> None:
     with up(three_site_fleet(tmp_path), tmp_path / "data") as fleet:
         assert fleet.ask("POST", "", JOB).status_code in (200, 201)

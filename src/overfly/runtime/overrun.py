@@ -10,6 +10,7 @@
   other, but slows the clock only if it is longer than `leader_tolerance_s`.
 - That does not hold where steps run on the ground. A station then has slots on its line and its processors, which a lag
   loses, and each repair makes the leader lag more. So there a short lag counts, and one that loses slots counts more.
+- A node that is too busy even to report its lag is seen by the supervisor: it is overdue, and wants a processor.
 - A queue makes no timer late, so a site also lags while a job has waited for a planner, or a report to be read, for
   longer than the policy's `slow_clock_backlog_s`.
 """
@@ -18,6 +19,7 @@ import math
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Sequence
 
+import psutil
 from msgspec.structs import replace
 
 from overfly.model.fleet import Fleet, Settings
@@ -85,6 +87,14 @@ def guarded_for(fleet: Fleet, speed: float) -> Fleet:
     return replace(fleet, settings=replace(settings, **longer))
 
 
+def wants_processor(pid: int) -> bool:
+    """Return whether a process is running or ready to run, and not stopped, waiting or gone."""
+    try:
+        return bool(psutil.Process(pid).status() == psutil.STATUS_RUNNING)
+    except psutil.Error:
+        return False
+
+
 class OverrunWatch:
     """Watches one node's timers for lateness."""
 
@@ -144,10 +154,11 @@ class Governor:
         """The nodes that lagged in each of the latest rounds."""
         self._step = 1.0
 
-    def round(self, lags: Sequence[float]) -> float:
+    def round(self, lags: Sequence[float], stuck: Iterable[int] = ()) -> float:
         """Return the clock's speed for the next round. `lags` has the total length of each node's lags, in rounds.
 
         A node can report a lag only once it is over, so a long one counts for the earlier rounds that it spanned too.
+        Until then, the node is among those that are `stuck`.
         """
         lagging = {node for node, count in enumerate(lags) if count > self._lags[node]}
         self._rounds.append(lagging)
@@ -155,6 +166,7 @@ class Governor:
             for nodes in list(self._rounds)[-max(1, round(lags[node] - self._lags[node])) :]:
                 nodes.add(node)
         self._lags = lags
+        lagging.update(stuck)
         many = max(2, MANY_SHARE * len(lags))
         of_many = sum(len(nodes) >= many for nodes in self._rounds)
         of_each = Counter(node for nodes in self._rounds for node in nodes)

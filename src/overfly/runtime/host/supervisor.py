@@ -27,7 +27,7 @@ from overfly.runtime.node.database import DAMAGE_FOUND
 from overfly.runtime.node.disk_errors import DISK_ERROR
 from overfly.runtime.node.gauge import FileGauge
 from overfly.runtime.node.operator_log import OPERATOR_LOG, OperatorLog
-from overfly.runtime.overrun import ROUND_WALL_S, Governor
+from overfly.runtime.overrun import ROUND_WALL_S, Governor, leader_tolerance_s, wants_processor
 from overfly.runtime.radio.link_faults import LinkFaults
 from overfly.runtime.stats import NodeStats, Stat
 from overfly.runtime.supervision import CONTACT_CACHE, Exited, Start, Started, signal_group
@@ -59,6 +59,8 @@ class _Child:
         self.restart_wall_s = FIRST_RESTART_WALL_S
         self.false_starts = 0
         self.last_code = 0
+        self.ended_before_s = 0.0
+        """`Stat.BEFORE_S` as the node's last process left it. It changes once the next one has started up."""
 
 
 class Supervisor:
@@ -237,6 +239,8 @@ class Supervisor:
                 self._started.put_nowait(report)
                 continue
             child.pid = None
+            if report.name in self.names:
+                child.ended_before_s = self.stats[report.name, Stat.BEFORE_S]
             child.gone.set()
             if child.wanted and not self._launched:
                 self._note_false_start(report.name)
@@ -303,10 +307,20 @@ class Supervisor:
     async def _govern(self) -> None:
         while True:
             await asyncio.sleep(ROUND_WALL_S)
-            speed = self._governor.round(self.stats.of_all(Stat.LAGS))
+            speed = self._governor.round(self.stats.of_all(Stat.LAGS), self._stuck())
             self.clock.set_pace(speed)
             if not self._holds:
                 self.clock.run(speed)
+
+    def _stuck(self) -> Iterator[int]:
+        """Yield the number of each node that is too busy to publish its stats, and so to say that it lags."""
+        fleet = self.deployment.fleet
+        overdue_s = self.clock.now() - leader_tolerance_s(fleet.settings)
+        for name in self.names:
+            child, before_s = self._children[name], self.stats[name, Stat.BEFORE_S]
+            is_overdue = before_s < overdue_s and before_s != child.ended_before_s
+            if is_overdue and child.pid is not None and wants_processor(child.pid):
+                yield fleet.index[name]
 
     def _failure(self, name: str, what: str) -> OverflyError:
         log = self.deployment.folders.log(name)

@@ -92,6 +92,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [foreign segments outlasted their check](bug-foreign-segments-outlasted-their-check.md) | an empty one hid a real job, and later ones came back at an accepted loss |
 | [foreign records won a recovery](bug-foreign-records-won-a-recovery.md) | the newest log was elected, whichever cluster had written it |
 | [advice removed a last copy](bug-advice-removed-a-last-copy.md) | a refused `accept-loss` did not say to bring the fleet's own folder back |
+| [advice replaced two sites at once](bug-advice-replaced-two-sites-at-once.md) | it did not say to wait for `/readyz` between two old folders |
 | [a true log was called foreign](bug-a-true-log-was-called-foreign.md) | after an upgrade, the alarm said to remove the only copy of a job |
 | [a host took another cluster's folder](bug-host-took-another-clusters-folder.md) | its archive replaced the real one, and delivered jobs answered 404 |
 | [new bundles changed the clock](bug-new-bundles-changed-the-clock.md) | after the old ones were lost, mission time stood still or jumped |

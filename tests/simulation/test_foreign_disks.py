@@ -231,3 +231,5 @@ def test_a_refusal_says_to_bring_the_fleet_s_own_old_folder_back_since_it_may_ha
     newer = Remains(old_disk.segments | archive_of("b", number=2, era=50.0).segments, {})
     reason = dispute({HEAD: encode(Head(1))}, "x", {"x": old_disk, "y": newer, "z": newer}) or ""
     assert "put them back once the fleet serves" in reason
+    assert "Keep the folder that each replaces" in reason
+    assert "`/readyz` answers 200 at every site before each" in reason

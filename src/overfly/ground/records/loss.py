@@ -135,7 +135,8 @@ def dispute(old: Mapping[str, bytes], home: str, sites: Mapping[str, Remains]) -
                 "from before a restore or an earlier accepted loss. Stop the sites of that side, move their folders "
                 "aside, start them again, and run `overfly accept-loss` again. Keep those folders. If they are this "
                 "fleet's own, from before an earlier loss, put them back once the fleet serves, one site at a time, "
-                "since they may have the only copy of a product"
+                "since they may have the only copy of a product. Keep the folder that each replaces, and wait until "
+                "`/readyz` answers 200 at every site before each, or newer products may be lost"
             ) + _which_is_older(sites, losers, rivals)
     return None
 

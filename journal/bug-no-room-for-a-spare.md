@@ -23,6 +23,14 @@ Keeping some of the share free was tried too. Each row is one run of the seed, w
 None of the last three was kept. The first two take room from the spares that are sent unasked, which are all there is while no site leads. The last is no better than chance.
 A whole fix would have ground control reserve storage for a spare that has been refused.
 
+**A second attempt,** at `4f04d450`, changed nothing. The seed now passes by chance, with a longest wait of 2.58 h, though spares are still refused for hours.
+We looked into the stores that refused them. Most were 10 to 70% full, and often half of the share or more was pieces with four holders or more. So the share
+is filled by surplus more than by need. But a satellite learns of a surplus only once ground control has been silent about a piece, and both delete only from the
+holders that come last by name, which is what keeps crossing orders safe. A spare at a satellite with an early name therefore stays.
+
+- Offering pieces in the order in which they came to want a spare, with those first whose other holder is only said to be lost, gave a longest wait of 2.92 h in one run.
+- Lending the empty part of a store was not built. A relay gets no command, so it cannot know what is booked on it, and it may not drop a lent spare when the booked piece comes.
+
 **Test.** `test_scarce_room_goes_first_to_a_piece_that_has_lost_a_holder`, and `test_a_lone_piece_gets_a_spare_though_other_spares_fill_the_share_of_every_neighbour`, which is expected to fail.
 
 **Cost.** Where room is scarce, a piece that has never had a second holder waits longer for one.

@@ -203,6 +203,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [an order's id was not its key](bug-an-orders-id-was-not-its-key.md) | it was percent-encoded, so a client that encoded it got 404 |
 | [a repeat was called invalid](bug-a-repeat-was-called-invalid.md) | the fleet no longer had its operation |
 | [an offer of HTTP/2 lost the body](bug-offer-of-http-2-lost-the-body.md) | a valid job got 422 |
+| [the way to a station was overlooked](bug-way-to-a-station-was-overlooked.md) | a job that only a station could finish was refused for too few overflights |
 
 ### Security holes, crashes and hangs
 

@@ -92,9 +92,9 @@ Then the sites began to overrun, and repairs went from 100 an hour to 800. We st
 Our guess is that a turn on a line needs a prompt answer from both ends, so a site that lags costs pieces their slots, and each repair makes the leader lag more. That has since been
 [traced and mended](bug-lags-that-lose-slots.md).
 
-**A known false refusal.** If a step is far too slow for any satellite, and the station below the first overflight is avoided, the job can be refused for
-processors although another station could run it in time. The fleet of `tests/cluster/test_ground.py` shows it when puertollano is avoided. That test once met it because the leader
-avoided a site whose first heartbeat had not come yet, which it no longer does. The search itself is not mended.
+**A false refusal, since mended.** If a step was far too slow for any satellite, and the station below the first overflight was avoided, the job could be refused for
+processors although another station could run it in time. Since `17045fa` a thorough search offloads such a tile, and it now
+[looks further for the way down](bug-way-to-a-station-was-overlooked.md).
 
 ## Where the rest lies
 

@@ -45,7 +45,8 @@ sites 166 to 172. A site's etcd and planner workers are processes of their own, 
   late, and passed. Drawing alone goes at 180 MB/s, so a camera that takes 15 s for 3 GB will always overrun.
 - In that run a station fell silent for a second as it freed 656 MB. Many files are now removed on a thread.
 - After the kill, 157 s pass before data moves. The new order was issued at 242 s, while the pass that the kill had
-  broken was still in the contact plan, and arrived only when it was sent again. This is not mended.
+  broken was still in the contact plan, and arrived only when it was sent again. Since `bb3e078` no order is routed over
+  a pass that has broken: `test_no_repair_or_command_is_routed_over_a_pass_that_has_broken`. This run has not been timed again.
 
 ## Faults aimed from the record
 

@@ -41,6 +41,13 @@ def behind_lines(backhaul_mbps: float) -> tuple[Fleet, ContactPlan]:
     return fleet, ContactPlan(fleet)
 
 
+def too_slow_in_orbit() -> Fleet:
+    """A fleet in which only a station can orthorectify in time."""
+    fleet = small_ground()
+    ops = fleet.ops | {"orthorectify": replace(fleet.ops["orthorectify"], mb_per_s=0.02)}
+    return replace(fleet, ops=ops, ground=replace(fleet.ground, speedup=1000))
+
+
 def aggregator(plan: Plan) -> str:
     return plan.tasks[-1].node
 
@@ -184,9 +191,11 @@ def test_a_job_leaves_a_line_that_others_have_booked_to_those_who_gain_more_from
 )
 @pytest.mark.parametrize("tiles", [1, 4])
 def test_a_step_that_only_a_station_can_run_in_time_is_admitted(size_mb: float, tiles: int) -> None:
-    fleet = small_ground()
-    ops = fleet.ops | {"orthorectify": replace(fleet.ops["orthorectify"], mb_per_s=0.02)}
-    fleet = replace(fleet, ops=ops, ground=replace(fleet.ground, speedup=1000))
+    fleet = too_slow_in_orbit()
     for lon in range(-170, 180, 90):
         plan = Bench(fleet).admit(tiled("a", tiles, lon=lon, size_mb=size_mb))
         assert all(fleet.is_station(task.node) for task in plan.tasks if task.op == "orthorectify")
+
+
+def test_a_job_is_admitted_if_its_tiles_reach_a_station_in_time_only_by_distant_relays() -> None:
+    Bench(too_slow_in_orbit()).admit(tiled("a", 4, lat=0, lon=-80, hours=0.75))

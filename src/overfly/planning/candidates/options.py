@@ -29,6 +29,8 @@ _OFFLOAD_SLACK_S = 600
 """A tile is not offloaded if it would be ready this long after the others are expected at the aggregator."""
 _OFFLOAD_NODES = 12
 """A tile is offloaded to one of about this many satellites around the one that has it."""
+_STATION_NODES = 64
+"""A thorough tier looks this far if stations can process, since the nearest satellites may have no pass for an hour."""
 _GATHERING_S = 25
 """A first guess of how much longer each further tile makes the gathering at the aggregator."""
 _RECAPTURE_SHARE = 0.4
@@ -251,7 +253,8 @@ class _Offload:
         self._buffer_s = graph.buffer_after_s(graph.reads(steps))
         self._work_s = int(self.load.steps_s.sum() / (problem.greatest_speedup if tier.is_thorough else 1))
         """The least time that the work takes. The quick tier saves effort by taking that to be the usual time."""
-        self._net = tier.net._replace(max_nodes=_OFFLOAD_NODES)
+        is_wide = tier.is_thorough and problem.stations.can_process
+        self._net = tier.net._replace(max_nodes=_STATION_NODES if is_wide else _OFFLOAD_NODES)
         self._timelines = tier.timelines._replace(headroom=max(tier.timelines.headroom, _OFFLOAD_HEADROOM))
 
     def targets(self, holders: Holders, limit_s: int) -> list[list[int]]:

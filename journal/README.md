@@ -315,7 +315,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [a host was down just before a booking](bug-host-was-down-before-a-booking.md) | what an unsure satellite assumes, and the slack that ground control keeps for it |
 | [a lost gauge outran the slack](bug-lost-gauge-outran-the-slack.md) | commands bring a satellite its own last report of its charge |
 | [slack was called a low battery](bug-slack-was-called-a-low-battery.md) | a refusal that is only for the slack says so |
-| [an assumed charge was called a low battery](bug-assumed-charge-was-called-a-low-battery.md) | a refusal for energy names a recent restart |
+| [an assumed charge was called a low battery](bug-assumed-charge-was-called-a-low-battery.md) | a satellite got its better report back only with a command |
 | [unanswered contacts cost no energy](bug-unanswered-contacts-were-free.md) | the record had only those that both ends pointed for |
 | [stranded data took booked room](bug-stranded-data-took-booked-room.md) | on a relay, and of a job that was booked far ahead |
 | [slow uplink](bug-slow-uplink.md) | commands were taken to need no time |

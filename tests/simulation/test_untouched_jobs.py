@@ -297,18 +297,32 @@ def test_a_job_that_is_refused_only_for_the_slack_is_told_so(
     assert alone.all("admitted") and "kept as slack" in stage.until("refused")["reason"]
 
 
+def long_after_a_host_is_replaced(folder: Path, *, with_leader: bool) -> Timed:
+    """All satellites of an idle fleet come back without their gauges and report, and then a job comes for each."""
+    satellites = [satellite.name for satellite in fleet_of("weak-dozen").satellites]
+    asked = [long_step(name, 600, below("weak-dozen", name, 9200)) for name in satellites]
+    stage = Timed(folder, "weak-dozen", [(8500, each | {"deadline_s": 2400}) for each in asked])
+    stage.run(7000)
+    restart_hosts(stage, folder, 10, *satellites, *[stage.leader()] * with_leader)
+    for name in satellites:
+        stage.world.machines[name].gauge.record(None)
+    stage.run(1600)
+    return stage
+
+
+@pytest.mark.usefixtures("in_a_cluster")
+def test_an_idle_cluster_admits_jobs_though_its_satellites_have_lost_their_gauges(tmp_path: Path) -> None:
+    stage = long_after_a_host_is_replaced(tmp_path, with_leader=False)
+    assert stage.keeps_every_promise().figures["delivered"] == 12
+    assert not stage.all("failure", kind="battery_low")
+
+
 @pytest.mark.usefixtures("in_a_cluster")
 def test_a_refusal_for_a_charge_that_was_reported_after_a_restart_says_that_it_may_be_assumed(
     tmp_path: Path,
 ) -> None:
-    satellites = [satellite.name for satellite in fleet_of("weak-dozen").satellites]
-    asked = [long_step(name, 600, below("weak-dozen", name, 9200)) for name in satellites]
-    stage = Timed(tmp_path, "weak-dozen", [(8500, each | {"deadline_s": 2400}) for each in asked])
-    stage.run(7000)
-    restart_hosts(stage, tmp_path, 10, *satellites)
-    for name in satellites:
-        stage.world.machines[name].gauge.record(None)
-    stage.run(1600)
+    """A new leader has no earlier report to send back."""
+    stage = long_after_a_host_is_replaced(tmp_path, with_leader=True)
     reasons = [event["reason"] for event in stage.all("refused") if "too little energy" in event["reason"]]
     assert reasons and all("only assumed" in reason for reason in reasons)
     assert all("may help" in reason for reason in reasons)

@@ -81,11 +81,16 @@ class FleetState:
         since_s = max(now_s - 2 * REFILL_BINS * BIN_S, 0)
         return frozenset(s.name for s in self.fleet.satellites if self.detector.boot_s(s.name) > since_s)
 
-    def note_charge(self, satellite: str, boot_s: float, at_s: float, charge_wh: float) -> None:
-        """Keep a report to send back. One from before the latest start stays, since a plan may just have used it."""
+    def note_charge(self, satellite: str, boot_s: float, at_s: float, charge_wh: float) -> bool:
+        """Keep a report to send back. One from before the latest start stays, since a plan may just have used it.
+
+        Return whether it is the first after a new start, and there is one from before.
+        """
         reports = self._charges.get(satellite, {})
+        has_restarted = boot_s > max(reports, default=boot_s)
         reports[boot_s] = max(reports.get(boot_s, (at_s, charge_wh)), (at_s, charge_wh))
         self._charges[satellite] = dict(sorted(reports.items())[-2:])
+        return has_restarted
 
     def charges(self, satellite: str) -> tuple[tuple[float, float], ...]:
         return tuple(self._charges.get(satellite, {}).values())

@@ -355,8 +355,13 @@ class Leader:
             self.incidents.damage(node, telemetry.damaged_s)
         self.learning.heard(telemetry)
         charge_wh = telemetry.charge_wh
-        if charge_wh is not None and self._host.is_in_cluster:
-            self.state.note_charge(node, telemetry.boot_s, telemetry.at_s, charge_wh)
+        if (
+            charge_wh is not None
+            and self._host.is_in_cluster
+            and self.state.note_charge(node, telemetry.boot_s, telemetry.at_s, charge_wh)
+        ):
+            # It may have lost its gauge. Jobs would then be refused, and so no command would bring its report back.
+            self._uplinks.send(node, Telecommand(charges=self.state.charges(node)))
         if charge_wh is not None and self.committer.flight.report(node, telemetry.at_s, charge_wh):
             self.term.spawn(self.writer.save_legacy)
         unknown = dict.fromkeys(self.jobs.vacating.heard(telemetry, self.jobs.controllers))

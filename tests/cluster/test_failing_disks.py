@@ -5,11 +5,13 @@ import os
 import resource
 import shutil
 import signal
+from contextlib import suppress
 from pathlib import Path
 
 import psutil
 import pytest
 
+from overfly.model.fleet_file import load_fleet
 from tests.cluster.fleets import events, eventually, family, survivors, three_site_fleet
 from tests.cluster.test_up import JOB, Up, up
 
@@ -31,17 +33,26 @@ def goes_on_without_a_crash(fleet: Up, data: Path) -> None:
     assert not [log.name for log in data.glob("logs/*") if "Traceback" in log.read_text()]
 
 
-def test_sites_that_cannot_write_restart_with_an_alarm(tmp_path: Path) -> None:
+def test_nodes_that_cannot_write_restart_with_an_alarm(tmp_path: Path) -> None:
+    """A node ends only at its next write. If the satellites stayed struck, each repair would find another that does,
+    until the job had used up its tries. So they are let off once one has ended.
+    """
     data = tmp_path / "data"
-    with up(three_site_fleet(tmp_path), data) as fleet:
-        names = [folder.parent.name for folder in data.glob("disks/nodes/*/etcd")]
-        nodes = [process for process in survivors(family(fleet.launcher)) if process.name() in names]
+    with up(path := three_site_fleet(tmp_path), data) as fleet:
+        world = load_fleet(path)
+        nodes = [process for process in survivors(family(fleet.launcher)) if process.name() in world.names]
+        satellites = [node for node in nodes if not world.is_station(node.name())]
+        limits = resource.getrlimit(resource.RLIMIT_FSIZE)
         for node in nodes:
-            node.rlimit(resource.RLIMIT_FSIZE, (2000, 2000))
+            node.rlimit(resource.RLIMIT_FSIZE, (2000, limits[1]))
         assert fleet.ask("POST", "", JOB).status_code in (200, 201)
-        eventually(lambda: len(survivors(nodes)) < len(nodes), fleet.launcher)
+        eventually(lambda: len(survivors(satellites)) < len(satellites), fleet.launcher)
+        for satellite in satellites:
+            with suppress(psutil.NoSuchProcess):
+                satellite.rlimit(resource.RLIMIT_FSIZE, limits)
         goes_on_without_a_crash(fleet, data)
-        assert alarms(data, "cannot_write")
+        named = {name for [name] in alarms(data, "cannot_write")}
+        assert named & set(world.sites) and not all(map(world.is_station, named))
 
 
 @pytest.mark.parametrize("who", ["site", "API process"])

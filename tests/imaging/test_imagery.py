@@ -126,6 +126,42 @@ def test_a_tile_that_lies_over_two_earlier_captures_looks_back_to_each(tmp_path,
     assert [bands[3] for bands in sampled(output, NORTH, SOUTH)] == pytest.approx([LOSS, 0], abs=0.02)
 
 
+@pytest.mark.parametrize(("dtype", "nodata"), [("uint16", 0), ("float32", -9999), ("float32", np.nan)])
+def test_a_pixel_that_lacks_one_band_is_a_hole_and_no_loss(tmp_path, dtype, nodata):
+    forest = np.divide(FOREST, 10_000 if dtype == "float32" else 1)
+    write_scene(tmp_path / "scenes" / "2025-06-01.tif", forest, forest, dtype)
+    write_scene(tmp_path / "scenes" / "2026-06-01.tif", (*forest[:3], nodata), forest, dtype, nodata=nodata)
+    assert ndvi_change(fleet_of(tmp_path)) == [None, 0]
+
+
+def test_fields_that_are_smaller_than_a_pixel_do_not_change_between_equal_scenes(tmp_path):
+    is_green = np.kron(np.random.default_rng(1).random((200, 200)) < 0.5, np.ones((4, 4))) > 0
+    place = {
+        "crs": "EPSG:4326",
+        "transform": Affine(3e-4, 0, 10, 0, -3e-4, 1.24),
+        "count": 4,
+        "dtype": "uint16",
+    }
+    (tmp_path / "scenes").mkdir()
+    for year in (2025, 2026):
+        with rasterio.open(
+            tmp_path / "scenes" / f"{year}-06-01.tif", "w", width=800, height=800, **place
+        ) as file:
+            file.write(
+                np.where(is_green, *(np.reshape(kind, (4, 1, 1)) for kind in (FOREST, FELLED))).astype(
+                    "uint16"
+                )
+            )
+    fleet = fleet_of(tmp_path)
+    imager, size_mb = Imager(fleet), 1.2 * fleet.settings.byte_scale
+    output = imager.capture(Shot("a-000", 1.12, 10.12, 0, 20, 130), 4 * size_mb, product=False)
+    for op, share in (("orthorectify", 1), ("change", 0.02)):
+        output = imager.compute(op, [output], share * size_mb, product=op == "change")
+    with rasterio.MemoryFile(output) as memory, memory.open() as file:
+        gains = file.read(4, masked=True).compressed() - 128.0
+    assert len(gains) > 4000 and np.mean(abs(gains) >= 16) < 0.002
+
+
 def test_cloud_in_the_earlier_scene_is_no_change(tmp_path):
     write_scene(tmp_path / "scenes" / "2024-06-01.tif", FOREST, FOREST)
     write_scene(tmp_path / "scenes" / "2025-06-01.tif", CLOUD, FELLED)

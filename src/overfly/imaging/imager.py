@@ -26,10 +26,21 @@ from overfly.imaging.cog import write_cog
 from overfly.imaging.encoding import decode, encode, lineage_of
 from overfly.imaging.extent import extent_of
 from overfly.imaging.feature_collection import write_collection
-from overfly.imaging.grid import grid_over, union
+from overfly.imaging.grid import Grid, grid_over, union
 from overfly.imaging.operations import Context, mosaic, orthorectify
 from overfly.imaging.plug_ins import checked, limits_of
-from overfly.imaging.raster import BANDS, Detections, Layers, Raster, Result, Shot, as_pixels, blank, filled
+from overfly.imaging.raster import (
+    BANDS,
+    Detections,
+    Layers,
+    Raster,
+    Result,
+    Shot,
+    Words,
+    as_pixels,
+    blank,
+    filled,
+)
 from overfly.imaging.registry import BUILT_IN, find_operation, not_installed
 from overfly.imaging.streamed import StreamedCapture, stream_capture
 from overfly.imaging.terrain import Terrain
@@ -87,7 +98,7 @@ class Imager:
         self._settings = fleet.settings
         self._epoch = fleet.epoch
         self._ops = fleet.ops
-        self._earth = _earth_of(fleet)
+        self._earth, self._averaged = _earth_of(fleet), _averaging_of(fleet)
 
     def capture(self, shot: Shot, size_mb: float, *, product: bool) -> bytes:
         if self._settings.is_large(size_mb):
@@ -151,7 +162,8 @@ class Imager:
         has_weather = isinstance(self._earth, conditions.Conditions)
         unlit = frozenset(shot for shot in shots if has_weather and shot.cloud_percent is None)
         result = replace(
-            work(results, Context(self._pixels(size_mb), self._earth, ground, unlit)), shots=shots
+            work(results, Context(self._pixels(size_mb), self._earth, ground, unlit, self._averaged)),
+            shots=shots,
         )
         return self._output(result, lineage_of(op, inputs), product, sparse=sparse)
 
@@ -252,6 +264,14 @@ def _surface_of(fleet: Fleet) -> Earth:
     from overfly.imaging.imagery import Imagery  # loads GDAL, which other fleets can do without
 
     return Imagery(fleet.scenes, fleet.epoch)
+
+
+def _averaging_of(fleet: Fleet) -> Callable[[Raster, Grid], Words] | None:
+    if not fleet.scenes:
+        return None
+    from overfly.imaging.imagery import averaged  # loads GDAL, which other fleets can do without
+
+    return averaged
 
 
 def _shots_of(results: Sequence[Result]) -> tuple[Shot, ...]:

@@ -22,6 +22,7 @@ from xml.sax.saxutils import escape
 
 import numpy as np
 import rasterio
+from msgspec.structs import replace
 from numpy.typing import NDArray
 from rasterio._err import CPLE_BaseError
 from rasterio.dtypes import dtype_rev, typename_fwd
@@ -82,6 +83,8 @@ class Scene:
                 given = [(file.scales[band - 1], file.offsets[band - 1]) for band in self._bands]
                 self._scaling = [usual if scaling == (1, 0) else scaling for scaling in given]
                 self._nodata = 0 if file.nodata is None else file.nodata
+                # Where a scene declares no such value, a 0 in only some bands is data.
+                self._is_unified = "YES" if file.nodata is None else "NO"
                 west, south, east, north = self._degrees(file)
                 self.bounds = Bounds(west, min(south, north), east + 360 * (east < west), max(south, north))
                 self.date = _date_in(path.stem) or _date_in(file.tags().get("TIFFTAG_DATETIME", ""))
@@ -124,6 +127,7 @@ class Scene:
                 src_nodata=self._nodata,
                 src_alpha=self._alpha,
                 SRC_ALPHA_MAX=1,  # Files differ in what they call opaque, so all but 0 is.
+                UNIFIED_SRC_NODATA=self._is_unified,
                 dst_nodata=math.nan,
                 resampling=Resampling.bilinear,
             )
@@ -132,7 +136,7 @@ class Scene:
             for plane, (scale, offset) in zip(planes, self._scaling, strict=True)
         ]
         pixels = np.dstack(counts)
-        pixels[np.isnan(planes).all(axis=0)] = 0
+        pixels[np.isnan(planes).any(axis=0)] = 0
         return Raster(pixels, grid, self.bounds)
 
     @contextmanager
@@ -274,6 +278,23 @@ class Imagery:
         for date_s, scene in self._latest_first:
             if date_s <= time_s and scene.overlaps(grid):
                 yield date_s, scene, scene.read(grid)
+
+
+def averaged(raster: Raster, grid: Grid) -> Words:
+    """Return `raster` on a north-up grid, resampled just as a scene is. Each pixel is a mean of all that it covers."""
+    planes, source = np.zeros((BANDS, grid.height, grid.width), np.uint8), raster.grid
+    reproject(
+        np.ascontiguousarray(np.moveaxis(raster.pixels, 2, 0)),
+        planes,
+        src_transform=affine_of(replace(source, lon=beside(source.lon, grid.lon))),
+        dst_transform=affine_of(grid),
+        src_crs="EPSG:4326",
+        dst_crs="EPSG:4326",
+        src_nodata=0,
+        dst_nodata=0,
+        resampling=Resampling.bilinear,
+    )
+    return Raster(np.ascontiguousarray(np.moveaxis(planes, 0, 2)), grid, raster.area).words
 
 
 def sidecar_checksum(paths: Sequence[str]) -> str:

@@ -50,6 +50,8 @@ class Context(Struct, frozen=True):
     """How much ground was captured, in square degrees of latitude. None stands for all of the output's area."""
     unlit: frozenset[Shot] = frozenset()
     """The captures behind the inputs that were too dark to tell cloud or vegetation."""
+    averaged: Callable[[Raster, Grid], Words] | None = None
+    """If `earth` gives each pixel the mean of its ground, this resamples a raster in the same way."""
 
     @property
     def size_bytes(self) -> int:
@@ -141,6 +143,15 @@ def change(inputs: Sequence[Raster], context: Context) -> Raster:
     before[twice] = 0
     for raster in inputs:
         borrowed = paint(layer, grid, raster)
+        if context.averaged:
+            # A sample of the present would differ from a mean of the past, wherever fields are smaller than a pixel.
+            on_rim = layer[borrowed.pixels]
+            for _, (top, bottom, left, right) in windows(grid, raster.area):
+                box = layer[top:bottom, left:right]
+                if box.any():
+                    means = context.averaged(raster, grid.window(top, left, *box.shape))
+                    np.copyto(box, means, where=(box != 0) & (means != 0))
+            layer[borrowed.pixels] = on_rim
         if len(borrowed.pixels[0]):
             # These pixels do not show the ground at their centres, so the past is looked up where they do.
             past = _baseline(raster.grid, raster.shots, context.earth)[borrowed.sources]

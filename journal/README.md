@@ -214,6 +214,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [lags of the sites caused a storm of repairs](bug-lags-that-lose-slots.md) | what is late on the ground finishes in idle time while stations lag |
 | [queueing spares kept every station busy for good](bug-spares-wedged-every-station.md) | a line no longer reads its whole queue for each piece |
 | [the clock sped up while nodes were stuck](bug-clock-ran-on-past-a-stuck-node.md) | the supervisor sees a lag that is not over yet |
+| [starved sites deposed each other while the clock ran on](bug-starved-sites-deposed-each-other.md) | a lag that makes a station silent slows the clock, and it stays slow |
 | [a leader behind with its reports fell further behind](bug-unread-reports.md) | it took landed products for lost, and asked for confirmations that it could not read in time |
 | [a site kept the memory of every term](bug-memory-of-ended-terms.md) | timers end with their term, and the garbage is then collected |
 | [one bad message from a member did lasting harm](bug-one-bad-message.md) | what comes in is checked at the border, and against its job |

@@ -137,3 +137,21 @@ def test_a_few_lags_that_lose_a_station_its_slots_slow_the_clock() -> None:
             uvloop.run(stall(lags))
         governor.round([sum(lags)] + [0] * 99)
     assert governor.speed < 100
+
+
+def test_lags_that_cost_a_site_the_lead_slow_the_clock_until_they_stop() -> None:
+    """At a low speed they are short in mission time. Leaders then deposed each other for hours of it."""
+
+    async def stall(lags: list[float]) -> None:
+        clock, settings = MissionClock(20), Settings(command_guard_s=3600)
+        OverrunWatch(clock, settings, list, lambda *_: None, lags.append, on_ground=True)
+        clock.run()
+        woken = sleep(clock, 1)
+        time.sleep(1.3)
+        await awaited(woken)
+
+    governor, lags = Governor(20, 100), [0.0]
+    uvloop.run(stall(lags))
+    chosen = [governor.round([sum(lags) * min(number // 20, 8)] + [0] * 99) for number in range(250)]
+    assert max(chosen[160:180]) < 5
+    assert chosen[-1] == 20

@@ -10,6 +10,8 @@
   other, but slows the clock only if it is longer than `leader_tolerance_s`.
 - That does not hold where steps run on the ground. A station then has slots on its line and its processors, which a lag
   loses, and each repair makes the leader lag more. So there a short lag counts, and one that loses slots counts more.
+- A station that lags for so long in wall time that it counts as silent causes elections and spares, and so more lag.
+  That slows the clock at once, whatever its speed, and the clock then does not speed up again for a while.
 - A node that is too busy even to report its lag is seen by the supervisor: it is overdue, and wants a processor.
 - A queue makes no timer late, so a site also lags while a job has waited for a planner, or a report to be read, for
   longer than the policy's `slow_clock_backlog_s`.
@@ -22,6 +24,7 @@ from collections.abc import Callable, Iterable, Sequence
 import psutil
 from msgspec.structs import replace
 
+from overfly.ground.network.membership import SILENT_WALL_S
 from overfly.model.fleet import Fleet, Settings
 from overfly.model.messages import ON_TIME_S
 from overfly.runtime.clock import MissionClock
@@ -42,6 +45,8 @@ It also slows if at least `MANY_SHARE` of all nodes have lagged in `MANY_ROUNDS`
 """
 LOST_SLOT_ROUNDS = 3
 """A station's lag that is long enough to lose its slots counts for at least this many rounds."""
+WARY_ROUNDS, WARY_SHARE = 30, 0.1
+"""For so long after a lag that counts for all `ROUNDS`, the clock does not speed up past this share of its speed."""
 SLOWER, FASTER, FASTEST = 0.8, 1.1, 2.0
 SLOWEST_SHARE = 0.01
 
@@ -116,7 +121,7 @@ class OverrunWatch:
         once in `REPEAT_S`. A station `has_slots` in a fleet that may process on the ground.
         """
         self._count = count
-        self._has_slots = has_slots
+        self._on_ground, self._has_slots = on_ground, has_slots
         self._uncounted_s = leader_tolerance_s(settings) if on_ground and not has_slots else 0.0
         self._clock = clock
         self._tolerance_s = ground_tolerance_s(settings) if has_slots else tolerance_s(settings)
@@ -131,8 +136,10 @@ class OverrunWatch:
         if due_s <= self._checked_s:
             return
         self._checked_s = now_s
-        if now_s - due_s > self._uncounted_s:
-            rounds = (now_s - due_s) / self._clock.speed / ROUND_WALL_S
+        rounds = (now_s - due_s) / self._clock.speed / ROUND_WALL_S
+        if self._on_ground and rounds * ROUND_WALL_S > SILENT_WALL_S:
+            self._count(max(rounds, ROUNDS))
+        elif now_s - due_s > self._uncounted_s:
             has_lost_slots = self._has_slots and now_s - due_s > ON_TIME_S
             self._count(max(rounds, LOST_SLOT_ROUNDS) if has_lost_slots else rounds)
         jobs = set(self._jobs())
@@ -153,6 +160,7 @@ class Governor:
         self._rounds: deque[set[int]] = deque(maxlen=ROUNDS)
         """The nodes that lagged in each of the latest rounds."""
         self._step = 1.0
+        self._wary_rounds = 0
 
     def round(self, lags: Sequence[float], stuck: Iterable[int] = ()) -> float:
         """Return the clock's speed for the next round. `lags` has the total length of each node's lags, in rounds.
@@ -162,9 +170,13 @@ class Governor:
         """
         lagging = {node for node, count in enumerate(lags) if count > self._lags[node]}
         self._rounds.append(lagging)
+        self._wary_rounds -= 1
         for node in lagging:
-            for nodes in list(self._rounds)[-max(1, round(lags[node] - self._lags[node])) :]:
+            spanned = max(1, round(lags[node] - self._lags[node]))
+            for nodes in list(self._rounds)[-spanned:]:
                 nodes.add(node)
+            if spanned >= ROUNDS:
+                self._wary_rounds = WARY_ROUNDS
         self._lags = lags
         lagging.update(stuck)
         many = max(2, MANY_SHARE * len(lags))
@@ -178,5 +190,7 @@ class Governor:
         elif len(lagging) < many and all(of_each[node] < MANY_ROUNDS for node in lagging):
             self._step = min(step * FASTER, FASTEST)
             cautious = max(GUARDED_SPEED, self.speed * FASTER)
+            if self._wary_rounds > 0:
+                self._step, cautious = FASTER, max(self.speed, WARY_SHARE * self._full_speed)
             self.speed = min(self.speed * self._step, cautious, self._full_speed)
         return self.speed

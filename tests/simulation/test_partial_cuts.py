@@ -7,13 +7,14 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from overfly.ground.network.messages import Offer, encode
+from overfly.ground.network.messages import Forward, LinePiece, Offer, decode, encode
 from overfly.model import fleet
 from overfly.model.plan import Output
 from overfly.model.principal import FIRST_OPERATOR
 from overfly.simulation.machine import Machine
 from overfly.simulation.records import ONE_WAY_S
 from tests.simulation.stage import Stage, chain, job
+from tests.swarm.fleets import fleet_of
 
 HOUR_S = 3600
 
@@ -82,6 +83,31 @@ def test_no_product_waits_for_a_site_that_can_send_but_not_receive(tmp_path: Pat
     drop(stage, lambda _, to: to == deaf)
     stage.run(6 * HOUR_S)
     assert [record.status for record in stage.records()] == ["delivered"] * len(jobs)
+
+
+@pytest.mark.parametrize("shape", ["five-sites", "ground"])
+@pytest.mark.parametrize("large_mb", [fleet.LARGE_REAL_MB, 0], ids=["small", "large"])
+def test_a_product_is_delivered_though_only_the_leader_and_one_other_site_can_take_it(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, shape: str, large_mb: int
+) -> None:
+    """The others send heartbeats and hear all but job data. Each site has its turn at being the sound one."""
+    monkeypatch.setattr(fleet, "LARGE_REAL_MB", large_mb)
+
+    def tell(send: Callable[[str, bytes], None], able: set[str], station: str, message: bytes) -> None:
+        if station in able or not isinstance(decode(message), Forward | Offer | LinePiece):
+            send(station, message)
+
+    near_punta_arenas = job("a", ("cap", "capture"), lon=-70, size_mb=100)
+    near_punta_arenas["steps"][0]["lat"] = -50
+    for sound in range(1, len(fleet_of(shape).sites)):
+        stage = Stage(tmp_path / str(sound), near_punta_arenas, shape=shape)
+        stage.until("booked")
+        able = {stage.leader(), stage.world.fleet.sites[sound]}
+        for station in stage.world.fleet.stations:
+            machine = stage.world.machines[station.name]
+            machine.tell = partial(tell, machine.tell, able)
+        stage.run(5 * HOUR_S)
+        assert stage.record("a").status == "delivered", able
 
 
 def test_a_site_that_started_with_its_clock_ahead_leaves_no_harm_once_it_is_put_right(tmp_path: Path) -> None:

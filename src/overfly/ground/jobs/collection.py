@@ -126,18 +126,23 @@ class Collection:
         """Return where the product should go in the lines' idle time. That is nowhere while it keeps to its slots.
 
         Where lines are not limited, the stations choose the sites. If either way gets nowhere, this site is named too,
-        since it does hear them, and can pass the product on.
+        since it does hear them, and can pass the product on. If that gets nowhere either, one of the two may be unable
+        to take job data. So each other site is named in turn: only one at a time, since the cause may be overload.
         """
         state = self._state
         preferred = state.membership.product_sites(self._key, plan.sites)
         sites = tuple(sorted(preferred, key=lambda site: site in self._unable)[:2])
         patience_s = max(state.wall(STUCK_WALL_S), STUCK_ON_LINES_S if state.fleet.ground else 0)
         is_stuck = state.now_s > self._gained_s + patience_s
+        helpers = [state.site] if is_stuck else []
+        others = [site for site in preferred if site not in (*sites, state.site)]
+        if others and (beyond_s := state.now_s - self._gained_s - 2 * patience_s) > 0:
+            helpers.append(others[int(beyond_s / patience_s) % len(others)])
         if not state.fleet.ground:
-            return (*(sites if self._unable else ()), *([state.site] if is_stuck else ()))
+            return (*(sites if self._unable else ()), *helpers)
         # A repair may book the same way again, and so never be late.
         if is_stuck and (plan.is_repaired or state.now_s > plan.delivery_s):
-            return tuple(dict.fromkeys((*sites, state.site)))
+            return tuple(dict.fromkeys((*sites, *helpers)))
         attempts = {arrival.output for report in self._reports.values() for arrival in report.arrivals}
         is_on_plan = set(sites) == set(plan.sites) and attempts == {plan.tasks[-1].output}
         return () if is_on_plan and state.now_s <= plan.delivery_s + ON_TIME_S else sites

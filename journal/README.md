@@ -196,6 +196,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [`change` looked back through a hole](bug-change-looked-back-through-a-hole.md) | cloud in a before or an after showed older changes |
 | [cloud beside the order](bug-cloud-beside-the-order.md) | it counted towards a capture's cloud, and so did clear ground there |
 | [uncovered ground counted as clear](bug-uncovered-ground-counted-as-clear.md) | a tile that scenes cover in part weighed in full in `eo:cloud_cover` |
+| [a thumbnail's cloud was stated](bug-a-thumbnails-cloud-was-stated.md) | a large capture's figure could be over the limit that it had met |
 | [a mask and an infinity were dropped](bug-mask-and-infinity-dropped.md) | a plug-in's masked pixels became data, and `--from inf` called off every outage |
 | [`--since` took the first capture](bug-since-took-the-first-capture.md) | a tile that was captured later showed a change that its product already had |
 | [a tile had one baseline](bug-a-tile-had-one-baseline.md) | one that lay over two earlier tiles showed an old change, or missed one |

@@ -6,6 +6,7 @@ from importlib.resources import files
 import jsonschema
 import numpy as np
 import pytest
+import rasterio
 import tifffile
 from msgspec.structs import replace
 from pystac.validation import JsonSchemaSTACValidator
@@ -20,7 +21,7 @@ from overfly.model.job import Delivery, JobRecord
 from overfly.orders.stac import EXTENSIONS, stac_item
 from tests.fleets import small
 from tests.imaging.scenes import FARMLAND
-from tests.imaging.test_imagery import CLOUD, fleet_of, write_scene
+from tests.imaging.test_imagery import CLOUD, FOREST, fleet_of, write_scene
 from tests.weather.files import write_grib
 
 
@@ -139,3 +140,19 @@ def test_ground_that_no_scene_covers_does_not_count_towards_the_cloud_of_an_item
         for shots in ([covered], [covered, bare], [bare])
     ]
     assert stated == pytest.approx([100, 100, 0], abs=1)
+
+
+def test_the_cloud_that_a_product_states_of_a_large_capture_is_what_its_limit_was_held_against(
+    tmp_path, monkeypatch
+):
+    """A thumbnail blends small clouds with the ground."""
+    monkeypatch.setattr("overfly.model.fleet.LARGE_REAL_MB", 0.5)
+    with rasterio.open(write_scene(tmp_path / "own.tif", FOREST, FOREST), "r+") as scene:
+        is_cloud = np.kron(np.random.default_rng(1).random((50, 50)) < 0.15, np.ones((2, 2))) > 0
+        scene.write(np.where(is_cloud, np.reshape(CLOUD, (4, 1, 1)), scene.read()).astype("uint16"))
+    fleet = replace(fleet_of(tmp_path, "own.tif"), weather=Weather())
+    imager, size_mb = Imager(fleet), fleet.settings.byte_scale
+    capture = imager.capture(Shot("a-001", *FARMLAND, 43_200, 12, 80), size_mb, product=False)
+    masked = imager.compute("cloud_mask", [capture], 0.6 * size_mb, product=False)
+    [shot] = describe(imager.compute("mosaic", [masked, capture], 0.3 * size_mb, product=True)).shots
+    assert shot.cloud_percent == cloud_in(capture)

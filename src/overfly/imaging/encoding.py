@@ -82,6 +82,11 @@ def decode(data: bytes) -> Result:
     return Detections(msgspec.json.decode(body), header.shots)
 
 
+def is_capture(data: bytes) -> bool:
+    """Return whether an output is straight from the camera, which is the only kind without a lineage."""
+    return not _read_header(data[4 : _header_end(data)]).lineage
+
+
 def lineage_of(op: str, inputs: Sequence[bytes]) -> bytes:
     """Return a digest of operation `op` and its `inputs`, in order.
 

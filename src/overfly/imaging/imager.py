@@ -23,7 +23,7 @@ from overfly.imaging.camera import Earth, photograph, window_of
 from overfly.imaging.clipping import ordered
 from overfly.imaging.clouds import cloud_percent, data_share
 from overfly.imaging.cog import write_cog
-from overfly.imaging.encoding import decode, encode, lineage_of
+from overfly.imaging.encoding import decode, encode, is_capture, lineage_of
 from overfly.imaging.extent import extent_of
 from overfly.imaging.feature_collection import write_collection
 from overfly.imaging.grid import Grid, grid_over, union
@@ -155,7 +155,7 @@ class Imager:
         return PlugInProcess(call.op, work, limits_of(cost, input_bytes + self._pixels(call.size_mb) * BANDS))
 
     def _apply(self, work: _Work, op: str, inputs: Sequence[bytes], size_mb: float, product: bool) -> bytes:
-        results = [decode(data) for data in inputs]
+        results = [self._decoded(data) for data in inputs]
         shots = _shots_of(results)
         ground, sparse = extent_of([window_of(shot) for shot in shots])
         # Where there is weather, only a capture in the dark has no note of its cloud.
@@ -167,15 +167,29 @@ class Imager:
         )
         return self._output(result, lineage_of(op, inputs), product, sparse=sparse)
 
+    def _decoded(self, data: bytes) -> Result:
+        """Decode an input. A large capture's cloud was judged from a thumbnail, so it is measured here.
+
+        Its real size may be a little under that which was planned. To measure a small one again changes nothing.
+        """
+        result = decode(data)
+        may_be_large = self._settings.is_large(2 * len(data) * self._settings.byte_scale / 1e6)
+        if (
+            may_be_large
+            and isinstance(result, Raster)
+            and is_capture(data)
+            and result.shots[0].cloud_percent is not None
+        ):
+            return _with_cloud_noted(result)
+        return result
+
     def _photograph(self, shot: Shot, pixels: int) -> Raster:
         raster = photograph(self._earth, _in_floats(shot), pixels)
         if not isinstance(self._earth, conditions.Conditions) or self._earth.darkness(
             raster.grid, shot.time_s
         ):
             return raster
-        cloud, share = round(cloud_percent(raster), 1), round(data_share(raster), 4)
-        shot = replace(raster.shots[0], cloud_percent=cloud, data_share=share if share < 1 else None)
-        return replace(raster, shots=(shot,))
+        return _with_cloud_noted(raster)
 
     def _pixels(self, size_mb: float) -> int:
         return round(size_mb * self._pixels_per_mb)
@@ -193,6 +207,12 @@ class Imager:
         layers = result.layers if isinstance(result, Raster) else result
         tags = self._earth.tags(layers.grid, max(shot.time_s for shot in layers.shots))
         return write_cog(layers, lineage, self._epoch, sparse=sparse, tags=tags)
+
+
+def _with_cloud_noted(capture: Raster) -> Raster:
+    cloud, share = round(cloud_percent(capture), 1), round(data_share(capture), 4)
+    shot = replace(capture.shots[0], cloud_percent=cloud, data_share=share if share < 1 else None)
+    return replace(capture, shots=(shot,))
 
 
 def cloud_in(capture: bytes) -> float:

@@ -11,6 +11,7 @@ from typer.testing import CliRunner
 
 from overfly.cli.app import app
 from overfly.cli.display import progress
+from overfly.interchange.files import read_schedule
 from overfly.workloads.generate import make_workload
 from overfly.workloads.scenario import RunStatus, Tally
 from overfly.workloads.workload import read_workload
@@ -155,3 +156,9 @@ def test_a_new_cluster_is_told_in_json(tmp_path):
     hosts = [f"--host=127.0.0.{number}" for number in range(2, 7)]
     result = overfly("cluster", "init", tmp_path / "bundles", "--fleet", SMALL, *hosts, "--json")
     assert sum(len(host["nodes"]) for host in json.loads(result.stdout)["hosts"]) == 46
+
+
+def test_a_contact_plan_that_is_named_gz_is_gzipped(tmp_path):
+    out = tmp_path / "plan.csv.gz"
+    overfly("contacts", "--fleet", SMALL, "--hours", 0.2, "--format", "csv", "-o", out)
+    assert read_schedule(out).contacts

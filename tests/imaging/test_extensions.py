@@ -46,6 +46,7 @@ def looks_back(inputs, context): context.earth.cloudless(inputs[0].grid, 0); ret
 def unchanged(inputs, context): return inputs[0]
 def bad_nodata(inputs, context): return replace(inputs[0].layers, nodata=-1)
 def not_features(inputs, context): return Detections([{"type": "Point", "coordinates": [4.2, 45]}])
+def nested(inputs, context): return Detections([_at(0, 0) | {"geometry": _at(4.2, 45)}])
 def in_metres(inputs, context): return Detections([_at(594_000, 4_983_000)])
 def too_many(inputs, context): return Detections([_at(4.2, 45)] * 1000)
 def two_points(inputs, context): return Detections([_at(4.2, 45), _at(4.16, 45.04)])
@@ -208,6 +209,12 @@ def test_detections_are_joined_and_delivered_as_geojson() -> None:
     assert len(describe(product).shots) == 2
     cut_short = product[: product.index(b"\n") + 20]
     assert describe(cut_short) == describe(product) and quicklook(cut_short) != quicklook(product)
+
+
+@pytest.mark.usefixtures("plug_ins")
+def test_a_feature_in_place_of_a_geometry_is_refused() -> None:
+    with pytest.raises(OverflyError, match="feature 0 has a Feature as its geometry"):
+        run("nested", capture(*FARMLAND), yields="detections", product=True)
 
 
 @pytest.mark.usefixtures("plug_ins")

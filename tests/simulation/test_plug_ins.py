@@ -49,6 +49,18 @@ def test_a_plug_in_that_raises_fails_its_job_at_once_and_says_why(
     assert not stage.all("replanned")
 
 
+def test_a_plug_ins_long_error_does_not_flood_the_log(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.delitem(BUILT_IN, "change")
+    monkeypatch.setattr(
+        registry, "installed_plug_ins", lambda: EntryPoints([EntryPoint("change", "", GROUP)])
+    )
+    monkeypatch.setattr(imager, "find_operation", lambda _: lambda *_: (b"\xff" * 100_000).decode())
+    [event] = play(tmp_path)[0].all("failure", kind="operation_failed")
+    assert "UnicodeDecodeError" in event["detail"] and len(event["detail"]) < 5000
+
+
 def test_a_plug_in_varies_like_any_other_step(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     change = BUILT_IN["change"]
     monkeypatch.delitem(BUILT_IN, "change")

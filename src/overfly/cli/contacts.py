@@ -1,6 +1,7 @@
 """Commands that export a fleet's contact plan, and find a route on any contact plan."""
 
 import difflib
+import gzip
 import math
 import sys
 from datetime import UTC, datetime, timedelta
@@ -51,7 +52,11 @@ def contacts(
         sys.stdout.writelines(WRITERS[form](schedule))
         return
     out.parent.mkdir(parents=True, exist_ok=True)
-    with out.open("w", encoding="utf-8") as file:
+    with (
+        gzip.open(out, "wt", encoding="utf-8")
+        if out.suffix == ".gz"
+        else out.open("w", encoding="utf-8") as file
+    ):
         file.writelines(WRITERS[form](schedule))
     count = len(schedule.contacts) // 2
     show(

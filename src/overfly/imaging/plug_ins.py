@@ -154,6 +154,8 @@ def _detections(detections: Detections, shots: Sequence[Shot]) -> Detections:
             geometry = shapely.from_geojson(msgspec.json.encode(msgspec.convert(feature, _Feature).geometry))
         except (msgspec.ValidationError, shapely.errors.GEOSException, UnicodeError) as error:
             raise _Wrong(f"GeoJSON features, but number {number} is not one ({error})") from None
+        if (kind := feature["geometry"]["type"]) in ("Feature", "FeatureCollection"):  # GEOS reads these too.
+            raise _Wrong(f"GeoJSON features, but feature {number} has a {kind} as its geometry")
         positions = np.abs(shapely.get_coordinates(geometry))
         if not (positions <= (_FARTHEST_LON, 90)).all():
             raise _Wrong(f"positions as [longitude, latitude], but feature {number} is not on Earth")

@@ -58,6 +58,8 @@ REMEMBER_LAST_END_S = 72 * 3600
 """Commands that were planned before a job's end are refused for this long. One can take many hours to come."""
 MIN_OVERRUN_S = 1800
 """How long a plug-in must have run past its step's planned end before it may be stopped for delaying its job."""
+LOGGED_CHARACTERS = 4000
+"""The most of a step's error that is logged. An exception may hold all of its input."""
 ERROR_CHARACTERS = 300
 TELEMETRY_DELAY_S = 2
 """Telemetry waits this long, so that events that come together leave in one control bundle."""
@@ -334,7 +336,7 @@ class Worker(Agent):
         self._assignments[task.output.job].errors.append(
             StepError(task.output, why[:ERROR_CHARACTERS], may_pass)
         )
-        self.drop(task, "operation_failed", why)
+        self.drop(task, "operation_failed", why[:LOGGED_CHARACTERS])
 
     def passes_cloud_limit(self, task: Task, capture: bytes) -> bool:
         limit = self._command_of(task).cloud_limits.get(task.output.step)

@@ -11,3 +11,7 @@
 **Test.** `test_a_lone_piece_gets_a_spare_in_a_tight_fleet_under_a_surge`.
 
 **Cost.** Some pieces that really were never copied now rank with those that lost a holder. An output whose every signal was lost is still ranked too low.
+
+**A bug that the fix made.** It looked at all of an output's pieces for each of them. A tester of the fix, on real processes, saw a satellite with a cloudy look of
+15,000 pieces do nothing for 35 s of wall time, and be called down. It now looks once for each output:
+`test_the_work_of_wanting_spares_does_not_grow_with_the_square_of_an_outputs_pieces`.

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from overfly.dtn.store import cut
+from overfly.dtn.store import Held, cut
 from overfly.model.bundles import CustodySignal, DataBundle, SourceRoute
 from overfly.model.messages import BELIEVE_S, Command, Holding, Telecommand, encode
 from overfly.model.plan import Hop, Output
@@ -276,3 +276,15 @@ def test_after_a_restart_spares_go_first_to_an_output_that_has_had_a_second_hold
     spares = [event["job"] for event in stage.all("stored", **{"from": "s-000"}) if event["t"] > back_s]
     assert "a" in spares[:4]  # Four of them fill the share of one neighbour.
     assert "x" in spares
+
+
+def test_the_work_of_wanting_spares_does_not_grow_with_the_square_of_an_outputs_pieces(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage = Stage(tmp_path, chain(), shape="tight")
+    core, looked_at = stage.world.machines["s-000"].core, []
+    core.store.add(cut(Output("x", "cap", 1), bytes(300), 300, 3000, {"cap": 1}, 9e4))
+    is_as_made = Held.is_as_made.fget
+    monkeypatch.setattr(Held, "is_as_made", property(lambda held: looked_at.append(held) or is_as_made(held)))
+    core.obey(Telecommand(spare=core.store.holdings("x")))
+    assert 300 <= len(looked_at) <= 10 * 300

@@ -100,10 +100,12 @@ class CopyKeeper:
         """Take in that no other holder of these pieces is known."""
         alone = list(self._store.resting_among(holdings))
         # A custody signal can be lost, so a piece may have been copied if any other of its output was.
-        for held in alone:
-            siblings = self._store.pieces(held.piece.output).values()
-            if all(other.is_as_made or other in self._never_copied for other in siblings):
-                self._never_copied.add(held)
+        uncopied = {
+            output
+            for output in {held.piece.output for held in alone}
+            if all(h.is_as_made or h in self._never_copied for h in self._store.pieces(output).values())
+        }
+        self._never_copied.update(held for held in alone if held.piece.output in uncopied)
         for held in alone:
             held.seen_alone()
         self.review()

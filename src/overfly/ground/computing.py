@@ -163,7 +163,7 @@ class ComputingStation(StationCore, Worker):
     def _product_pieces(self, job: str) -> list[Held]:
         return [held for pieces in self._products_of(job).values() for held in pieces.values()]
 
-    def _forward(self, pieces: list[Held], also: tuple[str, ...] = ()) -> None:
+    def _forward(self, pieces: list[Held], also: tuple[str, ...] = (), *, is_new: bool = False) -> None:
         """Send nothing unasked while a site leads, since it books a product's way to two sites that are up."""
         if self.membership.leader is None and (
             products := [held for held in pieces if held.piece.is_product]

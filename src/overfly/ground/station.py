@@ -3,6 +3,7 @@
 import hashlib
 import math
 from collections import deque
+from collections.abc import Sequence
 from functools import partial
 from itertools import groupby
 
@@ -33,6 +34,8 @@ REPEATS_PER_WALL_S = 20
 """A station repeats no more reports than this. Otherwise a backlog would keep the leader too busy to clear it."""
 FORWARD_AGAIN_S = 1800
 """Any message may be lost, so a station forwards all that it holds again this often."""
+PUSH_AGAIN_BYTES = 64 * 1024
+"""More of an output than this is sent unasked only once, and then offered. Repeats would choke a slow network."""
 MAX_UNSENT = 5000
 FRESH_S = 5.0
 """A piece that was sent no longer ago than this can still be durable in time, wherever it has waited."""
@@ -209,7 +212,7 @@ class StationCore(Agent):
         self._tell_leader(msg.MissedPass(self.host.name, missed))
 
     def arrived(self, held: Held) -> None:
-        self._forward([held])
+        self._forward([held], is_new=True)
         self._piece_stored(held.piece.output)
 
     def corrupted(self, held: Held) -> None:
@@ -228,24 +231,26 @@ class StationCore(Agent):
             while len(self._unsent) > MAX_UNSENT or self._unsent_bytes > WAITING_BYTES:
                 self._unsent_bytes -= len(self._unsent.popleft())
 
-    def _forward(self, pieces: list[Held], also: tuple[str, ...] = ()) -> None:
+    def _forward(self, pieces: list[Held], also: tuple[str, ...] = (), *, is_new: bool = False) -> None:
         """Send pieces to their job's two product sites, and `also` to those."""
         for output, run in groupby(pieces, lambda held: held.piece.output):
             chosen = dict.fromkeys((*self.membership.product_sites(output.job)[:2], *also))
             sites = [site for site in chosen if site != self.host.name]
-            for message in self._messages_for(list(run)):
+            for message in self._messages_for(list(run), is_new):
                 for site in sites:
                     self.tell(site, message)
 
-    def _messages_for(self, pieces: list[Held]) -> list[msg.Message]:
+    def _messages_for(self, pieces: list[Held], is_new: bool) -> Sequence[msg.Message]:
         name, label = self.host.name, pieces[0].piece
+        offer = msg.Offer(name, label.output, tuple(held.piece.index for held in pieces))
         if self.fleet.settings.is_large(label.output_mb):
-            return [msg.Offer(name, label.output, tuple(held.piece.index for held in pieces))]
-        return [
+            return [offer]
+        forwards = [
             msg.Forward(name, h.piece, data, self.host.now())
             for h in pieces
             if (data := self.store.read(h)) is not None
         ]
+        return forwards if is_new or sum(len(f.data) for f in forwards) <= PUSH_AGAIN_BYTES else [offer]
 
     def _serve_piece(self, request: msg.FetchPiece) -> None:
         self._send_data(request, self._answer_for_piece(request))

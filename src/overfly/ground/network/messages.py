@@ -203,7 +203,7 @@ class Forward(_Message, frozen=True):
 
 
 class Offer(_Message, frozen=True):
-    """A list of pieces of a large product, which its product sites may fetch from the sender."""
+    """A list of pieces of a product, which its product sites may fetch from the sender."""
 
     station: str
     output: Output

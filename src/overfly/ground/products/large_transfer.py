@@ -2,6 +2,7 @@
 
 A small product's pieces are pushed to the sites. For a large one, that could queue gigabytes for a slow site. So a
 station only offers what it has, and a product site fetches what it lacks, one piece at a time from each station.
+A small product that is asked for again comes that way too, unless it is tiny, since its pieces may still be queued.
 """
 
 import hashlib

@@ -356,6 +356,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [a low battery was told wrongly](bug-low-battery-was-told-wrongly.md) | a step that was cut short had no detail, and a first start was called a restart |
 | [tries that were not made](bug-tries-that-were-not-made.md) | nodes that had had a read error were avoided at any price |
 | [an order link that got 422](bug-an-order-link-that-got-422.md) | a search's own link lacked a field |
+| [an IPv6 address was taken](bug-an-ipv6-address-was-taken.md) | its host crashed at every start |
 | [the client misread answers](bug-the-client-misread-answers.md) | a wrong URL meant no such job, and a 429 meant bad input |
 | [three outputs went unchecked](bug-three-outputs-went-unchecked.md) | a long error, a nested feature and a plan named `.gz` |
 | [half an event ended the stream](bug-half-an-event-ended-the-stream.md) | the client decoded a line that was cut short |

@@ -208,6 +208,15 @@ def test_an_update_puts_no_two_control_sites_on_one_host(bundle: HostBundle) -> 
         credentials.update(bundle.folder, None)
 
 
+@pytest.mark.parametrize("address", ["::1", "[2001:db8::1]", "g0.example.net:10000"])
+def test_an_address_that_no_node_could_listen_at_is_refused(bundle: HostBundle, address: str) -> None:
+    first, *others = bundle.cluster.hosts
+    hosts = (replace(first, address=address), *others)
+    (bundle.folder / "cluster.toml").write_text(cluster_text(replace(bundle.cluster, hosts=hosts)))
+    with pytest.raises(InputError, match=r"`address` of g0 .* IPv4"):
+        credentials.update(bundle.folder, None)
+
+
 def test_a_ground_host_whose_stations_are_retired_gets_the_new_ones_and_no_satellite(tmp_path: Path) -> None:
     hosts = place(FLEET, ORBIT, [*GROUND, Host("plain", "plain.example.net")])
     credentials.create(tmp_path / "bundles", SMALL, Cluster(30, FLEET.epoch, hosts))

@@ -107,7 +107,7 @@ def cluster_text(cluster: Cluster) -> str:
 
 
 def check_cluster(cluster: Cluster, fleet: Fleet, place: object) -> None:
-    """Raise `InputError` unless host names and ports are valid and every node is on one host that suits it."""
+    """Raise `InputError` unless names, addresses and ports are valid and every node is on one host that suits it."""
     for name, count in Counter(host.name for host in cluster.hosts).items():
         if count > 1 or not _NAME.fullmatch(name):
             raise InputError(f"{place}: host {name!r} needs a name of its own, of letters, digits and . _ -")
@@ -118,6 +118,11 @@ def check_cluster(cluster: Cluster, fleet: Fleet, place: object) -> None:
         if placed[node] != 1:
             raise InputError(f"{place}: {node} is on {placed[node]} hosts; list it under exactly one")
     for host in cluster.hosts:
+        if ":" in host.address:
+            raise InputError(
+                f"{place}: the `address` of {host.name} is {host.address!r}; give a DNS name or an IPv4 address, "
+                "without a port"
+            )
         if len(sites := [node for node in host.nodes if node in fleet.sites]) > 1:
             raise InputError(
                 f"{place}: the control sites {', '.join(sites)} would fail together on {host.name}; give each a host"

@@ -162,6 +162,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [refusals known by their words](bug-refusals-known-by-their-words.md) | a short search blamed storage, and its suggestion was refused |
 | [explained wrongly](bug-explained-wrongly.md) | a reboot as a queue, daylight as uplink, and the steps of an unused plan |
 | [an analyst's cursor was refused](bug-analyst-s-cursor-was-refused.md) | an analyst's cursor got 422 after a restore |
+| [a new first token broke cursors](bug-a-new-first-token-broke-cursors.md) | an analyst's cursor got 422 after the steps for a leaked bundle |
 | [cursors fell at a restore](bug-cursors-fell-at-a-restore.md) | cursors fell after a restore, an accepted loss and another restore |
 | [old archive hid later jobs](bug-old-archive-hid-later-jobs.md) | an archive that came back after `accept-loss` hid later jobs |
 | [a forgotten job's product was delivered](bug-forgotten-job-s-product-was-delivered.md) | a new job under a forgotten key got the forgotten job's picture |

@@ -5,6 +5,7 @@ import json
 from collections.abc import AsyncIterator
 
 import pytest
+from starlette.exceptions import HTTPException
 
 from overfly.api import changes
 from overfly.api.changes import _Batch, _Feed
@@ -85,3 +86,15 @@ def test_a_watcher_that_is_cut_off_among_the_changes_of_one_commit_misses_none()
     resumed = [asyncio.run(events_after(cursor)) for cursor, _ in asyncio.run(events_after(0))]
     rests = ["".join(key for _, key in events) for events in resumed]
     assert rests == ["bcdef", "bcdef", "bcdef", "ef", "ef", ""]
+
+
+def test_a_cursor_from_before_a_new_first_token_stands_for_the_start_and_another_analyst_s_is_refused() -> (
+    None
+):
+    ada, eve = Principal("ada", "analyst"), Principal("eve", "analyst")
+    old, new = Cursors(bytes(32)), Cursors(bytes([1]) * 32)
+    cursor = str(old.write(7, ada))
+    assert (old.read(cursor, ada), new.read(cursor, ada)) == (7, 0)
+    for wrong, who in ((cursor, eve), (cursor[:-4], ada), (cursor, FIRST_OPERATOR)):
+        with pytest.raises(HTTPException, match="422"):
+            old.read(wrong, who)

@@ -26,7 +26,7 @@ from starlette.responses import StreamingResponse
 
 from overfly.aio.bridge import awaited
 from overfly.api.access import holder_of
-from overfly.api.cursors import Cursors, UnreadableCursor
+from overfly.api.cursors import Cursors
 from overfly.api.replies import refuse_other_parameters, respond
 from overfly.ground.service.jobs import JobService
 from overfly.model.job import Answer
@@ -123,14 +123,7 @@ def change_routes(service: JobService, cursors: Cursors) -> APIRouter:
         """Stream each job's record whenever it changes, as server-sent events. An analyst gets only their own jobs."""
         refuse_other_parameters(request, ("after", "key"))
         cursor, who = after if last_event_id is None else last_event_id, holder_of(request)
-        try:
-            revision = None if cursor is None else cursors.read(cursor, who)
-        except UnreadableCursor:
-            if isinstance(is_restored := await awaited(service.is_restored()), Answer):
-                return respond(is_restored)
-            if not is_restored:
-                raise
-            revision = 0
+        revision = None if cursor is None else cursors.read(cursor, who)
         first = await awaited(service.changes(revision, who))
         if isinstance(first, Answer):
             return respond(first)

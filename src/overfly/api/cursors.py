@@ -5,11 +5,12 @@ gets that number.
 An analyst gets it encrypted, with a new nonce each time, so two cursors do not even show whether anything happened
 between them. All sites have the same key, so a cursor can be taken to any of them.
 
-A restore replaces that key. So in a restored fleet, an analyst's cursor that cannot be read may be from before, and
-stands for the start of the stream: its watcher is told of every job again, and misses none.
+That key changes with the first token, as at a restore. So a nonce begins with a mark of its key, and a cursor that was
+made with another key stands for the start of the stream: its watcher is told of every job again, and misses none.
 """
 
 import base64
+import hashlib
 import secrets
 
 from cryptography.exceptions import InvalidTag
@@ -20,22 +21,20 @@ from overfly.model.listing import Cursor
 from overfly.model.principal import Principal
 
 _NONCE_BYTES = 12
+_MARK_BYTES = 3
 _REVISION_BYTES = 8
 _TAG_BYTES = 16
-
-
-class UnreadableCursor(HTTPException):
-    """An analyst has sent what looks like a cursor, but was not made for them with this fleet's key."""
 
 
 class Cursors:
     def __init__(self, key: bytes) -> None:
         self._cipher = AESGCM(key)
+        self._mark = hashlib.sha256(key).digest()[:_MARK_BYTES]
 
     def write(self, revision: int, who: Principal) -> Cursor:
         if who.sees_all:
             return revision
-        nonce = secrets.token_bytes(_NONCE_BYTES)
+        nonce = self._mark + secrets.token_bytes(_NONCE_BYTES - _MARK_BYTES)
         hidden = self._cipher.encrypt(nonce, revision.to_bytes(_REVISION_BYTES), who.name.encode())
         return base64.urlsafe_b64encode(nonce + hidden).decode()
 
@@ -54,6 +53,8 @@ class Cursors:
             return int.from_bytes(self._cipher.decrypt(nonce, hidden, who.name.encode()))
         except (ValueError, InvalidTag):
             has_the_form = not who.sees_all and len(data) == _NONCE_BYTES + _REVISION_BYTES + _TAG_BYTES
-            raise (UnreadableCursor if has_the_form else HTTPException)(
+            if has_the_form and not data.startswith(self._mark):
+                return 0
+            raise HTTPException(
                 422, "after: give 0, the `cursor` of a list, or an event's id, as it was sent to this token"
             ) from None

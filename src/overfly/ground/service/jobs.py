@@ -21,7 +21,6 @@ from overfly.ground.network.tickets import IsWaiting, always_waiting
 from overfly.ground.products.store import ProductStore
 from overfly.ground.records.catalogue import Catalogue
 from overfly.ground.records.registry import Registry
-from overfly.ground.records.schema import HEAD, head_of
 from overfly.ground.repeats import answer_cancel, answer_repeat
 from overfly.ground.service.entry_points import answered
 from overfly.model.errors import InputError
@@ -155,11 +154,6 @@ class JobService:
         found = await self._catalogue.changes(after)
         await self._registry.check_logged([change.job for change in found.changes])
         return replace(found, changes=tuple(change for change in found.changes if who.may_see(change.job)))
-
-    @answered
-    async def is_restored(self) -> bool:
-        """Return whether the fleet was made from a backup."""
-        return head_of(await self._host.records.get(HEAD)).cursor_base > 0
 
     async def part(self, record: JobRecord, index: int) -> bytes | None:
         """Return one part of a product, from this site or another. A small product has only part 0."""

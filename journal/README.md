@@ -298,7 +298,6 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [no room for a spare](bug-no-room-for-a-spare.md) | open: an overloaded fleet that had lost half its satellites left a piece alone for over three hours |
 | [repairs chased a slow processor](bug-repairs-chased-a-slow-processor.md) | each left no slack after an end that kept slipping |
 | [a lone piece in a surge](bug-lone-piece-in-a-surge.md) | a lost custody signal put it last in line for a spare |
-| [an order for spares froze a satellite](bug-an-order-for-spares-froze-a-satellite.md) | it compared each of thousands of pieces with all the others |
 | [the check missed a loss before the slot](bug-check-missed-a-loss-before-the-slot.md) | it rejected a true excuse, since no repair gave the slot up |
 | [slack made a job late](bug-slack-made-a-job-late.md) | it cost a pass, and the next was after the deadline |
 | [slack got a retake refused](bug-slack-refused-a-retake.md) | only a repair asked again without it |

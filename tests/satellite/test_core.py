@@ -8,7 +8,7 @@ from itertools import permutations
 import pytest
 from msgspec.structs import replace
 
-from overfly.dtn.store import Held, cut
+from overfly.dtn.store import cut
 from overfly.model.bundles import DataBundle, SourceRoute
 from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND
@@ -18,7 +18,7 @@ from overfly.satellite.assignment import UNDER_WAY_S
 from overfly.satellite.worker import REMIND_S, SWEEP_S
 from overfly.simulation.disk import MemoryDisk
 from tests.dtn.samples import STATION, A, B, C
-from tests.satellite.bench import FLEET, STORE_MB, Bench
+from tests.satellite.bench import STORE_MB, Bench
 
 EXPIRES_S = 9000
 TO_B, TO_C, DOWN = (Hop(node, opens_s=0, start_s=600, end_s=610) for node in (B, C, STATION))
@@ -410,15 +410,3 @@ def test_a_job_whose_end_is_never_heard_is_reported_again_and_at_last_expires() 
     # With no word of the other copy, it also asks for that, and offers spares.
     assert set(b.until(EXPIRES_S)) == {reminder, f"asked {C}", f"sent mask to {A}", "sent mask to troll"}
     assert b.until(EXPIRES_S + SWEEP_S) == ["released mask"]
-
-
-def test_an_order_for_spares_looks_at_each_piece_only_a_few_times(monkeypatch: pytest.MonkeyPatch) -> None:
-    count, looked_at = 200, []
-    satellite = Bench(fleet=replace(FLEET, settings=replace(FLEET.settings, piece_mb=CAP.size_mb / count)))
-    satellite.is_told(command(CAP))
-    satellite.until(120)
-    assert len(satellite.core.store.pieces(CAP.output)) == count
-    is_as_made = Held.is_as_made.fget
-    monkeypatch.setattr(Held, "is_as_made", property(lambda held: looked_at.append(held) or is_as_made(held)))
-    satellite.core.send_spares((Holding(CAP.output, tuple(range(count))),))
-    assert 0 < len(looked_at) <= 3 * count

@@ -187,6 +187,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [an older mosaic passed for measured](bug-older-mosaic-passed-for-measured.md) | it had no tag to say that green stood in for its infrared |
 | [a measured mosaic passed for partly green](bug-measured-mosaic-passed-for-green.md) | it had no tag either, and a lake's two bands were equal |
 | [a restore guessed the later job](bug-restore-guessed-the-later-job.md) | mission time ordered two fleets' jobs of a key that the backup lacked |
+| [a restore heard only the leader](bug-restore-heard-only-the-leader.md) | without the leader's log, a job in all the other logs was forgotten |
 | [a restore passed over logs](bug-restore-passed-over-logs.md) | rotated logs, links and folders that it could not list, so keys were freed |
 | [the clients guessed](bug-clients-guessed.md) | what `--since` meant and when now was; and a new key went untold |
 | [a repeat of the last outage](bug-repeat-of-the-last-outage.md) | it counted against the limit twice |

@@ -188,6 +188,21 @@ def test_a_restore_tells_of_a_key_s_latest_job_alone(tmp_path: Path) -> None:
     assert not any("earlier" in record.reason for record in reused)
 
 
+@pytest.mark.parametrize("kind", ["stored", "ordered", "captured", "replanned", "cancelled", "failed"])
+def test_a_key_stays_taken_though_the_log_of_the_leader_that_admitted_it_is_lost(
+    tmp_path: Path, kind: str
+) -> None:
+    events = [{"t": 30, "event": kind, "job": key} for key in ("later", "archived", "recent", "under way")]
+    events.append({"t": 31, "event": "refused", "job": "never admitted"})
+    (tmp_path / "lost/events").mkdir(parents=True)
+    (tmp_path / "lost/events/other.jsonl").write_text("\n".join(map(json.dumps, events)))
+    backup, later = take_backup(Api(), tmp_path / "backup"), read_later_events([tmp_path / "lost"])
+    restored = restore_fleet(backup, SMALL, tmp_path / "data", (), later)
+    assert (restored.admitted_later, restored.products, restored.mission_s) == (("later",), 2, 30)
+    disk = SqliteDisk(tmp_path / "data/disks/nodes" / small().sites[0])
+    assert record_in(disk.label, "later", Head()).status == "failed"
+
+
 def log_admission(data: Path, key: str, at_s: float, logged_s: float = 0) -> None:
     (data / "events").mkdir(parents=True)
     event = {"t": max(at_s, logged_s), "event": "admitted", "job": key, "submitted_s": at_s}

@@ -19,6 +19,10 @@ from overfly.runtime.layout import ARCHIVE
 
 _LOG_FOLDERS = "events", SET_ASIDE
 _GZIP_MAGIC = b"\x1f\x8b"
+_IDENTIFYING = "admitted", "booked", "delivered"
+"""The events that tell which of a key's jobs they are about. Only the leader logs them."""
+_WITHOUT_ADMISSION = "refused", "failure"
+"""The events that may name a job which was never admitted."""
 
 
 class JobEvent(Struct, frozen=True):
@@ -37,6 +41,8 @@ class LaterEvents(Struct):
     """By key, its latest job's `admitted` event or, if the logs lack that, its `booked` or `delivered` event."""
     delivered: dict[str, JobEvent] = {}
     """By key, the `delivered` event of its latest job."""
+    traces: dict[str, JobEvent] = {}
+    """By key, the first of its other events, such as `stored`. It shows only that the key has had a job."""
     folders: dict[str, dict[float, set[Path]]] = {}
     """By a job's key and `submitted_s`, the data folders whose logs tell of it."""
     submissions: dict[tuple[str, float], float] = {}
@@ -103,7 +109,7 @@ def _are_apart(jobs: dict[float, set[Path]]) -> bool:
 
 
 def read_later_events(folders: Sequence[Path]) -> LaterEvents:
-    """Return the admissions and deliveries in the event logs under `folders`. Damaged lines are skipped.
+    """Return what the event logs under `folders` tell of admitted jobs. Damaged lines are skipped.
 
     After an accepted loss or a restore a key may have had several jobs, of which only the latest counts.
     """
@@ -114,12 +120,17 @@ def read_later_events(folders: Sequence[Path]) -> LaterEvents:
             raise InputError(f"--events: {folder} has no event logs; name the lost fleet's --data folder")
         for data, log in logs:
             for event in _job_events(log):
+                found.last_s = max(found.last_s, event.t)
+                if event.event not in _IDENTIFYING:
+                    if event.t < found.traces.setdefault(event.job, event).t:
+                        found.traces[event.job] = event
+                    continue
                 events.append(event)
                 found.submissions[event.job, event.t] = event.submitted_s
                 found.folders.setdefault(event.job, {}).setdefault(event.submitted_s, set()).add(data)
     # A log that was set aside shares lines with its copy.
     for event in sorted(dict.fromkeys(events), key=lambda event: event.t):
-        found.last_s, delivered = event.t, found.delivered.pop(event.job, None)
+        delivered = found.delivered.pop(event.job, None)
         follows_another_job = delivered is not None and delivered.sha256 != event.sha256
         known = found.admitted.get(event.job)
         if (
@@ -207,10 +218,10 @@ def _job_events(log: Path) -> Iterator[JobEvent]:
             "A later job that no log tells of is forgotten"
         ) from None
     for line in text.splitlines():
-        if b'"admitted"' in line or b'"booked"' in line or b'"delivered"' in line:
+        if b'"job"' in line:
             try:
                 event = msgspec.json.decode(line, type=JobEvent)
             except UNDECODABLE:
                 continue
-            if event.event in ("admitted", "booked", "delivered"):
+            if event.event not in _WITHOUT_ADMISSION:
                 yield event

@@ -161,7 +161,7 @@ def _fill(
 
     recent = current(backup.recent_jobs())
     under_way = [job.history for job in recent if not job.history.record.ended]
-    unknown = dict(later.admitted)
+    unknown = later.traces | later.admitted
     sites = _Sites(backup, fleet, {site: SqliteDisk(folder) for site, folder in folders.items()})
     for jobs in chain(
         map(current, backup.segments()), _in_segments([job for job in recent if job.history.record.ended])

@@ -3,6 +3,7 @@
 import errno
 import json
 import re
+import shutil
 import time
 from contextlib import suppress
 from datetime import UTC, datetime
@@ -388,6 +389,54 @@ def test_a_host_refuses_job_records_from_the_other_side_of_a_restore(
     credentials.renew_for_restore(bundle.folder)
     with pytest.raises(InputError, match="different sides of a restore"):
         start_up_to_its_nodes(bundle.folder, data)
+
+
+@pytest.mark.parametrize("is_named", [True, False])
+@pytest.mark.parametrize("is_copied_into", [True, False])
+def test_records_from_before_a_restore_get_in_neither_under_a_restored_folder_nor_by_adoption(
+    bundle: HostBundle, tmp_path: Path, is_named: bool, is_copied_into: bool
+) -> None:
+    """They are newer than any restored copy, so one site with them would undo the restore at all."""
+    data, restored = tmp_path / "data", tmp_path / "restored"
+    Copies(records_in(data, bundle), Mock(), bundle.owner if is_named else None).create("a", Snapshot())
+    write_first_copy(records_in(restored, bundle), {"job": b""})
+    hosting.prepare_restored_host(restored, credentials.renew_for_restore(bundle.folder), 0)
+    if is_copied_into:
+        shutil.copytree(restored, data, dirs_exist_ok=True)
+    for _ in range(2):
+        with pytest.raises(InputError, match=r"restore.*move the folder aside"):
+            hosting.adopt(bundle.folder / "hosts/g0", data)
+        with pytest.raises(InputError, match=r"different sides of a restore|names no cluster"):
+            start_up_to_its_nodes(bundle.folder, data)
+        start_up_to_its_nodes(credentials.update(bundle.folder, None).folder, restored)
+
+
+def test_a_cluster_that_an_earlier_version_restored_adopts_its_folders(
+    bundle: HostBundle, tmp_path: Path
+) -> None:
+    cluster = replace(bundle.cluster, restored=datetime.fromtimestamp(2000, UTC))
+    (bundle.folder / "cluster.toml").write_text(cluster_text(cluster))
+    write_first_copy(records_in(data := tmp_path / "data", bundle), {"job": b""})
+    hosting.adopt(credentials.update(bundle.folder, None).folder / "hosts/g0", data)
+    start_up_to_its_nodes(bundle.folder, data)
+
+
+@pytest.mark.parametrize("other", [1, 5], ids=["for another site", "for no site"])
+def test_a_host_refuses_to_start_beside_the_folder_of_a_site_that_is_now_elsewhere(
+    bundle: HostBundle, tmp_path: Path, other: int
+) -> None:
+    start_up_to_its_nodes(bundle.folder, data := tmp_path / "data")
+    SqliteDisk(folder := records_in(data, bundle).parent).close()
+    hosts = list(bundle.cluster.hosts)
+    first, second = hosts[0], hosts[other]
+    hosts[0], hosts[other] = replace(first, nodes=second.nodes), replace(second, nodes=first.nodes)
+    (bundle.folder / "cluster.toml").write_text(cluster_text(replace(bundle.cluster, hosts=tuple(hosts))))
+    credentials.update(bundle.folder, None)
+    with pytest.raises(InputError, match=f"{folder.name}: .* on {second.name}"):
+        start_up_to_its_nodes(bundle.folder, data)
+    assert list(folder.parent.iterdir()) == [folder]
+    folder.rename(tmp_path / "moved")
+    start_up_to_its_nodes(bundle.folder, data)
 
 
 def test_each_copy_of_the_records_names_its_cluster_though_it_loses_any_one_file(

@@ -2,6 +2,7 @@
 
     cluster.toml  fleet.toml                         in every bundle
     credentials/ca.pem, world.json, sites.json       in every bundle
+    credentials/all-named                            in every bundle, after a restore that has named all it wrote
     token  endpoints.json  hosts/NAME/               in the operator's bundle, which holds those of the hosts
     credentials/NODE.pem, NODE.key                   in the bundle of that node's host
     token                                            in the bundle of a control site's host
@@ -50,6 +51,7 @@ _TOKEN = "token"
 _STARTED = ".started"
 _WORLD = "world.json"
 _SITES = "sites.json"
+_ALL_NAMED = "all-named"
 
 
 class HostBundle(Struct, frozen=True):
@@ -86,6 +88,11 @@ class HostBundle(Struct, frozen=True):
     @property
     def owner(self) -> Owner:
         return Owner(self.id, self.cluster.restored.timestamp() if self.cluster.restored else None)
+
+    @property
+    def has_named_all(self) -> bool:
+        """Whether the latest restore named its folders, so that any which names no cluster is from before it."""
+        return self.cluster.restored is not None and (self.credentials / _ALL_NAMED).exists()
 
     def issued_for(self) -> WorldDescription | None:
         """Return the world that the credentials were issued for, or None for a bundle from version 0.1.0."""
@@ -190,7 +197,9 @@ def update(folder: Path, fleet_path: Path | None) -> HostBundle:
             "or make a new cluster with `overfly cluster init`"
         )
     cluster = replace(cluster, hosts=place_again(fleet, cluster.hosts, old), id=bundle.id)
-    return _issue(folder, fleet_path, cluster, bundle.token, may_have_run=True)
+    return _issue(
+        folder, fleet_path, cluster, bundle.token, may_have_run=True, all_named=bundle.has_named_all
+    )
 
 
 def _has_taken_another_id(folder: Path, cluster: Cluster) -> bool:
@@ -203,7 +212,7 @@ def renew_for_restore(folder: Path) -> HostBundle:
     """Reissue all host bundles with new keys and a new token, which locks out the nodes from before a restore."""
     bundle = HostBundle.open(folder, any_clock=True)
     cluster = replace(bundle.cluster, restored=datetime.now(UTC), id=bundle.id)
-    return _issue(folder, folder / FLEET, cluster, new_token())
+    return _issue(folder, folder / FLEET, cluster, new_token(), all_named=True)
 
 
 def _world(fleet: Fleet, cluster: Cluster) -> WorldDescription:
@@ -234,7 +243,13 @@ def _issued_files(bundle: Path, operators: Path) -> list[Path]:
 
 
 def _issue(
-    folder: Path, fleet_path: Path, cluster: Cluster, token: str, *, may_have_run: bool = False
+    folder: Path,
+    fleet_path: Path,
+    cluster: Cluster,
+    token: str,
+    *,
+    may_have_run: bool = False,
+    all_named: bool = False,
 ) -> HostBundle:
     fleet = load_fleet(fleet_path)
     check_cluster(cluster, fleet, folder / CLUSTER)
@@ -260,6 +275,8 @@ def _issue(
                 (draft / CLUSTER).write_text(cluster_text(cluster), encoding="utf-8")
                 for name in (AUTHORITY, _WORLD, _SITES, *keys):
                     shutil.copy(issued / name, draft / CREDENTIALS)
+                if all_named:
+                    (draft / CREDENTIALS / _ALL_NAMED).touch()
                 if bundle == folder or set(nodes) & set(fleet.sites):
                     write_durably(draft / _TOKEN, f"{token}\n".encode())
                 # A host's own note goes when this bundle is installed there.

@@ -43,6 +43,7 @@ from overfly.runtime.host.usage import Usage, live_cpu_s
 from overfly.runtime.launch.local import claim, planner_workers, prepare_machine, until_signalled
 from overfly.runtime.launch.up import STATE
 from overfly.runtime.layout import Deployment, Folders
+from overfly.runtime.node.database import DATABASE
 from overfly.runtime.node.site_folder import adopt_site, check_site, name_site
 from overfly.runtime.same_world import WorldDescription, describe_world, difference
 from overfly.runtime.stats import Stat
@@ -106,6 +107,7 @@ def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callab
         if left is not None and left.cluster is None:
             raise of_no_cluster(data)
         start_s = max(left.mission_s if left else 0.0, bundle.cluster.mission_s(time.time()))
+        _refuse_sites_left_behind(bundle, folders)
         sites = set(names) & set(bundle.fleet.sites)
         for site in sites:
             check_site(folders.node(site), bundle.owner)
@@ -123,6 +125,19 @@ def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callab
         injector = Injector(supervisor, faults, folders.open_events(f"_injector.{own.name}"))
         running = _HostRun(bundle, supervisor, data, folders.open_events(f"_host.{own.name}"))
         until_signalled(running.run(injector, options.keep_mb, on_ready))
+
+
+def _refuse_sites_left_behind(bundle: HostBundle, folders: Folders) -> None:
+    """Raise `InputError` if this host has the data of a control site that another host is to run, and so lacks."""
+    for other in bundle.cluster.hosts:
+        for site in set(other.nodes) & set(bundle.fleet.sites) - set(bundle.host.nodes):
+            if (folders.node(site) / DATABASE).exists():
+                raise InputError(
+                    f"{folders.node(site)}: may have the last copies of products, but cluster.toml puts {site} on "
+                    f"{other.name}. Either list {site} under {bundle.host.name} in the operator's cluster.toml and run "
+                    f"`overfly cluster update`, or move this folder to {other.name}. If {site} has already caught up "
+                    "there, move the folder aside, and keep it until you know that no product is lost"
+                )
 
 
 def _start_new(bundle: HostBundle, site: str, records: Path) -> None:
@@ -145,6 +160,12 @@ def adopt(bundle_folder: Path, data: Path) -> None:
         _refuse_foreign(data, folders)
         check_format(data, folders)
         left = _last_status(data / STATUS, bundle)
+        if bundle.has_named_all:
+            raise InputError(
+                f"{data}: nothing is adopted after this cluster's restore, since all that was written since then names "
+                "the cluster. If the host refuses it, it holds records from before, which would undo the restore; "
+                "move the folder aside, and start on the restored one or on a new one"
+            )
         for site in set(bundle.host.nodes) & set(bundle.fleet.sites):
             adopt_site(folders.node(site), bundle.owner)
         if left is not None:

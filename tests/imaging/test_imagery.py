@@ -162,7 +162,6 @@ def test_fields_that_are_smaller_than_a_pixel_do_not_change_between_equal_scenes
     assert len(gains) > 4000 and np.mean(abs(gains) >= 16) < 0.002
 
 
-@pytest.mark.xfail(strict=True, reason="an earlier scene is averaged before its cloud is masked")
 def test_clouds_that_are_smaller_than_a_pixel_in_the_earlier_scene_are_no_change(tmp_path):
     write_scene(tmp_path / "scenes" / "2026-06-01.tif", FOREST, FOREST)
     with rasterio.open(write_scene(tmp_path / "scenes" / "2025-06-01.tif", FOREST, FOREST), "r+") as scene:
@@ -172,6 +171,18 @@ def test_clouds_that_are_smaller_than_a_pixel_in_the_earlier_scene_are_no_change
     product = Imager(fleet).compute("change", [picture(fleet, product=False)], 1000, product=True)
     with rasterio.MemoryFile(product) as memory, memory.open() as file:
         assert np.mean(file.read(4, masked=True).compressed() >= 144) < 0.002
+
+
+def test_a_loss_shows_in_all_that_is_left_between_small_clouds(tmp_path):
+    write_scene(tmp_path / "scenes" / "2026-06-01.tif", FELLED, FELLED)
+    with rasterio.open(write_scene(tmp_path / "scenes" / "2025-06-01.tif", FOREST, FOREST), "r+") as scene:
+        is_cloud = np.random.default_rng(1).random((100, 100)) < 0.03
+        scene.write(np.where(is_cloud, np.reshape(CLOUD, (4, 1, 1)), scene.read()).astype("uint16"))
+    fleet = fleet_of(tmp_path)
+    product = Imager(fleet).compute("change", [picture(fleet, product=False)], 1000, product=True)
+    with rasterio.MemoryFile(product) as memory, memory.open() as file:
+        gains = file.read(4, masked=True).compressed() / 128 - 1
+    assert len(gains) > 200 and gains == pytest.approx(LOSS, abs=0.1)
 
 
 def test_cloud_in_the_earlier_scene_is_no_change(tmp_path):

@@ -31,10 +31,10 @@ from rasterio.errors import NotGeoreferencedWarning, RasterioError
 from rasterio.transform import Affine
 from rasterio.warp import reproject, transform_bounds
 
-from overfly.imaging.clouds import without_clouds
+from overfly.imaging.clouds import is_cloud, without_clouds
 from overfly.imaging.grid import Bounds, Grid
-from overfly.imaging.operations import VEGETATION_CHANGE
-from overfly.imaging.raster import BANDS, FULL_REFLECTANCE, NEAR_INFRARED, Raster, Words, blank
+from overfly.imaging.operations import CHANGE_THRESHOLD, VEGETATION_CHANGE
+from overfly.imaging.raster import BANDS, FULL_REFLECTANCE, NEAR_INFRARED, Raster, Words, as_pixels, blank
 from overfly.model.errors import InputError, OverflyError, SceneUnreadable
 from overfly.model.job import beside
 
@@ -44,6 +44,10 @@ _USUAL_SCALES = {"uint8": 1 / FULL_REFLECTANCE, "uint16": 1e-4, "int16": 1e-4, "
 """The reflectance of one count, in a file that gives no scale or offset."""
 _OVERFLIGHT_S = 3600
 """Scenes that are dated closer together than this are of one overflight, even on either side of midnight."""
+_CLOUD_PIXELS = 2**20
+"""Small clouds are looked for among at most so many pixels. Over a whole tile, each is 20 m wide."""
+_MOST_BLENDED = CHANGE_THRESHOLD / 256 / 3
+"""How far small clouds may shift a pixel's NDVI. The rest of the threshold is for their edges, which are not found."""
 _INFRARED_TAG = "OVERFLY_NEAR_INFRARED"
 """The tag in which a product says whether green has stood in for its near infrared."""
 _MEASURED, _GREEN, _MIXED, _UNKNOWN = "measured", "green", "partly green", "unknown"
@@ -87,6 +91,9 @@ class Scene:
                 self._is_unified = "YES" if file.nodata is None else "NO"
                 west, south, east, north = self._degrees(file)
                 self.bounds = Bounds(west, min(south, north), east + 360 * (east < west), max(south, north))
+                self._pixels_per_square_deg = (
+                    file.width * file.height / ((self.bounds.east - west) * abs(north - south) or 1)
+                )
                 self.date = _date_in(path.stem) or _date_in(file.tags().get("TIFFTAG_DATETIME", ""))
         except _GDAL_ERRORS as error:
             raise InputError(f"{self.place} cannot be read ({error}). Name a GeoTIFF.") from error
@@ -138,6 +145,21 @@ class Scene:
         pixels = np.dstack(counts)
         pixels[np.isnan(planes).any(axis=0)] = 0
         return Raster(pixels, grid, self.bounds)
+
+    def blends_cloud(self, grid: Grid) -> NDArray[np.bool_]:
+        """Return the pixels of `read` that are spoilt by clouds which are too small to be found in it.
+
+        To show the ground between such clouds would be no better: a capture blends bright roofs in, and would differ.
+        """
+        padded = grid.window(-1, -1, grid.height + 2, grid.width + 2)  # A mean reaches beyond its pixel.
+        square_deg = abs(grid.lon_per_column * grid.lat_per_row - grid.lon_per_row * grid.lat_per_column)
+        pixels = padded.width * padded.height
+        finer = min(round(4 * pixels * square_deg * self._pixels_per_square_deg), _CLOUD_PIXELS)
+        if finer <= pixels or not (cloud := is_cloud(fine := self.read(padded.resized(finer)))).any():
+            return np.zeros((grid.height, grid.width), np.bool_)
+        clear = averaged(replace(fine, pixels=as_pixels(fine.words * ~cloud)), grid)
+        is_shifted = abs(_ndvi(clear) - _ndvi(averaged(fine, grid))) > _MOST_BLENDED
+        return np.where(clear == 0, True, is_shifted)
 
     @contextmanager
     def _opened(self) -> Iterator[rasterio.DatasetReader]:
@@ -251,6 +273,7 @@ class Imagery:
         for date_s, scene, layer in self._layers(grid, time_s):
             clear = without_clouds(layer)
             if (taken := (picture == 0) & (date_s < before_s) & (clear != 0)).any():
+                taken &= ~scene.blends_cloud(grid)
                 self._check_comparable(scene, date_s, grid, taken)
             np.copyto(picture, clear, where=taken)
             midnight_s = date_s - (self._epoch_s + date_s) % 86_400
@@ -281,7 +304,7 @@ class Imagery:
 
 
 def averaged(raster: Raster, grid: Grid) -> Words:
-    """Return `raster` on a north-up grid, resampled just as a scene is. Each pixel is a mean of all that it covers."""
+    """Return `raster` on `grid`, resampled just as a scene is. Each pixel is a mean of all that it covers."""
     planes, source = np.zeros((BANDS, grid.height, grid.width), np.uint8), raster.grid
     reproject(
         np.ascontiguousarray(np.moveaxis(raster.pixels, 2, 0)),
@@ -295,6 +318,11 @@ def averaged(raster: Raster, grid: Grid) -> Words:
         resampling=Resampling.bilinear,
     )
     return Raster(np.ascontiguousarray(np.moveaxis(planes, 0, 2)), grid, raster.area).words
+
+
+def _ndvi(words: Words) -> NDArray[np.float64]:
+    red, infrared = (as_pixels(words)[..., band].astype(np.float64) for band in (0, 3))
+    return (infrared - red) / np.maximum(infrared + red, 1)
 
 
 def sidecar_checksum(paths: Sequence[str]) -> str:

@@ -168,7 +168,8 @@ def change(inputs: Sequence[Raster], context: Context) -> Raster:
             new, last = layer[part], after[part]
             before[part] = np.where((new != 0) & (last != 0), last, before[part])
             after[part], layer[part] = np.where(new != 0, new, last), 0
-    rim = np.zeros(after.shape, np.bool_)
+    # The small clouds of a scene leave scraps of ground anywhere, which are as narrow as a rim.
+    rim = np.full(after.shape, context.averaged is not None)
     rim[rim_of(grid, shots).pixels] = True
     return Raster(
         as_pixels(_compare(before, after, rim)), grid, area, VEGETATION_CHANGE, scale=1 / 128, offset=-1.0

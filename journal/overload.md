@@ -220,3 +220,13 @@ A lighter slice, `overload halved --turn-hour 1 --hours 2`, was played to its en
 delivered, 43 of them late. In the hour after the loss 499 of 708 were refused, most for the crosslinks. 567 jobs had 2,571 new plans between them, and none had more than 15.
 So did the check of `overload halved --jobs 27000 --turn-hour 1 --hours 1`, at the same commit. All 1,100 jobs that were admitted were delivered, 270 of them late, after 3,776 new plans.
 No job failed in either, so the 14 failures above have still not been traced.
+
+Three more slices of `overload halved --turn-hour 1` were simulated at `4f04d450`, to look for those failures and for three that a review had seen.
+
+| further options | jobs | refused | delivered | late | failed | new plans | check |
+|---|---|---|---|---|---|---|---|
+| `--jobs 9000 --hours 2` | 750 | 15 | 735 | 7 | 0 | 1,262 | held |
+| `--hours 2 --seed 2` | 1,500 | 493 | 1,007 | 101 | 0 | 3,030 | held |
+| `--jobs 27000 --hours 1 --seed 2` | 1,125 | 23 | 710 | | 0 | | not run |
+
+The last was stopped after 41 minutes on one core, 134 minutes after the loss, with 392 jobs under way. So no failure was there to trace, and the whole day has still not been played.

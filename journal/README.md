@@ -205,6 +205,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [`--since` took the first capture](bug-since-took-the-first-capture.md) | a tile that was captured later showed a change that its product already had |
 | [a tile had one baseline](bug-a-tile-had-one-baseline.md) | one that lay over two earlier tiles showed an old change, or missed one |
 | [small clouds showed as growth](bug-small-clouds-showed-as-growth.md) | an earlier scene was averaged before its cloud was looked for |
+| [a scene's edge showed change](bug-a-scenes-edge-showed-change.md) | a scene that covered a part of a tile was averaged over too little ground |
 | [equal scenes showed change](bug-equal-scenes-showed-change.md) | the present was sampled and the past averaged, and a band's `nodata` counted as a value |
 | [measures were mixed up](bug-measures-mixed-up.md) | built-in steps took every fourth band for near infrared, or for the last input's |
 | [an order's id was not its key](bug-an-orders-id-was-not-its-key.md) | it was percent-encoded, so a client that encoded it got 404 |

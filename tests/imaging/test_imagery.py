@@ -134,11 +134,12 @@ def test_a_pixel_that_lacks_one_band_is_a_hole_and_no_loss(tmp_path, dtype, noda
     assert ndvi_change(fleet_of(tmp_path)) == [None, 0]
 
 
-def test_fields_that_are_smaller_than_a_pixel_do_not_change_between_equal_scenes(tmp_path):
+def gains_between_equal_scenes(tmp_path, *, pixel_deg: float = 3e-4):
+    """Return the change in each pixel of a tile, whose scenes have fields of four by four of their pixels."""
     is_green = np.kron(np.random.default_rng(1).random((200, 200)) < 0.5, np.ones((4, 4))) > 0
     place = {
         "crs": "EPSG:4326",
-        "transform": Affine(3e-4, 0, 10, 0, -3e-4, 1.24),
+        "transform": Affine(pixel_deg, 0, 10, 0, -pixel_deg, 1.24),
         "count": 4,
         "dtype": "uint16",
     }
@@ -158,8 +159,17 @@ def test_fields_that_are_smaller_than_a_pixel_do_not_change_between_equal_scenes
     for op, share in (("orthorectify", 1), ("change", 0.02)):
         output = imager.compute(op, [output], share * size_mb, product=op == "change")
     with rasterio.MemoryFile(output) as memory, memory.open() as file:
-        gains = file.read(4, masked=True).compressed() - 128.0
+        return file.read(4, masked=True).compressed() - 128.0
+
+
+def test_fields_that_are_smaller_than_a_pixel_do_not_change_between_equal_scenes(tmp_path):
+    gains = gains_between_equal_scenes(tmp_path)
     assert len(gains) > 4000 and np.mean(abs(gains) >= 16) < 0.002
+
+
+def test_small_fields_do_not_change_between_equal_scenes_that_cover_a_part_of_the_tile(tmp_path):
+    gains = gains_between_equal_scenes(tmp_path, pixel_deg=1e-4)
+    assert len(gains) > 400 and np.mean(abs(gains) >= 16) < 0.002
 
 
 def test_clouds_that_are_smaller_than_a_pixel_in_the_earlier_scene_are_no_change(tmp_path):

@@ -29,7 +29,7 @@ from rasterio.dtypes import dtype_rev, typename_fwd
 from rasterio.enums import ColorInterp, MaskFlags, Resampling
 from rasterio.errors import NotGeoreferencedWarning, RasterioError
 from rasterio.transform import Affine
-from rasterio.warp import reproject, transform_bounds
+from rasterio.warp import reproject, transform, transform_bounds
 
 from overfly.imaging.clouds import is_cloud, without_clouds
 from overfly.imaging.grid import Bounds, Grid
@@ -137,6 +137,7 @@ class Scene:
                 UNIFIED_SRC_NODATA=self._is_unified,
                 dst_nodata=math.nan,
                 resampling=Resampling.bilinear,
+                **_reach_of_a_mean(file, grid),
             )
         counts = [
             np.nan_to_num((plane * scale + offset) * FULL_REFLECTANCE).round().clip(1, 255).astype(np.uint8)
@@ -318,6 +319,23 @@ def averaged(raster: Raster, grid: Grid) -> Words:
         resampling=Resampling.bilinear,
     )
     return Raster(np.ascontiguousarray(np.moveaxis(planes, 0, 2)), grid, raster.area).words
+
+
+def _reach_of_a_mean(file: rasterio.DatasetReader, grid: Grid) -> dict[str, float]:
+    """Return GDAL's options for how many of the grid's pixels go to one of the file's, unless that cannot be told.
+
+    Left to itself, GDAL takes the part of the file that it reads for filling the grid, and then averages too little.
+    """
+    columns, rows = grid.width / 2 + np.array([0, 1, -1, 0, 0]), grid.height / 2 + np.array([0, 0, 0, 1, -1])
+    lons, lats = np.reshape(affine_of(grid), (3, 3))[:2] @ [columns, rows, np.ones(5)]
+    with suppress(*_GDAL_ERRORS), np.errstate(invalid="ignore"):
+        places = np.reshape(~file.transform, (3, 3))[:2, :2] @ transform("EPSG:4326", file.crs, lons, lats)
+        # Of two opposite steps, one may cross the seam of a map of the world.
+        across, down = abs(places[:, 1:] - places[:, :1]).reshape(2, 2, 2).min(axis=2).T
+        spans = np.hypot(across, down)
+        if np.isfinite(spans).all() and spans.all():
+            return {"XSCALE": round(1 / spans[0], 9), "YSCALE": round(1 / spans[1], 9)}
+    return {}
 
 
 def _ndvi(words: Words) -> NDArray[np.float64]:

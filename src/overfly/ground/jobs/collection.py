@@ -136,7 +136,7 @@ class Collection:
         is_stuck = state.now_s > self._gained_s + patience_s
         helpers = [state.site] if is_stuck else []
         others = [site for site in preferred if site not in (*sites, state.site)]
-        if others and (beyond_s := state.now_s - self._gained_s - 2 * patience_s) > 0:
+        if others and 0 < (beyond_s := state.now_s - self._gained_s - 2 * patience_s) < math.inf:
             helpers.append(others[int(beyond_s / patience_s) % len(others)])
         if not state.fleet.ground:
             return (*(sites if self._unable else ()), *helpers)

@@ -134,7 +134,7 @@ def test_a_pixel_that_lacks_one_band_is_a_hole_and_no_loss(tmp_path, dtype, noda
     assert ndvi_change(fleet_of(tmp_path)) == [None, 0]
 
 
-def gains_between_equal_scenes(tmp_path, *, pixel_deg: float = 3e-4):
+def gains_between_equal_scenes(tmp_path, *, pixel_deg: float = 3e-4, shares=(4, 1, 0.02)):
     """Return the change in each pixel of a tile, whose scenes have fields of four by four of their pixels."""
     is_green = np.kron(np.random.default_rng(1).random((200, 200)) < 0.5, np.ones((4, 4))) > 0
     place = {
@@ -155,8 +155,8 @@ def gains_between_equal_scenes(tmp_path, *, pixel_deg: float = 3e-4):
             )
     fleet = fleet_of(tmp_path)
     imager, size_mb = Imager(fleet), 1.2 * fleet.settings.byte_scale
-    output = imager.capture(Shot("a-000", 1.12, 10.12, 0, 20, 130), 4 * size_mb, product=False)
-    for op, share in (("orthorectify", 1), ("change", 0.02)):
+    output = imager.capture(Shot("a-000", 1.12, 10.12, 0, 20, 130), shares[0] * size_mb, product=False)
+    for op, share in zip(("orthorectify", "change"), shares[1:], strict=True):
         output = imager.compute(op, [output], share * size_mb, product=op == "change")
     with rasterio.MemoryFile(output) as memory, memory.open() as file:
         return file.read(4, masked=True).compressed() - 128.0
@@ -170,6 +170,12 @@ def test_fields_that_are_smaller_than_a_pixel_do_not_change_between_equal_scenes
 def test_small_fields_do_not_change_between_equal_scenes_that_cover_a_part_of_the_tile(tmp_path):
     gains = gains_between_equal_scenes(tmp_path, pixel_deg=1e-4)
     assert len(gains) > 400 and np.mean(abs(gains) >= 16) < 0.002
+
+
+@pytest.mark.xfail(strict=True, reason="earlier steps resample the present, and not the past")
+def test_small_fields_do_not_change_between_equal_scenes_in_a_product_as_fine_as_its_input(tmp_path):
+    gains = gains_between_equal_scenes(tmp_path, shares=(1, 0.1, 0.1))
+    assert len(gains) > 4000 and np.mean(abs(gains) >= 16) < 0.002
 
 
 def test_clouds_that_are_smaller_than_a_pixel_in_the_earlier_scene_are_no_change(tmp_path):

@@ -346,6 +346,18 @@ def test_a_restore_stops_at_an_empty_folder_where_a_volume_of_logs_may_belong(
     assert read_later_events([lost]).admitted.keys() == read_later_events([lost / "own"]).admitted.keys()
 
 
+@pytest.mark.parametrize("place", ["record", "record/events"])
+def test_a_restore_stops_at_a_host_s_own_folder_of_logs_if_that_is_empty(tmp_path: Path, place: str) -> None:
+    """A host that has run always has a log there. Its archive may well have none."""
+    log_admission(tmp_path / "g0/record", "current", 2)
+    (tmp_path / "g0/record" / ARCHIVE / "events").mkdir(parents=True)
+    (mount := tmp_path / "g1" / place).mkdir(parents=True)
+    with pytest.raises(InputError, match=f"g1/{place}: is empty"):
+        read_later_events([tmp_path])
+    (mount / "note").touch()
+    assert read_later_events([tmp_path]).admitted.keys() == {"current"}
+
+
 def test_a_restore_reads_a_compressed_log_to_its_end_or_stops(tmp_path: Path) -> None:
     lines = (json.dumps({"t": 1, "event": "admitted", "job": key}) + "\n" for key in ("a", "b"))
     first, second = (gzip.compress(line.encode()) for line in lines)

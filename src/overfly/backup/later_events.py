@@ -15,6 +15,7 @@ from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError
 from overfly.model.job import JobRecord
 from overfly.runs.events import SET_ASIDE
+from overfly.runtime.cluster.host import RECORD
 from overfly.runtime.layout import ARCHIVE
 
 _LOG_FOLDERS = "events", SET_ASIDE
@@ -183,7 +184,8 @@ def _listed(folder: Path) -> list[Path]:
         raise InputError(
             f"{folder}: cannot be listed ({error.strerror}), and may hold event logs; make it readable, or move it away"
         ) from None
-    if not listed and (folder.is_symlink() or folder.name == ARCHIVE):
+    is_live = folder.name == "events" and folder.parent.name != ARCHIVE  # Whatever has run has a log there.
+    if not listed and (folder.is_symlink() or folder.name in (ARCHIVE, RECORD) or is_live):
         _refuse_empty(folder)
     return listed
 

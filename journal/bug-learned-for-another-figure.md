@@ -16,4 +16,7 @@ hundreds of measurements had outweighed the old ones.
 `test_what_was_learned_is_not_applied_to_processors_whose_speed_has_since_been_corrected`. Their sum was tried first. It missed corrections that
 cancel out, and changed with each satellite that was added: `test_what_was_learned_outlasts_a_change_in_the_number_of_satellites`.
 
-**Cost.** One more field in that record, with a default. After such a change, the first jobs have no margins.
+**An earlier version saved no figures,** as a tester of the operator's tools saw by reading, so one that was corrected at the upgrade was missed. What it learned is now dropped:
+`test_what_an_earlier_version_learned_is_not_applied_to_figures_that_it_did_not_note`.
+
+**Cost.** One more field in that record, with a default. After such a change or upgrade, the first jobs have no margins.

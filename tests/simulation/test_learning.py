@@ -4,6 +4,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from overfly.ground.leader.learning import Learning
@@ -77,6 +78,21 @@ def test_what_was_learned_is_not_applied_to_a_figure_that_has_since_been_correct
     successor.recover(stage.world.cluster.get(LEARNED))
     cost, time = leader.state.fleet.ops["cloud_mask"], leader.state.performance.step_time["cloud_mask"]
     assert cost.mb_per_s / time.booked == pytest.approx(8)
+
+
+def test_what_an_earlier_version_learned_is_not_applied_to_figures_that_it_did_not_note(
+    tmp_path: Path,
+) -> None:
+    """They may have been corrected in the same stop as the upgrade."""
+    stage = Stage(tmp_path, chain(), variation=SLOW)
+    stage.until("delivered")
+    stage.run(stage.ground_control.state.fleet.policy.learning.save_gap_s + 5)
+    leader, entry = stage.ground_control, stage.world.cluster.get(LEARNED)
+    saved = msgpack.decode(entry.value)
+    del saved["declared"]
+    successor = Learning(stage.world.machines[stage.leader()], leader.state, leader.writer)
+    successor.recover(replace(entry, value=msgpack.encode(saved)))
+    assert leader.state.performance.step_time["cloud_mask"].booked == 1
 
 
 def booked_after(folder: Path, change: Callable[[Fleet], Fleet]) -> float:

@@ -27,7 +27,7 @@ class _Saved(Struct):
     slips: Slips
     drifted: list[str]
     declared: dict[str, float] = {}
-    """The figures of the fleet file to which the estimator's factors apply."""
+    """The figures of the fleet file to which the estimator's factors apply. An earlier version noted none."""
 
 
 class Learning:
@@ -46,7 +46,10 @@ class Learning:
         if entry:
             saved = msgpack.decode(entry.value, type=_Saved)
             self._estimator, self._state.slips, self._drifted = saved.estimator, saved.slips, saved.drifted
-            if any(saved.declared.get(key, figure) != figure for key, figure in self._declared().items()):
+            figures = self._declared().items()
+            if not saved.declared or any(
+                saved.declared.get(key, figure) != figure for key, figure in figures
+            ):
                 self._estimator = PerformanceEstimator()
         if not self._estimator.is_within(2 * MOST_FACTOR):  # An earlier version took any number.
             self._estimator = PerformanceEstimator()

@@ -98,6 +98,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [new bundles changed the clock](bug-new-bundles-changed-the-clock.md) | after the old ones were lost, mission time stood still or jumped |
 | [swapped sites started empty](bug-swapped-sites-started-empty.md) | each beside the other's folder, so that their products were called lost |
 | [one old folder undid a restore](bug-one-old-folder-undid-a-restore.md) | its records won at all sites, and dropped tokens worked again |
+| [a site disowned its new folder](bug-a-site-disowned-its-new-folder.md) | a full disk took its empty database, but not its name |
 | [a refusal condemned live folders](bug-refusal-condemned-live-folders.md) | if the bundles of a restored cluster were lost, each host said to move its folder aside |
 | [a copy that was set aside excused a late job](bug-set-aside-excused-a-late-job.md) | the check still counted its node as a holder |
 | [the coasts were mapped](bug-coasts-were-mapped.md) | damage to their cache changed products, or killed nodes |

@@ -485,6 +485,22 @@ def test_a_site_refuses_records_that_were_put_in_its_folder_while_its_host_ran(
         process.NodeProcess(deployment, site, Mock()).run(Mock(), founding=False)
 
 
+def test_a_site_makes_no_database_until_it_has_named_its_folder(
+    bundle: HostBundle, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A full disk still takes an empty file, for which the folder would then be refused."""
+    monkeypatch.setattr(hosting, "prepare_machine", Mock())
+    monkeypatch.setattr(process, "hold_sigcont", Mock())
+    monkeypatch.setattr(process, "NodeStats", Mock())
+    monkeypatch.setattr(process, "fork_step_processes", lambda *_: pytest.fail("the site has started"))
+    (folder := records_in(data := tmp_path / "data", bundle).parent).mkdir(parents=True)
+    (folder / "cluster.new").symlink_to("/dev/full")
+    start_up_to_its_nodes(bundle.folder, data)
+    deployment = hosting._deploy(bundle, hosting.host_folders(data), [folder.name])
+    with pytest.raises(OSError, match="No space"):
+        process.NodeProcess(deployment, folder.name, Mock()).run(Mock(), founding=False)
+
+
 def test_a_host_refuses_the_folder_of_a_fleet_on_one_machine(bundle: HostBundle, tmp_path: Path) -> None:
     (tmp_path / "data/disks/nodes").mkdir(parents=True)
     write_with_spare(tmp_path / "data/state.json", b"{}")

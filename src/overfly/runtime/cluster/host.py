@@ -13,7 +13,7 @@
 import asyncio
 import time
 from collections.abc import Callable, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from datetime import datetime
 from pathlib import Path
 
@@ -116,7 +116,8 @@ def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callab
                 bundle.note_start(site)
             else:
                 _start_new(bundle, site, folders.node(site) / RECORDS_FOLDER)
-            name_site(folders.node(site), bundle.owner)
+            with suppress(OSError):  # A disk that is full must not keep the host from starting.
+                name_site(folders.node(site), bundle.owner)
         deployment = replace(_deploy(bundle, folders, names), variation=read_variation(options.faults_path))
         take_over(data)
         supervisor = Supervisor(deployment, names, bundle.cluster.speed, start_s)

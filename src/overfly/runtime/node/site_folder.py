@@ -4,7 +4,6 @@ The folder names the cluster, and so does each copy of the job records in it, si
 other, or outlast the host's status.
 """
 
-from contextlib import suppress
 from pathlib import Path
 
 from overfly.runtime.etcd.copies import RECORDS_FOLDER, Copy
@@ -31,10 +30,14 @@ def check_site(folder: Path, owner: Owner) -> None:
 
 
 def name_site(folder: Path, owner: Owner) -> None:
+    """Name a site's folder. Raise `OSError` if that fails and it has no database, since a new one would be refused."""
     if read_owner(folder / OWNER) is None:
-        with suppress(OSError):  # A disk that is full must not keep the host from starting.
+        try:
             folder.mkdir(parents=True, exist_ok=True)
             write_owner(folder / OWNER, owner.cluster)
+        except OSError:
+            if not (folder / DATABASE).exists():
+                raise
 
 
 def adopt_site(folder: Path, owner: Owner) -> None:

@@ -172,10 +172,31 @@ def test_small_fields_do_not_change_between_equal_scenes_that_cover_a_part_of_th
     assert len(gains) > 400 and np.mean(abs(gains) >= 16) < 0.002
 
 
-@pytest.mark.xfail(strict=True, reason="earlier steps resample the present, and not the past")
 def test_small_fields_do_not_change_between_equal_scenes_in_a_product_as_fine_as_its_input(tmp_path):
     gains = gains_between_equal_scenes(tmp_path, shares=(1, 0.1, 0.1))
     assert len(gains) > 4000 and np.mean(abs(gains) >= 16) < 0.002
+
+
+@pytest.mark.parametrize("shares", [(1, 0.1, 0.4), (0.1, 0.4, 0.4)], ids=["by change", "by an earlier step"])
+def test_small_fields_do_not_change_between_equal_scenes_if_they_are_enlarged(tmp_path, shares):
+    gains = gains_between_equal_scenes(tmp_path, shares=shares)
+    assert len(gains) > 4000 and np.mean(abs(gains) >= 16) < 0.002
+
+
+def test_a_small_loss_shows_in_a_fine_product_though_another_tile_is_coarse(tmp_path):
+    write_scene(tmp_path / "scenes" / "2025-06-01.tif", FOREST, FOREST)
+    with rasterio.open(write_scene(tmp_path / "scenes" / "2026-06-01.tif", FOREST, FOREST), "r+") as scene:
+        scene.write(np.reshape(FELLED, (4, 1, 1)).astype("uint16"), window=((50, 51), (50, 51)))
+        [clearing] = zip(*transform(scene.crs, "EPSG:4326", *zip(scene.xy(50, 50))), strict=True)
+    fleet, (lat, lon) = fleet_of(tmp_path), FARMLAND
+    imager, size_mb = Imager(fleet), 1.2 * fleet.settings.byte_scale
+    fine = imager.capture(Shot("a-000", lat, lon, 0, 0, 0), size_mb, product=False)
+    coarse = imager.capture(Shot("a-000", lat + 0.18, lon, 0, 0, 0), 0, product=False)
+    mosaic = imager.compute("mosaic", [fine, coarse], 2 * size_mb, product=False)
+    [at_it, elsewhere] = sampled(
+        imager.compute("change", [mosaic], 4 * size_mb, product=True), clearing, SOUTH
+    )
+    assert at_it[3] < LOSS / 2 and elsewhere[3] == 0
 
 
 def test_clouds_that_are_smaller_than_a_pixel_in_the_earlier_scene_are_no_change(tmp_path):
@@ -199,6 +220,25 @@ def test_a_loss_shows_in_all_that_is_left_between_small_clouds(tmp_path):
     with rasterio.MemoryFile(product) as memory, memory.open() as file:
         gains = file.read(4, masked=True).compressed() / 128 - 1
     assert len(gains) > 200 and gains == pytest.approx(LOSS, abs=0.1)
+
+
+def test_a_narrow_area_is_not_smeared_if_it_is_captured_aslant(tmp_path):
+    with rasterio.open(write_scene(tmp_path / "own.tif", FOREST, FOREST), "r+") as scene:
+        is_green = np.arange(100) // 2 % 2 == 0
+        scene.write(np.where(is_green, scene.read(), np.reshape(FELLED, (4, 1, 1))).astype("uint16"))
+    fleet, (lat, lon) = fleet_of(tmp_path, "own.tif"), FARMLAND
+    ring = tuple(
+        (lon + 0.06 * east, lat + 0.001 * north) for east, north in ((-1, -1), (1, -1), (1, 1), (-1, 1))
+    )
+    imager, size_mb, infrareds = Imager(fleet), 0.016 * fleet.settings.byte_scale, []
+    for off_nadir_deg in (0, 50):
+        capture = imager.capture(
+            Shot("a-000", lat, lon, 0, off_nadir_deg, 130, (ring,)), size_mb, product=False
+        )
+        product = imager.compute("mosaic", [capture], size_mb, product=True)
+        with rasterio.MemoryFile(product) as memory, memory.open() as file:
+            infrareds.append(file.read(4) / 400)
+    assert np.mean(abs(infrareds[1] - infrareds[0])) < 0.005
 
 
 def test_cloud_in_the_earlier_scene_is_no_change(tmp_path):

@@ -69,7 +69,9 @@ def photograph(earth: Earth, shot: Shot, pixels: int) -> Raster:
     stretch = 1 / max(cos_deg(shot.off_nadir_deg), 0.25)
     east, north = cos_deg(shot.azimuth_deg - 90), cos_deg(shot.azimuth_deg)
     wide, tall = 1 + (stretch - 1) * east * east, 1 + (stretch - 1) * north * north
-    shear = (stretch - 1) * east * north
+    across, down = area.sides_deg
+    # The shear is a share of the window's sides. In a narrow one, all of it would draw each pixel out into a streak.
+    shear = (stretch - 1) * east * north * min(2 * min(across, down) / max(across, down), 1)
     grow = 1.02 * (max(wide, tall) + abs(shear)) / stretch
     x, y = half_lon * grow, half_lat * grow
     corner_lon, corner_lat = (
@@ -78,6 +80,5 @@ def photograph(earth: Earth, shot: Shot, pixels: int) -> Raster:
     )
     footprint = Grid(2, 2, corner_lon, corner_lat, x * wide, -y * tall, -x * shear, y * shear)
 
-    across, down = area.sides_deg
     grid = footprint.resized(pixels, across / down)
     return Raster(as_pixels(earth.seen(grid, shot.time_s)), grid, area, shots=(shot,))

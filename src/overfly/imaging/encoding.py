@@ -11,6 +11,7 @@ from typing import Any
 import google_crc32c
 import msgspec
 import numpy as np
+from msgspec.structs import asdict, replace
 from numpy.typing import NDArray
 
 from overfly.imaging.grid import Bounds, Grid
@@ -32,6 +33,12 @@ class _RasterHeader(_Header, tag=0):
     offset: float
 
 
+class _EnlargedHeader(_RasterHeader, tag=0):
+    """Every raster's header is read as this, but it is written only for one that was enlarged."""
+
+    enlarged_from_deg: tuple[float, ...] = ()
+
+
 class _LayersHeader(_Header, tag=1):
     grid: Grid
     bands: tuple[Band, ...]
@@ -48,7 +55,7 @@ _ALIGNMENT = 8
 """Kernels read whole pixels, so they start at a multiple of this many bytes."""
 _NO_RUNS = np.zeros(0, np.int64)
 _write_header = msgspec.msgpack.Encoder().encode
-_read_header = msgspec.msgpack.Decoder(_RasterHeader | _LayersHeader | _DetectionsHeader).decode
+_read_header = msgspec.msgpack.Decoder(_EnlargedHeader | _LayersHeader | _DetectionsHeader).decode
 
 
 def encode(result: Result, lineage: bytes, *, sparse: bool = False) -> bytes:
@@ -65,17 +72,20 @@ def encode(result: Result, lineage: bytes, *, sparse: bool = False) -> bytes:
         if isinstance(result, Raster)
         else _LayersHeader(*common, result.bands, result.nodata, values.dtype.name)
     )
+    if isinstance(result, Raster) and result.enlarged_from_deg:
+        header = _EnlargedHeader(**asdict(header), enlarged_from_deg=result.enlarged_from_deg)
     return _joined(header, runs.data, values.data)
 
 
 def decode(data: bytes) -> Result:
     end = _header_end(data)
     header, body = _read_header(data[4:end]), memoryview(data)[end + -end % _ALIGNMENT :]
-    if isinstance(header, _RasterHeader):
+    if isinstance(header, _EnlargedHeader):
         pixels = _image(body, header, BANDS, "uint8", 0)
-        return Raster(
+        raster = Raster(
             pixels, header.grid, header.area, header.measure, header.shots, header.scale, header.offset
         )
+        return replace(raster, enlarged_from_deg=header.enlarged_from_deg)
     if isinstance(header, _LayersHeader):
         values = _image(body, header, len(header.bands), header.data_type, header.nodata)
         return Layers(values, header.grid, header.bands, header.nodata, header.shots)

@@ -88,6 +88,12 @@ class Grid(Struct, frozen=True, array_like=True):
         south, east = self.lat + self.height * self.lat_per_row, self.lon + self.width * self.lon_per_column
         return Bounds(self.lon, max(south, -90.0), east, self.lat)
 
+    def pixel_deg(self, lat: float) -> float:
+        """Return the length of a pixel's longer side at that latitude, in degrees of latitude."""
+        across, aside = self.lon_per_column / lon_stretch(lat), self.lon_per_row / lon_stretch(lat)
+        sides = (across, self.lat_per_column), (aside, self.lat_per_row)
+        return math.sqrt(max(east * east + north * north for east, north in sides))
+
     def window(self, top: int, left: int, rows: int, columns: int, step: int = 1) -> "Grid":
         """Return the grid of `rows` by `columns` pixels at (`top`, `left`), in this grid coarsened by `step`."""
         return Grid(

@@ -165,6 +165,8 @@ class Imager:
             work(results, Context(self._pixels(size_mb), self._earth, ground, unlit, self._averaged)),
             shots=shots,
         )
+        if self._averaged and isinstance(result, Raster):
+            result = _with_grains_noted(result, results)
         return self._output(result, lineage_of(op, inputs), product, sparse=sparse)
 
     def _decoded(self, data: bytes) -> Result:
@@ -213,6 +215,15 @@ def _with_cloud_noted(capture: Raster) -> Raster:
     cloud, share = round(cloud_percent(capture), 1), round(data_share(capture), 4)
     shot = replace(capture.shots[0], cloud_percent=cloud, data_share=share if share < 1 else None)
     return replace(capture, shots=(shot,))
+
+
+def _with_grains_noted(output: Raster, inputs: Sequence[Result]) -> Raster:
+    own = {shot: output.grid.pixel_deg(shot.lat) for shot in output.shots}
+    grains = dict(own)
+    for given in inputs:
+        for shot, grain_deg in given.grains_deg.items() if isinstance(given, Raster) else ():
+            grains[shot] = max(grains[shot], grain_deg)
+    return replace(output, enlarged_from_deg=() if grains == own else tuple(grains.values()))
 
 
 def cloud_in(capture: bytes) -> float:

@@ -15,6 +15,7 @@ from msgspec.structs import astuple, replace
 from numba import njit
 from numpy.typing import NDArray
 
+from overfly.imaging.blur import blurred_gains
 from overfly.imaging.camera import TILE_DEG, Earth, tile_bounds, window_of
 from overfly.imaging.clouds import WATER_INFRARED, without_clouds
 from overfly.imaging.grid import Bounds, Grid, grid_over, lon_stretch, union, wrap_lon
@@ -32,6 +33,8 @@ CHANGE_THRESHOLD = 32
 GAINED, LOST = (30, 220, 90), (245, 60, 40)
 """The colours in which `change` marks vegetation that has grown and gone."""
 
+_BLURRED_GRAINS = 1.4
+"""The reach of the blur under which a change must still show, in the largest pixels that an input has gone through."""
 _MOST_ENLARGED = 32
 """One of several inputs of a mask is drawn with at most so many times its pixels, and not with those of them all."""
 _SAME_GROUND_DEG = 0.9 * TILE_DEG
@@ -168,12 +171,36 @@ def change(inputs: Sequence[Raster], context: Context) -> Raster:
             new, last = layer[part], after[part]
             before[part] = np.where((new != 0) & (last != 0), last, before[part])
             after[part], layer[part] = np.where(new != 0, new, last), 0
+    for raster in inputs if context.averaged else ():
+        for shot, grain_deg in raster.grains_deg.items():
+            _drop_unresolved(before, after, grid, shot, grain_deg)
     # The small clouds of a scene leave scraps of ground anywhere, which are as narrow as a rim.
     rim = np.full(after.shape, context.averaged is not None)
     rim[rim_of(grid, shots).pixels] = True
     return Raster(
         as_pixels(_compare(before, after, rim)), grid, area, VEGETATION_CHANGE, scale=1 / 128, offset=-1.0
     )
+
+
+def _drop_unresolved(before: Words, after: Words, grid: Grid, shot: Shot, grain_deg: float) -> None:
+    """Undo in `before` each change within `shot` that does not show at a resolution which that really has.
+
+    Earlier steps have blurred or sampled the present, and not the past. So the two differ in their finest detail.
+    """
+    reach_deg = _BLURRED_GRAINS * grain_deg
+    reach = (
+        round(reach_deg / -grid.lat_per_row),
+        round(reach_deg * lon_stretch(shot.lat) / grid.lon_per_column),
+    )
+    for window in _covered_by(shot, grid) if any(reach) else ():
+        for block, blurred in blurred_gains(before[window].copy(), after[window], reach):
+            past, present = before[window][block], after[window][block]
+            gains = _vegetation_of(present) - _vegetation_of(past)
+            # Half of the threshold is what blurring leaves at the edge of a real change.
+            is_unresolved = (abs(gains) >= CHANGE_THRESHOLD) & (
+                2 * np.sign(gains) * blurred < CHANGE_THRESHOLD
+            )
+            np.copyto(past, present, where=is_unresolved & (past != 0) & (present != 0))
 
 
 def _captured_twice(inputs: Sequence[Raster], grid: Grid) -> NDArray[np.bool_]:
@@ -251,6 +278,12 @@ def _vegetation(word: int) -> int:
     """Return the NDVI in 256ths, with water counted as bare ground. It is a ratio, so shadows do not affect it."""
     red, infrared = band(word, 0), band(word, 3)
     return int(max(infrared - red, 0) * _VEGETATION_SCALE[infrared + red] >> 8)
+
+
+def _vegetation_of(words: Words) -> NDArray[np.int64]:
+    """Return the `_vegetation` of each pixel."""
+    red, infrared = (words & 255).astype(np.int64), (words >> 24).astype(np.int64)
+    return np.asarray(np.maximum(infrared - red, 0) * _VEGETATION_SCALE[infrared + red] >> 8)
 
 
 @njit(cache=True)

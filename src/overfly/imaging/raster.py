@@ -101,6 +101,15 @@ class Raster(Struct, frozen=True):
     scale: float = 1.0
     offset: float = 0.0
     """Any other measure is the fourth band times `scale`, plus `offset`."""
+    enlarged_from_deg: tuple[float, ...] = ()
+    """Its `grains_deg`, if it was made of larger pixels than its own. Overfly fills this in, for the user's scenes."""
+
+    @property
+    def grains_deg(self) -> dict[Shot, float]:
+        """For each shot, the longest side of the pixels that it has gone through, in degrees of latitude."""
+        if self.enlarged_from_deg:
+            return dict(zip(self.shots, self.enlarged_from_deg, strict=True))
+        return {shot: self.grid.pixel_deg(shot.lat) for shot in self.shots}
 
     @property
     def fits_its_area(self) -> bool:

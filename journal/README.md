@@ -141,6 +141,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [the first old disk to return destroyed a product](bug-first-old-disk-destroyed-a-product.md) | a product that made way for another of its key was deleted |
 | [a product that was put by could not be reclaimed](bug-a-put-by-product-was-out-of-reach.md) | after one failed read, or once a second had been put by |
 | [a mended copy was not read back](bug-a-mended-copy-was-not-read-back.md) | its site was ready though it could not read it |
+| [a first copy was not read back](bug-a-first-copy-was-not-read-back.md) | a site was ready on a new disk that could not read its products |
 
 ### Wrong answers
 

@@ -12,4 +12,4 @@ so an operator could replace the site with the only good copy.
 **Test.** `test_a_site_is_not_ready_while_it_cannot_read_the_copy_that_it_has_mended`.
 
 **Cost.** One more read for each mended part. A disk that stays bad raises an alarm for each such part each minute, where it did at each sweep.
-A first copy is not read back, and a blob within the database may be read from the kernel's cache. The sweep finds those.
+A blob within the database may be read from the kernel's cache. The sweep finds a bad one.

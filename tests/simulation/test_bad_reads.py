@@ -116,6 +116,22 @@ def test_a_site_is_not_ready_while_it_cannot_read_the_copy_that_it_has_mended(
     assert not stage.all("failure", kind="product_lost")
 
 
+def test_a_site_is_not_ready_while_it_cannot_read_the_products_on_its_new_disk(
+    stage: Stage, failing: list
+) -> None:
+    site = keepers(stage)[0]
+    machine = stage.world.machines[site]
+    stage.strike("dropout", site, for_s=1)
+    failing.append(lambda disk, bucket, _: disk is machine.disk and bucket in (PRODUCTS, PARTS))
+    stage.until("stored", node=site)
+    for _ in range(5):
+        stage.run(5 * stage.world.timeline.speed)
+        assert not is_ready(stage, site)
+    failing.clear()
+    until_ready(stage, site)
+    assert site in keepers(stage)
+
+
 def test_reads_that_give_wrong_bytes_for_a_while_lose_no_product(stage: Stage) -> None:
     product, holders = downloads(stage), keepers(stage)
     place = (PARTS, "1/a") if stage.record("a").delivery.parts else (PRODUCTS, "a")

@@ -124,9 +124,6 @@ class Shelf:
         entry = self.entry(key)
         return entry is not None and _is_same(entry, delivery) and not self._is_unchecked(key, index)
 
-    def is_doubted(self, key: str) -> bool:
-        return key in self._doubted
-
     def is_unreadable(self, key: str, index: int) -> bool:
         return (key, index) in self._unreadable
 

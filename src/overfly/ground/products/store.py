@@ -185,7 +185,7 @@ class ProductStore:
     async def _fetch(self, key: str, delivery: Delivery, index: int, first: str = "") -> bytes | None:
         """Put a good part on the shelf, from this station's loose pieces or from another site, and return it.
 
-        A part of a doubted copy is read back, since the disk that spoiled it once may spoil it again.
+        A fetched part is read back, since even a new disk may take what it cannot read.
         """
         if self._host.now() < self._rewrite_s.get((key, index), -math.inf):
             return None
@@ -193,9 +193,8 @@ class ProductStore:
             return data
         if (fetched := await self.fetcher.to_keep(key, delivery, index, first)) is None:
             return None
-        was_doubted = self.shelf.is_doubted(key)
         self.shelf.put(key, delivery, index, fetched.data, fetched.source)
-        if was_doubted and self.shelf.read_back(key, delivery, index) is None:
+        if self.shelf.read_back(key, delivery, index) is None:
             self._rewrite_s[key, index] = self._host.now() + REWRITE_WALL_S * self._host.speed
             return None
         return fetched.data

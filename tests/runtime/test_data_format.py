@@ -49,6 +49,17 @@ def test_a_missing_or_damaged_format_file_is_mended_and_a_later_format_is_refuse
         check_format(tmp_path, folders)
 
 
+@pytest.mark.parametrize("left", [b"", b"\0\0"])
+def test_a_format_file_that_is_damaged_with_its_spare_counts_as_missing(tmp_path: Path, left: bytes) -> None:
+    folders = Folders(tmp_path / "disks", tmp_path / "events", tmp_path / "logs")
+    SqliteDisk(folders.node("svalbard")).close()
+    for name in ("format", "format.spare"):
+        (tmp_path / name).write_bytes(left)
+    for _ in range(2):
+        check_format(tmp_path, folders)
+        assert (tmp_path / "format").read_bytes() == FORMAT
+
+
 def in_format_1(data: Path, *, is_product: bool) -> Folders:
     """Make a folder in which one node holds a piece."""
     folders = Folders(data / "disks", data / "events", data / "logs")

@@ -34,15 +34,16 @@ when a node moves.
 
 
 def check_format(data: Path, folders: Folders) -> None:
-    """Raise `InputError` if the folder `data` is in a format that cannot be read. Write its format file, if missing.
+    """Raise `InputError` if the folder `data` is in a format that cannot be read. Write its format file, if lost.
 
     The caller must then `take_over` the folder, once it has no other reason to refuse it.
     """
     path = data / FORMAT_FILE
     mend_from_spare(path)
-    if (found := read_if_there(path)) == FORMAT:
+    if (found := read_if_there(path) or b"") == FORMAT:
         return
-    if found is None and not any(map(_has_format_0, folders.nodes.glob(f"*/{DATABASE}*"))):
+    is_lost = not found.strip().isdigit()
+    if is_lost and not any(map(_has_format_0, folders.nodes.glob(f"*/{DATABASE}*"))):
         return mark_format(data)
     if found == _FORMAT_1:
         if obstacle := _why_not_taken_over(folders):
@@ -52,7 +53,7 @@ def check_format(data: Path, folders: Folders) -> None:
                 "job records and products"
             )
         return None
-    theirs = found.decode(errors="replace").strip()[:20] if found else "0"
+    theirs = "0" if is_lost else found.decode().strip()[:20]
     raise InputError(
         f"{data}: is in format {theirs}, but this version of Overfly reads only format {FORMAT.decode().strip()}. "
         "Its data has not been touched. Start it with the version that wrote it, let its jobs end and fetch their "

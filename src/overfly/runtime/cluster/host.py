@@ -239,7 +239,7 @@ def _last_status(path: Path, bundle: HostBundle) -> Status | None:
     try:
         status = msgspec.json.decode(path.read_bytes(), type=Status)
     except UNDECODABLE as error:
-        raise InputError(f"{path}: is damaged ({error}); delete it") from None
+        raise InputError(f"{path}: is damaged ({error}); delete it and its spare") from None
     restored = bundle.cluster.restored
     if status.restored is not None and (restored is None or restored < status.restored):
         raise InputError(

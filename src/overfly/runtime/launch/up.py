@@ -218,7 +218,9 @@ def _earlier_state(data: Path, world: WorldDescription, fleet_path: Path) -> _St
     try:
         state = msgspec.json.decode((data / STATE).read_bytes(), type=_State)
     except UNDECODABLE as error:
-        raise InputError(f"{data / STATE}: is damaged ({error}); restore it, or name a new folder") from None
+        raise InputError(
+            f"{data / STATE}: is damaged ({error}); restore it and delete its spare, or name a new folder"
+        ) from None
     if changed := difference(state.world or describe_world(load_fleet(data / _FLEET)), world):
         raise InputError(
             f"{fleet_path}: is not the fleet that {data} was started with ({changed}); "
@@ -258,6 +260,6 @@ def _resume_s(data: Path, folders: Folders, fleet: Fleet) -> float:
         written_s = float((data / _RESUME).read_bytes())
     except (FileNotFoundError, ValueError):
         raise InputError(
-            f"{data / _RESUME}: is damaged, and so is its spare; restore it, or name a new folder"
+            f"{data / _RESUME}: is damaged, and so is its spare; restore it and delete the spare, or name a new folder"
         ) from None
     return max(written_s, seen_s if seen_s < written_s + _LONGEST_UNWATCHED_S else 0.0)

@@ -282,7 +282,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [an output that stayed failed its job](bug-output-that-stayed-failed-its-job.md) | open in part: each of its pieces is judged as if it had to travel |
 | [a grown piece was never stored](bug-grown-piece-was-never-stored.md) | radios took more than a node could make durable in time |
 | [a station sent pieces too large to store in time](bug-a-station-sent-grown-pieces.md) | a line took eight times what a radio takes, under the same deadline |
-| [a grown spare stalled a station](bug-grown-spare-stalled-a-station.md) | a piece that could not be stored in time was sent again at once, for ever |
+| [a grown spare stalled a station](bug-grown-spare-stalled-a-station.md) | open in part: a piece that cannot be stored in time is sent ever more seldom, but has no second copy |
 | [an empty format file stopped a host](bug-an-empty-format-file-stopped-a-host.md) | damage to it and its spare was read as format 0 |
 | [a scene kept nodes from starting](bug-scene-kept-nodes-from-starting.md) | each node judged every scene as it started |
 | [the weather was the user's own file](bug-the-weather-was-the-users-file.md) | once it was moved, jobs failed and satellites did not start again |

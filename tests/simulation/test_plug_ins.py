@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from overfly.ground.network.line import Crossing, Line
 from overfly.imaging import imager, registry
 from overfly.imaging.operations import Operation, mosaic
 from overfly.imaging.registry import BUILT_IN, GROUP
@@ -251,6 +252,31 @@ def test_a_station_sends_no_piece_that_is_too_large_to_store_in_time(
 NO_RADIO_TAKES_IT = pytest.mark.xfail(
     reason="pieces are cut by the plan, and not by their real bytes", raises=AssertionError, strict=True
 )
+
+
+@pytest.mark.parametrize("piece_bytes", [1_000_000, pytest.param(2_000_000, marks=NO_RADIO_TAKES_IT)])
+def test_a_grown_output_on_a_station_gets_a_spare_though_no_other_can_store_so_large_a_piece_in_time(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, piece_bytes: int
+) -> None:
+    stage, join = merging_on_the_ground(tmp_path)
+    compute, carry, most_bytes = imager.Imager.compute, Line.carry, 1_500_000
+    growth = bytes(stage.world.fleet.artifact(join.size_mb).piece_count * piece_bytes)
+
+    def grown(self: imager.Imager, op: str, inputs: list[bytes], *args: object, **more: object) -> bytes:
+        shrunk = [bytes(data).removesuffix(growth) for data in inputs]
+        return compute(self, op, shrunk, *args, **more) + growth * (op == "mosaic")
+
+    def carry_if_stored_in_time(self: Line, crossing: Crossing, *args: object) -> None:
+        if not crossing.bundle or len(crossing.bundle.loaded().data) <= most_bytes:
+            carry(self, crossing, *args)
+
+    monkeypatch.setattr(imager.Imager, "compute", grown)
+    monkeypatch.setattr(Line, "carry", carry_if_stored_in_time)
+    monkeypatch.setattr("overfly.model.real_sizes.bundle_bytes", lambda _: most_bytes)
+    stage.until("computed", step="join")
+    stage.strike("pause", join.node, for_s=250)
+    stage.until("delivered")
+    assert stage.all("saved", step="join")
 
 
 @pytest.mark.parametrize(

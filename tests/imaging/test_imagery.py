@@ -183,6 +183,38 @@ def test_small_fields_do_not_change_between_equal_scenes_if_they_are_enlarged(tm
     assert len(gains) > 4000 and np.mean(abs(gains) >= 16) < 0.002
 
 
+@pytest.mark.parametrize("is_felled", [False, True], ids=["equal", "felled"])
+def test_the_ground_between_a_captures_clouds_is_compared_with_the_same_ground(tmp_path, is_felled):
+    random = np.random.default_rng(1)
+    is_green, is_cloud = (
+        np.kron(random.random((66, 66)) < share, np.ones((12, 12))) > 0 for share in (0.5, 0.65)
+    )
+    forest, felled, cloud = (np.reshape(kind, (4, 1, 1)) for kind in (FOREST, FELLED, CLOUD))
+    past = np.where(is_green, forest, felled)
+    place = {
+        "crs": "EPSG:4326",
+        "transform": Affine(3e-4, 0, 10, 0, -3e-4, 1.24),
+        "count": 4,
+        "dtype": "uint16",
+    }
+    (tmp_path / "scenes").mkdir()
+    for year, planes in ((2025, past), (2026, np.where(is_cloud, cloud, felled if is_felled else past))):
+        with rasterio.open(
+            tmp_path / "scenes" / f"{year}-06-01.tif", "w", width=792, height=792, **place
+        ) as file:
+            file.write(planes.astype("uint16"))
+    fleet = fleet_of(tmp_path)
+    imager, size_mb = Imager(fleet), 1.8 * fleet.settings.byte_scale
+    output = imager.capture(Shot("a-000", 1.12, 10.12, 0, 20, 130), size_mb, product=False)
+    for op in RECIPES["change"].chain:
+        size_mb *= fleet.ops[op].output_ratio
+        output = imager.compute(op, [output], size_mb, product=op == "change")
+    with rasterio.MemoryFile(output) as memory, memory.open() as file:
+        gains = file.read(4, masked=True).compressed() - 128.0
+    assert len(gains) > 1000 and np.mean(gains >= 16) < 0.002
+    assert np.mean(gains <= -16) > 0.4 if is_felled else np.mean(gains <= -16) < 0.002
+
+
 def test_a_small_loss_shows_in_a_fine_product_though_another_tile_is_coarse(tmp_path):
     write_scene(tmp_path / "scenes" / "2025-06-01.tif", FOREST, FOREST)
     with rasterio.open(write_scene(tmp_path / "scenes" / "2026-06-01.tif", FOREST, FOREST), "r+") as scene:

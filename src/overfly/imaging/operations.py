@@ -35,6 +35,10 @@ GAINED, LOST = (30, 220, 90), (245, 60, 40)
 
 _BLURRED_GRAINS = 1.4
 """The reach of the blur under which a change must still show, in the largest pixels that an input has gone through."""
+_WHOLE = 240
+"""A pixel counts as whole if an input has data for so many 255ths of it."""
+_STRIP_PIXELS = 2**22
+"""The past is read at an input's resolution in strips of so many pixels, since that takes much memory."""
 _MOST_ENLARGED = 32
 """One of several inputs of a mask is drawn with at most so many times its pixels, and not with those of them all."""
 _SAME_GROUND_DEG = 0.9 * TILE_DEG
@@ -152,8 +156,11 @@ def change(inputs: Sequence[Raster], context: Context) -> Raster:
             for _, (top, bottom, left, right) in windows(grid, raster.area):
                 box = layer[top:bottom, left:right]
                 if box.any():
-                    means = context.averaged(raster, grid.window(top, left, *box.shape))
+                    cut, window = grid.window(top, left, *box.shape), np.s_[top:bottom, left:right]
+                    means = context.averaged(raster, cut)
                     np.copyto(box, means, where=(box != 0) & (means != 0))
+                    looks_back = (box != 0) & (before[window] != 0) & (after[window] == 0)
+                    _match_holes(before[window], box, looks_back, raster, cut, context)
             layer[borrowed.pixels] = on_rim
         if len(borrowed.pixels[0]):
             # These pixels do not show the ground at their centres, so the past is looked up where they do.
@@ -180,6 +187,34 @@ def change(inputs: Sequence[Raster], context: Context) -> Raster:
     return Raster(
         as_pixels(_compare(before, after, rim)), grid, area, VEGETATION_CHANGE, scale=1 / 128, offset=-1.0
     )
+
+
+def _match_holes(
+    before: Words, after: Words, wanted: NDArray[np.bool_], raster: Raster, grid: Grid, context: Context
+) -> None:
+    """Where `raster` has data for only a part of a `wanted` pixel, make both of its means over the same part."""
+
+    def means(words: Words) -> Words:
+        assert context.averaged
+        return context.averaged(replace(raster, pixels=as_pixels(words)), grid)
+
+    if not wanted.any() or (has_data := raster.has_data).all():
+        return
+    shares = blank(raster.grid)  # It stays empty between the tiles, where averaging would take long.
+    for shot in raster.shots:
+        for window in _covered_by(shot, raster.grid):
+            shares[window] = np.where(has_data[window], np.uint32(0xFFFFFFFF), np.uint32(0x01010101))
+    if not (is_partial := wanted & (means(shares) & 255 < _WHOLE)).any():
+        return
+    past, own = blank(raster.grid), raster.grid
+    rows = max(_STRIP_PIXELS // own.width, 1)
+    for top in range(0, own.height, rows):
+        if (kept := has_data[top : top + rows]).any():
+            strip = _baseline(own.window(top, 0, *kept.shape), raster.shots, context.earth)
+            np.copyto(past[top : top + rows], strip, where=kept)
+    then, now = means(past), means(raster.words * (past != 0))
+    is_partial &= (then != 0) & (now != 0)
+    before[is_partial], after[is_partial] = then[is_partial], now[is_partial]
 
 
 def _drop_unresolved(before: Words, after: Words, grid: Grid, shot: Shot, grain_deg: float) -> None:

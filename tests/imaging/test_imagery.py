@@ -9,6 +9,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 import rasterio
+from msgspec.structs import replace
 from rasterio.enums import ColorInterp
 from rasterio.transform import Affine
 from rasterio.warp import transform
@@ -213,6 +214,22 @@ def test_the_ground_between_a_captures_clouds_is_compared_with_the_same_ground(t
         gains = file.read(4, masked=True).compressed() - 128.0
     assert len(gains) > 1000 and np.mean(gains >= 16) < 0.002
     assert np.mean(gains <= -16) > 0.4 if is_felled else np.mean(gains <= -16) < 0.002
+
+
+@pytest.mark.parametrize("enlarging", ["change", "mosaic"])
+def test_the_synthetic_earth_does_not_change_in_no_time_if_a_step_enlarges_it(enlarging):
+    fleet = load_fleet(EXAMPLES / "kestrel.toml")
+    ratios = {"mosaic": 1, "change": 1, enlarging: 9}
+    fleet = replace(fleet, ops={op: replace(fleet.ops[op], output_ratio=ratios[op]) for op in ratios})
+    imager, size_mb = Imager(fleet), 0.03 * fleet.settings.byte_scale
+    output = imager.capture(Shot("a-000", *FARMLAND, 0, 30, 130, (), 0), size_mb, product=False)
+    output = imager.compute("cloud_mask", [output], size_mb, product=False)
+    for op, ratio in ratios.items():
+        output = imager.compute(op, [output], size_mb := size_mb * ratio, product=op == "change")
+    with rasterio.MemoryFile(output) as memory, memory.open() as file:
+        red, green = (file.read(band, masked=True).compressed().astype(int) for band in (1, 2))
+    is_marked = abs(red - green) > 60
+    assert len(is_marked) > 4000 and np.mean(is_marked) < 0.002
 
 
 def test_a_small_loss_shows_in_a_fine_product_though_another_tile_is_coarse(tmp_path):

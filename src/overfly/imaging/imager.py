@@ -161,11 +161,14 @@ class Imager:
         # Where there is weather, only a capture in the dark has no note of its cloud.
         has_weather = isinstance(self._earth, conditions.Conditions)
         unlit = frozenset(shot for shot in shots if has_weather and shot.cloud_percent is None)
-        result = replace(
-            work(results, Context(self._pixels(size_mb), self._earth, ground, unlit, self._averaged)),
-            shots=shots,
+        minds_grains = (
+            self._averaged is not None
+            or (op in self._ops and self._ops[op].output_ratio > 1)
+            or any(isinstance(given, Raster) and given.enlarged_from_deg for given in results)
         )
-        if self._averaged and isinstance(result, Raster):
+        context = Context(self._pixels(size_mb), self._earth, ground, unlit, self._averaged, minds_grains)
+        result = replace(work(results, context), shots=shots)
+        if minds_grains and isinstance(result, Raster):
             result = _with_grains_noted(result, results)
         return self._output(result, lineage_of(op, inputs), product, sparse=sparse)
 

@@ -59,6 +59,8 @@ class Context(Struct, frozen=True):
     """The captures behind the inputs that were too dark to tell cloud or vegetation."""
     averaged: Callable[[Raster, Grid], Words] | None = None
     """If `earth` gives each pixel the mean of its ground, this resamples a raster in the same way."""
+    minds_grains: bool = False
+    """Whether `earth` may show detail that the inputs lack, since it is the user's scenes or a step enlarges them."""
 
     @property
     def size_bytes(self) -> int:
@@ -178,7 +180,7 @@ def change(inputs: Sequence[Raster], context: Context) -> Raster:
             new, last = layer[part], after[part]
             before[part] = np.where((new != 0) & (last != 0), last, before[part])
             after[part], layer[part] = np.where(new != 0, new, last), 0
-    for raster in inputs if context.averaged else ():
+    for raster in inputs if context.minds_grains else ():
         for shot, grain_deg in raster.grains_deg.items():
             _drop_unresolved(before, after, grid, shot, grain_deg)
     # The small clouds of a scene leave scraps of ground anywhere, which are as narrow as a rim.

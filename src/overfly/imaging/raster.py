@@ -102,7 +102,7 @@ class Raster(Struct, frozen=True):
     offset: float = 0.0
     """Any other measure is the fourth band times `scale`, plus `offset`."""
     enlarged_from_deg: tuple[float, ...] = ()
-    """Its `grains_deg`, if it was made of larger pixels than its own. Overfly fills this in, for the user's scenes."""
+    """Its `grains_deg`, if it was made of larger pixels than its own. Overfly fills this in where it matters."""
 
     @property
     def grains_deg(self) -> dict[Shot, float]:

@@ -192,6 +192,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [a measured mosaic passed for partly green](bug-measured-mosaic-passed-for-green.md) | it had no tag either, and a lake's two bands were equal |
 | [a restore guessed the later job](bug-restore-guessed-the-later-job.md) | mission time ordered two fleets' jobs of a key that the backup lacked |
 | [a restore heard only the leader](bug-restore-heard-only-the-leader.md) | without the leader's log, a job in all the other logs was forgotten |
+| [a restore invented jobs](bug-restore-invented-jobs.md) | the planners also log refusals and quotes |
 | [a restore passed over logs](bug-restore-passed-over-logs.md) | rotated logs, links and folders that it could not list, so keys were freed |
 | [the clients guessed](bug-clients-guessed.md) | what `--since` meant and when now was; and a new key went untold |
 | [a repeat of the last outage](bug-repeat-of-the-last-outage.md) | it counted against the limit twice |
@@ -285,6 +286,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [a station sent pieces too large to store in time](bug-a-station-sent-grown-pieces.md) | a line took eight times what a radio takes, under the same deadline |
 | [a grown spare stalled a station](bug-grown-spare-stalled-a-station.md) | open in part: a piece that cannot be stored in time is sent ever more seldom, but has no second copy |
 | [an empty format file stopped a host](bug-an-empty-format-file-stopped-a-host.md) | damage to it and its spare was read as format 0 |
+| [a file of the user was overwritten](bug-users-format-file-was-overwritten.md) | only an empty `format` counts as lost |
 | [a scene kept nodes from starting](bug-scene-kept-nodes-from-starting.md) | each node judged every scene as it started |
 | [the weather was the user's own file](bug-the-weather-was-the-users-file.md) | once it was moved, jobs failed and satellites did not start again |
 | [a fault on a full disk killed the launcher](bug-a-fault-on-a-full-disk-killed-the-launcher.md) | a mapped file had holes |

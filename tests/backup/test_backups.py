@@ -193,7 +193,8 @@ def test_a_key_stays_taken_though_the_log_of_the_leader_that_admitted_it_is_lost
     tmp_path: Path, kind: str
 ) -> None:
     events = [{"t": 30, "event": kind, "job": key} for key in ("later", "archived", "recent", "under way")]
-    events.append({"t": 31, "event": "refused", "job": "never admitted"})
+    for other in ("planned", "planner_hung", "planner_died", "refused"):
+        events.append({"t": 31, "event": other, "job": "never admitted"})
     (tmp_path / "lost/events").mkdir(parents=True)
     (tmp_path / "lost/events/other.jsonl").write_text("\n".join(map(json.dumps, events)))
     backup, later = take_backup(Api(), tmp_path / "backup"), read_later_events([tmp_path / "lost"])

@@ -60,6 +60,13 @@ def test_a_format_file_that_is_damaged_with_its_spare_counts_as_missing(tmp_path
         assert (tmp_path / "format").read_bytes() == FORMAT
 
 
+def test_a_file_of_the_user_s_that_is_called_format_is_left_as_it_is(tmp_path: Path) -> None:
+    (tmp_path / "format").write_text("#!/bin/sh\n")
+    with pytest.raises(InputError):
+        check_format(tmp_path, Folders(tmp_path / "disks", tmp_path / "events", tmp_path / "logs"))
+    assert (tmp_path / "format").read_text() == "#!/bin/sh\n"
+
+
 def in_format_1(data: Path, *, is_product: bool) -> Folders:
     """Make a folder in which one node holds a piece."""
     folders = Folders(data / "disks", data / "events", data / "logs")

@@ -22,8 +22,11 @@ _LOG_FOLDERS = "events", SET_ASIDE
 _GZIP_MAGIC = b"\x1f\x8b"
 _IDENTIFYING = "admitted", "booked", "delivered"
 """The events that tell which of a key's jobs they are about. Only the leader logs them."""
-_WITHOUT_ADMISSION = "refused", "failure"
-"""The events that may name a job which was never admitted."""
+_TRACES = (
+    *("ordered", "captured", "computed", "stored", "saved", "kept", "released"),
+    *("replanned", "superseded", "cancelled", "failed"),
+)
+"""Other events that only an admitted job can cause. The planners', for one, also name quotes and refused jobs."""
 
 
 class JobEvent(Struct, frozen=True):
@@ -225,5 +228,5 @@ def _job_events(log: Path) -> Iterator[JobEvent]:
                 event = msgspec.json.decode(line, type=JobEvent)
             except UNDECODABLE:
                 continue
-            if event.event not in _WITHOUT_ADMISSION:
+            if event.event in _IDENTIFYING or event.event in _TRACES:
                 yield event

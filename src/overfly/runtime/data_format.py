@@ -42,7 +42,7 @@ def check_format(data: Path, folders: Folders) -> None:
     mend_from_spare(path)
     if (found := read_if_there(path) or b"") == FORMAT:
         return
-    is_lost = not found.strip().isdigit()
+    is_lost = not found.strip(b"\0")
     if is_lost and not any(map(_has_format_0, folders.nodes.glob(f"*/{DATABASE}*"))):
         return mark_format(data)
     if found == _FORMAT_1:
@@ -53,7 +53,7 @@ def check_format(data: Path, folders: Folders) -> None:
                 "job records and products"
             )
         return None
-    theirs = "0" if is_lost else found.decode().strip()[:20]
+    theirs = "0" if is_lost else found.decode(errors="replace").strip()[:20]
     raise InputError(
         f"{data}: is in format {theirs}, but this version of Overfly reads only format {FORMAT.decode().strip()}. "
         "Its data has not been touched. Start it with the version that wrote it, let its jobs end and fetch their "

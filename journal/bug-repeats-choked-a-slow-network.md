@@ -14,3 +14,6 @@ Up to 64 KiB of an output are still pushed again, which saves a round trip for e
 **Test.** `test_a_product_that_is_still_on_its_way_is_not_sent_over_and_over`.
 
 **Cost.** After a fault, such a product takes a round trip for each missing piece, behind what that station has offered before.
+
+The first push is still not known to the fetch, so a piece that is queued for long can cross twice. In three more runs of that case, on busy cores, no job failed, but one to three of the four were late,
+by up to 93 minutes, and up to 416 MB were sent in all where 120 must cross.

@@ -355,6 +355,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [product sites did not hear a station](bug-product-sites-did-not-hear-a-station.md) | a product that is stuck goes by way of the leader |
 | [a product site took no job data](bug-product-site-took-no-job-data.md) | no third site was tried if the leader was one of the two |
 | [repeats choked a slow network](bug-repeats-choked-a-slow-network.md) | stations pushed a small product again twice a second, until its last pieces never crossed |
+| [etcd's leader sent only small packets](bug-etcd-leader-sent-only-small-packets.md) | open: it stays in office, and no write commits |
 | [a raised spare share failed jobs](bug-raised-spare-share-failed-jobs.md) | a repair was held to the whole job's need |
 | [kept without a start](bug-kept-without-a-start.md) | the record broke the contract, and the check counted an unreadable copy |
 | [learned for another figure](bug-learned-for-another-figure.md) | an old ratio was applied to a figure that had been corrected |

@@ -286,7 +286,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [a station sent pieces too large to store in time](bug-a-station-sent-grown-pieces.md) | a line took eight times what a radio takes, under the same deadline |
 | [a grown spare stalled a station](bug-grown-spare-stalled-a-station.md) | open in part: a piece that cannot be stored in time is sent ever more seldom, but has no second copy |
 | [an empty format file stopped a host](bug-an-empty-format-file-stopped-a-host.md) | damage to it and its spare was read as format 0 |
-| [a file of the user was overwritten](bug-users-format-file-was-overwritten.md) | only an empty `format` counts as lost |
+| [a file of the user was overwritten](bug-users-format-file-was-overwritten.md) | a `format` without a number counts as lost only where nodes have run |
 | [a scene kept nodes from starting](bug-scene-kept-nodes-from-starting.md) | each node judged every scene as it started |
 | [the weather was the user's own file](bug-the-weather-was-the-users-file.md) | once it was moved, jobs failed and satellites did not start again |
 | [a fault on a full disk killed the launcher](bug-a-fault-on-a-full-disk-killed-the-launcher.md) | a mapped file had holes |

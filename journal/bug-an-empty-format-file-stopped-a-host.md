@@ -7,7 +7,7 @@ It blamed format 0, and advised a new folder.
 
 **Cause.** With no sound spare the file is taken as right, and is sealed in a new spare. Its empty content was then read as format 0, which never had a file.
 
-**Fix.** A format file that is empty or all zeros counts as missing, so the databases tell whether the folder is in format 0.
+**Fix.** Where nodes have run, a format file without a number counts as missing, so the databases tell whether the folder is in format 0.
 The errors for the other files with a spare now say that it must go too, since it would undo the operator's repair.
 
 **Test.** `test_a_format_file_that_is_damaged_with_its_spare_counts_as_missing`.

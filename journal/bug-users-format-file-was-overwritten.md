@@ -6,7 +6,7 @@
 
 **Cause.** That fix took any format file without a number for a lost one.
 
-**Fix.** Only one that is empty, or has nothing but zero bytes, counts as lost. Any other is refused, as before.
+**Fix.** Where no node has run, only one that is empty or has nothing but zero bytes counts as lost. Any other is refused, as before.
 
 **Test.** `test_a_file_of_the_user_s_that_is_called_format_is_left_as_it_is`.
 

@@ -49,7 +49,7 @@ def test_a_missing_or_damaged_format_file_is_mended_and_a_later_format_is_refuse
         check_format(tmp_path, folders)
 
 
-@pytest.mark.parametrize("left", [b"", b"\0\0"])
+@pytest.mark.parametrize("left", [b"", b"\0\0", b"\xff\xff"])
 def test_a_format_file_that_is_damaged_with_its_spare_counts_as_missing(tmp_path: Path, left: bytes) -> None:
     folders = Folders(tmp_path / "disks", tmp_path / "events", tmp_path / "logs")
     SqliteDisk(folders.node("svalbard")).close()

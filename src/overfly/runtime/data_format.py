@@ -42,7 +42,8 @@ def check_format(data: Path, folders: Folders) -> None:
     mend_from_spare(path)
     if (found := read_if_there(path) or b"") == FORMAT:
         return
-    is_lost = not found.strip(b"\0")
+    # Where no node has run, a file of this name may be the user's.
+    is_lost = not (found.strip().isdigit() if folders.nodes.is_dir() else found.strip(b"\0"))
     if is_lost and not any(map(_has_format_0, folders.nodes.glob(f"*/{DATABASE}*"))):
         return mark_format(data)
     if found == _FORMAT_1:

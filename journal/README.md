@@ -142,6 +142,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [a product that was put by could not be reclaimed](bug-a-put-by-product-was-out-of-reach.md) | after one failed read, or once a second had been put by |
 | [a mended copy was not read back](bug-a-mended-copy-was-not-read-back.md) | its site was ready though it could not read it |
 | [a first copy was not read back](bug-a-first-copy-was-not-read-back.md) | a site was ready on a new disk that could not read its products |
+| [pieces went before their product was read back](bug-pieces-went-before-their-product-was-read-back.md) | they stay now; that no third site makes a copy is open |
 
 ### Wrong answers
 

@@ -132,6 +132,44 @@ def test_a_site_is_not_ready_while_it_cannot_read_the_products_on_its_new_disk(
     assert site in keepers(stage)
 
 
+def delivered_beside_a_site_that_cannot_read_its_products(folder: Path, failing: list) -> tuple[Stage, str]:
+    """The site can read loose pieces, so it confirms the product. Surplus copies are gone afterwards."""
+    stage = Stage(folder, job("a", ("cap", "capture")))
+    stage.until("booked")
+    site, _, *others = stage.ground_control.state.membership.product_sites("a")
+    disk = stage.world.machines[site].disk
+    failing.append(lambda read, bucket, _: read is disk and bucket in (PRODUCTS, PARTS))
+    stage.until("delivered")
+    stage.run(600)
+    for surplus in set(others).intersection(keepers(stage)):
+        stage.strike("dropout", surplus, for_s=1)
+    stage.run(3 * HOUR_S)
+    return stage, site
+
+
+def test_a_site_keeps_the_pieces_of_a_small_product_until_it_has_read_its_copy_back(
+    tmp_path: Path, failing: list
+) -> None:
+    stage, site = delivered_beside_a_site_that_cannot_read_its_products(tmp_path, failing)
+    product = downloads(stage)
+    assert site not in keepers(stage) and not is_ready(stage, site)
+    stage.strike("dropout", *{*keepers(stage), *stage.holders("a", "cap")} - {site})
+    stage.run(HOUR_S)
+    assert None not in product and stage.ask(site, "product", "a").body in product
+    failing.clear()
+    until_ready(stage, site)
+    assert site in keepers(stage) and not stage.world.machines[site].core.store.of_job("a")
+
+
+@pytest.mark.xfail(reason="a site keeps its place while it is up", raises=AssertionError, strict=True)
+def test_a_third_site_copies_a_product_that_one_of_its_two_sites_cannot_read(
+    tmp_path: Path, failing: list, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(fleet, "LARGE_REAL_MB", 0)
+    stage, _ = delivered_beside_a_site_that_cannot_read_its_products(tmp_path, failing)
+    assert len(keepers(stage)) >= 2
+
+
 def test_reads_that_give_wrong_bytes_for_a_while_lose_no_product(stage: Stage) -> None:
     product, holders = downloads(stage), keepers(stage)
     place = (PARTS, "1/a") if stage.record("a").delivery.parts else (PRODUCTS, "a")

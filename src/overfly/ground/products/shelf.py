@@ -73,6 +73,8 @@ class Shelf:
     _corrupt: set[tuple[str, int]] = field(default_factory=set)
     """The parts that have been logged as set aside, by key and index. Their bytes are still there."""
     _unreadable: set[tuple[str, int]] = field(default_factory=set)
+    _not_read_back: set[str] = field(default_factory=set)
+    """The small products that were made of their pieces in vain. That is not tried again while they are doubted."""
 
     def load(self) -> None:
         """Log what is on the disk as `kept`, and doubt each product whose parts did not all survive a salvage."""
@@ -151,15 +153,20 @@ class Shelf:
         return None
 
     def read_back(self, key: str, delivery: Delivery, index: int) -> bytes | None:
-        """Read a part that has just been written, from the device as far as that can be done."""
+        """Read a part that has just been written, from the device as far as that can be done.
+
+        Only then is a small product trusted, so its loose pieces stay if the read fails.
+        """
         self._host.disk.uncache(*_place(key, delivery, index))
-        return self.read(key, delivery, index)
+        if (data := self.read(key, delivery, index)) is not None and delivery.parts is None:
+            self.trust(key, delivery)
+        return data
 
     def put(self, key: str, delivery: Delivery, index: int, data: bytes, source: str) -> None:
-        """Store a part that has come from `source`, in place of any that was here. A small product is then whole."""
+        """Store a part that has come from `source`, in place of any that was here. It is yet to be read back."""
         self._make_way(key, delivery)
         if delivery.parts is None:
-            self.keep(key, delivery, data)
+            self._write_small(key, delivery, data)
         else:
             self._host.disk.put(
                 PARTS, f"{index}/{key}", part_label(data, self._unchecked(key, delivery)), data
@@ -173,8 +180,12 @@ class Shelf:
         if self.has(key) or self.has_another(key, delivery) or self._store.label(output) is None:
             return
         if delivery.parts is None:
-            if (data := self._store.read_whole(output)) is not None and matches(data, delivery):
-                self.keep(key, delivery, data)
+            data = None if key in self._not_read_back else self._store.read_whole(output)
+            if data is not None and matches(data, delivery):
+                self._write_small(key, delivery, data)
+                self._corrupt.discard((key, 0))
+                if self.read_back(key, delivery, 0) is None:
+                    self._not_read_back.add(key)
         elif key not in self._doubted and self._has_summed(output, delivery):
             # The pieces are not read again, so they must not replace parts that may be good.
             for held in list(self._store.pieces(output).values()):
@@ -193,11 +204,11 @@ class Shelf:
         self._corrupt.discard((key, index))
         return data
 
-    def keep(self, key: str, delivery: Delivery, data: bytes = b"") -> None:
-        """Write the entry of a product that is whole here. `data` has the bytes of a small one."""
+    def keep(self, key: str, delivery: Delivery) -> None:
+        """Write the entry of a large product that is whole here."""
         disk, entry = self._host.disk, msgpack.encode(delivery)
-        disk.put(PRODUCTS, key, entry, data)
-        for index in parts_of(delivery) if delivery.parts else ():
+        disk.put(PRODUCTS, key, entry, b"")
+        for index in parts_of(delivery):
             if self._is_unchecked(key, index) and (label := self._label(key, delivery, index)):
                 disk.relabel(PARTS, f"{index}/{key}", label[:_CRC_BYTES] + entry)
         self.trust(key, delivery)
@@ -207,6 +218,7 @@ class Shelf:
         if key in self._doubted:
             self._doubted.remove(key)
             self._host.disk.delete(_DOUBTED, key)
+        self._not_read_back.discard(key)
         for faults in (self._corrupt, self._unreadable):
             faults.difference_update((key, index) for index in parts_of(delivery))
         self.release_pieces(key)
@@ -216,6 +228,10 @@ class Shelf:
         """Delete this station's loose pieces of job `key`'s product, if a good copy of it is already stored here."""
         if (entry := self.entry(key)) is not None and key not in self._doubted:
             self._store.remove(list(self._store.pieces(output_of(key, entry)).values()))
+
+    def _write_small(self, key: str, delivery: Delivery, data: bytes) -> None:
+        self._host.disk.put(PRODUCTS, key, msgpack.encode(delivery), data)
+        self._host.disk.sync()
 
     def _move_in(self, held: Held, delivery: Delivery) -> None:
         label = held.piece.crc32c.to_bytes(_CRC_BYTES) + msgpack.encode(delivery)

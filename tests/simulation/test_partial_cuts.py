@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from overfly.ground.network.messages import Forward, LinePiece, Offer, decode, encode
+from overfly.ground.network.messages import Forward, LinePiece, Offer, Reply, decode, encode
 from overfly.model import fleet
 from overfly.model.plan import Output
 from overfly.model.principal import FIRST_OPERATOR
@@ -108,6 +108,28 @@ def test_a_product_is_delivered_though_only_the_leader_and_one_other_site_can_ta
             machine.tell = partial(tell, machine.tell, able)
         stage.run(5 * HOUR_S)
         assert stage.record("a").status == "delivered", able
+
+
+@pytest.mark.parametrize("shape", ["dense", "five-sites", "ground"])
+@pytest.mark.parametrize("large_mb", [fleet.LARGE_REAL_MB, 0], ids=["small", "large"])
+def test_a_product_is_delivered_though_it_lands_where_no_job_data_can_be_sent(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, shape: str, large_mb: int
+) -> None:
+    """It lands on a control site in the `dense` fleet, and on a plain station in `five-sites`."""
+    monkeypatch.setattr(fleet, "LARGE_REAL_MB", large_mb)
+    stage = Stage(tmp_path, chain(), shape=shape)
+    stage.until("booked")
+    plan = stage.plan("a")
+    hops = (hop for t in plan.transfers if t.output == plan.tasks[-1].output for hop in t.route)
+    lame = stage.world.machines[next(hop.to for hop in hops if stage.world.fleet.is_station(hop.to))]
+
+    def tell(send: Callable[[str, bytes], None], station: str, message: bytes) -> None:
+        if station == lame.name or not isinstance(decode(message), Forward | LinePiece | Reply):
+            send(station, message)
+
+    lame.tell = partial(tell, lame.tell)
+    stage.run(12 * HOUR_S)
+    assert stage.record("a").status == "delivered"
 
 
 def test_a_site_that_started_with_its_clock_ahead_leaves_no_harm_once_it_is_put_right(tmp_path: Path) -> None:

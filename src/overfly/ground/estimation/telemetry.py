@@ -47,6 +47,8 @@ class JobTelemetry:
     """The latest report of each station that has received pieces of the product, or spare copies of others."""
     unable: set[str] = field(default_factory=set)
     """The stations that have had the whole product, and seemed unable to read it."""
+    stranded: set[str] = field(default_factory=set)
+    """The stations from which the product has got no further. It is still asked for, but no plan counts on them."""
     ends_s: dict[Output, float] = field(default_factory=dict)
     """The actual or expected end time of each step execution that has been reported as started."""
     made: set[Output] = field(default_factory=set)
@@ -192,11 +194,13 @@ class JobTelemetry:
     def runs(self) -> tuple[Run, ...]:
         return tuple(Run(output, end_s) for output, end_s in self.ends_s.items())
 
-    def on_ground(self, state: FleetState) -> dict[Output, set[int]]:
+    def on_ground(self, state: FleetState, *, with_stranded: bool = False) -> dict[Output, set[int]]:
         """Return the pieces of each output that stations have reported holding, in reports that have not expired."""
         pieces: dict[Output, set[int]] = {}
         read_s = state.read_s if self.stations else state.now_s
         for report in self.stations.values():
+            if report.station in self.stranded and not with_stranded:
+                continue
             if report.at_s >= read_s - state.wall(_REPEATS_MISSED * report.repeat_wall_s):
                 for held in (*(Holding(a.output, a.pieces) for a in report.arrivals), *report.spares):
                     pieces.setdefault(held.output, set()).update(held.pieces)
@@ -204,6 +208,6 @@ class JobTelemetry:
 
     def is_product_on_ground(self, state: FleetState) -> bool:
         """Return whether the stations together hold all pieces of one attempt at the product."""
-        pieces = self.on_ground(state)
+        pieces = self.on_ground(state, with_stranded=True)
         arrivals = (arrival for report in self.stations.values() for arrival in report.arrivals)
         return any(len(pieces.get(arrival.output, ())) == arrival.count for arrival in arrivals)

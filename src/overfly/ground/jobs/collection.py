@@ -11,7 +11,7 @@ from overfly.ground.jobs.actions import Action, SendToStation
 from overfly.ground.network.messages import Resend, StationReport
 from overfly.model.job import Delivery, Job
 from overfly.model.messages import ON_TIME_S, SKEW_S
-from overfly.model.plan import Plan
+from overfly.model.plan import Output, Plan
 
 CONFIRMATION_WALL_S = 0.5
 """A product counts as delivered only if two sites have confirmed, within this time, that it is on their disks."""
@@ -23,6 +23,8 @@ MAX_HURRIES = 2
 """How often a job may ask for confirmations between two of its turns."""
 UNREAD_WALL_S = 20.0
 """After so long without a gain, a station that has every piece and gives no checksum may be unable to read them."""
+STRANDED_S = 3600
+"""If it is this long too, a station that has a piece which no other has may be unable to send job data."""
 
 
 class Collection:
@@ -35,7 +37,7 @@ class Collection:
         self._hurried_s, self._hurries = -math.inf, 0
         """The date up to which confirmations have been asked for again, and how often that was out of turn."""
         self._pieces_at_sites, self._gained_s = 0, -math.inf
-        self._unable = telemetry.unable
+        self._unable, self._stranded = telemetry.unable, telemetry.stranded
 
     def add(self, report: StationReport) -> bool:
         """Take in a station's report. Return False, and ignore it, if a later one has overtaken it."""
@@ -95,6 +97,8 @@ class Collection:
                 if (report.station in state.fleet.sites or is_stranded)
                 and any(len(a.pieces) == a.count and not a.whole for a in report.arrivals)
             )
+            if not state.fleet.ground and now_s > self._gained_s + STRANDED_S:
+                self._stranded.update(self._sole_holders())
         is_due = self.resend_s is not None and now_s >= self.resend_s
         if is_due and not is_behind:
             is_at_sites = bool(
@@ -107,6 +111,15 @@ class Collection:
             self._hurry_if_doubted()
         if self.resend_s is None or is_due:
             self.resend_s = state.book_resend(now_s + state.wall(CONFIRMATION_WALL_S))
+
+    def _sole_holders(self) -> set[str]:
+        """Return the stations that have a piece of the product which no other station has."""
+        holders: dict[tuple[Output, int], list[str]] = {}
+        for report in self._reports.values():
+            for arrival in report.arrivals:
+                for index in arrival.pieces:
+                    holders.setdefault((arrival.output, index), []).append(report.station)
+        return {stations[0] for stations in holders.values() if len(stations) == 1}
 
     def _hurry_if_doubted(self) -> None:
         """Ask the sites that have the product to say so again, if only a doubt holds the delivery up.

@@ -333,10 +333,10 @@ class JobController:
             self._decide(self._replanner.review(self.record, self.live) if is_due else None)
 
     def _collect(self) -> None:
-        """Have the stations bring the product to two sites. Where lines are limited, that may take a repair."""
+        """Have the stations bring the product to two sites. Limited lines, or a stranded copy, may take a repair."""
         plan, request = self.live.plan, None
         self._collection.pursue(plan)
-        if plan.sites:
+        if plan.sites or self.telemetry.stranded:
             with self._if_still_leading():
                 self._commands.send_due()
             if self._fleet_state.now_s >= self._replanner.next_review_s(plan):

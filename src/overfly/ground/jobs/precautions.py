@@ -33,7 +33,7 @@ class Precautions:
         self._note_silent(live, blamed)
         self._note_full(live.plan)
         failing = set() if is_lenient else self._failing()
-        return {*self._silent_s, *self._full_mb, *self._unable(progress), *failing}
+        return {*self._silent_s, *self._full_mb, *self._unable(progress), *self._telemetry.stranded, *failing}
 
     def _unable(self, progress: Progress) -> set[str]:
         """Return the stations that could not read the product, unless the plan may need the pieces that they have."""
@@ -49,8 +49,11 @@ class Precautions:
         """Allow one more try on the nodes that could not read a scene or the product. Return whether there were any."""
         if self._failing():
             self._errors_overlooked = len(self._telemetry.failed_on)
-        elif self._telemetry.unable and not self._telemetry.is_product_on_ground(self._state):
+        elif (
+            self._telemetry.unable or self._telemetry.stranded
+        ) and not self._telemetry.is_product_on_ground(self._state):
             self._telemetry.unable.clear()
+            self._telemetry.stranded.clear()
         else:
             return False
         return True

@@ -200,10 +200,12 @@ class Replanner:
         """Request a repair for a product that is on the ground, but has lost its way over the lines to two sites.
 
         Such a job is not given up here, and none of its steps runs again, since idle time on the lines will do.
+        Only a product that is stranded may have to come down again, or be made again.
         """
         self.needs_review = False
         estimate = JobEstimate(self._state, live.plan, self._telemetry)
-        rules = (self._if_broken,) if estimate.has_landed and estimate.is_delayed else ()
+        has_lost_its_way = self._telemetry.stranded or (estimate.has_landed and estimate.is_delayed)
+        rules = (self._if_broken,) if has_lost_its_way else ()
         decision = self._first_decision(record, live, *rules)
         return decision if isinstance(decision, RequestPlan) else None
 

@@ -387,3 +387,4 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [a forgotten product kept out the next](bug-a-forgotten-product-kept-out-the-next.md) | a site asked by key whether it had a large product |
 | [a new job taken for an ended one](bug-a-new-job-taken-for-an-ended-one.md) | after an accepted loss, nodes refused a key that they remembered as ended |
 | [a later job's empty command was ignored](bug-an-empty-command-was-ignored.md) | it counted as issued at 0, and so before a forgotten job's end |
+| [a leader that committed nothing kept office](bug-a-leader-that-committed-nothing-kept-office.md) | its heartbeats arrived, and a read needs no more |

@@ -3,6 +3,7 @@
 Run as `python -m tests.cluster.etcd_site FOLDER NAME [founding]`. What its clients were told goes to a
 journal outside its disk, with times from the host's monotonic clock. On SIGUSR1 it also lists all its records there,
 and on SIGUSR2 it accepts a loss of the records. While FOLDER/unreadable exists, it cannot read its own disk.
+While FOLDER/NAME.narrow exists, it can send nothing large to another site.
 """
 
 import asyncio
@@ -17,6 +18,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeVar
+from weakref import WeakSet
 
 import msgspec
 import uvloop
@@ -60,8 +62,22 @@ def fail_reads(folder: Path, switch: Path) -> None:
     Path.open = open_or_fail
 
 
+def lose_large_packets(switch: Path) -> None:
+    """As with TCP, nothing arrives after the first packet that is lost, though the connection stays open."""
+    plain, stuck = asyncio.StreamWriter.write, WeakSet[asyncio.StreamWriter]()
+
+    def write_or_lose(writer: asyncio.StreamWriter, data: bytes) -> None:
+        if len(data) > 1400 and writer.get_extra_info("ssl_object") and switch.exists():
+            stuck.add(writer)
+        if writer not in stuck:
+            plain(writer, data)
+
+    asyncio.StreamWriter.write = write_or_lose
+
+
 async def main(root: Path, name: str, founding: bool) -> None:
     fail_reads(root / name, root / "unreadable")
+    lose_large_packets(root / f"{name}.narrow")
     asked = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, asked.set)
     setup = msgspec.json.decode((root / "setup.json").read_bytes(), type=Setup)

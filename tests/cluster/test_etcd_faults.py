@@ -129,6 +129,20 @@ def test_recovery_waits_for_a_paused_member_and_replaces_it(five: Sites) -> None
     assert five.events("a", "etcd_standing_down")
 
 
+def test_a_leader_whose_heartbeats_arrive_but_not_its_appends_gives_way(tmp_path: Path) -> None:
+    with Sites(tmp_path, 3) as sites:
+        sites.wait_for_writes(sites.names)
+        leader = sites.leader(sites.names)
+        narrow = tmp_path / f"{leader}.narrow"
+        narrow.touch()
+        sites.wait_for_writes(sites.names.replace(leader, ""))
+        narrow.unlink()
+        sites.kill(leader)
+        sites.start(leader)
+        sites.check()
+        assert not sites.events(sites.names, "etcd_recovering", "failure")
+
+
 @pytest.mark.parametrize("count", [1, 2, 3])
 def test_a_dead_etcd_is_reported_and_replaced(tmp_path: Path, count: int) -> None:
     with Sites(tmp_path, count) as sites:

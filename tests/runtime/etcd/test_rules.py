@@ -185,3 +185,20 @@ def test_the_cluster_is_steady_only_while_every_site_votes_with_a_quorum() -> No
         replace(steady["c"], members=members("a1 c1")),
     ):
         assert not rules.is_steady(steady | {"c": changed}, 3)
+
+
+@pytest.mark.parametrize(
+    ("statuses", "spared"),
+    [
+        ({"a": voter("a1", quorate=True), "b": voter("b1"), "c": voter("c1")}, True),
+        ({"a": voter("a1"), "b": voter("b1"), "c": voter("c1")}, False),
+        ({"a": voter("a1", quorate=True), "b": voter("b1")}, False),
+        ({"a": voter("a1", quorate=True), "b": voter("b1"), "c": idle(label="c2")}, False),
+        ({"a": replace(voter("a1", quorate=True), members=members("a1 b1?")), "b": voter("b1")}, False),
+        ({"a": replace(voter("a1", quorate=True), members=members("a1"))}, False),
+    ],
+)
+def test_a_member_can_be_spared_only_if_the_others_make_a_quorum(
+    statuses: rules.Statuses, spared: bool
+) -> None:
+    assert rules.can_be_spared("a", statuses) == spared

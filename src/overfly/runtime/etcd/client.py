@@ -95,6 +95,15 @@ class Client:
         reply = await _call(self._maintenance.Status, rpc.StatusRequest(), timeout_s)
         return reply.isLearner, reply.leader == reply.header.member_id
 
+    async def committed_as_leader(self) -> int | None:
+        """Return Raft's commit index if the local member is the leader, or else None."""
+        reply = await _call(self._maintenance.Status, rpc.StatusRequest(), _UPKEEP_TIMEOUT_S)
+        return int(reply.raftIndex) if reply.leader == reply.header.member_id else None
+
+    async def propose_nothing(self) -> None:
+        """Put an entry in Raft's log that changes nothing, not even etcd's revision, by deleting an absent key."""
+        await _call(self._kv.DeleteRange, rpc.DeleteRangeRequest(key=b"\0"), _UPKEEP_TIMEOUT_S)
+
     async def members(self) -> tuple[MemberEntry, ...]:
         """Return etcd's current members. A linearizable read comes first, so that the list is not stale."""
         await self.last_revision(_UPKEEP_TIMEOUT_S)

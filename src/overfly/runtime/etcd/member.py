@@ -33,6 +33,7 @@ from overfly.runtime.etcd.process import EtcdProcess, cluster_flags
 from overfly.runtime.etcd.replica import Replica
 from overfly.runtime.etcd.rules import MemberEntry, MemberStatus, Phase, Position, Statuses
 from overfly.runtime.etcd.scrubber import in_thread
+from overfly.runtime.etcd.stall import wait_for_stall
 from overfly.runtime.etcd.state import Progress, Snapshot
 from overfly.runtime.etcd.witnesses import Witnesses
 from overfly.security.identity import Identity
@@ -410,8 +411,16 @@ class Member:
         incarnation = self._incarnation = Incarnation(Client(self._sockets, self._sites), copy, start)
         watching = asyncio.create_task(self._watch(etcd, incarnation))
         keeping = asyncio.create_task(incarnation.run(self._fetch, self._alarm))
+        stalling = asyncio.create_task(
+            wait_for_stall(incarnation.client, lambda: rules.can_be_spared(self._me.name, self._statuses))
+        )
         try:
-            done, _ = await asyncio.wait((watching, keeping), return_when=asyncio.FIRST_COMPLETED)
+            done, _ = await asyncio.wait((watching, keeping, stalling), return_when=asyncio.FIRST_COMPLETED)
+            if done == {stalling}:
+                stalling.result()
+                raise Unavailable(
+                    "this member leads, and its heartbeats reach the others but its writes do not"
+                )
             if watching not in done and isinstance(keeping.exception(), Unavailable):
                 # If etcd has died, give `_watch` time to report that.
                 await asyncio.wait([watching], timeout=HOPELESS_FOR_S)
@@ -427,7 +436,8 @@ class Member:
             etcd.kill()
             watching.cancel()
             keeping.cancel()
-            await asyncio.gather(watching, keeping, return_exceptions=True)
+            stalling.cancel()
+            await asyncio.gather(watching, keeping, stalling, return_exceptions=True)
             await incarnation.client.close()
 
     async def _watch(self, etcd: EtcdProcess, incarnation: Incarnation) -> None:

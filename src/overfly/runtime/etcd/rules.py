@@ -265,6 +265,14 @@ def outlook(me: str, statuses: Statuses, sites: int) -> Literal["fine", "doubtfu
     return "hopeless"
 
 
+def can_be_spared(me: str, statuses: Statuses) -> bool:
+    """Return whether the member of the site `me` has a quorum, and the other running voters would make one too."""
+    mine = statuses[me]
+    others = {s.label for site, s in statuses.items() if site != me and s.phase is Phase.VOTING}
+    left = count_voters([member for member in mine.members if member.label in others])
+    return mine.quorate and 2 * left > count_voters(mine.members)
+
+
 def next_change(
     members: Sequence[MemberEntry], statuses: Statuses, sites: int, tries: Mapping[str, int] | None = None
 ) -> Change | None:

@@ -357,7 +357,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [a product site took no job data](bug-product-site-took-no-job-data.md) | no third site was tried if the leader was one of the two |
 | [a product was stranded at its station](bug-product-stranded-at-its-station.md) | it counted as on the ground, so it never came down again |
 | [repeats choked a slow network](bug-repeats-choked-a-slow-network.md) | stations pushed a small product again twice a second, until its last pieces never crossed |
-| [etcd's leader sent only small packets](bug-etcd-leader-sent-only-small-packets.md) | open: it stays in office, and no write commits |
+| [etcd's leader sent only small packets](bug-etcd-leader-sent-only-small-packets.md) | it stayed in office, and no write committed; partly open |
 | [a raised spare share failed jobs](bug-raised-spare-share-failed-jobs.md) | a repair was held to the whole job's need |
 | [kept without a start](bug-kept-without-a-start.md) | the record broke the contract, and the check counted an unreadable copy |
 | [learned for another figure](bug-learned-for-another-figure.md) | an old ratio was applied to a figure that had been corrected |
@@ -387,4 +387,3 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [a forgotten product kept out the next](bug-a-forgotten-product-kept-out-the-next.md) | a site asked by key whether it had a large product |
 | [a new job taken for an ended one](bug-a-new-job-taken-for-an-ended-one.md) | after an accepted loss, nodes refused a key that they remembered as ended |
 | [a later job's empty command was ignored](bug-an-empty-command-was-ignored.md) | it counted as issued at 0, and so before a forgotten job's end |
-| [a leader that committed nothing kept office](bug-a-leader-that-committed-nothing-kept-office.md) | its heartbeats arrived, and a read needs no more |

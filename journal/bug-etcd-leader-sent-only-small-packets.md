@@ -1,17 +1,20 @@
 # No site served while etcd's leader could send only small packets
 
-This bug is open.
-
-**How it showed.** One of three sites could send no packet over 1,400 bytes. If it had etcd's leader, all three answered 503 for as long as that lasted, with no alarm.
-The same fault at another site did no such harm.
+**How it showed.** Of three sites, the one with etcd's leader could send no packet of over 1,400 bytes. All three answered 503 for as long as that lasted.
 
 **Found by.** A tester of [an earlier fix](bug-product-site-took-no-job-data.md), on real processes.
 
-**Cause.** As far as reading tells: Raft's heartbeats are small and have a connection of their own, so the leader stays in office though its appends never arrive.
-`Member._check` proves a quorum by a linearizable read, which needs only heartbeats. So every member looks well, and none stands down.
+**Cause.** Raft's heartbeats are small and have a connection of their own, so no follower called an election, though the leader's appends never arrived.
+A site judged its member by a linearizable read, which needs only heartbeats. So none stood down.
 
-**Fix.** None has been written. Handing the lead over would not work, since etcd first brings the successor's log up to date. The leader would have to stand down
-once its writes have failed for some time while its reads work. An overloaded cluster or a slow disk looks the same, and would lose one leader after another,
-so that rule needs trials under load first.
+**Fix.** The leader's site watches Raft's commit index (`runtime/etcd/stall.py`). If that stands still, the site proposes entries that change nothing. If it stands still for about 25 s
+all the same, the member stands down. Only time in which reads succeed counts, so a slow disk is no stall. And only time in which the other voters would make a quorum counts,
+so a lone founder or the leader of a bare majority stays: without it the quorum would be lost until every site is back. Handing the leadership over would not work, since the successor must first get the log.
 
-**Test.** `test_the_records_take_a_write_though_one_site_can_send_no_large_packet` shows it on three real members. It is expected to fail where that site leads.
+**Test.** `test_a_leader_whose_heartbeats_arrive_but_not_its_appends_gives_way`, `test_only_a_stalled_leader_gives_way`, `test_a_member_can_be_spared_only_if_the_others_make_a_quorum`.
+
+**Cost.** Submissions still got 503 for about 28 s. A cluster without any write adds an empty entry to its log every 6 s.
+A leader whose lines are so slow that one entry takes over 20 s to reach a majority is replaced too.
+
+**Still open.** The wait is long on purpose, and outlasts the 20 s that `test_the_records_take_a_write_though_one_site_can_send_no_large_packet` allows, so that test is still expected to fail.
+A leader that the others cannot do without stays, and no site can rejoin meanwhile, since that takes a commit. The site logs `etcd_standing_down`, but raises no alarm.

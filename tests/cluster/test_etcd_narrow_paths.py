@@ -47,7 +47,7 @@ def narrow(identity: Identity, is_narrow: Callable[[], bool]) -> None:
 
 
 _KEEPS_THE_LEAD = pytest.mark.xfail(
-    reason="etcd's leader stays in office on its heartbeats, which are small",
+    reason="etcd's leader stays in office for about 25 s on its heartbeats, which are small",
     raises=AssertionError,
     strict=False,  # On a busy machine a real etcd may change its leader by chance.
 )

@@ -1,17 +1,0 @@
-# A leader that committed nothing kept office
-
-**How it showed.** Of three sites, the one with etcd's leader could send no packet of over 1,400 bytes. All three answered 503 for as long as that lasted.
-
-**Found by.** A tester of an earlier fix, on real processes.
-
-**Cause.** Raft's heartbeats are small and have a connection of their own, so no follower called an election, though the leader's appends never arrived.
-A site judged its member by a linearizable read, which needs only heartbeats. So none stood down.
-
-**Fix.** The leader's site watches Raft's commit index (`runtime/etcd/stall.py`). If that stands still, the site proposes entries that change nothing. If it stands still for about 25 s
-all the same, the member stands down. Only time in which reads succeed counts, so a slow disk is no stall. And only time in which the other voters would make a quorum counts,
-so a lone founder or the leader of a bare majority stays: without it the quorum would be lost until every site is back. Handing the leadership over would not work, since the successor must first get the log.
-
-**Test.** `test_a_leader_whose_heartbeats_arrive_but_not_its_appends_gives_way`, `test_only_a_stalled_leader_gives_way`, `test_a_member_can_be_spared_only_if_the_others_make_a_quorum`.
-
-**Cost.** Submissions still got 503 for about 28 s. A cluster without any write adds an empty entry to its log every 6 s.
-A leader whose lines are so slow that one entry takes over 20 s to reach a majority is replaced too.

@@ -42,3 +42,16 @@ repair. A station with work has one more timer, every 5 s. Such a fleet's clock 
 
 **A station that failed with a late piece was waited for,** for up to that half hour, since only failures before the planned end of its hop counted. A tester of this fix saw it by
 reading. A piece is now awaited only while every station on its way has stayed up: `test_a_station_that_fails_with_a_late_piece_while_the_sites_lag_is_not_waited_for`.
+
+**The whole day,** on real processes and asked for speed 100, one run each:
+
+| at | host | how it went |
+|---|---|---|
+| `a62aabc7` | nearly quiet | it [broke down](bug-spares-wedged-every-station.md) at 17:00, which showed two more bugs |
+| `ecbdffeb` | shared, with a load average of 30 to 60 | it ended at a mean speed of 59, and `overfly check` held. 8,567 jobs were delivered, 6 of them late, none failed and 433 were refused |
+
+Its p95 was 163 minutes with the refused jobs, and 78 without. There was one change of leader, after 17:00. 428 of the refusals came in that hour and the next, while a site had products to fetch that were on one disk.
+
+**Still open.** Repairs still rose, from about 60 an hour to 500, while the leader used a whole core. No one part of its work stood out in a profile. A site that lags for over a second of wall time cannot be told from one that is down,
+and the repairs for that are more work. The clock now [stays slow](bug-starved-sites-deposed-each-other.md) after such lags, and the day came back to about 60 an hour once the peak was over. But it cost more than time.
+`test_a_site_that_lags_for_minutes_at_a_time_causes_no_repair` shows that part, and is expected to fail.

@@ -90,7 +90,7 @@ On a whole day with `varied.jsonl`, at `7e066b6`, p95 was 67.0 with processors a
 **On real processes the day did not hold.** At `4b75acf` and speed 100, on a host with a load average near 35, it followed the simulation until 13:00, with a p95 of 45.4 so far.
 Then the sites began to overrun, and repairs went from 100 an hour to 800. We stopped it at 16:56, with 757 jobs under way where the simulation has about 400. The leader was at 90% of a core.
 Our guess is that a turn on a line needs a prompt answer from both ends, so a site that lags costs pieces their slots, and each repair makes the leader lag more. That has since been
-[traced and mended](bug-lags-that-lose-slots.md).
+[traced, and mended so far that the day ends and holds](bug-lags-that-lose-slots.md).
 
 **A false refusal, since mended.** If a step was far too slow for any satellite, and the station below the first overflight was avoided, the job could be refused for
 processors although another station could run it in time. Since `17045fa` a thorough search offloads such a tile, and it now

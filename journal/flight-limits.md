@@ -84,9 +84,11 @@ The targets were a p95 of 180 min, at most 2% refused and none failed, on the re
 | with the two rules kept below, read at 24 h, when all were submitted | | | 188 | 4 so far | | |
 | after the fixes of many bugs (`c43132e`), stopped unchecked at 21:18, when 7,796 were submitted | | | 1,132 | 0 so far | | |
 | on real processes and an overloaded host, with more fixes, stopped unchecked at 25:57, when 2,177 were under way | | | 1,619 | 9 so far | | |
+| simulated at `49734dc2`, stopped unchecked at 17:00 after 40 minutes, when 2,458 were under way | | | 301 | 0 so far | | |
 
 Of those 1,132, 1,048 were refused for room that is kept for urgent jobs, smaller jobs and repairs. That is [the price of reserving room until the data expires](#the-stores-are-full-on-paper).
 The real run had over 5,000 overruns, so its figures do not count. Each of its nine failed jobs had been set back, and then had no daylight capture left before its deadline.
+A second real run, on ten cores, [starved its sites](bug-starved-sites-deposed-each-other.md) and was stopped at 12:58. So this day has not been played to its end since the fixes.
 
 **The cameras are full.** The night's orders all start at dawn. At the busiest place 1,350 captures then wait for cameras that take about
 95 an hour. Over the four busiest places an overflight takes 5.4 captures, 21 s apart, and 511 of their jobs are refused or take over 180 min on

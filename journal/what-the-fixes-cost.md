@@ -55,6 +55,14 @@ Only the batteries' cost was measured in runs. The rest follows from the fixes.
 - **Now refused.** Another cluster's folder, one from an earlier version until it is [adopted](bug-foreign-records-won-a-recovery.md), a bundle with other sites or another clock than its folder, `change` over a mosaic without its tag, and a restore whose logs are cut short or out of reach.
 - **Formats.** `cluster.toml`, `status.json`, the records, gauges, telecommands and the sites' own messages have new fields. Products of a fleet with `[weather]` have other checksums.
 
+## Since `a62aabc7`
+
+- **An upgrade of a cluster** needs [`overfly cluster adopt`](bug-foreign-records-won-a-recovery.md) on each host. A moved site's old host [stays down](bug-swapped-sites-started-empty.md) until its folder is moved too.
+- **Time.** `up` and `run` [keep the clock slow](bug-starved-sites-deposed-each-other.md) for longer on a busy host. With the user's scenes, `change` takes about [three times as long](bug-ground-between-clouds-showed-change.md) on an input with holes.
+  Each copy of a product is [read back](bug-pieces-went-before-their-product-was-read-back.md), which was not measured. A [stranded product](bug-product-stranded-at-its-station.md) may be captured again.
+- **Products.** Those of the user's scenes, of [narrow areas](bug-a-narrow-area-was-smeared.md) and of large captures with `[weather]` have other checksums. `change` leaves out [faint changes](bug-a-fine-product-showed-change.md) of a pixel or two.
+- **Formats.** Captures have the new field `baselines`, cursors have a mark of their key, and the records' copies have two new files. A STAPI order's `id` is no longer percent-encoded.
+
 ## The leader's loop
 
 `python -m benchmarks main_job` plays three busy hours of the reference day on real processes, and asks for speed 120. The simulator gives the same p95

@@ -15,3 +15,5 @@ The synthetic Earth showed a few per cent too, but only after a step whose `outp
 
 **Cost.** With the user's scenes or such a step, products may have other checksums, and a fine one takes a little longer. A faint change that is only a pixel or two of the input wide is not marked, nor are a gain and a loss that lie as close and cancel out.
 Earlier releases skip the note in the header.
+
+On the synthetic Earth, whose fields are as small as a pixel, a step that enlarges its input also lost 30 of 131 strong changes in one trial. Without such a step nothing has changed there, and up to 0.4% of the pixels can be marked in error.

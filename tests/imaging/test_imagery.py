@@ -290,6 +290,48 @@ def test_a_narrow_area_is_not_smeared_if_it_is_captured_aslant(tmp_path):
     assert np.mean(abs(infrareds[1] - infrareds[0])) < 0.005
 
 
+def gains_among_specks(tmp_path, *scenes):
+    """Return the change in each pixel that has data. Each scene is a colour, and a seed for bright specks or None."""
+    for year, (ground, seed) in enumerate(scenes, 2027 - len(scenes)):
+        path = write_scene(tmp_path / "scenes" / f"{year}-06-01.tif", ground, ground)
+        with rasterio.open(path) as scene:
+            profile = scene.profile | {
+                "width": 400,
+                "height": 400,
+                "transform": scene.transform @ Affine.scale(0.25),
+            }
+        is_bright = np.random.default_rng(seed).random((400, 400)) < (0.05 if seed else 0)
+        with rasterio.open(path, "w", **profile) as scene:
+            colours = (np.reshape(colour, (4, 1, 1)) for colour in (CLOUD, ground))
+            scene.write(np.where(is_bright, *colours).astype("uint16"))
+    fleet = fleet_of(tmp_path)
+    product = Imager(fleet).compute("change", [picture(fleet, product=False)], 1000, product=True)
+    with rasterio.MemoryFile(product) as memory, memory.open() as file:
+        return file.read(4, masked=True).compressed() - 128.0
+
+
+def test_bright_roofs_are_compared_with_the_scene_before_and_no_older_one(tmp_path):
+    gains = gains_among_specks(tmp_path, (FELLED, None), (FOREST, 1), (FOREST, 1))
+    assert len(gains) > 900 and np.mean(abs(gains) >= 16) < 0.002
+
+
+def test_a_loss_shows_among_roofs_that_an_older_scene_has_too(tmp_path):
+    gains = gains_among_specks(tmp_path, (FOREST, 1), (FOREST, 1), (FELLED, None))
+    assert np.sum(gains <= -16) > 900
+
+
+@pytest.mark.xfail(strict=True, reason="roofs that only one scene shows cannot be told from small clouds")
+def test_a_loss_shows_among_roofs_that_no_other_scene_has(tmp_path):
+    gains = gains_among_specks(tmp_path, (FOREST, 1), (FELLED, None))
+    assert np.sum(gains <= -16) > 900
+
+
+@pytest.mark.parametrize("oldest", [(FELLED, None), (CLOUD, None), (FOREST, 2)])
+def test_specks_that_no_other_scene_has_are_holes(tmp_path, oldest):
+    gains = gains_among_specks(tmp_path, oldest, (FOREST, 1), (FOREST, None))
+    assert not np.any(abs(gains) >= 16)
+
+
 def test_cloud_in_the_earlier_scene_is_no_change(tmp_path):
     write_scene(tmp_path / "scenes" / "2024-06-01.tif", FOREST, FOREST)
     write_scene(tmp_path / "scenes" / "2025-06-01.tif", CLOUD, FELLED)

@@ -147,9 +147,10 @@ class Scene:
         pixels[np.isnan(planes).any(axis=0)] = 0
         return Raster(pixels, grid, self.bounds)
 
-    def blends_cloud(self, grid: Grid) -> NDArray[np.bool_]:
+    def blends_cloud(self, grid: Grid, others: Sequence["Scene"]) -> NDArray[np.bool_]:
         """Return the pixels of `read` that are spoilt by clouds which are too small to be found in it.
 
+        Bright specks are ground, such as roofs, if one of the `others` has them at the same places.
         To show the ground between such clouds would be no better: a capture blends bright roofs in, and would differ.
         """
         padded = grid.window(-1, -1, grid.height + 2, grid.width + 2)  # A mean reaches beyond its pixel.
@@ -158,9 +159,24 @@ class Scene:
         finer = min(round(4 * pixels * square_deg * self._pixels_per_square_deg), _CLOUD_PIXELS)
         if finer <= pixels or not (cloud := is_cloud(fine := self.read(padded.resized(finer)))).any():
             return np.zeros((grid.height, grid.width), np.bool_)
-        clear = averaged(replace(fine, pixels=as_pixels(fine.words * ~cloud)), grid)
-        is_shifted = abs(_ndvi(clear) - _ndvi(averaged(fine, grid))) > _MOST_BLENDED
-        return np.where(clear == 0, True, is_shifted)
+        blended = _ndvi(averaged(fine, grid))
+
+        def means(words: Words) -> Words:
+            return averaged(replace(fine, pixels=as_pixels(words)), grid)
+
+        def spoilt_by(specks: NDArray[np.bool_]) -> NDArray[np.bool_]:
+            clear = means(fine.words * ~specks)
+            return np.where(clear == 0, True, abs(_ndvi(clear) - blended) > _MOST_BLENDED)
+
+        def share(specks: NDArray[np.bool_]) -> NDArray[np.uint8]:
+            return as_pixels(means(np.where(specks, np.uint32(0xFFFFFFFF), np.uint32(0x01010101))))[..., 0]
+
+        spoilt = spoilt_by(cloud)
+        for other in others:
+            if spoilt.any() and (both := cloud & (bright := is_cloud(other.read(fine.grid)))).any():
+                # A cloud of the other scene covers specks too, but most of it lies beside them.
+                spoilt &= spoilt_by(cloud & ~both) | (share(bright ^ cloud) >= share(both))
+        return spoilt
 
     @contextmanager
     def _opened(self) -> Iterator[rasterio.DatasetReader]:
@@ -266,27 +282,42 @@ class Imagery:
         """Return each pixel from the latest scene in which it is clear.
 
         With `before_shown`, that scene must be of an earlier day than the one that a capture shows there.
+        Specks that may be cloud leave a hole: if they are ground, an older scene would show an old change.
         """
+        is_open = np.ones((grid.height, grid.width), np.bool_)
         picture, before_s = (
             blank(grid),
             np.full((grid.height, grid.width), np.nan if before_shown else np.inf),
         )
         for date_s, scene, layer in self._layers(grid, time_s):
             clear = without_clouds(layer)
-            if (taken := (picture == 0) & (date_s < before_s) & (clear != 0)).any():
-                taken &= ~scene.blends_cloud(grid)
+            if (taken := is_open & (date_s < before_s) & (clear != 0)).any():
+                is_open &= ~taken
+                taken &= ~scene.blends_cloud(grid, self._next_to(date_s, grid))
                 self._check_comparable(scene, date_s, grid, taken)
             np.copyto(picture, clear, where=taken)
             midnight_s = date_s - (self._epoch_s + date_s) % 86_400
             before_s[layer.has_data & np.isnan(before_s)] = min(midnight_s, date_s - _OVERFLIGHT_S)
             if picture.all():
                 return picture
+            if not is_open.any():
+                break
         # Where there is nothing to look back to, two captures may still be compared, and they may show any scenes.
         here = [scene for _, scene in self._latest_first if scene.overlaps(grid)]
         for scene in here:
             if scene.infrared != _MEASURED and not all(map(scene.is_like, here)):
                 self._check_comparable(scene, -math.inf, grid, (picture == 0) & scene.read(grid).has_data)
         return picture
+
+    def _next_to(self, date_s: float, grid: Grid) -> list[Scene]:
+        """Return the scenes over `grid` that are nearest to `date_s` on either side, and at least a day from it."""
+        here = [(other_s - date_s, scene) for other_s, scene in self._latest_first if scene.overlaps(grid)]
+        found = []
+        for sign in (1, -1):
+            apart = [(sign * gap_s, scene) for gap_s, scene in here if sign * gap_s >= 86_400]
+            least_s = min((gap_s for gap_s, _ in apart), default=0)
+            found += [scene for gap_s, scene in apart if gap_s <= least_s + _OVERFLIGHT_S]
+        return found
 
     def _check_comparable(self, scene: Scene, date_s: float, grid: Grid, taken: NDArray[np.bool_]) -> None:
         """Raise OverflyError if, at any pixel that is `taken`, `scene` is unlike a later scene in its infrared.

@@ -290,22 +290,24 @@ def test_a_narrow_area_is_not_smeared_if_it_is_captured_aslant(tmp_path):
     assert np.mean(abs(infrareds[1] - infrareds[0])) < 0.005
 
 
-def gains_among_specks(tmp_path, *scenes):
+def gains_among_specks(tmp_path, *scenes, side=400, share=0.05, baseline_s=None, size_mb=1000):
     """Return the change in each pixel that has data. Each scene is a colour, and a seed for bright specks or None."""
     for year, (ground, seed) in enumerate(scenes, 2027 - len(scenes)):
         path = write_scene(tmp_path / "scenes" / f"{year}-06-01.tif", ground, ground)
         with rasterio.open(path) as scene:
             profile = scene.profile | {
-                "width": 400,
-                "height": 400,
-                "transform": scene.transform @ Affine.scale(0.25),
+                "width": side,
+                "height": side,
+                "transform": scene.transform @ Affine.scale(100 / side),
             }
-        is_bright = np.random.default_rng(seed).random((400, 400)) < (0.05 if seed else 0)
+        is_bright = np.random.default_rng(seed).random((side, side)) < (share if seed else 0)
         with rasterio.open(path, "w", **profile) as scene:
             colours = (np.reshape(colour, (4, 1, 1)) for colour in (CLOUD, ground))
             scene.write(np.where(is_bright, *colours).astype("uint16"))
     fleet = fleet_of(tmp_path)
-    product = Imager(fleet).compute("change", [picture(fleet, product=False)], 1000, product=True)
+    product = Imager(fleet).compute(
+        "change", [picture(fleet, 0, baseline_s, product=False)], size_mb, product=True
+    )
     with rasterio.MemoryFile(product) as memory, memory.open() as file:
         return file.read(4, masked=True).compressed() - 128.0
 
@@ -313,6 +315,25 @@ def gains_among_specks(tmp_path, *scenes):
 def test_bright_roofs_are_compared_with_the_scene_before_and_no_older_one(tmp_path):
     gains = gains_among_specks(tmp_path, (FELLED, None), (FOREST, 1), (FOREST, 1))
     assert len(gains) > 900 and np.mean(abs(gains) >= 16) < 0.002
+
+
+@pytest.mark.parametrize("baseline_s", [None, -400 * DAY_S])
+def test_bright_ground_that_fills_much_of_a_pixel_shows_no_old_change(tmp_path, baseline_s):
+    scenes = (FELLED, None), (FOREST, 1), (FOREST, 1)
+    gains = gains_among_specks(tmp_path, *scenes, side=100, baseline_s=baseline_s)
+    assert len(gains) > 600 and not np.any(abs(gains) >= 16)
+
+
+@pytest.mark.xfail(strict=True, reason="a pixel among holes has too few neighbours to tell a shifted edge")
+def test_the_scraps_between_dense_bright_ground_show_no_change(tmp_path):
+    gains = gains_among_specks(tmp_path, (FOREST, 1), (FOREST, 1), side=100, share=0.15, size_mb=3000)
+    assert not np.any(abs(gains) >= 16)
+
+
+@pytest.mark.parametrize("seed", [None, 1])
+def test_a_loss_shows_through_two_cloudy_scenes(tmp_path, seed):
+    scenes = (FOREST, None), (CLOUD, None), (CLOUD, None), (FELLED, seed)
+    assert np.sum(gains_among_specks(tmp_path, *scenes, side=100) <= -16) > 900
 
 
 def test_a_loss_shows_among_roofs_that_an_older_scene_has_too(tmp_path):

@@ -17,8 +17,8 @@ class Earth(Protocol):
     def seen(self, grid: Grid, time_s: float) -> Words:
         """Return what a camera sees at that time."""
 
-    def cloudless(self, grid: Grid, time_s: float) -> Words:
-        """Return the ground as it was at that time."""
+    def cloudless(self, grid: Grid, time_s: float, shown_s: float | None = None) -> Words:
+        """Return the ground as it was at that time, to be compared with a capture of `shown_s` if that is given."""
 
     def earlier(self, grid: Grid, time_s: float) -> Words:
         """Return the cloudless ground that a capture of that time is compared with, unless it names a baseline."""

@@ -272,17 +272,19 @@ class Imagery:
                 break
         return picture
 
-    def cloudless(self, grid: Grid, time_s: float) -> Words:
-        return self._clear_ground(grid, time_s, before_shown=False)
+    def cloudless(self, grid: Grid, time_s: float, shown_s: float | None = None) -> Words:
+        shown = blank(grid) if shown_s is None else self.seen(grid, shown_s)
+        return self._clear_ground(grid, time_s, shown, before_shown=False)
 
     def earlier(self, grid: Grid, time_s: float) -> Words:
-        return self._clear_ground(grid, time_s, before_shown=True)
+        return self._clear_ground(grid, time_s, blank(grid), before_shown=True)
 
-    def _clear_ground(self, grid: Grid, time_s: float, *, before_shown: bool) -> Words:
+    def _clear_ground(self, grid: Grid, time_s: float, shown: Words, *, before_shown: bool) -> Words:
         """Return each pixel from the latest scene in which it is clear.
 
         With `before_shown`, that scene must be of an earlier day than the one that a capture shows there.
         Specks that may be cloud leave a hole: if they are ground, an older scene would show an old change.
+        So does cloud that is hardly brighter than `shown`, the capture's view, which `before_shown` fills in.
         """
         is_open = np.ones((grid.height, grid.width), np.bool_)
         picture, before_s = (
@@ -291,22 +293,23 @@ class Imagery:
         )
         for date_s, scene, layer in self._layers(grid, time_s):
             clear = without_clouds(layer)
-            if (taken := is_open & (date_s < before_s) & (clear != 0)).any():
-                is_open &= ~taken
+            settled = is_open & (date_s < before_s) & ((clear != 0) | _may_be_ground(layer, shown))
+            if (taken := settled & (clear != 0)).any():
                 taken &= ~scene.blends_cloud(grid, self._next_to(date_s, grid))
-                self._check_comparable(scene, date_s, grid, taken)
+            if settled.any():
+                self._check_comparable(scene, date_s, grid, settled)
+            is_open &= ~settled
             np.copyto(picture, clear, where=taken)
+            np.copyto(shown, layer.words, where=np.isnan(before_s))
             midnight_s = date_s - (self._epoch_s + date_s) % 86_400
             before_s[layer.has_data & np.isnan(before_s)] = min(midnight_s, date_s - _OVERFLIGHT_S)
-            if picture.all():
-                return picture
             if not is_open.any():
-                break
+                return picture
         # Where there is nothing to look back to, two captures may still be compared, and they may show any scenes.
         here = [scene for _, scene in self._latest_first if scene.overlaps(grid)]
         for scene in here:
             if scene.infrared != _MEASURED and not all(map(scene.is_like, here)):
-                self._check_comparable(scene, -math.inf, grid, (picture == 0) & scene.read(grid).has_data)
+                self._check_comparable(scene, -math.inf, grid, is_open & scene.read(grid).has_data)
         return picture
 
     def _next_to(self, date_s: float, grid: Grid) -> list[Scene]:
@@ -333,6 +336,14 @@ class Imagery:
         for date_s, scene in self._latest_first:
             if date_s <= time_s and scene.overlaps(grid):
                 yield date_s, scene, scene.read(grid)
+
+
+def _may_be_ground(layer: Raster, shown: Words) -> NDArray[np.bool_]:
+    """Return the cloud of `layer` at which `shown` has nearly as much blue, or more, and the pixels next to that."""
+    blue = layer.pixels[..., 2]
+    lasts = np.pad(is_cloud(layer) & (as_pixels(shown)[..., 2] >= blue - blue // 8), 1)
+    near = lasts[1:-1, 1:-1] | lasts[:-2, 1:-1] | lasts[2:, 1:-1] | lasts[1:-1, :-2] | lasts[1:-1, 2:]
+    return np.asarray(near & layer.has_data)
 
 
 def averaged(raster: Raster, grid: Grid) -> Words:

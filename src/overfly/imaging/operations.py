@@ -273,14 +273,14 @@ def _baseline(grid: Grid, shots: Sequence[Shot], earth: Earth) -> Words:
             past[rows, columns] = (
                 earth.earlier(part, shot.time_s)
                 if shot.baseline_s is None
-                else earth.cloudless(part, shot.baseline_s)
+                else earth.cloudless(part, shot.baseline_s, shot.time_s)
             )
             for lat, lon, time_s in shot.baselines:
-                _draw_past(past[rows, columns], part, tile_bounds(lat, lon), earth, time_s)
+                _draw_past(past[rows, columns], part, tile_bounds(lat, lon), earth, time_s, shot.time_s)
     return past
 
 
-def _draw_past(canvas: Words, grid: Grid, area: Bounds, earth: Earth, time_s: float) -> None:
+def _draw_past(canvas: Words, grid: Grid, area: Bounds, earth: Earth, time_s: float, shown_s: float) -> None:
     """Draw the ground of that time on the pixels whose centres lie in `area`. The grid may be skewed."""
     across, down = np.arange(grid.width) + 0.5, np.arange(grid.height)[:, None] + 0.5
     lons, lats = (
@@ -293,7 +293,7 @@ def _draw_past(canvas: Words, grid: Grid, area: Bounds, earth: Earth, time_s: fl
     if inside.any():
         (left, right), (top, bottom) = (np.flatnonzero(inside.any(axis))[[0, -1]].tolist() for axis in (0, 1))
         box = np.s_[top : bottom + 1, left : right + 1]
-        ground = earth.cloudless(grid.window(top, left, bottom + 1 - top, right + 1 - left), time_s)
+        ground = earth.cloudless(grid.window(top, left, bottom + 1 - top, right + 1 - left), time_s, shown_s)
         np.copyto(canvas[box], ground, where=inside[box])
 
 

@@ -73,7 +73,7 @@ class Terrain:
     def seen(self, grid: Grid, time_s: float) -> Words:
         return _render(grid, time_s, cloudy=True)
 
-    def cloudless(self, grid: Grid, time_s: float) -> Words:
+    def cloudless(self, grid: Grid, time_s: float, shown_s: float | None = None) -> Words:
         return _render(grid, time_s, cloudy=False)
 
     def tags(self, grid: Grid, time_s: float) -> dict[str, str]:

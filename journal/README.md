@@ -358,6 +358,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [product sites did not hear a station](bug-product-sites-did-not-hear-a-station.md) | a product that is stuck goes by way of the leader |
 | [a product site took no job data](bug-product-site-took-no-job-data.md) | no third site was tried if the leader was one of the two |
 | [a product was stranded at its station](bug-product-stranded-at-its-station.md) | it counted as on the ground, so it never came down again |
+| [a new leader gave up on a station at once](bug-new-leader-gave-up-on-a-station-at-once.md) | the wait for a product had no start |
 | [repeats choked a slow network](bug-repeats-choked-a-slow-network.md) | stations pushed a small product again twice a second, until its last pieces never crossed |
 | [etcd's leader sent only small packets](bug-etcd-leader-sent-only-small-packets.md) | it stayed in office, and no write committed; partly open |
 | [a raised spare share failed jobs](bug-raised-spare-share-failed-jobs.md) | a repair was held to the whole job's need |

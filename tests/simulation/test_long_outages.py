@@ -127,6 +127,26 @@ def test_leaders_that_come_and_go_do_not_keep_a_job_for_ever(
     assert back_s + HOUR_S <= stage.all("failed")[0]["t"]
 
 
+def test_a_new_leader_gives_up_on_no_station_as_soon_as_it_hears_of_an_overdue_product(
+    tmp_path: Path,
+) -> None:
+    job = chain(deadline_s=HOUR_S)
+    job["steps"][0] |= {"window": ["2027-01-04T00:00:00Z", "2027-01-04T00:10:00Z"]}
+    stage = Stage(tmp_path, job)
+    camera = stage.until("captured")["node"]
+    product, station = stage.plan("a").tasks[-1], stage.world.fleet.stations[-1].name
+    stage.strike("dropout", camera, station, stage.leader())
+    stage.run(4 * HOUR_S)
+    stage.strike("reboot", stage.leader(), for_s=60)
+    stage.until("elected")
+    for _ in range(10):
+        arrivals = (Arrival(product.output, (0,), 1, None),)
+        stage.ground_control.handle(StationReport(station, "a", stage.now_s, arrivals, (), 1))
+        stage.run(30)
+    telemetry = stage.ground_control.jobs.controllers["a"].telemetry
+    assert not telemetry.stranded and not telemetry.unable
+
+
 @pytest.mark.parametrize("has_product", [False, True])
 def test_a_mere_change_of_leader_keeps_a_job_past_its_grace_only_while_the_next_one_listens(
     tmp_path: Path, has_product: bool

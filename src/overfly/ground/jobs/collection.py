@@ -86,7 +86,8 @@ class Collection:
         at_sites = (report for report in self._reports.values() if report.station in state.fleet.sites)
         pieces = sum(len(arrival.pieces) for report in at_sites for arrival in report.arrivals)
         is_behind = state.membership.unread().reports_s > state.wall(CONFIRMATION_WALL_S / 2)
-        if self.resend_s is None or pieces != self._pieces_at_sites or is_behind:
+        is_first = self.resend_s is None or self._gained_s == -math.inf
+        if is_first or pieces != self._pieces_at_sites or is_behind:
             self._pieces_at_sites, self._gained_s = pieces, now_s
         if now_s > self._gained_s + state.wall(UNREAD_WALL_S):
             # A plain station gives no checksum anyway, so it is judged by whether any piece reaches a site.
@@ -149,7 +150,7 @@ class Collection:
         is_stuck = state.now_s > self._gained_s + patience_s
         helpers = [state.site] if is_stuck else []
         others = [site for site in preferred if site not in (*sites, state.site)]
-        if others and 0 < (beyond_s := state.now_s - self._gained_s - 2 * patience_s) < math.inf:
+        if others and (beyond_s := state.now_s - self._gained_s - 2 * patience_s) > 0:
             helpers.append(others[int(beyond_s / patience_s) % len(others)])
         if not state.fleet.ground:
             return (*(sites if self._unable else ()), *helpers)

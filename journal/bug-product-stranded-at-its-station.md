@@ -14,3 +14,6 @@ also passed the test, but could have failed a job whose station was about to rec
 **Test.** `test_a_product_is_delivered_though_it_lands_where_no_job_data_can_be_sent`.
 
 **Cost.** Such a job loses at least that hour, and may be captured again. Each job, and each new leader, finds the station out for itself.
+
+**With `[ground]` such jobs still failed,** 11 of 16 in one run, since each repair booked the same line out of that station. A tester of this fix found that on real processes. The rule now holds there too, once the job
+has had a repair: `test_a_product_is_delivered_though_the_station_that_made_it_can_send_no_job_data`. A repaired job whose product only waits an hour for a full line may be repaired once more in vain.

@@ -132,6 +132,20 @@ def test_a_product_is_delivered_though_it_lands_where_no_job_data_can_be_sent(
     assert stage.record("a").status == "delivered"
 
 
+def test_a_product_is_delivered_though_the_station_that_made_it_can_send_no_job_data(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(), shape="ground")
+    stage.until("booked")
+    lame = stage.world.machines[stage.plan("a").tasks[-1].node]
+
+    def tell(send: Callable[[str, bytes], None], station: str, message: bytes) -> None:
+        if station == lame.name or not isinstance(decode(message), Forward | LinePiece | Reply):
+            send(station, message)
+
+    lame.tell = partial(tell, lame.tell)
+    stage.run(12 * HOUR_S)
+    assert stage.record("a").status == "delivered"
+
+
 def test_a_site_that_started_with_its_clock_ahead_leaves_no_harm_once_it_is_put_right(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain("before"), shape="dense")
     stage.until("delivered")

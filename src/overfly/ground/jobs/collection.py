@@ -98,7 +98,8 @@ class Collection:
                 if (report.station in state.fleet.sites or is_stranded)
                 and any(len(a.pieces) == a.count and not a.whole for a in report.arrivals)
             )
-            if not state.fleet.ground and now_s > self._gained_s + STRANDED_S:
+            # Where lines are limited, a first plan may well wait that long for its slots.
+            if (not state.fleet.ground or plan.is_repaired) and now_s > self._gained_s + STRANDED_S:
                 self._stranded.update(self._sole_holders())
         is_due = self.resend_s is not None and now_s >= self.resend_s
         if is_due and not is_behind:

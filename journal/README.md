@@ -215,6 +215,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [ground between clouds showed change](bug-ground-between-clouds-showed-change.md) | the clear part of a pixel was compared with all of its past |
 | [roofs showed an old change](bug-roofs-showed-an-old-change.md) | they were taken for small clouds, so `change` looked back to an older scene |
 | [bright ground showed an old change](bug-bright-ground-showed-an-old-change.md) | it was taken for cloud, although the capture was just as bright |
+| [small clouds in a capture show as a loss](bug-small-clouds-in-a-capture-show-as-loss.md) | open: they get past `cloud_mask` |
 | [equal scenes showed change](bug-equal-scenes-showed-change.md) | the present was sampled and the past averaged, and a band's `nodata` counted as a value |
 | [measures were mixed up](bug-measures-mixed-up.md) | built-in steps took every fourth band for near infrared, or for the last input's |
 | [an order's id was not its key](bug-an-orders-id-was-not-its-key.md) | it was percent-encoded, so a client that encoded it got 404 |

@@ -290,7 +290,7 @@ def test_a_narrow_area_is_not_smeared_if_it_is_captured_aslant(tmp_path):
     assert np.mean(abs(infrareds[1] - infrareds[0])) < 0.005
 
 
-def gains_among_specks(tmp_path, *scenes, side=400, share=0.05, baseline_s=None, size_mb=1000):
+def gains_among_specks(tmp_path, *scenes, side=400, share=0.05, baseline_s=None, size_mb=1000, mask=False):
     """Return the change in each pixel that has data. Each scene is a colour, and a seed for bright specks or None."""
     for year, (ground, seed) in enumerate(scenes, 2027 - len(scenes)):
         path = write_scene(tmp_path / "scenes" / f"{year}-06-01.tif", ground, ground)
@@ -305,9 +305,10 @@ def gains_among_specks(tmp_path, *scenes, side=400, share=0.05, baseline_s=None,
             colours = (np.reshape(colour, (4, 1, 1)) for colour in (CLOUD, ground))
             scene.write(np.where(is_bright, *colours).astype("uint16"))
     fleet = fleet_of(tmp_path)
-    product = Imager(fleet).compute(
-        "change", [picture(fleet, 0, baseline_s, product=False)], size_mb, product=True
-    )
+    shown = picture(fleet, 0, baseline_s, product=False)
+    if mask:
+        shown = Imager(fleet).compute("cloud_mask", [shown], 3000, product=False)
+    product = Imager(fleet).compute("change", [shown], size_mb, product=True)
     with rasterio.MemoryFile(product) as memory, memory.open() as file:
         return file.read(4, masked=True).compressed() - 128.0
 
@@ -328,6 +329,12 @@ def test_bright_ground_that_fills_much_of_a_pixel_shows_no_old_change(tmp_path, 
 def test_the_scraps_between_dense_bright_ground_show_no_change(tmp_path):
     gains = gains_among_specks(tmp_path, (FOREST, 1), (FOREST, 1), side=100, share=0.15, size_mb=3000)
     assert not np.any(abs(gains) >= 16)
+
+
+@pytest.mark.xfail(strict=True, reason="the camera has blended them with the ground before any step looks")
+def test_clouds_that_are_smaller_than_a_pixel_of_the_capture_are_no_loss(tmp_path):
+    gains = gains_among_specks(tmp_path, (FOREST, None), (FOREST, 2), side=100, mask=True)
+    assert np.mean(abs(gains) >= 16) < 0.002
 
 
 @pytest.mark.parametrize("seed", [None, 1])

@@ -11,3 +11,6 @@
 **Test.** `test_bright_roofs_are_compared_with_the_scene_before_and_no_older_one`, `test_a_loss_shows_among_roofs_that_an_older_scene_has_too`, `test_specks_that_no_other_scene_has_are_holes`.
 
 **Cost.** Where a scene has specks, its neighbours in time are read finely too. Roofs that neither of them shows leave holes, as when a town is in the first scene and gone in the second. That is a known issue.
+
+Small clouds in the earlier scene now leave holes too, where an older scene filled them. With 3% of such cloud over unchanged fields, a second look found data in 65% of the pixels, and 0.6% marked as grown where none had been.
+The fix stays, since the old bug marked 99%. That is part of the known issue of the scraps between holes.

@@ -10,8 +10,9 @@ The reference day with its churn, one run each. `overfly check` passed on each.
 | `ececc37`, with most of them | simulated | 37.6 / 63.0 / 87.3 | 13, 0, 0 |
 | `3e71279`, before the fixes | real processes, speed 120 | p95 63.0 | 12, 0, 0 |
 | `4966c4d` | real processes, speed 80 | 37.1 / 62.4 / 86.9 | 11, 0, 0 |
+| `81e22f58`, with all of them | real processes on a shared host, speed 86 | 38.0 / 65.4 / 90.9 | 12, 0, 0 |
 
-So the fixes cost the main job no latency and no refusals, but [a third of the speed](#the-leaders-loop) at which 32 cores can play it.
+The last run had a load average near 35, so its 2.4 minutes more may be the host's; that was not told apart. So the fixes cost the main job little or no latency and no refusals, but [a third of the speed](#the-leaders-loop) at which 32 cores can play it.
 
 - **Room that stays reserved** until its data expires is dear where jobs wait long in small stores. On paper, with quarter-size stores and every fourth job of
   the day in daylight for eight hours, p95 rose from 79.5 to 112.7 min. Twice the load has not been played since.

@@ -437,7 +437,7 @@ class Store:
         aside = [held for held in self._aside.values() if held.job == job and held.piece.is_product]
         self._log_runs("released", aside)
         for held in (*aside, *leaving):  # A good copy takes the place of one that could not be read.
-            key = f"{job}/{held.piece.output.attempt}/{held.piece.index}"
+            key = f"{job}/{held.piece.output.era}/{held.piece.output.attempt}/{held.piece.index}"
             if not self._is_put_by(key):
                 self._disk.move(PIECES, held.key, UNCLAIMED, key, _encode(held.piece))
                 self.rations.put_by(held.charge)

@@ -331,7 +331,8 @@ class StationCore(Agent):
             return self._large.whole(output, lambda: self._report_holdings(output.job))
         if (data := self.store.read_whole(output)) is None:
             return None
-        return Delivery(output.step, label.lineage, hashlib.sha256(data).hexdigest(), label.output_mb)
+        sha256 = hashlib.sha256(data).hexdigest()
+        return Delivery(output.step, label.lineage, sha256, label.output_mb, era=output.era)
 
     def _tick(self) -> None:
         now_s = self.host.now()

@@ -8,6 +8,8 @@ from typing import Literal
 
 from msgspec import UNSET, Struct, UnsetType
 
+from overfly.model.identity import FIRST_ERA, Era, JobId
+
 CAPTURE = "capture"
 DOWNLINK = "downlink"
 CLOUD_MASK = "cloud_mask"
@@ -128,6 +130,8 @@ class Delivery(Struct, frozen=True, omit_defaults=True):
     parts: Parts | None = None
     sites: tuple[str, ...] = ()
     """Where lines are limited: the sites to which it was delivered. It belongs at them for as long as they are up."""
+    era: Era = FIRST_ERA
+    """The era in which the product's job was admitted."""
 
     @property
     def part_mb(self) -> float:
@@ -156,6 +160,12 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
     submitted_s: float = 0.0
     likely_by_s: float | None = None
     """The time by which nine in ten jobs with such a plan are delivered. It changes with `expected_s`."""
+    era: Era = FIRST_ERA
+    """The era of the records in which the job was admitted. With the key, it names the job for ever."""
+
+    @property
+    def job_id(self) -> JobId:
+        return JobId(self.key, self.era)
 
     @property
     def ended(self) -> bool:

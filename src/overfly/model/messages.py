@@ -12,6 +12,7 @@ import zlib
 from msgspec import Struct, msgpack, structs
 
 from overfly.model.contact import StandingLink
+from overfly.model.identity import FIRST_ERA, Era, JobId
 from overfly.model.performance import LinkMeasurement, StepMeasurement
 from overfly.model.plan import Output, Task, Transfer
 
@@ -62,6 +63,11 @@ class Command(Struct, frozen=True, array_like=True, omit_defaults=True):
     """The limit of each step in `tasks` that masks a capture which has one."""
     seal: bytes = b""
     """Shows that the job was admitted. Its pieces and reports carry it on: see `ground/records/strays.py`."""
+    era: Era = FIRST_ERA
+
+    @property
+    def job_id(self) -> JobId:
+        return JobId(self.job, self.era)
 
 
 class Holding(Struct, frozen=True, array_like=True):
@@ -190,6 +196,8 @@ class Report(Struct, frozen=True, array_like=True, omit_defaults=True):
     """As in `Command.seal`."""
     cut_short_s: dict[str, float] = {}
     """For each slow step that the battery has cut short here, how long it had run, at a processor's usual speed."""
+    era: Era = FIRST_ERA
+    """That of the command. Each output has its own, since a forgotten job's pieces may lie beside this one's."""
 
 
 class MissedContact(Struct, frozen=True, array_like=True):

@@ -60,7 +60,7 @@ def check_counts(*counts: int) -> None:
 
 def check_output(output: Output) -> None:
     require(is_name(output.job) and is_name(output.step), "a job or a step has no valid name")
-    require(0 <= output.attempt < 2**63, "a number is out of range")
+    require(0 <= output.attempt < 2**63 and 0 <= output.era < 2**63, "a number is out of range")
 
 
 def check_holding(holding: Holding) -> None:
@@ -133,7 +133,7 @@ def check_telemetry(fleet: Fleet, telemetry: Telemetry, now_s: float) -> None:
 
 def _check_report(fleet: Fleet, report: Report, now_s: float) -> None:
     require(is_name(report.job), "a job has no valid name")
-    require(0 <= report.revision < 2**63, "a number is out of range")
+    require(0 <= report.revision < 2**63 and 0 <= report.era < 2**63, "a number is out of range")
     for holding in (*report.held, *report.backing):
         check_holding(holding)
     for detour in report.detours:

@@ -8,6 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from overfly.contacts.routes import Router
+from overfly.model.identity import Era
 from overfly.model.job import CAPTURE
 from overfly.model.plan import Demand, FlightNote, Hop, Output, Plan, Route, Target, Task, Transfer
 from overfly.planning.placement.draft import Draft, Flow
@@ -48,6 +49,7 @@ def build_plan(
     return Plan(
         job=key,
         revision=revision,
+        era=_era(draft, residual),
         tasks=tuple(tasks.values()),
         transfers=tuple(transfers),
         command_routes=routes,
@@ -89,8 +91,12 @@ def _demand(draft: Draft, delivery_s: int) -> Demand:
     return Demand(problem.now_s, capture.lat, capture.lon, work_s, latency_s, is_queued, problem.is_ahead)
 
 
+def _era(draft: Draft, residual: ResidualPlan | None) -> Era:
+    return residual.plan.era if residual else draft.problem.request.era
+
+
 def _tasks(draft: Draft, revision: int, residual: ResidualPlan | None) -> dict[str, Task]:
-    graph, problem = draft.graph, draft.problem
+    graph, problem, era = draft.graph, draft.problem, _era(draft, residual)
     placements = draft.placed
     tasks: dict[str, Task] = {}
     for step in graph.steps:
@@ -100,7 +106,7 @@ def _tasks(draft: Draft, revision: int, residual: ResidualPlan | None) -> dict[s
             continue
         placed = placements[step.id]
         node, inputs = problem.fleet.names[placed.node], tuple(tasks[name].output for name in step.inputs)
-        output, issued_s = Output(graph.job.key, step.id, revision), problem.uplink_s
+        output, issued_s = Output(graph.job.key, step.id, revision, era), problem.uplink_s
         if residual and old and step.id in residual.resumable and (old.node, old.inputs) == (node, inputs):
             output, issued_s = old.output, old.issued_s
         window_end_s = float(placed.window_end_s + problem.fleet.settings.access_guard_s)

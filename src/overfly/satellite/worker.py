@@ -20,6 +20,7 @@ from overfly.imaging.registry import BUILT_IN
 from overfly.model.bundles import Piece, SourceRoute
 from overfly.model.errors import OverflyError, SceneUnreadable
 from overfly.model.fleet import Fleet
+from overfly.model.identity import FIRST_ERA
 from overfly.model.messages import (
     EXPIRY_S,
     ON_TIME_S,
@@ -565,6 +566,7 @@ class Worker(Agent):
             cut_short_s=assignment.cut_short_s.copy(),
             backing=assignment.backing(self.host.now()),
             seal=assignment.command.seal if assignment.command else self.store.seal(job),
+            era=assignment.command.era if assignment.command else FIRST_ERA,
             behind=tuple(self._processors.behind(job, runs)),
             sending=tuple(
                 Sending(held.piece.output, held.piece.index, source_route.route[-1].end_s)

@@ -147,6 +147,7 @@ class Admissions:
             plan.delivery_s,
             owner=who.name,
             submitted_s=first_s,
+            era=plan.era,
             likely_by_s=self._state.slips.likely_by_s(revision, start_s),
         )
         unseen_s, held_up_by = self._state.membership.first_tries.unseen(first_s)

@@ -152,4 +152,5 @@ def _command(
         allowance_s,
         cloud_limits={step: limit for step, limit in limits if limit},
         seal=live.seal,
+        era=plan.era,
     )

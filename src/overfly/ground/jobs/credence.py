@@ -79,4 +79,4 @@ class Credence:
         return self._is_of_job(output) and self.live.job.step[output.step].max_cloud_percent is not None
 
     def _is_of_job(self, output: Output) -> bool:
-        return output.job == self.live.job.key and output.step in self._sizes_mb
+        return output.job_id == self.live.plan.job_id and output.step in self._sizes_mb

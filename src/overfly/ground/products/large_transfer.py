@@ -103,5 +103,7 @@ class LargeProductTransfer:
             digest.update(data)
             size_bytes += len(data)
         parts, self._summed[first] = Parts(label.count, size_bytes), read
-        self._sums[first] = Delivery(output.step, label.lineage, digest.hexdigest(), label.output_mb, parts)
+        self._sums[first] = Delivery(
+            output.step, label.lineage, digest.hexdigest(), label.output_mb, parts, era=output.era
+        )
         on_summed()

@@ -46,7 +46,7 @@ _decode_owner = msgpack.Decoder(_Owner).decode
 
 
 def output_of(key: str, delivery: Delivery) -> Output:
-    return Output(key, delivery.step, delivery.attempts[delivery.step])
+    return Output(key, delivery.step, delivery.attempts[delivery.step], delivery.era)
 
 
 def parts_of(delivery: Delivery) -> range:

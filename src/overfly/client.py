@@ -6,8 +6,8 @@
 
 Any control site can answer any call, and every call is safe to repeat. So the client stays with a site that
 answers, and moves to the next after a timeout or a 503. It gives up after `retry_for_s`, but waits longer for a
-product that a site must first fetch from another. A site makes a change only once the client has confirmed that it is
-still waiting, so a try that it has given up undoes nothing.
+product that a site must first fetch from another. A try that it has given up undoes nothing, even behind a proxy: it
+confirms that it is still waiting for a change to a job, and names the version that an operator's change is for.
 """
 
 import fcntl
@@ -25,7 +25,7 @@ from itertools import count
 from os import PathLike
 from pathlib import Path
 from tempfile import TemporaryDirectory
-from typing import NamedTuple, Self, TypeVar
+from typing import NamedTuple, NoReturn, Self, TypeVar
 from urllib.parse import quote, urlencode
 
 import httpx
@@ -36,7 +36,16 @@ from overfly.model.backup import BackupTaken, SavedJob, Snapshot
 from overfly.model.confirming import HEADER, MAX_QUESTIONS, QUESTION, confirming
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.endpoints import ENDPOINTS, Endpoints
-from overfly.model.errors import NO_SUCH_PAGE, InputError, NoAnswer, NotFound, OverflyError, Refused
+from overfly.model.errors import (
+    NO_SUCH_PAGE,
+    InputError,
+    NoAnswer,
+    NotFound,
+    NotRunning,
+    Outdated,
+    OverflyError,
+    Refused,
+)
 from overfly.model.fields import suggestion
 from overfly.model.history import JobHistory
 from overfly.model.incident import Incidents
@@ -59,10 +68,13 @@ _PRODUCT_WAIT_S = 3600
 """How long a site that answers other calls may take to begin sending a product."""
 _PATIENCE_GROWTH = 4
 """How many times longer each round of tries waits for a product than the last."""
+_FIRST_PAUSE_S, _LAST_PAUSE_S = 0.05, 1.0
+"""The pause between two rounds of tries doubles from the one to the other."""
 _LAST_TRY_S = 1
 """How long a site has to answer once the caller's own time is up."""
-_PASSING = (408, 429, QUESTION)
-"""The codes below 500 that find no fault with a request, which is sent again. A proxy may give the first two."""
+_PASSING = (408, 429)
+"""The codes below 500 that find no fault with a request, which is sent again. A proxy may give them."""
+_UNREACHED = (httpx.ConnectError, httpx.ConnectTimeout)
 _NO_LIMIT = (("since_s", -math.inf), ("until_s", math.inf))
 
 
@@ -129,20 +141,23 @@ def _is_own_item(path: Path) -> bool:
 class _Confirming(httpx.Auth):
     """Confirms to a site that the client is still waiting for a change, for as long as it is."""
 
-    was_asked = False
-    """Whether a site has asked. About a token, it asks only once it has found that the change can be made."""
+    _was_asked = False
     may_repeat = False
     """Whether a try has followed one about which a site had asked, and which may so have been carried out."""
 
     def auth_flow(self, request: httpx.Request) -> Generator[httpx.Request, httpx.Response, None]:
         questions: list[str] = []
-        self.may_repeat = self.was_asked
+        self.may_repeat = self._was_asked
         while len(questions) < MAX_QUESTIONS:
             request.headers.update(confirming(questions))
-            if (response := (yield request)).status_code != QUESTION:
+            if not _is_question(response := (yield request)):
                 return
-            self.was_asked = True
-            questions.append(response.headers.get(HEADER, ""))
+            self._was_asked = True
+            questions.append(response.headers[HEADER])
+
+
+def _is_question(response: httpx.Response) -> bool:
+    return response.status_code == QUESTION and HEADER in response.headers
 
 
 class Client:
@@ -346,18 +361,22 @@ class Client:
 
     def add_token(self, holder: Principal) -> str:
         """Make a token and return it. Only an operator may manage tokens."""
-        return str(self._call("POST", "/v1/tokens", msgspec.json.encode(holder)).json()["token"])
+        return str(self._change("POST", "/v1/tokens", body=holder).json()["token"])
 
     def token_holders(self) -> list[Principal]:
         return self._ask(list[Principal], "GET", "/v1/tokens")
 
     def change_quota(self, name: str, change: QuotaChange) -> Principal:
-        path = f"/v1/tokens/{_segment(name)}/quota"
-        return self._ask(Principal, "PATCH", path, msgspec.json.encode(change))
+        return _decoded(Principal, self._change("PATCH", "/v1/tokens", f"/{_segment(name)}/quota", change))
 
     def revoke_token(self, name: str) -> None:
         """Revoke a token. Raises `NotFound` if nobody of that name had one."""
-        self._delete(f"/v1/tokens/{_segment(name)}")
+        self._delete(
+            "/v1/tokens",
+            f"/{_segment(name)}",
+            list[Principal],
+            lambda holders: any(it.name == name for it in holders),
+        )
 
     def trail(self, query: TrailQuery = _WHOLE_TRAIL) -> Iterator[TrailEntry]:
         """Yield the matching entries of the audit trail, newest first, through all pages. This is for operators."""
@@ -381,14 +400,17 @@ class Client:
         return self._ask(PlannedOutages, "GET", "/v1/outages")
 
     def add_outage(self, outage: PlannedOutage) -> None:
-        self._call("POST", "/v1/outages", msgspec.json.encode(outage))
+        self._change("POST", "/v1/outages", body=outage)
 
     def remove_outage(self, node: str, from_s: float | None = None) -> None:
         """Call off the node's outage that starts at `from_s`, or all its outages."""
         if from_s is not None and not math.isfinite(from_s):
             raise InputError(f"from_s: no outage starts at {from_s}; give its start, or none to call off all")
-        was_there = any(o.node == node and from_s in (None, o.from_s) for o in self.outages().outages)
-        self._delete(f"/v1/outages?{_query_string(node=node, from_s=from_s)}", was_there=was_there)
+
+        def is_in(planned: PlannedOutages) -> bool:
+            return any(it.node == node and from_s in (None, it.from_s) for it in planned.outages)
+
+        self._delete("/v1/outages", f"?{_query_string(node=node, from_s=from_s)}", PlannedOutages, is_in)
 
     def admission(self) -> AdmissionStatus:
         """Return whether admission is paused, and by whom and why. An analyst learns that from a refusal."""
@@ -396,11 +418,10 @@ class Client:
 
     def pause_admission(self, reason: str) -> AdmissionStatus:
         """Have the fleet refuse every new job with `reason`. No job is admitted after this returns."""
-        body = json.dumps({"reason": reason}).encode()
-        return self._ask(AdmissionStatus, "PUT", "/v1/admission/pause", body)
+        return _decoded(AdmissionStatus, self._change("PUT", "/v1/admission", "/pause", {"reason": reason}))
 
     def resume_admission(self) -> AdmissionStatus:
-        return self._ask(AdmissionStatus, "DELETE", "/v1/admission/pause")
+        return _decoded(AdmissionStatus, self._change("DELETE", "/v1/admission", "/pause"))
 
     def accept_loss(self) -> bool:
         """Let a fleet whose job records or archive are lost go on with what is left, and wait until it serves.
@@ -496,13 +517,43 @@ class Client:
             self.status(key)
             read_s = min(_PATIENCE_GROWTH * read_s, _PRODUCT_WAIT_S)
 
-    def _delete(self, path: str, *, was_there: bool = True) -> None:
+    def _change(
+        self,
+        method: str,
+        read_at: str,
+        rest: str = "",
+        body: object = None,
+        on_read: Callable[[httpx.Response], None] = lambda _: None,
+    ) -> httpx.Response:
+        """Make an operator's change at `read_at` + `rest`, on the version that a read of `read_at` has just given.
+
+        If another change comes between the two, which may be this call's own earlier try, both are done again.
+        """
+        content = None if body is None else json.dumps(msgspec.to_builtins(body)).encode()
+        give_up_s, pause_s = time.monotonic() + self._retry_for_s, _FIRST_PAUSE_S
+        while True:
+            on_read(read := self._call("GET", read_at))
+            # A proxy that compresses the answer marks its ETag as weak.
+            version = {"If-Match": read.headers["ETag"].removeprefix("W/")} if "ETag" in read.headers else {}
+            try:
+                return self._call(method, read_at + rest, content, headers=version)
+            except Outdated:
+                if time.monotonic() > give_up_s + _LAST_TRY_S:
+                    raise NoAnswer(
+                        f"{read_at} kept changing while this change was tried; try again"
+                    ) from None
+            time.sleep(random.uniform(0, pause_s))
+            pause_s = min(2 * pause_s, _LAST_PAUSE_S)
+
+    def _delete(self, read_at: str, rest: str, kind: type[T], is_in: Callable[[T], bool]) -> None:
         """Delete something. A 404 is a success if it was there during this call, as for a try whose answer was lost."""
-        confirms = _Confirming()
+        seen: list[bool] = []
         try:
-            self._call("DELETE", path, confirms=confirms)
+            self._change(
+                "DELETE", read_at, rest, on_read=lambda read: seen.append(is_in(_decoded(kind, read)))
+            )
         except NotFound:
-            if not (was_there and confirms.was_asked):
+            if not any(seen):
                 raise
 
     def _move_on(self) -> None:
@@ -512,13 +563,7 @@ class Client:
         self, kind: type[T], method: str, path: str, body: bytes | None = None, *, until_s: float = math.inf
     ) -> T:
         """Make a call, and decode its JSON answer as `kind`."""
-        response = self._call(method, path, body, until_s=until_s)
-        try:
-            return msgspec.json.decode(response.content, type=kind)
-        except msgspec.DecodeError as error:
-            raise OverflyError(
-                f"{response.url} did not answer as Overfly does ({error}); check the URL"
-            ) from None
+        return _decoded(kind, self._call(method, path, body, until_s=until_s))
 
     def _call(
         self,
@@ -539,11 +584,11 @@ class Client:
         request may be silent for `read_s`, or else for `timeout_s`.
         """
         give_up_s = time.monotonic() + self._retry_for_s
-        headers = {"Content-Type": "application/json"} if body else headers
-        confirms = None if method == "GET" else confirms or _Confirming()
-        pause_s = 0.05
-        cause: Exception | None
+        headers = {**(headers or {}), **({"Content-Type": "application/json"} if body else {})}
+        confirms = None if method == "GET" or "If-Match" in headers else confirms or _Confirming()
+        pause_s = _FIRST_PAUSE_S
         while True:
+            troubles: list[_Trouble] = []
             for _ in self._urls:
                 try_s = min(self._timeout_s, max(until_s - time.monotonic(), _LAST_TRY_S))
                 timeout = httpx.Timeout(try_s, read=read_s or try_s)
@@ -559,18 +604,48 @@ class Client:
                 except (httpx.InvalidURL, UnicodeError) as error:
                     raise InputError(f"{self._urls[0]}: {error}; copy the URL from endpoints.json") from None
                 except httpx.RequestError as error:
-                    trouble, cause = f"{self._urls[0]}: {error or type(error).__name__}", error
+                    troubles.append(_Trouble(f"{self._urls[0]}: {str(error) or type(error).__name__}", error))
                 else:
-                    if response.status_code < 500 and response.status_code not in _PASSING:
+                    code = response.status_code
+                    if code < 500 and code not in _PASSING and not _is_question(response):
                         return _checked(response)
-                    trouble, cause = f"{self._urls[0]}: {_complaint(response).reason}", None
+                    troubles.append(_Trouble(f"{self._urls[0]}: {_complaint(response).reason}", None))
                 self._move_on()
             if (now_s := time.monotonic()) + pause_s > give_up_s or now_s >= until_s:
-                untrusted = "CERTIFICATE_VERIFY_FAILED" in trouble
-                fix = "name the fleet's ca.pem in SSL_CERT_FILE" if untrusted else "is `overfly up` running?"
-                raise NoAnswer(f"no control site could answer ({trouble}); {fix}") from cause
+                _give_up(troubles)
             time.sleep(min(pause_s, until_s - now_s))
-            pause_s = min(2 * pause_s, 1)
+            pause_s = min(2 * pause_s, _LAST_PAUSE_S)
+
+
+class _Trouble(NamedTuple):
+    """Why one try got no answer. There is no `error` if the site said so itself."""
+
+    words: str
+    error: Exception | None
+
+
+def _give_up(troubles: Sequence[_Trouble]) -> NoReturn:
+    """Raise the `NoAnswer` that a round of tries calls for. A site that was reached says more than one that was not."""
+    reached = [trouble for trouble in troubles if not isinstance(trouble.error, _UNREACHED)]
+    untrusted = [trouble for trouble in troubles if "CERTIFICATE_VERIFY_FAILED" in trouble.words]
+    words, error = (reached or untrusted or troubles)[-1]
+    failed = f"no control site could answer ({words})"
+    if reached:
+        raise NoAnswer(
+            f"{failed}; the fleet is running, but it is starting, too busy or short of sites, so try again later"
+        ) from error
+    if untrusted:
+        raise NoAnswer(f"{failed}; name the fleet's ca.pem in SSL_CERT_FILE") from error
+    raise NotRunning(f"{failed}; none can be reached: is `overfly up` or `overfly host` running?") from error
+
+
+def _decoded(kind: type[T], response: httpx.Response) -> T:
+    try:
+        return msgspec.json.decode(response.content, type=kind)
+    except msgspec.DecodeError as error:
+        raise OverflyError(
+            f"{response.url} did not answer as Overfly does ({error}); check the URL"
+        ) from None
 
 
 def _job(recipe: str, area: object, terms: Terms) -> dict[str, object]:
@@ -675,5 +750,7 @@ def _checked(response: httpx.Response) -> httpx.Response:
             wait = response.headers.get("Retry-After", "")
             wall_s = int(wait) if wait.isdecimal() else None
             raise Refused(complaint.reason, complaint.earliest_deadline_s, complaint.retry_after_s, wall_s)
+        case 412:
+            raise Outdated(complaint.reason)
         case _:
             raise InputError(complaint.reason)

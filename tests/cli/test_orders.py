@@ -17,7 +17,7 @@ from typer.testing import CliRunner
 from overfly.cli.app import app
 from overfly.client import Client
 from overfly.model.confirming import HEADER, QUESTION
-from overfly.model.errors import InputError, NoAnswer
+from overfly.model.errors import InputError, NoAnswer, NotRunning
 from overfly.model.incident import Failure, Incident, Incidents
 from overfly.model.job import Quote
 from overfly.model.listing import Query
@@ -138,8 +138,8 @@ def test_a_submission_outlasts_a_dead_site_and_a_503_and_is_followed_to_its_end(
     ],
 )
 def test_each_outcome_has_its_exit_code_in_words_and_in_json(site, arguments, answer, exit_code, said):
-    looks_first = arguments[:2] == ("outage", "remove")
-    site.script += [*[(200, {"now_s": 0, "outages": []})] * looks_first, answer] * 2
+    read_first = {"outage": [(200, {"now_s": 0, "outages": []})], "token": [(200, [])]}.get(arguments[0], [])
+    site.script += [*read_first, answer] * 2
     words, data = overfly(*arguments), overfly(*arguments, "--json")
     assert words.exit_code == data.exit_code == exit_code
     assert said in words.output
@@ -367,6 +367,17 @@ def test_a_loss_counts_as_accepted_though_the_answer_that_said_so_was_lost(site,
 
     site.script[:] = [(QUESTION, {}), (200, {"accepted": False}), (200, [])]
     assert "nothing was changed" in overfly("accept-loss").stdout
+
+
+def test_only_a_fleet_that_nothing_reaches_is_thought_not_to_be_running(site, tmp_path, dead_url):
+    site.script += [(503, {"reason": "no leader"})] * 2
+    live_url = f"http://127.0.0.1:{site.server_port}"
+    for urls in ([live_url, dead_url], [dead_url, live_url]):
+        running = pytest.raises(NoAnswer, match=r"no leader\); the fleet is running, but")
+        with Client(urls, "secret", retry_for_s=0) as client, running:
+            client.status("k")
+    with Client([dead_url], "secret", retry_for_s=0) as client, pytest.raises(NotRunning, match=r"running\?"):
+        client.status("k")
 
 
 def test_an_outage_that_starts_at_infinity_does_not_stand_for_all(site):

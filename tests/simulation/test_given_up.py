@@ -3,10 +3,13 @@
 from collections.abc import Callable
 from pathlib import Path
 
+import pytest
+
 from overfly.ground.site import SiteCore
 from overfly.model.future import Future
 from overfly.model.job import Answer
 from overfly.model.outage import PlannedOutage
+from overfly.model.preconditions import ADMISSION_VERSION, OUTAGES_VERSION
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_outages import answer
 from tests.simulation.test_trail import BO, depose
@@ -66,6 +69,37 @@ def test_a_try_that_was_given_up_does_not_bring_back_an_outage(tmp_path: Path) -
 
     held_up(stage, lambda is_waiting: slow.operators.announce(outage, BO, is_waiting), announce_and_withdraw)
     assert answer(stage, other.operators.outages()).outages == ()
+
+
+@pytest.mark.parametrize("changes_leader", [False, True])
+def test_a_try_that_a_proxy_kept_alive_is_outdated_by_any_later_answer(
+    tmp_path: Path, changes_leader: bool
+) -> None:
+    """Its client seems to wait for ever. What the client did next found nothing to change."""
+    stage, slow, other = two_sites(tmp_path)
+    outage = PlannedOutage(stage.world.fleet.names[0], 10**6, 60)
+    admission, outages = (
+        (answer(stage, slow.operators.version(key)),) for key in (ADMISSION_VERSION, OUTAGES_VERSION)
+    )
+    assert answer(stage, other.operators.set_pause(None, BO, precondition=admission)).code == 200
+    assert answer(stage, other.operators.withdraw(outage.node, None, BO, precondition=outages)).code == 404
+    if changes_leader:
+        depose(stage)
+    assert answer(stage, slow.operators.set_pause("lunch", BO, precondition=admission)).code == 412
+    assert answer(stage, slow.operators.announce(outage, BO, precondition=outages)).code == 412
+    assert answer(stage, other.operators.admission()).pause is None
+    assert answer(stage, other.operators.outages()).outages == ()
+
+
+def test_of_the_changes_that_name_one_version_only_one_is_made(tmp_path: Path) -> None:
+    stage, slow, other = two_sites(tmp_path)
+    version, node = (answer(stage, slow.operators.version(OUTAGES_VERSION)),), stage.world.fleet.names
+    asked = [
+        site.operators.announce(PlannedOutage(node[number], 10**6, 60), BO, precondition=version)
+        for number, site in enumerate((slow, other) * 3)
+    ]
+    assert sorted(answer(stage, each).code for each in asked) == [201] + [412] * 5
+    assert len(answer(stage, other.operators.outages()).outages) == 1
 
 
 def test_a_try_that_was_given_up_does_not_admit_what_was_refused_a_moment_ago(tmp_path: Path) -> None:

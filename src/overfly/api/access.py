@@ -10,11 +10,13 @@ from starlette.exceptions import HTTPException
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from overfly.aio.bridge import awaited
+from overfly.api.preconditions import precondition_of, with_version
 from overfly.api.replies import as_http_errors, as_json, in_parts, json_body
 from overfly.api.waiting import HAS_LEFT, IS_WAITING, waiting_for
 from overfly.model.errors import Unavailable
 from overfly.model.fields import convert
 from overfly.model.future import spawn
+from overfly.model.preconditions import Precondition
 from overfly.model.principal import Principal, QuotaChange
 from overfly.security.rejections import Rejections
 from overfly.security.tokens import FRESH_WALL_S, Tokens
@@ -162,8 +164,13 @@ OBSERVERS_TOO = Depends(_require_observer)
 """Lets in operators and observers. `guard` has already turned away an observer who would change something."""
 
 
-def _waiting(request: Request) -> Callable[[], Awaitable[bool]]:
-    return lambda: awaited(spawn(waiting_for(request)()))
+def _terms_of(request: Request) -> tuple[Principal, Callable[[], Awaitable[bool]], Precondition]:
+    """Return who asks for a change to the tokens, how to tell that they still wait, and the versions that it is for."""
+    return (
+        holder_of(request),
+        lambda: awaited(spawn(waiting_for(request)())),
+        precondition_of(request, "/v1/tokens"),
+    )
 
 
 def token_routes(tokens: Tokens) -> APIRouter:
@@ -174,29 +181,27 @@ def token_routes(tokens: Tokens) -> APIRouter:
         """Make a token. It is shown only this once."""
         with as_http_errors(_UNSURE):
             holder = convert(await json_body(request), Principal, "token")
-            token = await tokens.add(holder, holder_of(request), _waiting(request))
+            token = await tokens.add(holder, *_terms_of(request))
             return {"name": holder.name, "role": holder.role, "token": token}
 
     @routes.get("")
     async def holders() -> Response:
         """List who has a token, and with what quota."""
         with as_http_errors(_UNSURE):
-            return as_json(200, await tokens.holders())
+            return with_version(as_json(200, await tokens.holders()), tokens.version)
 
     @routes.patch("/{name}/quota")
     async def change_quota(request: Request, name: str) -> Response:
         """Change an analyst's quota. A limit that is left out stays as it is."""
         with as_http_errors(_UNSURE):
             change = convert(await json_body(request), QuotaChange, "quota")
-            return as_json(
-                200, await tokens.change_quota(unquote(name), change, holder_of(request), _waiting(request))
-            )
+            return as_json(200, await tokens.change_quota(unquote(name), change, *_terms_of(request)))
 
     @routes.delete("/{name}")
     async def revoke(request: Request, name: str) -> dict[str, str]:
         """Revoke a token. The jobs that were submitted with it keep running."""
         with as_http_errors(_UNSURE):
-            await tokens.revoke(unquote(name), holder_of(request), _waiting(request))
+            await tokens.revoke(unquote(name), *_terms_of(request))
         return {"name": unquote(name)}
 
     return routes

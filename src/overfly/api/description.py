@@ -33,6 +33,8 @@ class _Call(NamedTuple):
     codes: tuple[int, ...]
     """The status codes of the call, besides 401 and 503, which any call can get."""
     body: object = None
+    read_at: str | None = None
+    """The path whose `ETag` the call takes in `If-Match`, if it takes one. It can then get 412 and 428 too."""
 
 
 _ABOUT_A_PRODUCT = (200, 403, 404, 409)
@@ -47,18 +49,20 @@ _CALLS = {
     "get /v1/jobs/{key}/stac": _Call("application/geo+json", _ABOUT_A_PRODUCT),
     "get /v1/jobs/{key}/quicklook": _Call("image/png", _ABOUT_A_PRODUCT),
     "get /v1/changes": _Call("text/event-stream", (200, 422)),
-    "post /v1/tokens": _Call(dict[str, str], (201, 403, 409, 422), Principal),
+    "post /v1/tokens": _Call(dict[str, str], (201, 403, 409, 422), Principal, "/v1/tokens"),
     "get /v1/tokens": _Call(list[Principal], (200, 403)),
-    "patch /v1/tokens/{name}/quota": _Call(Principal, (200, 403, 404, 409, 413, 422), QuotaChange),
-    "delete /v1/tokens/{name}": _Call(dict[str, str], (200, 403, 404)),
+    "patch /v1/tokens/{name}/quota": _Call(
+        Principal, (200, 403, 404, 409, 413, 422), QuotaChange, "/v1/tokens"
+    ),
+    "delete /v1/tokens/{name}": _Call(dict[str, str], (200, 403, 404), read_at="/v1/tokens"),
     "get /v1/incidents": _Call(Incidents, (200, 403, 422)),
     "get /v1/trail": _Call(TrailPage, (200, 403, 422)),
     "get /v1/admission": _Call(AdmissionStatus, (200, 403)),
-    "put /v1/admission/pause": _Call(AdmissionStatus, (200, 403, 413, 422), PauseRequest),
-    "delete /v1/admission/pause": _Call(AdmissionStatus, (200, 403)),
+    "put /v1/admission/pause": _Call(AdmissionStatus, (200, 403, 413, 422), PauseRequest, "/v1/admission"),
+    "delete /v1/admission/pause": _Call(AdmissionStatus, (200, 403), read_at="/v1/admission"),
     "get /v1/outages": _Call(PlannedOutages, (200, 403)),
-    "post /v1/outages": _Call(PlannedOutage, (201, 403, 409, 413, 422), PlannedOutage),
-    "delete /v1/outages": _Call(dict[str, str], (200, 403, 404, 422)),
+    "post /v1/outages": _Call(PlannedOutage, (201, 403, 409, 413, 422), PlannedOutage, "/v1/outages"),
+    "delete /v1/outages": _Call(dict[str, str], (200, 403, 404, 422), read_at="/v1/outages"),
     "get /v1/backup": _Call(Snapshot, (200, 403)),
     "get /v1/backup/segments/{number}": _Call(list[SavedJob], (200, 403, 404, 422)),
     "post /v1/backup/taken": _Call(BackupTaken, (200, 403, 413, 422), BackupTaken),
@@ -77,9 +81,11 @@ MEANINGS = {
     403: "This token may not do that.",
     404: "There is no such thing.",
     409: "Refused: it does not fit, it is over quota, admission is paused, the name is taken, or the job rules it out.",
+    412: "`If-Match` is not the latest `ETag`, so nothing was changed.",
     413: "The body is too large.",
     416: "The range lies beyond the end.",
     422: "Not valid. The reason names the field and the fix.",
+    428: "The request came through a proxy, and so needs `If-Match`.",
     503: "This site cannot be sure. Ask again, here or at another site.",
 }
 _EXAMPLE_JOB = {
@@ -154,8 +160,17 @@ def _typed(description: Schema) -> Schema:
                         "description": MEANINGS[code],
                         "content": content(call.answer if code < 300 else ErrorBody),
                     }
-                    for code in sorted({*call.codes, 401, 503})
+                    for code in sorted({*call.codes, 401, 503, *((412, 428) if call.read_at else ())})
                 }
+                if call.read_at:
+                    about = f"The `ETag` of `GET {call.read_at}`. Behind a proxy it is required."
+                    header = {
+                        "name": "If-Match",
+                        "in": "header",
+                        "description": about,
+                        "schema": {"type": "string"},
+                    }
+                    operation.setdefault("parameters", []).append(header)
                 if call.body:
                     operation["requestBody"] = {"required": True, "content": content(call.body)}
     return description

@@ -8,10 +8,13 @@ from starlette.exceptions import HTTPException
 
 from overfly.aio.bridge import awaited
 from overfly.api.access import OBSERVERS_TOO, holder_of
+from overfly.api.preconditions import precondition_of, with_version
 from overfly.api.replies import as_json, json_body, refuse_other_parameters, respond
 from overfly.api.waiting import waiting_for
 from overfly.ground.service.operators import OperatorService
+from overfly.model.job import Answer
 from overfly.model.outage import PlannedOutage
+from overfly.model.preconditions import OUTAGES_VERSION
 
 
 def outage_routes(service: OperatorService) -> APIRouter:
@@ -20,7 +23,9 @@ def outage_routes(service: OperatorService) -> APIRouter:
     @routes.get("")
     async def list_outages() -> Response:
         """List the outages that are not over yet, and give the mission time."""
-        return respond(await awaited(service.outages()))
+        if isinstance(version := await awaited(service.version(OUTAGES_VERSION)), Answer):
+            return respond(version)
+        return with_version(respond(await awaited(service.outages())), version)
 
     @routes.post("", status_code=201)
     async def add_outage(request: Request) -> Response:
@@ -29,7 +34,10 @@ def outage_routes(service: OperatorService) -> APIRouter:
             outage = msgspec.convert(await json_body(request), PlannedOutage)
         except msgspec.ValidationError as error:
             raise HTTPException(422, f"an outage has a node, from_s and for_s: {error}") from None
-        answer = await awaited(service.announce(outage, holder_of(request), waiting_for(request)))
+        precondition = precondition_of(request, routes.prefix)
+        answer = await awaited(
+            service.announce(outage, holder_of(request), waiting_for(request), precondition)
+        )
         return as_json(201, outage) if answer.code == 201 else respond(answer)
 
     @routes.delete("")
@@ -38,7 +46,10 @@ def outage_routes(service: OperatorService) -> APIRouter:
     ) -> Response:
         """Call off the node's outage that starts at `from_s`, or all of them."""
         refuse_other_parameters(request, ("node", "from_s"))
-        answer = await awaited(service.withdraw(node, from_s, holder_of(request), waiting_for(request)))
+        precondition = precondition_of(request, routes.prefix)
+        answer = await awaited(
+            service.withdraw(node, from_s, holder_of(request), waiting_for(request), precondition)
+        )
         return as_json(200, {"node": node}) if answer.code == 200 else respond(answer)
 
     return routes

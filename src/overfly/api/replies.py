@@ -12,7 +12,7 @@ from starlette.requests import ClientDisconnect
 from starlette.types import Message
 
 from overfly.model.decoding import UNDECODABLE
-from overfly.model.errors import InputError, NotFound, Refused, Unavailable
+from overfly.model.errors import InputError, NotFound, Outdated, Refused, Unavailable
 from overfly.model.fields import suggestion
 from overfly.model.job import Answer, ErrorBody
 from overfly.model.job_format import product_type
@@ -125,7 +125,7 @@ def retry_header(answer: Answer) -> dict[str, str]:
 
 @contextmanager
 def as_http_errors(unavailable: str | None = None) -> Iterator[None]:
-    """Convert input errors, refusals and unavailable records into HTTP errors: 422, 404, 409 or 503.
+    """Convert input errors, refusals and unavailable records into HTTP errors: 422, 412, 404, 409 or 503.
 
     `unavailable`, if given, replaces the reason of a 503.
     """
@@ -133,6 +133,8 @@ def as_http_errors(unavailable: str | None = None) -> Iterator[None]:
         yield
     except (*UNDECODABLE, InputError) as error:
         raise HTTPException(422, str(error)) from None
+    except Outdated as error:
+        raise HTTPException(412, str(error)) from None
     except (NotFound, Refused) as error:
         raise HTTPException(404 if isinstance(error, NotFound) else 409, str(error)) from None
     except Unavailable as error:

@@ -4,7 +4,8 @@ A client that gives up closes its connection, but that close can be lost. So sil
 a sign of life that the client gave after the question came up. It sends the first bytes of its answer ahead, which are
 the same for every answer, and waits until they are acknowledged. No closed socket acknowledges new bytes.
 
-A proxy would acknowledge them in its client's place. `confirmations.py` asks the client itself, if that offers it.
+A proxy would acknowledge them in its client's place. `confirmations.py` asks the client itself, if that offers it,
+and `preconditions.py` has an operator's change name the version that it is for.
 """
 
 import asyncio

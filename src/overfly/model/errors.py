@@ -35,12 +35,20 @@ class Refused(OverflyError):
         """The same wait by the client's own clock. It is shorter if the fleet runs faster than real time."""
 
 
+class Outdated(Refused):
+    """A change was asked for on a version that is no longer the latest, and was not made."""
+
+
 class NotFound(OverflyError):
     """No such job was ever admitted, or it has no product."""
 
 
 class NoAnswer(OverflyError):
     """No control site answered in time. A submission may have been admitted anyway, and is safe to send again."""
+
+
+class NotRunning(NoAnswer):
+    """No control site could even be reached. After any other `NoAnswer`, some site is running."""
 
 
 class Unavailable(Exception):

@@ -12,6 +12,7 @@
 - Between reading that table and the swap, the site makes sure that the client is still waiting. So a try that was given
   up changes no token that has been changed since: see `ground/network/tickets.py`. After a lost swap it asks again,
   unless the audit trail shows that only other people's tokens were changed.
+- A change's precondition is checked against the very table that it is swapped for: see `model/preconditions.py`.
 """
 
 import asyncio
@@ -29,6 +30,7 @@ from overfly.aio.bridge import awaited
 from overfly.model.backup import TokenHash
 from overfly.model.errors import InputError, NotFound, Refused, Unavailable
 from overfly.model.ports import Records
+from overfly.model.preconditions import Precondition, require, version_of
 from overfly.model.principal import FIRST_OPERATOR, Principal, QuotaChange
 from overfly.model.trail import Act, Action, TrailEntry, count_in, count_key, entry_key, records_of
 
@@ -80,6 +82,8 @@ class Tokens:
         self._initial_token = initial_token.encode()
         self._table: _Table = {}
         self._revision = 0
+        self.version = version_of(None)
+        """The `ETag` of the tokens as they were last read."""
         self._read_wall_s = self._failed_wall_s = -math.inf
         self._reading = asyncio.Lock()
 
@@ -107,7 +111,11 @@ class Tokens:
         return tuple(TokenHash(digest.hex(), holder) for digest, holder in self._table.items())
 
     async def add(
-        self, holder: Principal, by: Principal = FIRST_OPERATOR, is_waiting: _IsWaiting | None = None
+        self,
+        holder: Principal,
+        by: Principal = FIRST_OPERATOR,
+        is_waiting: _IsWaiting | None = None,
+        precondition: Precondition = None,
     ) -> str:
         """Create a token for `holder` and return it. Only its hash is stored, so it cannot be shown again."""
         if not _NAME.fullmatch(holder.name):
@@ -119,7 +127,7 @@ class Tokens:
                 raise Refused(f"{holder.name!r} has a token already; revoke it first")
             return table | {hashlib.sha256(token.encode()).digest(): holder}, _rights_of(holder)
 
-        await self._change(added, by, "token_added", holder.name, is_waiting)
+        await self._change(added, by, "token_added", holder.name, is_waiting, precondition)
         return token
 
     async def change_quota(
@@ -128,6 +136,7 @@ class Tokens:
         change: QuotaChange,
         by: Principal = FIRST_OPERATOR,
         is_waiting: _IsWaiting | None = None,
+        precondition: Precondition = None,
     ) -> Principal:
         """Apply `change` to the quota of the analyst `name`, and return the updated token holder.
 
@@ -145,11 +154,15 @@ class Tokens:
                     return table | changed, f"from {holder.quota} to {changed[digest].quota}"
             raise NotFound(f"nobody called {name!r} has a token")
 
-        await self._change(with_quota, by, "quota_changed", name, is_waiting)
+        await self._change(with_quota, by, "quota_changed", name, is_waiting, precondition)
         return changed.popitem()[1]
 
     async def revoke(
-        self, name: str, by: Principal = FIRST_OPERATOR, is_waiting: _IsWaiting | None = None
+        self,
+        name: str,
+        by: Principal = FIRST_OPERATOR,
+        is_waiting: _IsWaiting | None = None,
+        precondition: Precondition = None,
     ) -> None:
         """Revoke the token of the holder `name`.
 
@@ -163,7 +176,7 @@ class Tokens:
                 raise NotFound(f"nobody called {name!r} has a token")
             return others, ""
 
-        await self._change(revoked, by, "token_revoked", name, is_waiting)
+        await self._change(revoked, by, "token_revoked", name, is_waiting, precondition)
 
     async def _change(
         self,
@@ -172,6 +185,7 @@ class Tokens:
         action: Action,
         name: str,
         is_waiting: _IsWaiting | None,
+        precondition: Precondition,
     ) -> None:
         """Commit `change`, which returns the new table and the detail for the audit trail."""
         noted: int | None = None
@@ -181,7 +195,16 @@ class Tokens:
             await self._read()
             if by != FIRST_OPERATOR and by not in self._table.values():
                 raise Revoked
-            table, detail = change(self._table)
+            require(precondition, self.version)
+            try:
+                table, detail = change(self._table)
+            except (
+                NotFound,
+                Refused,
+            ):  # The same table gets a new version, which ends the client's earlier tries.
+                if await self._swap({KEY: self._revision}, {KEY: msgpack.encode(self._table)}):
+                    raise
+                continue
             act = Act(self._now(), by.signature, action, name, detail)
             entry = act.numbered(latest + 1)
             expect = {KEY: self._revision, _COUNT: count.revision if count else 0}
@@ -190,9 +213,13 @@ class Tokens:
             if is_waiting and not is_settled and not await is_waiting():
                 raise Unavailable("the client has given up")
             noted = latest
-            if await awaited(self._records.commit(expect, put)) is not None:
-                self._read_wall_s = -math.inf
+            if await self._swap(expect, put):
                 return
+
+    async def _swap(self, expect: dict[str, int], put: dict[str, bytes]) -> bool:
+        if is_done := await awaited(self._records.commit(expect, put)) is not None:
+            self._read_wall_s = -math.inf
+        return is_done
 
     async def _only_others_changed(self, names: set[str], after: int, latest: int) -> bool:
         """Return whether the trail has entries after the number `after`, and none up to `latest` is about `names`."""
@@ -223,4 +250,4 @@ class Tokens:
                 self._failed_wall_s = self._wall()
                 raise
             self._table, self._revision = (_decode(entry.value), entry.revision) if entry else ({}, 0)
-            self._read_wall_s = began_wall_s
+            self.version, self._read_wall_s = version_of(entry), began_wall_s

@@ -25,15 +25,17 @@ from overfly.ground.network.messages import (
     SetPause,
     Withdraw,
 )
-from overfly.ground.network.tickets import Decisions, Ticket
+from overfly.ground.network.tickets import Decisions
 from overfly.ground.records.schema import BACKED_UP, PAUSE, pause_of
 from overfly.ground.records.writer import FencedWriter
+from overfly.model.errors import Outdated
 from overfly.model.future import Future
 from overfly.model.job import Answer
 from overfly.model.outage import PlannedOutage
 from overfly.model.overview import Overview
 from overfly.model.pause import AdmissionStatus, Pause
-from overfly.model.ports import Entry, Host
+from overfly.model.ports import Entry, SiteHost
+from overfly.model.preconditions import ADMISSION_VERSION, OUTAGES_VERSION, require, version_of
 from overfly.model.trail import Act
 from overfly.resources.utilization import CARRYING_AHEAD_S, load_of
 
@@ -46,7 +48,7 @@ _ADMISSION = ""
 class Admin:
     def __init__(
         self,
-        host: Host,
+        host: SiteHost,
         state: FleetState,
         writer: FencedWriter,
         contacts: ContactPlan,
@@ -82,32 +84,48 @@ class Admin:
                 return Answer(
                     200, body=json.encode(self._incidents.listed(message.limit, message.node, message.job))
                 )
+            case NoteBackup():
+                return await self._note_backup(message.mission_s, message.by)
+            case _:
+                try:
+                    return await self._change(message)
+                except Outdated as error:
+                    return Answer(412, reason=str(error))
+
+    async def _change(self, change: Announce | Withdraw | SetPause) -> Answer:
+        match change:
             case Announce():
-                async with self._in_turn(message.ticket, message.outage.node):
-                    return await self._announce(message.outage, message.by)
+                async with self._in_turn(change, change.outage.node, OUTAGES_VERSION) as version:
+                    return await self._announce(change.outage, change.by, version)
             case Withdraw():
-                async with self._in_turn(message.ticket, message.node):
-                    return await self._withdraw(message.node, message.from_s, message.by)
+                async with self._in_turn(change, change.node, OUTAGES_VERSION) as version:
+                    return await self._withdraw(change.node, change.from_s, change.by, version)
             case SetPause():
-                async with self._in_turn(message.ticket, _ADMISSION):
-                    pause = await self._set_pause(message.reason, message.by)
+                async with self._in_turn(change, _ADMISSION, ADMISSION_VERSION) as version:
+                    pause = await self._set_pause(change.reason, change.by, version)
                 if pause is not None:  # Answer once the jobs that were being planned have been decided.
                     await self._admissions.submissions.settled()
                 return Answer(200, body=json.encode(AdmissionStatus(pause)))
-            case NoteBackup():
-                return await self._note_backup(message.mission_s, message.by)
 
     @asynccontextmanager
-    async def _in_turn(self, ticket: Ticket | None, subject: str) -> AsyncIterator[None]:
-        """Make changes one at a time, so that each sees those before it. One that changes nothing counts too."""
+    async def _in_turn(
+        self, change: Announce | Withdraw | SetPause, subject: str, version_key: str
+    ) -> AsyncIterator[dict[str, bytes]]:
+        """Make changes one at a time, so that each sees those before it. One that changes nothing counts too.
+
+        Yield the entry of the new version, which must be written in the same commit as the change. Only the leader
+        writes it, so the version that was checked here is still the latest at that commit.
+        """
         before, done = self._last_change, Future[None]()
         self._last_change = done
         try:
             if before is not None:
                 await before
-            self._decisions.check(ticket, subject)
+            self._decisions.check(change.ticket, subject)
+            if change.precondition is not None:
+                require(change.precondition, version_of(await self._host.records.get(version_key)))
             self._decisions.note(subject)
-            yield
+            yield {version_key: json.encode(self._host.now())}
         finally:
             self._host.at(self._host.now(), partial(done.resolve, None))
 
@@ -130,20 +148,20 @@ class Admin:
             batteries=self._committer.flight.levels(),
         )
 
-    async def _set_pause(self, reason: str | None, by: str) -> Pause | None:
+    async def _set_pause(self, reason: str | None, by: str, version: dict[str, bytes]) -> Pause | None:
         """Pause or resume admission, and return the pause that then holds."""
         admissions, now_s = self._admissions, self._host.now()
         pause = admissions.pause
         if reason == (pause.reason if pause else None):
-            await self._writer.check()
+            await self._writer.write(version)
         elif reason is None:
-            await self._writer.enact(Act(now_s, by, "admission_resumed"), {}, (PAUSE,))
+            await self._writer.enact(Act(now_s, by, "admission_resumed"), version, (PAUSE,))
             pause = admissions.pause = None
             self._host.log("admission_resumed", by=by)
         else:
             pause = Pause(by, pause.since_s if pause else now_s, reason)
             act = Act(now_s, by, "admission_paused", detail=reason)
-            await self._writer.enact(act, {PAUSE: msgpack.encode(pause)})
+            await self._writer.enact(act, version | {PAUSE: msgpack.encode(pause)})
             admissions.pause = pause
             self._host.log("admission_paused", by=by, reason=reason)
         return pause
@@ -157,28 +175,29 @@ class Admin:
             self.backed_up_s = mission_s
         return Answer(200)
 
-    async def _announce(self, outage: PlannedOutage, by: str) -> Answer:
+    async def _announce(self, outage: PlannedOutage, by: str, version: dict[str, bytes]) -> Answer:
         outages, now_s = self._state.outages, self._host.now()
         for old in [old for old in outages if old.until_s + MARGIN_S < now_s]:
             await self._writer.write({}, (key_of(old),))
             outages.remove(old)
         if sum(key_of(other) != key_of(outage) for other in outages) >= MAX_OUTAGES:
+            await self._writer.write(version)
             return Answer(409, reason=f"{MAX_OUTAGES} outages are planned already; remove some")
         act = Act(self._host.now(), by, "outage_planned", outage.node, _span_of(outage))
-        await self._writer.enact(act, {key_of(outage): msgpack.encode(outage)})
+        await self._writer.enact(act, version | {key_of(outage): msgpack.encode(outage)})
         outages.add(outage)
         self._host.log("outage_planned", about=[outage.node], from_s=outage.from_s, for_s=outage.for_s)
         self._jobs.tell_dependents(outage.node, OutageAnnounced())
         return Answer(201)
 
-    async def _withdraw(self, node: str, from_s: float | None, by: str) -> Answer:
+    async def _withdraw(self, node: str, from_s: float | None, by: str, version: dict[str, bytes]) -> Answer:
         meant = [o for o in self._state.outages if o.node == node and from_s in (None, o.from_s)]
         if not meant:
-            await self._writer.check()
+            await self._writer.write(version)
             return Answer(404, reason=f"no such outage of {node!r} is planned; `overfly outage list` has all")
         for outage in meant:
             act = Act(self._host.now(), by, "outage_withdrawn", node, _span_of(outage))
-            await self._writer.enact(act, {}, (key_of(outage),))
+            await self._writer.enact(act, version, (key_of(outage),))
             self._state.outages.remove(outage)
         self._host.log("outage_withdrawn", about=[node])
         return Answer(200)

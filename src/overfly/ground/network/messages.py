@@ -14,6 +14,7 @@ from overfly.model.job import Answer, Delivery, Job
 from overfly.model.messages import Holding, MissedContact, Telecommand, Telemetry
 from overfly.model.outage import PlannedOutage
 from overfly.model.plan import BookedPass, Output
+from overfly.model.preconditions import Precondition
 from overfly.model.principal import Principal
 
 
@@ -348,6 +349,7 @@ class AskIncidents(Request, frozen=True):
 class Announce(Request, frozen=True):
     outage: PlannedOutage
     by: str
+    precondition: Precondition = None
     ticket: Ticket | None = None
 
 
@@ -355,6 +357,7 @@ class Withdraw(Request, frozen=True):
     node: str
     from_s: float | None
     by: str
+    precondition: Precondition = None
     ticket: Ticket | None = None
 
 
@@ -363,6 +366,7 @@ class SetPause(Request, frozen=True):
 
     reason: str | None
     by: str
+    precondition: Precondition = None
     ticket: Ticket | None = None
 
 

@@ -31,6 +31,7 @@ from overfly.model.job import Answer
 from overfly.model.outage import PlannedOutage, PlannedOutages
 from overfly.model.pause import AdmissionStatus
 from overfly.model.ports import SiteHost
+from overfly.model.preconditions import Precondition, version_of
 from overfly.model.principal import FIRST_OPERATOR, Principal
 from overfly.model.trail import TrailPage, TrailQuery
 
@@ -68,14 +69,27 @@ class OperatorService:
         return await search(self._host.records, query)
 
     @answered
+    async def version(self, key: str) -> str:
+        """Return the `ETag` of the pause or of the outages. Read it first, so that it is never newer than they are."""
+        return version_of(await self._host.records.get(key))
+
+    @answered
     async def admission(self) -> AdmissionStatus:
         return AdmissionStatus(pause_of(await self._host.records.get(PAUSE)))
 
     def set_pause(
-        self, reason: str | None, who: Principal, is_waiting: IsWaiting = always_waiting
+        self,
+        reason: str | None,
+        who: Principal,
+        is_waiting: IsWaiting = always_waiting,
+        precondition: Precondition = None,
     ) -> Future[Answer]:
         """Pause admission for `reason`, or resume it if that is None. The answer's `body` is an `AdmissionStatus`."""
-        return spawn(self._calls.ask_for_change(LEADER_WALL_S, is_waiting, SetPause, reason, who.signature))
+        return spawn(
+            self._calls.ask_for_change(
+                LEADER_WALL_S, is_waiting, SetPause, reason, who.signature, precondition
+            )
+        )
 
     def note_backup(self, mission_s: float, who: Principal) -> Future[Answer]:
         """Have the leader record that a backup of the fleet at `mission_s` has been verified."""
@@ -93,7 +107,11 @@ class OperatorService:
 
     @answered
     async def announce(
-        self, outage: PlannedOutage, who: Principal = FIRST_OPERATOR, is_waiting: IsWaiting = always_waiting
+        self,
+        outage: PlannedOutage,
+        who: Principal = FIRST_OPERATOR,
+        is_waiting: IsWaiting = always_waiting,
+        precondition: Precondition = None,
     ) -> Answer:
         """Validate a planned outage and have the leader record it.
 
@@ -107,7 +125,9 @@ class OperatorService:
             raise InputError(f"from_s: is over ten years away; give mission time, which is now {now_s:.0f} s")
         if not now_s < outage.until_s:
             raise InputError(f"from_s: the outage would be over, since mission time is {now_s:.0f} s")
-        return await self._calls.ask_for_change(LEADER_WALL_S, is_waiting, Announce, outage, who.signature)
+        return await self._calls.ask_for_change(
+            LEADER_WALL_S, is_waiting, Announce, outage, who.signature, precondition
+        )
 
     def withdraw(
         self,
@@ -115,10 +135,13 @@ class OperatorService:
         from_s: float | None,
         who: Principal = FIRST_OPERATOR,
         is_waiting: IsWaiting = always_waiting,
+        precondition: Precondition = None,
     ) -> Future[Answer]:
         """Withdraw the node's planned outage that starts at `from_s`, or all its outages if `from_s` is None."""
         return spawn(
-            self._calls.ask_for_change(LEADER_WALL_S, is_waiting, Withdraw, node, from_s, who.signature)
+            self._calls.ask_for_change(
+                LEADER_WALL_S, is_waiting, Withdraw, node, from_s, who.signature, precondition
+            )
         )
 
     def _require_node(self, node: str) -> None:

@@ -144,7 +144,7 @@ def test_a_new_leader_gives_up_on_no_station_as_soon_as_it_hears_of_an_overdue_p
         stage.ground_control.handle(StationReport(station, "a", stage.now_s, arrivals, (), 1))
         stage.run(30)
     telemetry = stage.ground_control.jobs.controllers["a"].telemetry
-    assert not telemetry.stranded and not telemetry.unable
+    assert not telemetry.holders.stranded and not telemetry.unable
 
 
 @pytest.mark.parametrize("has_product", [False, True])

@@ -5,8 +5,10 @@ import math
 import pytest
 from msgspec.structs import replace
 
+from overfly.ground.estimation.holders import Holders
 from overfly.ground.estimation.job_estimate import JobEstimate
 from overfly.ground.estimation.telemetry import JobTelemetry
+from overfly.ground.estimation.timetable import Outlook
 from overfly.ground.jobs.attempts import Attempts
 from overfly.ground.jobs.copies import Copies
 from overfly.ground.network.messages import Arrival, StationReport
@@ -31,13 +33,16 @@ from tests.ground.one_job import (
 class Estimator(Ground):
     def __init__(self) -> None:
         super().__init__()
-        self.telemetry, self.plan = JobTelemetry(command_paths={1: {CAMERA: (SITE, CAMERA)}}), PLAN
+        self.telemetry, self.plan = (
+            JobTelemetry(Holders(self.state), command_paths={1: {CAMERA: (SITE, CAMERA)}}),
+            PLAN,
+        )
 
     def hears(self, satellite: str, **report: object) -> None:
         self.telemetry.add(*self.report(satellite, **report))
 
     def estimate(self, leaving: dict[str, float] | None = None) -> JobEstimate:
-        return JobEstimate(self.state, self.plan, self.telemetry, leaving)
+        return JobEstimate(self.state, self.plan, self.telemetry, Outlook(leaving))
 
     def repairs(self, without: Transfer) -> None:
         """Adopt a plan that drops a transfer, and counts on the copies that are now expected at its destination."""
@@ -49,9 +54,8 @@ class Estimator(Ground):
         self.plan = replace(self.plan, revision=2, transfers=transfers, copies=copies)
 
     def wants_backup(self, estimate: JobEstimate) -> bool:
-        return Copies(self.state, JOB, self.telemetry, Attempts(self.state, self.telemetry)).wants_backup(
-            PLAN, estimate
-        )
+        copies = Copies(self.state, JOB, self.telemetry, Attempts(self.state, self.telemetry))
+        return bool(copies.short_of_backup(PLAN, estimate))
 
     def holders(self, step: str) -> set[str]:
         return {copy.node for copy in self.estimate().progress().copies if copy.output.step == step}
@@ -62,7 +66,7 @@ def test_a_plan_holds_while_nothing_contradicts_it() -> None:
     ground.at(500)
     estimate = ground.estimate()
     assert (estimate.delivery_s, estimate.is_delayed, ground.wants_backup(estimate)) == (1020, False, False)
-    assert estimate.progress().sound == {"cap", "change"} and not estimate.blamed
+    assert estimate.progress().sound == {"cap", "change"} and not estimate.blamed()
     assert ground.holders("cap") == {CAMERA, MERGER} and ground.holders("change") == {MERGER, GROUND}
 
 
@@ -71,7 +75,7 @@ def test_a_relay_that_goes_down_before_its_turn_leaves_the_next_step_waiting() -
     ground.at(150)
     ground.goes_down(RELAY)
     estimate = ground.estimate()
-    assert estimate.delivery_s == math.inf and estimate.blamed == {RELAY}
+    assert estimate.delivery_s == math.inf and estimate.blamed() == {RELAY}
     assert (estimate.progress().sound, estimate.progress().waiting) == ({"cap"}, {"change"})
     assert ground.holders("cap") == {CAMERA}
 
@@ -85,7 +89,7 @@ def test_a_relay_that_is_needed_only_much_later_is_expected_back_until_it_is_ove
     ground.at(500)
     ground.goes_down(RELAY)
     assert not JobEstimate(ground.state, plan, ground.telemetry).is_delayed
-    assert JobEstimate(ground.state, plan, ground.telemetry, leaving={RELAY: 1500}).is_delayed
+    assert JobEstimate(ground.state, plan, ground.telemetry, Outlook({RELAY: 1500})).is_delayed
     assert ground.state.detector.give_up_overdue(500 + back_s) == [RELAY]
     assert JobEstimate(ground.state, plan, ground.telemetry).is_delayed
 
@@ -94,7 +98,7 @@ def test_a_relay_that_goes_down_after_its_turn_changes_nothing() -> None:
     ground = Estimator()
     ground.at(360)
     ground.goes_down(RELAY)
-    assert not ground.estimate().is_delayed and not ground.estimate().blamed
+    assert not ground.estimate().is_delayed and not ground.estimate().blamed()
 
 
 def test_a_repair_is_offered_the_copy_at_a_relay_that_has_stayed_up() -> None:
@@ -112,7 +116,8 @@ def test_losing_the_camera_after_its_tile_has_left_costs_only_the_second_copy() 
     ground.at(360)
     ground.goes_down(CAMERA)
     estimate = ground.estimate()
-    assert not estimate.is_delayed and ground.wants_backup(estimate) and estimate.blamed == {CAMERA}
+    assert not estimate.is_delayed and ground.wants_backup(estimate)
+    assert estimate.losers([CAPTURE]) == {CAMERA}
     ground.at(800)  # By now the product is about to leave, so a new copy would come too late to matter.
     assert not ground.wants_backup(ground.estimate())
 
@@ -132,15 +137,15 @@ def test_a_piece_that_its_destination_does_not_report_blames_its_whole_route() -
     ground.hears(CAMERA, ran=(Run(CAPTURE, 115),), holds=(Holding(CAPTURE, (0, 1)),))
     ground.hears(MERGER, holds=(Holding(CAPTURE, (0,)),))
     estimate = ground.estimate()
-    assert estimate.is_delayed and estimate.blamed == {CAMERA, RELAY, MERGER}
+    assert estimate.is_delayed and estimate.blamed() == {CAMERA, RELAY, MERGER}
 
 
 def test_a_product_that_never_came_blames_all_that_telemetry_has_not_confirmed() -> None:
     ground = Estimator()
     ground.at(1100)
-    assert ground.estimate().blamed == {SITE, CAMERA, RELAY, MERGER, STATION}
+    assert ground.estimate().blamed() == {SITE, CAMERA, RELAY, MERGER, STATION}
     ground.hears(MERGER, ran=(Run(PRODUCT, 450),), holds=(Holding(PRODUCT, (0,)), Holding(CAPTURE, (0, 1))))
-    assert ground.estimate().blamed == {MERGER, STATION}
+    assert ground.estimate().blamed() == {MERGER, STATION}
 
 
 @pytest.mark.parametrize(("boot_s", "blamed"), [(90, {CAMERA}), (2000, {SITE, CAMERA})])
@@ -150,7 +155,7 @@ def test_only_a_restart_before_its_slot_explains_a_capture_that_was_never_report
     ground = Estimator()
     ground.at(boot_s + 10)
     ground.state.detector.hear(CAMERA, boot_s=boot_s, at_s=boot_s + 10)
-    assert ground.estimate().blamed == blamed
+    assert ground.estimate().blamed() == blamed
 
 
 def test_a_step_that_a_later_restart_does_not_explain_blames_its_unconfirmed_inputs() -> None:
@@ -158,7 +163,7 @@ def test_a_step_that_a_later_restart_does_not_explain_blames_its_unconfirmed_inp
     ground.at(2010)
     ground.state.detector.hear(MERGER, boot_s=2000, at_s=2010)
     estimate = ground.estimate()
-    assert estimate.is_delayed and estimate.blamed == {SITE, CAMERA, RELAY, MERGER}
+    assert estimate.is_delayed and estimate.blamed() == {SITE, CAMERA, RELAY, MERGER}
 
 
 def test_a_holder_that_has_restarted_is_blamed_for_the_pieces_that_it_no_longer_has() -> None:
@@ -169,7 +174,7 @@ def test_a_holder_that_has_restarted_is_blamed_for_the_pieces_that_it_no_longer_
     ground.state.detector.hear(CAMERA, boot_s=160, at_s=170)
     ground.hears(CAMERA, revision=0)
     estimate = JobEstimate(ground.state, replace(PLAN, transfers=()), ground.telemetry)
-    assert estimate.is_delayed and estimate.blamed == {CAMERA}
+    assert estimate.is_delayed and estimate.blamed() == {CAMERA}
 
 
 def going_down_another_way() -> Estimator:
@@ -224,7 +229,7 @@ def test_a_product_that_no_station_reports_is_overdue() -> None:
     ground = Estimator()
     ground.at(1100)
     assert ground.estimate().is_delayed
-    ground.telemetry.stations[STATION] = ground.received(STATION)
+    ground.telemetry.holders.stations[STATION] = ground.received(STATION)
     assert not ground.estimate().is_delayed
 
 
@@ -232,9 +237,9 @@ def test_a_station_that_seems_down_does_not_hide_the_satellites_that_never_repor
     ground = Estimator()
     ground.at(500)
     ground.goes_down(STATION)
-    assert ground.estimate().blamed == {STATION}
+    assert ground.estimate().blamed() == {STATION}
     ground.at(1100)
-    assert ground.estimate().blamed >= {STATION, MERGER, CAMERA}
+    assert ground.estimate().blamed() >= {STATION, MERGER, CAMERA}
 
 
 def test_an_announced_outage_can_be_supposed_without_making_the_node_down() -> None:
@@ -246,12 +251,14 @@ def test_an_announced_outage_can_be_supposed_without_making_the_node_down() -> N
 def test_a_product_may_come_down_at_several_stations() -> None:
     ground = Estimator()
     half = StationReport(STATION, "a", 0, (Arrival(PRODUCT, (0,), 2, None),))
-    ground.telemetry.stations[STATION] = half
-    assert not ground.telemetry.is_product_on_ground(ground.state)
-    ground.telemetry.stations[SITE] = replace(half, station=SITE, arrivals=(Arrival(PRODUCT, (1,), 2, None),))
-    assert ground.telemetry.is_product_on_ground(ground.state)
+    ground.telemetry.holders.stations[STATION] = half
+    assert not ground.telemetry.holders.is_product_on_ground
+    ground.telemetry.holders.stations[SITE] = replace(
+        half, station=SITE, arrivals=(Arrival(PRODUCT, (1,), 2, None),)
+    )
+    assert ground.telemetry.holders.is_product_on_ground
     ground.at(1000)  # Stations repeat what they hold, so these two must have lost their pieces.
-    assert not ground.telemetry.is_product_on_ground(ground.state)
+    assert not ground.telemetry.holders.is_product_on_ground
 
 
 @pytest.mark.parametrize("is_sent_on", [False, True], ids=["a step reads it", "it is sent on"])
@@ -270,4 +277,16 @@ def test_a_second_copy_that_has_not_come_is_missed_as_soon_as_a_repair_needs_it(
     assert MERGER in ground.holders("cap")
     ground.at(410)
     ground.hears(MERGER)
-    assert ground.holders("cap") == {CAMERA} and CAMERA in ground.estimate().blamed
+    assert ground.holders("cap") == {CAMERA} and CAMERA in ground.estimate().blamed()
+
+
+def test_no_question_changes_who_is_blamed() -> None:
+    ground = Estimator()
+    ground.at(360)
+    ground.goes_down(CAMERA)
+    estimate = ground.estimate()
+    before = estimate.blamed()
+    assert (
+        estimate.fewest_holders(CAPTURE) == 1 and not estimate.missing_steps() and estimate.progress().copies
+    )
+    assert estimate.blamed() == before == set()

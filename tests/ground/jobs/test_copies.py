@@ -4,6 +4,7 @@ from itertools import combinations
 
 from msgspec.structs import replace
 
+from overfly.ground.estimation.holders import Holders
 from overfly.ground.estimation.job_estimate import JobEstimate
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs.attempts import Attempts
@@ -20,7 +21,7 @@ OTHERS = FLEET.names[5:10]
 class Owner(Ground):
     def __init__(self, *holders: str) -> None:
         super().__init__()
-        self.telemetry = JobTelemetry()
+        self.telemetry = JobTelemetry(Holders(self.state))
         self.copies = Copies(self.state, JOB, self.telemetry, Attempts(self.state, self.telemetry))
         self.at(350)
         for holder in holders:

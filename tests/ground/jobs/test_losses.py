@@ -1,5 +1,6 @@
 """Who is told that a holder of one job's capture is lost. `one_job.py` has the plan."""
 
+from overfly.ground.estimation.holders import Holders
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs.losses import Losses
 from overfly.model.messages import Holding
@@ -11,7 +12,7 @@ class Watcher(Ground):
 
     def __init__(self) -> None:
         super().__init__()
-        self.telemetry = JobTelemetry()
+        self.telemetry = JobTelemetry(Holders(self.state))
         self.losses = Losses(self.state, self.telemetry)
         self.at(230)
         self.hears(CAMERA, 0, 1)
@@ -19,7 +20,6 @@ class Watcher(Ground):
 
     def hears(self, satellite: str, *pieces: int) -> None:
         self.telemetry.add(*self.report(satellite, holds=(Holding(CAPTURE, pieces),)))
-        self.losses.reported(satellite)
 
     def tells(self) -> dict[str, list[str]]:
         return {node: list(word.lost) for node, word in self.losses.notices(PLAN, lambda _: ()).items()}
@@ -60,5 +60,4 @@ def test_a_holder_that_has_lost_pieces_of_two_outputs_is_named_with_the_later_lo
             ground.at(at_s)
             for node, held in ((RELAY, (first, second)), (MERGER, outputs)):
                 ground.telemetry.add(*ground.report(node, holds=tuple(Holding(o, (0,)) for o in held)))
-                ground.losses.reported(node)
         assert ground.losses.notices(PLAN, lambda _: ())[RELAY].lost == {MERGER: 480}

@@ -11,7 +11,7 @@ from overfly.ground.jobs.actions import Action, SendToStation
 from overfly.ground.network.messages import Resend, StationReport
 from overfly.model.job import Delivery, Job
 from overfly.model.messages import ON_TIME_S, SKEW_S
-from overfly.model.plan import Output, Plan
+from overfly.model.plan import Plan
 
 CONFIRMATION_WALL_S = 0.5
 """A product counts as delivered only if two sites have confirmed, within this time, that it is on their disks."""
@@ -30,24 +30,21 @@ STRANDED_S = 3600
 class Collection:
     def __init__(self, job: Job, state: FleetState, telemetry: JobTelemetry, actions: list[Action]) -> None:
         self._key = job.key
-        self._state, self._reports, self._actions = state, telemetry.stations, actions
+        self._state, self._reports, self._actions = state, telemetry.holders.stations, actions
         self.resend_s: float | None = None
         """When to next ask the stations to forward the product to its sites. None while it is not on the ground."""
         self._confirm_after_s = self._asked_s = -math.inf
         self._hurried_s, self._hurries = -math.inf, 0
         """The date up to which confirmations have been asked for again, and how often that was out of turn."""
         self._pieces_at_sites, self._gained_s = 0, -math.inf
-        self._unable, self._stranded = telemetry.unable, telemetry.stranded
+        self._unable, self._stranded = telemetry.unable, telemetry.holders.stranded
+        self._holders = telemetry.holders
 
     def add(self, report: StationReport) -> bool:
         """Take in a station's report. Return False, and ignore it, if a later one has overtaken it."""
-        known = self._reports.get(report.station)
-        if known is not None and known.at_s > report.at_s:
-            return False
-        if known is None and report.at_s < self._confirm_after_s:
+        if report.station not in self._reports and report.at_s < self._confirm_after_s:
             self._actions.append(SendToStation(report.station, Resend(self._key)))
-        self._reports[report.station] = report
-        return True
+        return self._holders.add_station(report)
 
     def confirm_again(self) -> None:
         """Disregard the sites' confirmations of the product so far, and make a request for new ones due at once."""
@@ -116,12 +113,7 @@ class Collection:
 
     def _sole_holders(self) -> set[str]:
         """Return the stations that have a piece of the product which no other station has."""
-        holders: dict[tuple[Output, int], list[str]] = {}
-        for report in self._reports.values():
-            for arrival in report.arrivals:
-                for index in arrival.pieces:
-                    holders.setdefault((arrival.output, index), []).append(report.station)
-        return {stations[0] for stations in holders.values() if len(stations) == 1}
+        return {stations[0] for stations in self._holders.product_pieces().values() if len(stations) == 1}
 
     def _hurry_if_doubted(self) -> None:
         """Ask the sites that have the product to say so again, if only a doubt holds the delivery up.

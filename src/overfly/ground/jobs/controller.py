@@ -16,6 +16,7 @@ from enum import Enum, auto
 from msgspec.structs import replace
 
 from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.estimation.holders import Holders
 from overfly.ground.estimation.job_estimate import JobEstimate
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs import actions as act
@@ -111,7 +112,9 @@ class JobController:
         `is_logged` says that an earlier leader has already logged the job's end.
         """
         self.state, self.record, self.live = State.NEW, record, live
-        self.telemetry = JobTelemetry(inherited_paths=live.unanswered, due_s=record.due_s)
+        self.telemetry = JobTelemetry(
+            Holders(fleet_state), inherited_paths=live.unanswered, due_s=record.due_s
+        )
         self._fleet_state, self._is_logged = fleet_state, is_logged
         self._actions: list[act.Action] = []
         self._commands = Commands(fleet_state, router, self._actions)
@@ -295,7 +298,6 @@ class JobController:
             return False
         self._commands.confirmed(node, report.revision)
         self._attempts.reported(report, plan)
-        self._losses.reported(node)
         if order := self._copies.spare_order(node, plan, is_stalled=self._replanner.is_stalled):
             self._commands.send(node, order)
         for holder, word in self._copies.sightings(node, plan, self.record.start_s).items():
@@ -311,7 +313,7 @@ class JobController:
         self._has_unreviewed_change, self._timer = False, self._timer + 1
         if not state.term.is_open:
             return self._enter(State.RESIGNED)
-        if is_on_ground := self.telemetry.is_product_on_ground(state):
+        if is_on_ground := self.telemetry.holders.is_product_on_ground:
             self._landings.note_on_ground()
         if self._setbacks.notice_wait_on_ground(self.live, is_on_ground=is_on_ground):
             self._collection.confirm_again()  # The sites just blamed for the delay may have lost the product.
@@ -336,7 +338,7 @@ class JobController:
         """Have the stations bring the product to two sites. Limited lines, or a stranded copy, may take a repair."""
         plan, request = self.live.plan, None
         self._collection.pursue(plan)
-        if plan.sites or self.telemetry.stranded:
+        if plan.sites or self.telemetry.holders.stranded:
             with self._if_still_leading():
                 self._commands.send_due()
             if self._fleet_state.now_s >= self._replanner.next_review_s(plan):
@@ -354,7 +356,7 @@ class JobController:
 
     def _give_up(self, decision: GiveUp) -> None:
         """Fail the job, unless its product may be on the ground, and so could still be delivered."""
-        if self.telemetry.is_product_on_ground(self._fleet_state) and self._may_collect():
+        if self.telemetry.holders.is_product_on_ground and self._may_collect():
             return self._evaluate()
         if self._fleet_state.now_s < (sure_s := self._sure_s()):
             self._replanner.put_off(sure_s)
@@ -403,7 +405,7 @@ class JobController:
 
     def _save_plan(self, plan: Plan, cause: Cause, settle: frozenset[str] = frozenset()) -> None:
         live, chosen = self.live, {task.output for task in plan.tasks}
-        self._copies.replan(live.plan, plan)
+        self.telemetry.holders.send_again(set(plan.transfers).difference(live.plan.transfers))
         self._losses.replan(live.plan, plan)
         runs = {run.output: run for run in live.runs + self.telemetry.runs() if run.output in chosen}
         before = set(live.plan.tasks)
@@ -511,7 +513,7 @@ class JobController:
 
     def _reported_status(self) -> Status:
         telemetry, tasks = self.telemetry, self.live.plan.tasks
-        has_arrived = any(report.arrivals for report in telemetry.stations.values())
+        has_arrived = telemetry.holders.product_keepers()
         if has_arrived or any(output.step == self.live.job.product for output in telemetry.made):
             return "downlinking"
         if all(task.output in telemetry.made for task in tasks if task.target):
@@ -558,7 +560,7 @@ class JobController:
         working = sorted(filter(state.fleet.is_station, holders)) if state.fleet.ground else ()
         self._actions += (
             act.SendToStation(station, Ended(record.key, delivery, record.status == "failed"))
-            for station in dict.fromkeys((*self.telemetry.stations, *working))
+            for station in dict.fromkeys((*self.telemetry.holders.stations, *working))
         )
         told_s = state.now_s
         for node in sorted(holders & state.fleet.index.keys()):

@@ -28,7 +28,7 @@ from collections.abc import Iterator
 
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.job_estimate import JobEstimate
-from overfly.ground.estimation.telemetry import JobTelemetry, SatelliteReport
+from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs.attempts import Attempts
 from overfly.model.fleet import GROUND
 from overfly.model.job import Job, unneeded_steps
@@ -41,25 +41,20 @@ class Copies:
 
     def __init__(self, state: FleetState, job: Job, telemetry: JobTelemetry, attempts: Attempts) -> None:
         self._state, self._job, self._telemetry, self._attempts = state, job, telemetry, attempts
-        self._policy = state.fleet.policy.repair
+        self._holders, self._policy = telemetry.holders, state.fleet.policy.repair
         self._spares_asked_s: dict[str, float] = {}
         self._released_s: dict[str, float] = {}
         self._told_s: dict[tuple[str, Output, int], float] = {}
         """For each satellite and piece, the time of the latest sighting that it was sent."""
 
-    def replan(self, old: Plan, new: Plan) -> None:
-        """Note that the `new` plan may send pieces back to satellites that were told to delete them."""
-        for transfer in set(new.transfers).difference(old.transfers) if self._telemetry.freed else ():
-            self._telemetry.freed_at(transfer.destination, transfer.output).difference_update(transfer.pieces)
-
     # Too few
 
-    def wants_backup(self, plan: Plan, estimate: JobEstimate) -> bool:
-        """Return whether an output that the plan protects is down to one holder, while there is time to copy it."""
+    def short_of_backup(self, plan: Plan, estimate: JobEstimate) -> list[Output]:
+        """Return the protected outputs that are down to one holder, while there is time to copy them."""
         if estimate.product_leaves_s < self._state.now_s + self._policy.too_late_to_copy_s:
-            return False
+            return []
         unneeded = self.unneeded(plan)
-        return any(estimate.fewest_holders(output) < 2 for output in plan.protected if output not in unneeded)
+        return [o for o in plan.protected if o not in unneeded and estimate.fewest_holders(o) < 2]
 
     def spare_order(self, node: str, plan: Plan, *, is_stalled: bool) -> Telecommand | None:
         """Return an order for `node` to copy the pieces that it alone has reported, and that no plan will copy soon.
@@ -68,7 +63,7 @@ class Copies:
         end only hours from now, it cannot be relied on for the others either. A piece that has been there for long
         may have been on a station that has lost it, which the satellite cannot know.
         """
-        now_s, held = self._state.now_s, self._telemetry.satellites[node].held
+        now_s, held = self._state.now_s, self._holders.has_what(node)
         is_far_off = plan.is_repaired and plan.delivery_s > now_s + self._policy.far_off_s
         unplanned = held.keys() - self.unneeded(plan) if is_far_off or is_stalled else self._attempts.replaced
         if not self._is_due(self._spares_asked_s, node):
@@ -76,7 +71,7 @@ class Copies:
         alone: dict[Output, list[int]] = {}
         for output, first_reported_s in held.items():
             if output in unplanned or min(first_reported_s.values()) < now_s - BELIEVE_S:
-                seen = self._seen(output)
+                seen = self._who_has(output)
                 if pieces := [piece for piece in held[output] if seen.get(piece, {}).keys() <= {node}]:
                     alone[output], self._spares_asked_s[node] = pieces, now_s
         return Telecommand(spare=_holdings(alone)) if alone else None
@@ -92,8 +87,8 @@ class Copies:
             return {}
         on_ground = {GROUND, *(station.name for station in self._state.fleet.stations)}
         news: dict[str, dict[tuple[str, float], dict[Output, list[int]]]] = {}
-        for output in self._telemetry.satellites[node].held:
-            for piece, seen in self._seen(output).items():
+        for output in self._holders.has_what(node):
+            for piece, seen in self._who_has(output).items():
                 for holder in (holder for holder in seen if holder not in on_ground and len(seen) > 1):
                     other = max((other for other in seen if other != holder), key=seen.__getitem__)
                     if seen[other] >= self._told_s.get((holder, output, piece), start_s) + retry_s:
@@ -107,22 +102,10 @@ class Copies:
             for holder, sightings in news.items()
         }
 
-    def _seen(self, output: Output) -> dict[int, dict[str, float]]:
-        """Return the holders of each piece of `output`, each with the time of its report.
-
-        Where lines are not limited, stations count as one. They do not count for a cloudy look that could have a spare
-        in orbit, since only a satellite can mask it if the job settles for it.
-        """
-        seen: dict[int, dict[str, float]] = {}
-        for node, report in self._reports():
-            for piece in report.held.get(output, ()):
-                seen.setdefault(piece, {})[node] = report.at_s
-        fleet = self._state.fleet
-        is_for_orbit = output in self._telemetry.cloudy and fleet.most_terminals > 0
-        on_ground = {} if fleet.ground or is_for_orbit else self._telemetry.on_ground(self._state)
-        for piece in on_ground.get(output, ()):
-            seen.setdefault(piece, {})[GROUND] = self._state.now_s
-        return seen
+    def _who_has(self, output: Output) -> dict[int, dict[str, float]]:
+        """Return the holders that make a spare needless. A look needs one that can mask it, if it can have that."""
+        is_for_orbit = output in self._telemetry.cloudy and self._state.fleet.most_terminals > 0
+        return self._holders.who_has(output, as_input=is_for_orbit)
 
     # Too many
 
@@ -156,12 +139,11 @@ class Copies:
         if 0 < plan.delivery_s - self._state.now_s < self._policy.spare_retry_s:
             return {}
         # A station has room enough, and keeps all that it has until the job ends.
-        reports = {node: report for node, report in self._reports() if not self._state.fleet.is_station(node)}
+        is_station = self._state.fleet.is_station
+        reported_s = {node: at_s for node, at_s in self._holders.working().items() if not is_station(node)}
         unneeded = self.unneeded(plan)
-        holders: dict[Output, list[str]] = {}
-        for node, report in reports.items():
-            for output in report.held:
-                holders.setdefault(output, []).append(node)
+        listed = self._holders.listed().items()
+        holders = {output: [node for node in nodes if node in reported_s] for output, nodes in listed}
         to_free = {
             node for output in unneeded - self._attempts.superseded for node in holders.get(output, ())
         }
@@ -175,12 +157,12 @@ class Copies:
             for piece, kept, spared in self._divide(output, nodes, most, plan) if len(nodes) > most else ():
                 for node in spared:
                     surplus.setdefault(node, {}).setdefault(output, []).append(piece)
-                    keepers.setdefault(node, {}).update((keeper, reports[keeper].at_s) for keeper in kept)
+                    keepers.setdefault(node, {}).update((keeper, reported_s[keeper]) for keeper in kept)
         orders = {}
         for node in (node for node in surplus if self._is_due(self._released_s, node)):
             holdings = _holdings(surplus[node])
             orders[node] = Telecommand(release=Release(holdings, plan.revision, keepers[node]))
-            self._telemetry.free(node, holdings, self._state.now_s + self._policy.spare_retry_s)
+            self._holders.free(node, holdings, self._state.now_s + self._policy.spare_retry_s)
             self._released_s[node] = self._state.now_s
         return orders
 
@@ -189,7 +171,7 @@ class Copies:
     ) -> Iterator[tuple[int, list[str], list[str]]]:
         """Yield each piece of `output`, with the `most` of `nodes` that are to keep it and those that need not."""
         reports = self._telemetry.satellites
-        held = {node: reports[node].held[output] for node in sorted(nodes)}
+        held = {node: self._holders.pieces(node, output) for node in sorted(nodes)}
         readers = {task.node for task in plan.tasks if most and output in task.inputs}
         down = self._state.detector.down
         transfers = [t for t in plan.transfers if most and t.output == output and t.destination not in down]
@@ -202,7 +184,7 @@ class Copies:
             # A relay counts on the source's copy, so a source is in use until its transfer is known to have arrived.
             pending = (t for t in transfers if piece in t.pieces and t.destination not in have)
             in_use = (readers | backers).union(
-                t.source for t in pending if piece not in self._telemetry.freed_at(t.destination, output)
+                t.source for t in pending if piece not in self._holders.freed(t.destination, output)
             )
             yield piece, have[:most], [node for node in have[most:] if node not in in_use]
 
@@ -213,14 +195,6 @@ class Copies:
         return self._attempts.superseded.union(
             task.output for task in plan.tasks if task.output.step in steps
         )
-
-    def _reports(self) -> Iterator[tuple[str, SatelliteReport]]:
-        """Yield the nodes that have stayed up since their latest report, each with that report."""
-        detector = self._state.detector
-        silent = self._state.unreachable_stations() if self._state.fleet.ground else ()
-        for node, report in self._telemetry.satellites.items():
-            if report.boot_s >= detector.boot_s(node) and node not in detector.down and node not in silent:
-                yield node, report
 
     def _is_due(self, asked_s: dict[str, float], node: str) -> bool:
         return self._state.now_s >= asked_s.get(node, -math.inf) + self._policy.spare_retry_s

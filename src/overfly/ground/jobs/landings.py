@@ -61,7 +61,7 @@ class Landings:
 
     def keepers(self) -> list[str]:
         """Return the stations that have reported some of the product, or were silent and may have it."""
-        return sorted(self._awaited.union(filter(self._has_reported, self._telemetry.stations)))
+        return sorted(self._awaited | self._telemetry.holders.product_keepers())
 
     def _latest_s(self, record: JobRecord, wait_s: float) -> float:
         """Return the end of the job's grace or, if no leader had listened by then, of the time that one needs.
@@ -84,12 +84,8 @@ class Landings:
         silent = self._state.unreachable_stations()
         if silent and self._may_be_made(record, live, silent):
             return silent
-        holders = {station for station in silent if self._has_reported(station)}
+        holders = silent & self._telemetry.holders.product_keepers()
         return holders | silent.intersection(self._state.fleet.sites) if holders else holders
-
-    def _has_reported(self, station: str) -> bool:
-        report = self._telemetry.stations.get(station)
-        return report is not None and bool(report.arrivals)
 
     def _may_be_made(self, record: JobRecord, live: LiveJob, silent: set[str]) -> bool:
         """Return whether the product has been made, or may have been without this leader's hearing of it."""

@@ -19,38 +19,21 @@ class Losses:
     """The lost holders of one job's outputs, and who has been told of them."""
 
     def __init__(self, state: FleetState, telemetry: JobTelemetry) -> None:
-        self._state, self._telemetry = state, telemetry
+        self._state, self._telemetry, self._holders = state, telemetry, telemetry.holders
         self._transfers: dict[Transfer, None] = {}
         """The transfers that a repair has left out after they had begun. Their pieces travel on."""
-        self._holders: dict[Output, dict[str, float]] = {}
-        """The nodes that have reported each output, and when they last did."""
-        self._held: dict[str, set[tuple[Output, int]]] = {}
-        """The pieces in each node's latest report."""
-        self._missing_s: dict[tuple[Output, str], float] = {}
-        """When a node's report last lacked a piece that it was not told to delete, as when one is corrupt."""
         self._noticed_s: dict[tuple[str, float], float] = {}
         """When each outage was noticed, by its node and its start."""
         self._told: dict[str, tuple[dict[str, float], float]] = {}
         """What each node was last told, and when."""
         self._plan: Plan | None = None
-        self._since_s: dict[str, dict[Output, float]] = {}
-        """When each node last reported each output, or else when it was first to send or receive it."""
+        self._planned_s: dict[str, dict[Output, float]] = {}
+        """When each node was first to send or receive each output."""
         self._transfers_of: dict[Output, list[Transfer]] = {}
 
     def replan(self, old: Plan, new: Plan) -> None:
         kept = set(new.transfers)
         self._transfers.update((t, None) for t in old.transfers if t not in kept and self._has_begun(t))
-
-    def reported(self, node: str) -> None:
-        report = self._telemetry.satellites[node]
-        held = {(output, piece) for output, pieces in report.held.items() for piece in pieces}
-        for output, piece in self._held.get(node, held) - held:
-            if piece not in self._telemetry.freed_at(node, output):
-                self._missing_s[output, node] = report.at_s
-        self._held[node] = held
-        for output in report.held:
-            self._holders.setdefault(output, {})[node] = report.at_s
-            self._since_s.setdefault(node, {})[output] = report.at_s
 
     def notices(self, plan: Plan, unneeded: Callable[[Plan], Container[Output]]) -> dict[str, Telecommand]:
         """Return, by node, the word of losses that is due.
@@ -58,7 +41,7 @@ class Losses:
         It may be lost on its way, so it is repeated until the node would have sent a spare unasked.
         """
         state, news = self._state, dict[str, dict[str, float]]()
-        down = state.down() if state.fleet.ground else state.detector.down
+        down = self._holders.down()
         self._follow(plan)
         if not (losses := self._losses(down)):
             return {}
@@ -67,7 +50,8 @@ class Losses:
             if output not in done_with:
                 transfers = list(filter(self._has_begun, self._transfers_of.get(output, ())))
                 ends = (end for transfer in transfers for end in self._ends(transfer))
-                nodes = *self._holders.get(output, ()), *ends, *self._relays(output, transfers)
+                holders = (node for node, had in self._holders.last_listed_s.items() if output in had)
+                nodes = *holders, *ends, *self._relays(output, transfers)
                 for node, (other, at_s) in product(dict.fromkeys(nodes), lost.items()):
                     if node not in down and node != other:
                         word = news.setdefault(node, {})
@@ -80,15 +64,12 @@ class Losses:
         """Index a new plan. Every report on the job asks for notices, which must not take a walk through all of it."""
         if plan is self._plan:
             return
-        self._plan, self._transfers_of, self._since_s = plan, {}, {}
+        self._plan, self._transfers_of, self._planned_s = plan, {}, {}
         for transfer in (*self._transfers, *plan.transfers):
             self._transfers_of.setdefault(transfer.output, []).append(transfer)
             for end in self._ends(transfer):
-                since_s, opens_s = self._since_s.setdefault(end, {}), transfer.route[0].opens_s
+                since_s, opens_s = self._planned_s.setdefault(end, {}), transfer.route[0].opens_s
                 since_s[transfer.output] = min(opens_s, since_s.get(transfer.output, opens_s))
-        for output, holders in self._holders.items():
-            for node, at_s in holders.items():
-                self._since_s.setdefault(node, {})[output] = at_s
 
     def _ends(self, transfer: Transfer) -> Iterator[str]:
         fleet = self._state.fleet
@@ -100,22 +81,18 @@ class Losses:
 
     def _losses(self, down: dict[str, float]) -> dict[Output, dict[str, float]]:
         """Return the holders that each output has lately lost, and by when."""
-        detector, now_s, losses = self._state.detector, self._state.now_s, dict[Output, dict[str, float]]()
-        lacking = {node for _, node in self._missing_s}
-        for node, outputs in self._since_s.items():
-            if node in down or node in lacking or max(0, now_s - BELIEVE_S) < detector.boot_s(node):
-                for output, since_s in outputs.items():
-                    has_had_it = since_s <= now_s or node in self._holders.get(output, ())
-                    if has_had_it and now_s < (at_s := self._lost_s(output, node, since_s, down)) + BELIEVE_S:
-                        losses.setdefault(output, {})[node] = at_s
+        holders, now_s, losses = self._holders, self._state.now_s, dict[Output, dict[str, float]]()
+        for node in self._planned_s | holders.last_listed_s:
+            if node in down or holders.may_have_emptied(node, now_s - BELIEVE_S):
+                begun_s = {output: s for output, s in self._planned_s.get(node, {}).items() if s <= now_s}
+                for output, since_s in (begun_s | holders.last_listed_s.get(node, {})).items():
+                    if node in down:
+                        lost_s = self._noticed_s.setdefault((node, down[node]), now_s)
+                    else:
+                        lost_s = holders.emptied_s(node, output, since_s)
+                    if now_s < lost_s + BELIEVE_S:
+                        losses.setdefault(output, {})[node] = lost_s
         return losses
-
-    def _lost_s(self, output: Output, node: str, since_s: float, down: dict[str, float]) -> float:
-        """Return the time by which `node` may have lost what it had of `output` at `since_s`, or minus infinity."""
-        if node in down:
-            return self._noticed_s.setdefault((node, down[node]), self._state.now_s)
-        boot_s = self._state.detector.boot_s(node)
-        return max(boot_s if boot_s > since_s else -math.inf, self._missing_s.get((output, node), -math.inf))
 
     def _relays(self, output: Output, transfers: list[Transfer]) -> Iterator[str]:
         """Yield the satellites that may be relaying a piece of `output`, now or later."""

@@ -33,12 +33,18 @@ class Precautions:
         self._note_silent(live, blamed)
         self._note_full(live.plan)
         failing = set() if is_lenient else self._failing()
-        return {*self._silent_s, *self._full_mb, *self._unable(progress), *self._telemetry.stranded, *failing}
+        return {
+            *self._silent_s,
+            *self._full_mb,
+            *self._unable(progress),
+            *self._telemetry.holders.stranded,
+            *failing,
+        }
 
     def _unable(self, progress: Progress) -> set[str]:
         """Return the stations that could not read the product, unless the plan may need the pieces that they have."""
         state, unable = self._state, self._telemetry.unable
-        if not unable or not self._telemetry.is_product_on_ground(state):
+        if not unable or not self._telemetry.holders.is_product_on_ground:
             return unable
         copies = [copy for copy in progress.copies if copy.output == progress.plan.tasks[-1].output]
         in_orbit = (c for c in copies if not state.fleet.is_on_ground(c.node) and c.ready_s <= state.now_s)
@@ -50,10 +56,10 @@ class Precautions:
         if self._failing():
             self._errors_overlooked = len(self._telemetry.failed_on)
         elif (
-            self._telemetry.unable or self._telemetry.stranded
-        ) and not self._telemetry.is_product_on_ground(self._state):
+            self._telemetry.unable or self._telemetry.holders.stranded
+        ) and not self._telemetry.holders.is_product_on_ground:
             self._telemetry.unable.clear()
-            self._telemetry.stranded.clear()
+            self._telemetry.holders.stranded.clear()
         else:
             return False
         return True
@@ -83,7 +89,7 @@ class Precautions:
         report = self._telemetry.satellites.get(copy.node)
         if report is None or not report.boot_s < copy.ready_s < report.at_s:
             return False
-        return not set(copy.pieces).issubset(report.held.get(copy.output, ()))
+        return not set(copy.pieces).issubset(self._telemetry.holders.pieces(copy.node, copy.output))
 
     def _note_silent(self, live: LiveJob, blamed: set[str]) -> None:
         """Note the satellites that are blamed a third time in a row, and have not been heard from since the first."""

@@ -33,6 +33,7 @@ from msgspec.structs import replace
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.job_estimate import JobEstimate
 from overfly.ground.estimation.telemetry import JobTelemetry
+from overfly.ground.estimation.timetable import Outlook
 from overfly.ground.jobs.actions import ExtendStorage, RequestPlan
 from overfly.ground.jobs.attempts import Attempts
 from overfly.ground.jobs.copies import Copies
@@ -204,7 +205,7 @@ class Replanner:
         """
         self.needs_review = False
         estimate = JobEstimate(self._state, live.plan, self._telemetry)
-        has_lost_its_way = self._telemetry.stranded or (estimate.has_landed and estimate.is_delayed)
+        has_lost_its_way = self._telemetry.holders.stranded or (estimate.has_landed and estimate.is_delayed)
         rules = (self._if_broken,) if has_lost_its_way else ()
         decision = self._first_decision(record, live, *rules)
         return decision if isinstance(decision, RequestPlan) else None
@@ -224,7 +225,7 @@ class Replanner:
         if not self.retakes.too_cloudy(live):
             return None
         self._outage_review_s, self._may_improve = math.inf, False
-        blamed = JobEstimate(self._state, live.plan, self._telemetry).blamed
+        blamed = JobEstimate(self._state, live.plan, self._telemetry).blamed()
         self.blamed = sorted(blamed & self._state.detector.down.keys())
         if self.blamed:
             self._setbacks.log("plan_broken", self.blamed, live)
@@ -236,15 +237,16 @@ class Replanner:
         Give up instead if the job is late and has used up its reruns.
         """
         patience_s = self._state.patience_s(live.plan, record.due_s - live.unseen_s)
-        estimate = JobEstimate(
-            self._state, live.plan, self._telemetry, is_hopeful=True, patience_s=patience_s
-        )
-        if not (is_delayed := estimate.is_delayed) and not self._copies.wants_backup(live.plan, estimate):
+        outlook = Outlook(is_hopeful=True, patience_s=patience_s)
+        estimate = JobEstimate(self._state, live.plan, self._telemetry, outlook)
+        is_delayed = estimate.is_delayed
+        short = () if is_delayed else self._copies.short_of_backup(live.plan, estimate)
+        if not is_delayed and not short:
             self._stall.since_s = None
             self._setbacks.notice_slip(estimate, live)
             return None
         self._outage_review_s = math.inf  # A repair keeps clear of announced outages too.
-        causes = self._setbacks.causes(estimate, live)
+        causes = self._setbacks.causes(estimate, live, short)
         if not causes and estimate.is_behind:
             self.blamed = []
             request = RequestPlan("plan_broken" if is_delayed else "copy_lost", live.plan, self.blamed)
@@ -301,8 +303,8 @@ class Replanner:
         if now_s < self._outage_review_s:
             return None
         self._outage_review_s, leaving = math.inf, self._state.outages.crossing(plan, now_s)
-        foreseen = JobEstimate(self._state, plan, self._telemetry, leaving)
-        if not foreseen.is_delayed and not self._copies.wants_backup(plan, foreseen):
+        foreseen = JobEstimate(self._state, plan, self._telemetry, Outlook(leaving))
+        if not foreseen.is_delayed and not self._copies.short_of_backup(plan, foreseen):
             return None
         if live.reruns + 1 >= policy.max_reruns or plan.ordinal > policy.many_revisions:
             return None
@@ -350,13 +352,13 @@ class Replanner:
         lost = live.settled & self._missing(asked.basis) if live.settled else ()
         basis = self.retakes.basis(asked.basis, live, asked.settle, lost)
         leaving = self._state.outages.crossing(basis, self._state.now_s)
-        estimate = JobEstimate(self._state, basis, self._telemetry, leaving)
+        estimate = JobEstimate(self._state, basis, self._telemetry, Outlook(leaving))
         is_broken = asked.cause == "plan_broken" and estimate.is_delayed
         self._planned_around = (
             self._setbacks.causes(estimate, live).difference(leaving) if is_broken else set()
         )
         if asked.has_slack and estimate.is_behind and (slack_s := self._slack_s(record, live)):
-            estimate = JobEstimate(self._state, basis, self._telemetry, leaving, slack_s=slack_s)
+            estimate = JobEstimate(self._state, basis, self._telemetry, Outlook(leaving, slack_s=slack_s))
         progress = self._progress(live, estimate)
         # Avoid nodes that are merely suspected, except those that hold the job's data or have its steps waiting.
         in_use = {copy.node for copy in progress.copies}

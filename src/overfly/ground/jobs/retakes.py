@@ -71,7 +71,7 @@ class Retakes:
         crowded = [tile for tile, looks in self._looks.items() if len(looks) > _KEPT]
         if not crowded:
             return []
-        held = {output for report in self._telemetry.satellites.values() for output in report.held}
+        held = self._telemetry.holders.listed()
         chosen, surplus = {task.output for task in plan.tasks}, list[Output]()
         for tile in crowded:
             in_hand = [
@@ -164,7 +164,7 @@ class Retakes:
 
     def _holders(self, look: Look) -> int:
         is_superseded = look.capture.output in self._attempts.superseded
-        return 0 if is_superseded else self._telemetry.holders(self._state, look.capture)
+        return 0 if is_superseded else self._telemetry.holders.usable_copies(look.capture)
 
     def _is_awaited(self, look: Look) -> bool:
         """Return whether a look that is not in hand may well exist, since its holders have not had time to say so."""
@@ -174,10 +174,9 @@ class Retakes:
         since_s = state.now_s - state.fleet.policy.cloud.wait_s
         if output in self._inherited and state.term.since_s > since_s:
             return True
-        return any(
-            output in report.held and state.detector.down.get(node, state.detector.boot_s(node)) > since_s
-            for node, report in self._telemetry.satellites.items()
-        )
+        holders = self._telemetry.holders
+        down, listed = holders.down(), holders.listed().get(output, ())
+        return any(down.get(node, state.detector.boot_s(node)) > since_s for node in listed)
 
 
 def _latest(looks: Collection[Look]) -> Look:

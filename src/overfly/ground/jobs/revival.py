@@ -53,7 +53,7 @@ class Revival:
     def to_save(self, plan: Plan) -> tuple[Task, ...]:
         """Return the attempts for the next leader. If they are too many, those that exist and captures come first."""
         chosen, cloudy = {task.output for task in plan.tasks}, self._telemetry.cloudy
-        held = {output for report in self._telemetry.satellites.values() for output in report.held}
+        held = self._telemetry.holders.listed().keys()
         tasks = sorted(
             (task for task in (self._inherited | self._tasks).values() if task.output not in chosen),
             key=lambda task: (task.output not in held, task.target is None, -task.output.attempt),
@@ -83,7 +83,7 @@ class Revival:
 
     def has_turned_up(self, node: str, plan: Plan) -> bool:
         """Return whether the latest report of `node` is the first to show the whole output of a replaced attempt."""
-        held = self._telemetry.satellites[node].held
+        held = self._telemetry.holders.has_what(node)
         found = self._whole(held, self._tasks).difference(self._found, (task.output for task in plan.tasks))
         self._found |= found
         return bool(found)
@@ -106,7 +106,7 @@ class Revival:
         tasks: dict[str, Task] = {}
         for task in plan.tasks:
             step, inputs = task.output.step, tuple(tasks[source.step].output for source in task.inputs)
-            unplanned = replace(task, output=Output(plan.job, step, _NO_ATTEMPT), inputs=inputs)
+            unplanned = replace(task, output=replace(task.output, attempt=_NO_ATTEMPT), inputs=inputs)
             earlier = attempts.get(step, task if inputs == task.inputs else None) or unplanned
             if earlier.target and task.target:
                 earlier = replace(earlier, target=replace(earlier.target, outline=task.target.outline))
@@ -128,7 +128,7 @@ class Revival:
         """
         current = {task.output: task for task in plan.tasks}
         known = replaced | current
-        held = {output for report in self._telemetry.satellites.values() for output in report.held}
+        held = self._telemetry.holders.listed().keys()
         whole = self._whole(held - current.keys(), replaced)
         chosen: dict[str, Output] = {}
         for step in (task.output.step for task in reversed(plan.tasks) if task.output.step in steps):
@@ -142,7 +142,7 @@ class Revival:
         """Return those of `outputs` that are of `replaced` attempts, and of which working nodes have every piece."""
         telemetry = self._telemetry
         usable = (output for output in outputs if output in replaced and output not in telemetry.cloudy)
-        return {output for output in usable if telemetry.holders(self._state, replaced[output])}
+        return {output for output in usable if telemetry.holders.usable_copies(replaced[output])}
 
 
 def without_outline(task: Task) -> Task:

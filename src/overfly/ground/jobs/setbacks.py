@@ -17,6 +17,7 @@ from overfly.ground.jobs.actions import Action, LogFailure
 from overfly.ground.records.schema import LiveJob
 from overfly.model.job import JobRecord
 from overfly.model.messages import SKEW_S
+from overfly.model.plan import Output
 
 SLIP_S = 40
 """A delay up to this long is not logged, since it fits in the margin that every first plan keeps before its deadline.
@@ -53,11 +54,12 @@ class Setbacks:
             nodes = ", ".join(sorted(about)) or "no known node"
             self.latest = f"{kind} about {nodes}, logged by {self._state.site} at {self._state.now_s:.0f} s"
 
-    def causes(self, estimate: JobEstimate, live: LiveJob) -> set[str]:
-        """Return the nodes to blame for the broken parts of the plan, and for contacts that pieces have missed."""
+    def causes(self, estimate: JobEstimate, live: LiveJob, short: Collection[Output] = ()) -> set[str]:
+        """Return the nodes to blame for the plan's breaks, for missed contacts, and for outputs `short` of a copy."""
         state, missed = self._state, self._telemetry.failed if estimate.is_behind else self._telemetry.missed
         since_s = live.revisions[0].at_s
-        about = estimate.blamed | (missed & state.troubled_since(frozenset(missed), since_s)) or set(missed)
+        troubled = missed & state.troubled_since(frozenset(missed), since_s)
+        about = estimate.blamed() | estimate.losers(short) | troubled or set(missed)
         if not about and estimate.is_behind and estimate.is_delayed:
             about = estimate.lost_holders()  # Lateness alone would cost only a new slot.
         about.update(*map(state.detector.doubtful_witnesses, about))
@@ -121,7 +123,7 @@ class Setbacks:
             SLIP_S, state.wall(SLIP_WALL_S)
         ):
             sites = *live.plan.sites, *state.membership.product_sites(self._key, live.plan.sites)[:2]
-            stations = frozenset((*self._telemetry.stations, *sites, self._state.site))
+            stations = frozenset((*self._telemetry.holders.stations, *sites, self._state.site))
             self.log("delivery_held_up", stations | state.troubled_since(stations, planned_s), live)
         return len(self._logged) > entries
 

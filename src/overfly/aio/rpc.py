@@ -1,38 +1,23 @@
 """Typed messages between Overfly's processes: the one way in which they call each other.
 
-A message is a value that msgspec can encode, usually a tagged `Struct`. It travels as MessagePack in a
-length-prefixed frame. The receiver names the type that it expects and gets nothing else, so a message can never
+A message is a value that the codec can encode, usually a `Message`. It travels in a length-prefixed frame.
+The receiver names the type that it expects and gets nothing else, so a message can never
 run code. `journal/rpc.md` says why this is not gRPC.
 """
 
 import asyncio
 import socket
 from contextlib import suppress
-from functools import cache
-from pathlib import Path
 from typing import Any, Generic, Self, TypeVar
 
-from msgspec import DecodeError, Struct, msgpack
+from msgspec import DecodeError
 
 from overfly.aio.frames import LENGTH_BYTES, frame, read_frame
+from overfly.model import codec
+from overfly.model.codec import Message as Message
 
 T = TypeVar("T")
 Streams = tuple[asyncio.StreamReader, asyncio.StreamWriter]
-
-encode = msgpack.Encoder(
-    enc_hook=lambda value: str(value) if isinstance(value, Path) else value.item()
-).encode
-"""Encode a message. Besides msgspec's own types, it may hold paths and NumPy numbers."""
-
-
-class Message(Struct, frozen=True, tag=True, array_like=True):
-    """The base class of message types that travel on one channel. A tag with the class's name tells them apart."""
-
-
-@cache
-def decoder(kind: Any) -> "msgpack.Decoder[Any]":
-    """Return the decoder for a type, or for a union of `Message` types."""
-    return msgpack.Decoder(kind, dec_hook=lambda path_type, text: path_type(text))
 
 
 class Channel(Generic[T]):
@@ -40,7 +25,7 @@ class Channel(Generic[T]):
 
     def __init__(self, streams: Streams, receives: Any, limit_bytes: int = 2**32) -> None:
         self.streams = self._reader, self._writer = streams
-        self._decode, self._limit_bytes = decoder(receives).decode, limit_bytes
+        self._decode, self._limit_bytes = codec.decoder(receives), limit_bytes
 
     @classmethod
     async def open(cls, connection: socket.socket, receives: Any, limit_bytes: int = 2**32) -> Self:
@@ -49,10 +34,10 @@ class Channel(Generic[T]):
 
     def send(self, message: object) -> None:
         """Send a message without waiting. It is dropped if the connection has ended, which `receive` reports."""
-        self.send_encoded(encode(message))
+        self.send_encoded(codec.encode(message))
 
     def send_encoded(self, *messages: bytes) -> None:
-        """Send messages that `encode` has already encoded, in a single write, so that the peer is woken only once."""
+        """Send messages that the codec has already encoded, in a single write, so that the peer is woken only once."""
         if not self._writer.is_closing():
             self._writer.write(b"".join(map(frame, messages)))
 
@@ -68,14 +53,19 @@ class Channel(Generic[T]):
     async def receive(self) -> T | None:
         """Return the next message, or None once the connection has ended or a message is over the size limit.
 
-        Raises `msgspec.DecodeError` for a message of the wrong type. A call that is cancelled, or that meets a message
-        over the limit, may leave half a frame unread, so the caller must then close the channel.
+        A message of an unknown kind is skipped, and one that is malformed raises `msgspec.DecodeError`. A call that is
+        cancelled, or that meets a message over the limit, may leave half a frame unread, so the caller must then close
+        the channel.
         """
-        data = await read_frame(self._reader, self._limit_bytes)
-        try:
-            return None if data is None else self._decode(data)
-        except (RecursionError, UnicodeError) as error:
-            raise DecodeError(str(error)) from None
+        while (data := await read_frame(self._reader, self._limit_bytes)) is not None:
+            try:
+                message: T = self._decode(data)
+            except codec.UnknownKind:
+                continue
+            except (RecursionError, UnicodeError) as error:
+                raise DecodeError(str(error)) from None
+            return message
+        return None
 
     def close(self) -> None:
         """End the connection at once, and drop what has not been sent."""
@@ -89,10 +79,10 @@ class BlockingChannel(Generic[T]):
     """
 
     def __init__(self, connection: socket.socket, receives: Any) -> None:
-        self.connection, self._decode = connection, decoder(receives).decode
+        self.connection, self._decode = connection, codec.decoder(receives)
 
     def send(self, message: object) -> None:
-        self.connection.sendall(frame(encode(message)))
+        self.connection.sendall(frame(codec.encode(message)))
 
     def receive(self) -> T | None:
         """Wait for the next message. Return None once the connection has ended."""

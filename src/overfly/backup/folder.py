@@ -27,7 +27,9 @@ from typing import Self
 import msgspec
 from msgspec import Struct
 
+from overfly.model import codec
 from overfly.model.backup import SavedJob, TokenHash
+from overfly.model.codec import Extensible
 from overfly.model.errors import InputError, OverflyError
 from overfly.model.job import Delivery
 from overfly.model.outage import PlannedOutage
@@ -56,7 +58,7 @@ class DamagedBackup(OverflyError):
         )
 
 
-class Manifest(Struct, frozen=True):
+class Manifest(Extensible, frozen=True):
     format: int
     fleet: str
     epoch: datetime
@@ -140,15 +142,15 @@ class Backup(Struct, frozen=True):
         return self._jobs_in(JOBS)
 
     def outages(self) -> list[PlannedOutage]:
-        return msgspec.json.decode(self._read(OUTAGES), type=list[PlannedOutage])
+        return codec.decode_json(self._read(OUTAGES), list[PlannedOutage])
 
     def tokens(self) -> list[TokenHash]:
-        return msgspec.json.decode(self._read(TOKENS), type=list[TokenHash])
+        return codec.decode_json(self._read(TOKENS), list[TokenHash])
 
     def trail(self) -> list[TrailEntry]:
         """Return the audit trail. A backup from before there was one has none."""
         has_trail = TRAIL in self.manifest.files
-        return msgspec.json.decode(self._read(TRAIL), type=list[TrailEntry]) if has_trail else []
+        return codec.decode_json(self._read(TRAIL), list[TrailEntry]) if has_trail else []
 
     def product(self, delivery: Delivery) -> Path | None:
         name = product_name(delivery)
@@ -161,7 +163,7 @@ class Backup(Struct, frozen=True):
         return data
 
     def _jobs_in(self, name: str) -> list[SavedJob]:
-        return msgspec.json.Decoder(SavedJob).decode_lines(gzip.decompress(self._read(name)))
+        return [codec.decode_json(line, SavedJob) for line in gzip.decompress(self._read(name)).splitlines()]
 
     def _fault_in(self, name: str) -> str | None:
         try:
@@ -194,7 +196,7 @@ def _read_manifest(folder: Path) -> Manifest:
         raise DamagedBackup(folder, [f"{MANIFEST} and {MANIFEST_CHECKSUM} do not match"])
     if (found := msgspec.json.decode(text, type=_Versioned).format) != FORMAT:
         raise InputError(f"{folder}: has format {found}; use the version of Overfly that wrote it")
-    return msgspec.json.decode(text, type=Manifest)
+    return codec.decode_json(text, Manifest)
 
 
 def _checksum_line(manifest: bytes) -> bytes:

@@ -27,7 +27,7 @@ from datetime import timedelta
 from itertools import chain
 from pathlib import Path
 
-from msgspec import Struct, msgpack
+from msgspec import Struct
 from msgspec.structs import replace
 
 from overfly.backup.folder import Backup, DamagedBackup, new_private_folder, product_name
@@ -38,6 +38,7 @@ from overfly.ground.products.store import put_product
 from overfly.ground.records.archive import ArchivedJob, Segment, append_segment
 from overfly.ground.records.archiver import SEGMENT_JOBS
 from overfly.ground.records.schema import BACKED_UP, HEAD, PAUSE, Head, digest_key, encode, pack
+from overfly.model import codec
 from overfly.model.backup import SavedJob, TokenHash
 from overfly.model.endpoints import ENDPOINTS
 from overfly.model.errors import InputError, OverflyError
@@ -179,7 +180,7 @@ def _fill(
         sites.archive(jobs)
 
     head = Head(sites.segments, cursor_base=first_cursor + len(failed))
-    outages = {key_of(outage): msgpack.encode(outage) for outage in backup.outages()}
+    outages = {key_of(outage): codec.encode(outage) for outage in backup.outages()}
     records = {HEAD: encode(head), **outages, **initial_records(kept), **records_of(backup.trail())}
     records |= sites.digests
     records[BACKED_UP] = encode(backup.manifest.mission_s)

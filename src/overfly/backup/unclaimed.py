@@ -16,9 +16,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from msgspec import msgpack
-
 from overfly.dtn.store import Held, is_intact
+from overfly.model import codec
 from overfly.model.bundles import Piece
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError, NotFound, Unavailable
@@ -112,9 +111,7 @@ def _copies_in(folder: Path) -> Iterator[_Copy]:
         for key, label in labels:
             with suppress(*UNDECODABLE):
                 is_held = bucket == PIECES
-                piece = (
-                    msgpack.decode(label, type=Held).piece if is_held else msgpack.decode(label, type=Piece)
-                )
+                piece = codec.decode(label, Held).piece if is_held else codec.decode(label, Piece)
                 if piece.is_product and 0 <= piece.index < piece.count:
                     yield _Copy(folder, bucket, key, piece)
 

@@ -25,6 +25,7 @@ from overfly.contacts.blocks import BlockPlanner
 from overfly.contacts.table import ContactTable, is_intact, join, map_table, senders, write_table
 from overfly.contacts.thinning import REACH_S, thinned
 from overfly.contacts.tuning import Tuning
+from overfly.model import codec
 from overfly.model.contact import BrokenContact, Contact
 from overfly.model.fleet import Fleet
 from overfly.model.plan import Hop
@@ -241,7 +242,7 @@ def _fingerprint(fleet: Fleet, tuning: Tuning) -> str:
     """Return a hash of everything that the contact plan depends on, including this package's source code."""
     # A default of 250 becomes 250.0 when a fleet is sent to another process, and it is still the same fleet.
     inputs = json.loads(msgspec.json.encode((replace(fleet, policy=Policy()), tuning)), parse_int=float)
-    return hashlib.sha256(_code_digest() + msgspec.msgpack.encode(inputs)).hexdigest()[:16]
+    return hashlib.sha256(_code_digest() + codec.encode_bare(inputs)).hexdigest()[:16]
 
 
 @lru_cache(maxsize=1)

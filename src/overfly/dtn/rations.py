@@ -12,9 +12,9 @@ since a product may be as large as the disks. The sender of a piece that is refu
 from collections import Counter
 from collections.abc import Collection, Mapping
 
-from msgspec import Struct, msgpack
-
+from overfly.model import codec
 from overfly.model.bundles import Piece, SourceRoute
+from overfly.model.codec import Extensible
 from overfly.model.ports import Host
 
 DISK_SHARE, MEMORY_SHARE = 1, 1 / 4
@@ -31,7 +31,7 @@ _PIECE_BYTES, _NAME_BYTES, _HOP_BYTES = 1500, 80, 160
 """About how much memory a piece's entry takes, and each name and each hop in it."""
 
 
-class Charge(Struct, frozen=True, array_like=True):
+class Charge(Extensible, frozen=True, array_like=True):
     """What one piece takes."""
 
     account: str
@@ -67,7 +67,7 @@ class Rations:
 
     def load(self) -> None:
         if label := self._host.disk.label(_PUT_BY, _PUT_BY):
-            self._put_by_bytes = msgpack.decode(label, type=int)
+            self._put_by_bytes = codec.decode(label, int)
             self._disk_bytes[ANY_JOB] += self._put_by_bytes
 
     @property
@@ -109,7 +109,7 @@ class Rations:
         if charge is not None:
             self._put_by_bytes += charge.disk_bytes
             self._disk_bytes[ANY_JOB] += charge.disk_bytes
-            self._host.disk.put(_PUT_BY, _PUT_BY, msgpack.encode(self._put_by_bytes), b"")
+            self._host.disk.put(_PUT_BY, _PUT_BY, codec.encode(self._put_by_bytes), b"")
 
     def _lacks(self, disk_bytes: int, memory_bytes: int) -> str | None:
         """Return what there is too little of for an account of this size, if anything."""

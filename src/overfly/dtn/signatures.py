@@ -20,8 +20,8 @@ from contextlib import suppress
 from itertools import count
 from typing import TypeVar
 
-from msgspec import Struct, msgpack
-
+from overfly.model import codec
+from overfly.model.codec import Extensible
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.messages import (
     Command,
@@ -49,7 +49,7 @@ def satellite_key(ground_key: bytes, satellite: str) -> bytes:
     return hmac.digest(ground_key, satellite.encode(), "sha256")
 
 
-class Signed(Struct, frozen=True, array_like=True):
+class Signed(Extensible, frozen=True, array_like=True):
     satellite: str
     from_ground: bool
     sent_s: float
@@ -59,13 +59,10 @@ class Signed(Struct, frozen=True, array_like=True):
     body: bytes
 
 
-_decode = msgpack.Decoder(Signed).decode
-
-
 def command_in(data: bytes) -> Command | None:
     """Return the command that a control bundle's body claims to hold, signed or not. It is fit only for the log."""
     with suppress(*UNDECODABLE, zlib.error):
-        return glimpse_command(_decode(data[_TAG_BYTES:]).body)
+        return glimpse_command(codec.decode_bare(data[_TAG_BYTES:], Signed).body)
     with suppress(*UNDECODABLE, zlib.error):
         return glimpse_command(data)
     return None
@@ -91,7 +88,7 @@ class Signer:
         if (key := self._host.signing_key) is None:
             return encode(message)
         now_s, marks = self._host.now(), self._host.witness.sealed
-        content = msgpack.encode(
+        content = codec.encode_bare(
             Signed(satellite, self._on_ground, now_s, next(self._serial), marks, encode(message))
         )
         return self._tag(key, satellite, content) + content
@@ -124,7 +121,7 @@ class Signer:
         tag, content, now_s = data[:_TAG_BYTES], data[_TAG_BYTES:], self._host.now()
         while self._expiries and self._expiries[0][0] < now_s:
             self._seen.remove(heapq.heappop(self._expiries)[1])
-        signed = _decode(content)
+        signed = codec.decode_bare(content, Signed)
         genuine = hmac.compare_digest(tag, self._tag(key, signed.satellite, content))
         if not genuine or signed.from_ground == self._on_ground:
             raise _Rejected("the signature is invalid")

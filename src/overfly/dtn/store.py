@@ -18,10 +18,11 @@ import math
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 
 import google_crc32c
-from msgspec import Struct, msgpack
 
 from overfly.dtn.rations import Charge, Rations, label_bytes
+from overfly.model import codec
 from overfly.model.bundles import Piece, SourceRoute
+from overfly.model.codec import Extensible
 from overfly.model.errors import Unreadable
 from overfly.model.fleet import Settings
 from overfly.model.messages import Holding, Sighting
@@ -30,7 +31,7 @@ from overfly.model.ports import PIECES, SPOOLS, UNCLAIMED, Host, call_next_turn
 from overfly.model.real_sizes import WHOLE_BYTES
 
 
-class Held(Struct, array_like=True, eq=False):
+class Held(Extensible, array_like=True, eq=False):
     """A piece in this node's store. One that is not `resting`, and has no route to go on, is in the trail."""
 
     key: str
@@ -73,8 +74,7 @@ class Held(Struct, array_like=True, eq=False):
         return self.piece.output.job
 
 
-_encode = msgpack.Encoder().encode
-_decode = msgpack.Decoder(Held).decode
+_decode = codec.decoder(Held)
 _SCRUB_BYTES = 8_000_000
 """How many bytes a scrub reads before it lets the node's other work run."""
 UNREADABLE_S, UNREADABLE_WALL_S = 1800, 120
@@ -292,7 +292,7 @@ class Store:
             self._serial += 1
             added.append(held := Held(str(self._serial), piece, True, [], "", self._host.now()))
             self._index(held)
-            self._disk.move(SPOOLS, key, PIECES, held.key, _encode(held))
+            self._disk.move(SPOOLS, key, PIECES, held.key, codec.encode(held))
         self._disk.sync()
         self._log_runs("stored", added, **{"from": None})
 
@@ -302,7 +302,7 @@ class Store:
         self.remove([held])
 
     def relabel(self, held: Held) -> None:
-        self._disk.relabel(PIECES, held.key, _encode(held))
+        self._disk.relabel(PIECES, held.key, codec.encode(held))
 
     def holds(self, held: Held) -> bool:
         return self.pieces(held.piece.output).get(held.piece.index) is held
@@ -439,7 +439,7 @@ class Store:
         for held in (*aside, *leaving):  # A good copy takes the place of one that could not be read.
             key = f"{job}/{held.piece.output.era}/{held.piece.output.attempt}/{held.piece.index}"
             if not self._is_put_by(key):
-                self._disk.move(PIECES, held.key, UNCLAIMED, key, _encode(held.piece))
+                self._disk.move(PIECES, held.key, UNCLAIMED, key, codec.encode(held.piece))
                 self.rations.put_by(held.charge)
         self.remove(leaving)
         for held in aside:
@@ -450,7 +450,7 @@ class Store:
         if (label := self._disk.label(UNCLAIMED, key)) is None:
             return False
         try:
-            return is_intact(msgpack.decode(label, type=Piece), self._disk.get(UNCLAIMED, key) or b"")
+            return is_intact(codec.decode(label, Piece), self._disk.get(UNCLAIMED, key) or b"")
         except Unreadable:
             return False
 
@@ -498,7 +498,7 @@ class Store:
             others = [old for old in held.source_routes if old.destination != source_route.destination]
             held.source_routes = [*others, source_route]
         # A piece that is here already is written again, because its old bytes may have gone bad unnoticed.
-        self._disk.put(PIECES, held.key, _encode(held), data)
+        self._disk.put(PIECES, held.key, codec.encode(held), data)
         return held
 
     def _index(self, held: Held) -> None:

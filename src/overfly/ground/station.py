@@ -7,7 +7,6 @@ from collections.abc import Sequence
 from functools import partial
 from itertools import groupby
 
-from msgspec import msgpack
 from msgspec.structs import replace
 
 from overfly.contacts.plan import ContactPlan
@@ -21,6 +20,7 @@ from overfly.ground.products.large_transfer import LargeProductTransfer
 from overfly.ground.products.shelf import output_of
 from overfly.ground.products.store import ProductStore
 from overfly.ground.turns import InTurns
+from overfly.model import codec
 from overfly.model.fleet import Fleet
 from overfly.model.future import spawn
 from overfly.model.job import Answer, Delivery
@@ -361,7 +361,7 @@ class StationCore(Agent):
         answer = await self.calls.ask_leader(SILENT_WALL_S, msg.AskBudgets)
         self._is_asking_for_budgets = False
         if answer.body is not None:
-            self.store.rations.budgets = msgpack.decode(answer.body, type=dict[str, float])
+            self.store.rations.budgets = codec.decode(answer.body, dict[str, float])
 
     @property
     def _repeat_wall_s(self) -> float:

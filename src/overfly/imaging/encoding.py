@@ -5,6 +5,7 @@ lengths of its runs of pixels, which are in turn without data and with it.
 """
 
 from collections.abc import Sequence
+from functools import partial
 from hashlib import blake2b
 from typing import Any
 
@@ -16,6 +17,7 @@ from numpy.typing import NDArray
 
 from overfly.imaging.grid import Bounds, Grid
 from overfly.imaging.raster import BANDS, Band, Detections, Layers, Raster, Result, Shot, filled
+from overfly.model import codec
 
 
 class _Header(msgspec.Struct, array_like=True):
@@ -54,8 +56,7 @@ _LINEAGE_BYTES = 16
 _ALIGNMENT = 8
 """Kernels read whole pixels, so they start at a multiple of this many bytes."""
 _NO_RUNS = np.zeros(0, np.int64)
-_write_header = msgspec.msgpack.Encoder().encode
-_read_header = msgspec.msgpack.Decoder(_EnlargedHeader | _LayersHeader | _DetectionsHeader).decode
+_read_header = partial(codec.decode_bare, kind=_EnlargedHeader | _LayersHeader | _DetectionsHeader)
 
 
 def encode(result: Result, lineage: bytes, *, sparse: bool = False) -> bytes:
@@ -110,7 +111,7 @@ def lineage_of(op: str, inputs: Sequence[bytes]) -> bytes:
 
 
 def _joined(header: _Header, *body: bytes | memoryview) -> bytes:
-    packed = _write_header(header)
+    packed = codec.encode_bare(header)
     return b"".join(
         (len(packed).to_bytes(4, "little"), packed, bytes(-(4 + len(packed)) % _ALIGNMENT), *body)
     )

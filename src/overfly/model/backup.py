@@ -5,6 +5,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from overfly.model.codec import Extensible
 from overfly.model.history import JobHistory
 from overfly.model.listing import Change
 from overfly.model.outage import PlannedOutage
@@ -12,7 +13,7 @@ from overfly.model.pause import Pause
 from overfly.model.principal import Principal
 
 
-class TokenHash(Struct, frozen=True):
+class TokenHash(Extensible, frozen=True):
     """An API token as the fleet stores it: its hash and its holder, but not the token itself."""
 
     sha256: str
@@ -40,7 +41,7 @@ class BackupTaken(Struct, frozen=True, forbid_unknown_fields=True):
     """The time of the backup's snapshot."""
 
 
-class SavedJob(Struct, frozen=True):
+class SavedJob(Extensible, frozen=True):
     cursor: int
     """The cursor of the job's latest change."""
     history: JobHistory

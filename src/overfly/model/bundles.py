@@ -4,12 +4,13 @@ from collections.abc import Callable
 
 from msgspec import Struct
 
+from overfly.model.codec import Extensible
 from overfly.model.plan import Output, Route
 
 SEAL_BYTES = 8
 
 
-class Piece(Struct, frozen=True, array_like=True, omit_defaults=True):
+class Piece(Extensible, frozen=True, array_like=True):
     """The metadata of one piece: which output it belongs to, and which of that output's `count` equal parts it is."""
 
     output: Output
@@ -34,7 +35,7 @@ class Piece(Struct, frozen=True, array_like=True, omit_defaults=True):
         return self.output_mb / self.count
 
 
-class SourceRoute(Struct, frozen=True, array_like=True):
+class SourceRoute(Extensible, frozen=True, array_like=True):
     """Where a piece is going. It travels with the piece, so relays need no commands."""
 
     origin: str
@@ -82,7 +83,7 @@ class DataBundle(Struct, frozen=True):
         return DataBundle(self.piece, self.source_route, data, self.sequence)
 
 
-class ControlBundle(Struct, frozen=True, array_like=True):
+class ControlBundle(Extensible, frozen=True, array_like=True):
     """A message between a satellite and ground control, or another satellite. Relays hold it only in memory."""
 
     source: str
@@ -95,7 +96,7 @@ class ControlBundle(Struct, frozen=True, array_like=True):
     avoid: tuple[str, ...] = ()
 
 
-class CustodySignal(Struct, frozen=True):
+class CustodySignal(Extensible, frozen=True):
     """The receiver's acknowledgement of data bundles, sent in the same contact.
 
     It lists the sequence numbers of those that it has stored durably, and of those that it has refused.

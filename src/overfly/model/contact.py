@@ -2,6 +2,8 @@
 
 from msgspec import Struct
 
+from overfly.model.codec import Extensible
+
 
 class Contact(Struct, frozen=True, gc=False):
     peer: str
@@ -13,7 +15,7 @@ class Contact(Struct, frozen=True, gc=False):
     """Whether this is a pass that was booked on demand, and so is not in the standing contact plan."""
 
 
-class BrokenContact(Struct, frozen=True, array_like=True):
+class BrokenContact(Extensible, frozen=True, array_like=True):
     """A contact that broke while it was open. It carries nothing until its end, even if both nodes are working."""
 
     witness: str
@@ -21,7 +23,7 @@ class BrokenContact(Struct, frozen=True, array_like=True):
     end_s: float
 
 
-class StandingLink(Struct, frozen=True, array_like=True):
+class StandingLink(Extensible, frozen=True, array_like=True):
     """One crosslink of the standing contact plan, between the satellites `a` and `b`."""
 
     a: str

@@ -2,9 +2,7 @@
 
 from typing import Literal
 
-from msgspec import Struct
-from msgspec.structs import asdict
-
+from overfly.model.codec import Extensible, known_fields
 from overfly.model.fleet import Fleet
 from overfly.model.job import Job, JobRecord
 from overfly.model.messages import Run
@@ -18,7 +16,7 @@ urgent one. It is `cloudy` when a tile was too cloudy, and is captured again or 
 """
 
 
-class Revision(Struct, frozen=True):
+class Revision(Extensible, frozen=True):
     """A summary of one revision of a job's plan: when and why it was made."""
 
     revision: int
@@ -30,7 +28,7 @@ class Revision(Struct, frozen=True):
     """The nodes whose failure or planned outage led to this revision."""
 
 
-class PlacedStep(Struct, frozen=True):
+class PlacedStep(Extensible, frozen=True):
     """One step of a job, with the node and the time at which the plan runs it."""
 
     step: str
@@ -52,13 +50,13 @@ class PlacedStep(Struct, frozen=True):
     """These two are as in `FlightNote`."""
 
 
-class Leg(Struct, frozen=True):
+class Leg(Extensible, frozen=True):
     to: str
     start_s: float
     end_s: float
 
 
-class PlannedTransfer(Struct, frozen=True):
+class PlannedTransfer(Extensible, frozen=True):
     """Some pieces of a step's output, and their planned route."""
 
     step: str
@@ -69,7 +67,7 @@ class PlannedTransfer(Struct, frozen=True):
     route: tuple[Leg, ...]
 
 
-class JobHistory(Struct, frozen=True):
+class JobHistory(Extensible, frozen=True):
     record: JobRecord
     job: Job
     revisions: tuple[Revision, ...]
@@ -89,7 +87,7 @@ def placed_steps(plan: Plan, runs: tuple[Run, ...], fleet: Fleet) -> tuple[Place
             reported_end_s=ends_s.get(t.output),
             on_ground=fleet.is_station(t.node),
             title=fleet.titles.get(t.node, ""),
-            **asdict(plan.flight.get(t.output.step, FlightNote())),
+            **known_fields(plan.flight.get(t.output.step, FlightNote())),
         )
         for t in plan.tasks
     )

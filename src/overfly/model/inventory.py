@@ -15,8 +15,7 @@ from dataclasses import dataclass
 from operator import attrgetter
 from typing import NamedTuple, Self
 
-from msgspec import msgpack
-
+from overfly.model import codec
 from overfly.model.ports import DAMAGE
 
 RANGE_ROWS = 16
@@ -25,7 +24,6 @@ RANGE_ROWS = 16
 A range is split when it reaches twice this. Proving a key absent reads one whole range.
 """
 
-_encode = msgpack.Encoder().encode
 _start_of = attrgetter("start")
 
 
@@ -58,7 +56,7 @@ def damage_row(finding: str, kept: int) -> Row:
 
 
 def _checksum(fields: tuple[object, ...]) -> int:
-    return int.from_bytes(hashlib.blake2b(_encode(fields), digest_size=7).digest())
+    return int.from_bytes(hashlib.blake2b(codec.encode_bare(fields), digest_size=7).digest())
 
 
 @dataclass(slots=True)

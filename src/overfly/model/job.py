@@ -8,6 +8,7 @@ from typing import Literal
 
 from msgspec import UNSET, Struct, UnsetType
 
+from overfly.model.codec import Extensible
 from overfly.model.identity import FIRST_ERA, Era, JobId
 
 CAPTURE = "capture"
@@ -37,7 +38,7 @@ def beside(lon: float, other_lon: float) -> float:
     return lon + 360 * round((other_lon - lon) / 360)
 
 
-class Step(Struct, frozen=True, omit_defaults=True):
+class Step(Extensible, frozen=True, omit_defaults=True):
     id: str
     op: str
     inputs: tuple[str, ...] = ()
@@ -64,7 +65,7 @@ class Step(Struct, frozen=True, omit_defaults=True):
         return (self.window[0] - epoch).total_seconds(), (self.window[1] - epoch).total_seconds()
 
 
-class Job(Struct, frozen=True, dict=True):
+class Job(Extensible, frozen=True, dict=True):
     """A valid job. Each step comes after its inputs, so the downlink is last."""
 
     key: str
@@ -110,7 +111,7 @@ def unneeded_steps(readers: Mapping[str, Sequence[str]], saved: Container[str]) 
     return unneeded
 
 
-class Parts(Struct, frozen=True):
+class Parts(Extensible, frozen=True):
     """The number and total size of the parts in which a large product is stored: one for each downlinked piece."""
 
     count: int
@@ -120,7 +121,7 @@ class Parts(Struct, frozen=True):
         return self.size_bytes * index // self.count
 
 
-class Delivery(Struct, frozen=True, omit_defaults=True):
+class Delivery(Extensible, frozen=True, omit_defaults=True):
     """Identifies a job's delivered product: the step and attempts that made it, its checksum and its size."""
 
     step: str
@@ -139,7 +140,7 @@ class Delivery(Struct, frozen=True, omit_defaults=True):
         return self.size_mb / (self.parts.count if self.parts else 1)
 
 
-class JobRecord(Struct, frozen=True, omit_defaults=True):
+class JobRecord(Extensible, frozen=True, omit_defaults=True):
     """A job's status and times, as stored in the replicated records and returned by the API."""
 
     key: str
@@ -172,7 +173,7 @@ class JobRecord(Struct, frozen=True, omit_defaults=True):
         return self.status not in UNDER_WAY
 
 
-class Quote(Struct, frozen=True):
+class Quote(Extensible, frozen=True):
     """The result of a dry run: the schedule that a job would get if it were submitted now.
 
     Nothing is reserved, so a later answer may differ.
@@ -215,7 +216,7 @@ class ErrorBody(Struct, frozen=True, omit_defaults=True):
     """
 
 
-class Answer(Struct, frozen=True):
+class Answer(Extensible, frozen=True):
     """What a control site says to a client: an HTTP status code and what goes with it."""
 
     code: int

@@ -9,8 +9,10 @@ the next one makes up for it.
 
 import zlib
 
-from msgspec import Struct, msgpack, structs
+from msgspec import structs
 
+from overfly.model import codec
+from overfly.model.codec import Extensible
 from overfly.model.contact import StandingLink
 from overfly.model.identity import FIRST_ERA, Era, JobId
 from overfly.model.performance import LinkMeasurement, StepMeasurement
@@ -31,7 +33,7 @@ BELIEVE_S = 4500
 """A satellite sends a spare copy of a piece once it has had no word of another holder for this long."""
 
 
-class CloudLimit(Struct, frozen=True, array_like=True):
+class CloudLimit(Extensible, frozen=True, array_like=True):
     """What a cloud mask does with a capture that has more cloud than `most_percent`: it yields no output for it."""
 
     most_percent: float
@@ -39,7 +41,7 @@ class CloudLimit(Struct, frozen=True, array_like=True):
     """Such a capture is deleted unless it has less cloud than this, in which case its job may yet settle for it."""
 
 
-class Command(Struct, frozen=True, array_like=True, omit_defaults=True):
+class Command(Extensible, frozen=True, array_like=True):
     job: str
     revision: int
     tasks: tuple[Task, ...]
@@ -70,12 +72,12 @@ class Command(Struct, frozen=True, array_like=True, omit_defaults=True):
         return JobId(self.job, self.era)
 
 
-class Holding(Struct, frozen=True, array_like=True):
+class Holding(Extensible, frozen=True, array_like=True):
     output: Output
     pieces: tuple[int, ...]
 
 
-class Release(Struct, frozen=True, array_like=True):
+class Release(Extensible, frozen=True, array_like=True):
     """An order to delete pieces of one job that has not ended, since they are not needed or have enough holders."""
 
     holdings: tuple[Holding, ...]
@@ -85,7 +87,7 @@ class Release(Struct, frozen=True, array_like=True):
     """The satellites that ground control counts on to keep the needed pieces, and when each reported having them."""
 
 
-class Sighting(Struct, frozen=True, array_like=True):
+class Sighting(Extensible, frozen=True, array_like=True):
     """Word for a satellite that another node had some of the same pieces at a time."""
 
     holder: str
@@ -93,7 +95,7 @@ class Sighting(Struct, frozen=True, array_like=True):
     holdings: tuple[Holding, ...]
 
 
-class Telecommand(Struct, frozen=True, array_like=True):
+class Telecommand(Extensible, frozen=True, array_like=True):
     """A message from ground control. The satellite answers an empty one, and one that ends jobs, with telemetry."""
 
     command: Command | None = None
@@ -116,7 +118,7 @@ DetourKey = tuple[Output, int, str, float]
 """Identifies one planned transfer of one piece, across all reroutings: (output, piece, destination, `issued_s`)."""
 
 
-class Detour(Struct, frozen=True, array_like=True, omit_defaults=True):
+class Detour(Extensible, frozen=True, array_like=True):
     """A report that a holder has rerouted a piece."""
 
     output: Output
@@ -142,14 +144,14 @@ class Detour(Struct, frozen=True, array_like=True, omit_defaults=True):
         return self.output, self.piece, self.destination, self.issued_s
 
 
-class Run(Struct, frozen=True, array_like=True):
+class Run(Extensible, frozen=True, array_like=True):
     """An execution of a step, with the time at which it ended or will end."""
 
     output: Output
     end_s: float
 
 
-class StepError(Struct, frozen=True, array_like=True):
+class StepError(Extensible, frozen=True, array_like=True):
     """The failure of a step. Unless it `may_pass` it is not retried, since the same inputs would make it fail again."""
 
     output: Output
@@ -157,7 +159,7 @@ class StepError(Struct, frozen=True, array_like=True):
     may_pass: bool = False
 
 
-class Sending(Struct, frozen=True, array_like=True):
+class Sending(Extensible, frozen=True, array_like=True):
     """A piece that a satellite keeps, and that also waits there to go on by a detour."""
 
     output: Output
@@ -165,7 +167,7 @@ class Sending(Struct, frozen=True, array_like=True):
     arrival_s: float
 
 
-class Report(Struct, frozen=True, array_like=True, omit_defaults=True):
+class Report(Extensible, frozen=True, array_like=True):
     """A satellite's report of everything that it holds and has done for one job."""
 
     job: str
@@ -200,7 +202,7 @@ class Report(Struct, frozen=True, array_like=True, omit_defaults=True):
     """That of the command. Each output has its own, since a forgotten job's pieces may lie beside this one's."""
 
 
-class MissedContact(Struct, frozen=True, array_like=True):
+class MissedContact(Extensible, frozen=True, array_like=True):
     """A report that a planned contact with `peer` never came up, or went silent. Either end may be at fault."""
 
     peer: str
@@ -216,7 +218,7 @@ class MissedContact(Struct, frozen=True, array_like=True):
     """Whether the witness had no other contact up."""
 
 
-class Telemetry(Struct, frozen=True, array_like=True, omit_defaults=True):
+class Telemetry(Extensible, frozen=True, array_like=True):
     """A message from a satellite to ground control."""
 
     node: str
@@ -247,17 +249,17 @@ while a plan reserves room on the uplink by the number of tasks and hops.
 """
 
 _MOST_GLIMPSED_BYTES = 4_000_000
-_decode_telecommand = msgpack.Decoder(Telecommand | bytes).decode
-decode_telemetry = msgpack.Decoder(Telemetry).decode
+_decode_telecommand = codec.decoder(Telecommand | bytes)
+decode_telemetry = codec.decoder(Telemetry)
 
 
 def encode(message: Telecommand | Telemetry) -> bytes:
     is_short = isinstance(message, Telecommand) and not (
         message.cancelled or message.lost or message.is_unbooked or message.charges
     )
-    plain = msgpack.encode(structs.astuple(message)[:-4] if is_short else message)
+    plain = codec.encode(structs.astuple(message)[:-4] if is_short else message)
     is_large = isinstance(message, Telecommand) and len(plain) >= COMPRESS_FROM_BYTES
-    return msgpack.encode(zlib.compress(plain, 1)) if is_large else plain
+    return codec.encode(zlib.compress(plain, 1)) if is_large else plain
 
 
 def glimpse_command(body: bytes) -> Command | None:

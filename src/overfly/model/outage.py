@@ -2,8 +2,10 @@
 
 from msgspec import Struct
 
+from overfly.model.codec import Extensible
 
-class PlannedOutage(Struct, frozen=True, forbid_unknown_fields=True):
+
+class PlannedOutage(Extensible, frozen=True):
     node: str
     from_s: float
     for_s: float

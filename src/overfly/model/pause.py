@@ -4,6 +4,8 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from overfly.model.codec import Extensible
+
 
 class PauseRequest(Struct, frozen=True, forbid_unknown_fields=True):
     """What an operator sends to pause admission."""
@@ -16,7 +18,7 @@ class PauseRequest(Struct, frozen=True, forbid_unknown_fields=True):
             raise ValueError("`reason` must be printable text on one line; take out its control characters")
 
 
-class Pause(Struct, frozen=True):
+class Pause(Extensible, frozen=True):
     """Who has paused admission, since when, and why."""
 
     by: str

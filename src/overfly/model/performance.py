@@ -5,6 +5,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from overfly.model.codec import Extensible
 from overfly.model.fleet import OpCost
 from overfly.model.job_format import limited_mb
 
@@ -16,7 +17,7 @@ _NEARLY_ALWAYS = 3
 """A quantity is taken to stay within this many standard deviations of its mean."""
 
 
-class StepMeasurement(Struct, frozen=True, array_like=True):
+class StepMeasurement(Extensible, frozen=True, array_like=True):
     """The time and the output's size of one step, each over its declared figure for the inputs that it really had."""
 
     op: str
@@ -29,14 +30,14 @@ class StepMeasurement(Struct, frozen=True, array_like=True):
         return cls(op, took_s / cost.duration_s(declared_mb), size_mb / declared_mb)
 
 
-class LinkMeasurement(Struct, frozen=True, array_like=True):
+class LinkMeasurement(Extensible, frozen=True, array_like=True):
     """The rate at which bytes crossed one contact, over its rate in the contact plan."""
 
     kind: LinkKind
     rate: float
 
 
-class Factor(Struct, frozen=True):
+class Factor(Extensible, frozen=True):
     """The ratio of an observed quantity to its declared figure, as a mean and a standard deviation."""
 
     mean: float = 1.0
@@ -62,7 +63,7 @@ class Factor(Struct, frozen=True):
 AS_DECLARED = Factor()
 
 
-class Performance(Struct, frozen=True, dict=True):
+class Performance(Extensible, frozen=True, dict=True):
     """The factors that ground control plans with. Whatever is not listed counts as keeping to its figure."""
 
     step_time: dict[str, Factor] = {}

@@ -10,6 +10,7 @@ from typing import Protocol
 from msgspec import Struct
 
 from overfly.model.bundles import Bundle, ControlBundle, DataBundle
+from overfly.model.codec import Extensible
 from overfly.model.contact import Contact
 from overfly.model.errors import OverflyError
 from overfly.model.future import Future
@@ -241,7 +242,7 @@ class Node(Protocol):
         """Note the share of its planned rate that a contact has carried. It is told once, after bytes have crossed."""
 
 
-class Entry(Struct, frozen=True):
+class Entry(Extensible, frozen=True):
     key: str
     value: bytes
     revision: int
@@ -374,7 +375,7 @@ class Computer(Protocol):
         """Return the most real bytes that it reads, or writes, for a step whose plan expects `planned_mb`."""
 
 
-class Pointing(Struct, frozen=True):
+class Pointing(Extensible, frozen=True):
     """Where a camera has lately pointed."""
 
     known_s: float
@@ -383,7 +384,7 @@ class Pointing(Struct, frozen=True):
     """The time and the line of sight at the end of each of the latest captures."""
 
 
-class GaugeReading(Struct, frozen=True):
+class GaugeReading(Extensible, frozen=True):
     """How far a battery was below full at one time, and what has drawn on it since, besides its standing drain."""
 
     at_s: float

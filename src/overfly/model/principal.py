@@ -9,13 +9,14 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 from msgspec.structs import force_setattr
 
+from overfly.model.codec import Extensible
 from overfly.model.job import JobRecord
 
 Role = Literal["analyst", "observer", "operator"]
 _Amount = Annotated[int, Meta(ge=0, le=10**9)]
 
 
-class Quota(Struct, frozen=True, forbid_unknown_fields=True):
+class Quota(Extensible, frozen=True):
     """The limits on how much work one analyst may have under way at a time."""
 
     jobs: _Amount = 100
@@ -42,7 +43,7 @@ class QuotaChange(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
         )
 
 
-class Principal(Struct, frozen=True, forbid_unknown_fields=True):
+class Principal(Extensible, frozen=True):
     name: str
     role: Role
     quota: Quota | None = None

@@ -11,7 +11,10 @@ import math
 from collections.abc import Iterable
 from typing import Literal, get_args
 
-from msgspec import Struct, msgpack
+from msgspec import Struct
+
+from overfly.model import codec
+from overfly.model.codec import Extensible
 
 Topic = Literal["tokens", "cancellations", "operations", "backups"]
 TOPICS: tuple[Topic, ...] = get_args(Topic)
@@ -47,7 +50,7 @@ MAX_SUBJECT = 200
 MAX_PER_PAGE = 1000
 
 
-class Act(Struct, frozen=True):
+class Act(Extensible, frozen=True):
     """Something that somebody has done, before it has its place in the trail."""
 
     at_s: float
@@ -112,15 +115,15 @@ def entry_key(topic: Topic, number: int) -> str:
 
 
 def count_in(value: bytes | None) -> int:
-    return msgpack.decode(value, type=int) if value else 0
+    return codec.decode(value, int) if value else 0
 
 
 def records_of(entries: Iterable[TrailEntry]) -> dict[str, bytes]:
     """Return what to put in the records to make these the latest entries of their topics."""
     put = {}
     for entry in sorted(entries, key=lambda entry: entry.number):
-        put[entry_key(entry.topic, entry.number)] = msgpack.encode(entry)
-        put[count_key(entry.topic)] = msgpack.encode(entry.number)
+        put[entry_key(entry.topic, entry.number)] = codec.encode(entry)
+        put[count_key(entry.topic)] = codec.encode(entry.number)
     return put
 
 

@@ -14,9 +14,8 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
-from msgspec import msgpack
-
 from overfly.contacts.routes import Reach, Router
+from overfly.model import codec
 from overfly.model.messages import COMPRESS_FROM_BYTES
 from overfly.model.plan import CommandRoute, Hop, Task, Transfer
 from overfly.planning.placement.draft import Draft
@@ -133,7 +132,7 @@ def command_routes(draft: Draft, reach: Reach, duties: Duties, before: Duties) -
 
 def _command_mb(duties: list[Task | Transfer], way: CommandRoute) -> float:
     """Return an upper estimate of a command's size. Long names make it larger than the number of its duties says."""
-    encoded = msgpack.encode(duties)
+    encoded = codec.encode_bare(duties)
     encoded = zlib.compress(encoded, 1) if len(encoded) >= COMPRESS_FROM_BYTES else encoded
     duties_bytes = max(sum(map(_command_bytes, duties)), 3 * len(encoded) // 2)
     return (_COMMAND_BYTES + duties_bytes + _HOP_BYTES * len(way.route)) / 1e6

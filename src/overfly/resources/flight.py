@@ -10,10 +10,10 @@ import zlib
 from collections.abc import Callable, Sequence
 
 import numpy as np
-from msgspec import Struct
 
 from overfly.contacts.energy import HOUR_S, REFILL_BINS, depth_after, limits_of
 from overfly.contacts.plan import ContactPlan
+from overfly.model.codec import Extensible
 from overfly.model.fleet import Fleet
 from overfly.model.overview import BatteryLevel
 from overfly.model.plan import FlightNote, FlightState, Reservations
@@ -82,7 +82,7 @@ class FlightLimits:
         return not self.batteries or is_station or self.batteries.can_bear(node, row.start_s, row.end_s)
 
 
-class FlightMemory(Struct, frozen=True):
+class FlightMemory(Extensible, frozen=True):
     """What a `FlightLog` knows that the plans under way do not tell."""
 
     resources: int

@@ -16,10 +16,10 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
-from msgspec import Struct, msgpack
-
 from overfly.dtn.custody import Custody
 from overfly.dtn.store import Held, Store
+from overfly.model import codec
+from overfly.model.codec import Extensible
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.fleet import Fleet
 from overfly.model.messages import BELIEVE_S, Holding
@@ -33,7 +33,7 @@ ASK_AGAIN_S = 450
 _FEWEST_KEEPERS = 3
 
 
-class Word(Struct, frozen=True):
+class Word(Extensible, frozen=True):
     """A question from one holder to another, or the answer."""
 
     at_s: float
@@ -44,7 +44,7 @@ class Word(Struct, frozen=True):
     """In an answer, further satellites that the sender has lately heard to keep some of them."""
 
 
-_decode = msgpack.Decoder(Word).decode
+_decode = codec.decoder(Word)
 
 
 @dataclass(slots=True)
@@ -138,7 +138,7 @@ class OtherHolders:
         return [held for held in dict.fromkeys(found) if held is not None]
 
     def _tell(self, peer: str, word: Word) -> None:
-        self._send(peer, self._host.seals.seal(msgpack.encode(word)))
+        self._send(peer, self._host.seals.seal(codec.encode(word)))
 
 
 def _holdings(pieces: Iterable[Held]) -> tuple[Holding, ...]:

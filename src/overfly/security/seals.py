@@ -7,9 +7,10 @@ from cryptography import x509
 from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
-from msgspec import Struct, msgpack
 
 from overfly.dtn.wire.bundles import node_id
+from overfly.model import codec
+from overfly.model.codec import Extensible
 from overfly.model.decoding import UNDECODABLE
 from overfly.security.trust import AUTHORITY, certified_node_id
 
@@ -26,7 +27,7 @@ _INVALID = (
 _ECDSA = ec.ECDSA(hashes.SHA256())
 
 
-class _Sealed(Struct, frozen=True):
+class _Sealed(Extensible, frozen=True):
     body: bytes
     certificate: bytes
     signature: bytes
@@ -39,12 +40,12 @@ class CertifiedSeals:
         self._folder, self._name = folder, name
 
     def seal(self, body: bytes) -> bytes:
-        return msgpack.encode(_Sealed(body, self._certificate, self._key.sign(_PURPOSE + body, _ECDSA)))
+        return codec.encode(_Sealed(body, self._certificate, self._key.sign(_PURPOSE + body, _ECDSA)))
 
     def open(self, sender: str, sealed: bytes) -> bytes | None:
         authority = self._authority
         try:
-            content = msgpack.decode(sealed, type=_Sealed)
+            content = codec.decode(sealed, _Sealed)
             certificate = x509.load_der_x509_certificate(content.certificate)
             certificate.verify_directly_issued_by(authority)
             key = certificate.public_key()

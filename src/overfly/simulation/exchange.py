@@ -14,12 +14,14 @@ import multiprocessing
 import os
 from collections import defaultdict
 from collections.abc import Callable, Mapping
+from functools import partial
 from multiprocessing.synchronize import Semaphore
 from operator import attrgetter
 from typing import Literal
 
-from msgspec import Struct, msgpack
+from msgspec import Struct
 
+from overfly.model import codec
 from overfly.model.bundles import Bundle, ControlBundle, CustodySignal, DataBundle
 
 _OUTBOX_BYTES = 1 << 32
@@ -55,8 +57,7 @@ class Frame(Struct, array_like=True, omit_defaults=True, gc=False):
         return cls(sender, receiver, data=bundle.loaded())
 
 
-_encode = msgpack.Encoder(enc_hook=lambda number: number.item()).encode
-_decode = msgpack.Decoder(list[Frame]).decode
+_decode = partial(codec.decode_bare, kind=list[Frame])
 _by_ends = attrgetter("sender", "receiver")
 
 
@@ -68,7 +69,7 @@ class Exchange:
 
     def swap(self, frames: list[Frame]) -> list[Frame]:
         """Send this tick's frames, and return those that arrive at this process's nodes."""
-        return sorted(_decode(_encode(frames)), key=_by_ends)
+        return sorted(_decode(codec.encode_bare(frames)), key=_by_ends)
 
 
 class SharedExchange(Exchange):
@@ -169,6 +170,6 @@ class _Outbox:
         end = len(self._no_table)
         self.memory[:end] = self._no_table
         for partition, batch in batches.items():
-            data = _encode(batch)
+            data = codec.encode_bare(batch)
             start, end = end, end + len(data)
             self.memory[start:end], self.starts[partition], self.ends[partition] = data, start, end

@@ -10,9 +10,10 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Protocol
 
-from msgspec import Struct, msgpack
+from msgspec import Struct
 
 from overfly.contacts.plan import ContactPlan
+from overfly.model import codec
 from overfly.model.errors import OverflyError
 from overfly.model.fleet import Fleet
 from overfly.model.plan import PlanRequest, Proposal, Reservations
@@ -37,9 +38,8 @@ class _Question(Struct, array_like=True):
     request: PlanRequest
 
 
-_encode = msgpack.Encoder().encode
-_decode_question = msgpack.Decoder(_Question).decode
-_decode_result = msgpack.Decoder(Result).decode
+_decode_question = partial(codec.decode_bare, kind=_Question)
+_decode_result = partial(codec.decode_bare, kind=Result)
 
 
 class Replicas(Protocol):
@@ -63,7 +63,7 @@ class InlineReplicas:
             self._planners[change.site].ledger.apply(change.reservations)
 
     def start(self, site: str, request: PlanRequest) -> Callable[[], Result]:
-        return partial(_decode_result, self.answer(_encode(_Question([], site, request))))
+        return partial(_decode_result, self.answer(codec.encode_bare(_Question([], site, request))))
 
     def answer(self, encoded: bytes) -> bytes:
         """Decode a `_Question`, apply its ledger changes, plan its request, and return the encoded `Result`."""
@@ -73,7 +73,7 @@ class InlineReplicas:
         began_s = time.thread_time()
         proposal = self._planners[question.site].propose(question.request)
         cpu_ms = 1000 * (time.thread_time() - began_s)
-        return _encode(Result(proposal, cpu_ms))
+        return codec.encode_bare(Result(proposal, cpu_ms))
 
 
 class ForkedReplicas:
@@ -97,7 +97,7 @@ class ForkedReplicas:
         missed = self._missed.pop(worker)
         self._missed[worker] = []
         try:
-            collect = worker.ask(_encode(_Question(missed, site, request)))
+            collect = worker.ask(codec.encode_bare(_Question(missed, site, request)))
         except OverflyError as error:
             # The leader that asks would take this for an error about one job. A dead worker must end the simulation.
             return partial(_raise, error)

@@ -10,6 +10,7 @@ import msgspec
 import tomli_w
 from msgspec import Struct
 
+from overfly.model import codec
 from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
@@ -51,7 +52,7 @@ class Inputs(Struct, frozen=True, dict=True):
 
     @cached_property
     def digest(self) -> str:
-        return hashlib.sha256(msgspec.msgpack.encode(self, order="sorted")).hexdigest()
+        return hashlib.sha256(codec.encode_sorted(self)).hexdigest()
 
     def write(self, folder: Path) -> Scenario:
         """Write this run's fleet, workload and fault files into `folder`, and return a scenario that refers to them.

@@ -13,9 +13,8 @@ import math
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
-from msgspec import msgpack
-
 from overfly.ground.records.schema import read_all
+from overfly.model import codec
 from overfly.model.outage import PlannedOutage
 from overfly.model.plan import CommandRoute, Plan, Route
 from overfly.model.ports import Records
@@ -38,7 +37,7 @@ def key_of(outage: PlannedOutage) -> str:
 
 
 async def read_outages(records: Records) -> list[PlannedOutage]:
-    return [msgpack.decode(entry.value, type=PlannedOutage) async for entry in read_all(records, OUTAGE)]
+    return [codec.decode(entry.value, PlannedOutage) async for entry in read_all(records, OUTAGE)]
 
 
 class Outages:

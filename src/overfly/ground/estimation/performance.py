@@ -7,8 +7,7 @@ learns as fast as they come. Until an op or a kind of link has a few of its own,
 import math
 from collections.abc import Iterable
 
-from msgspec import Struct
-
+from overfly.model.codec import Extensible
 from overfly.model.fleet import Fleet
 from overfly.model.performance import Factor, LinkKind, LinkMeasurement, Performance, StepMeasurement
 
@@ -24,7 +23,7 @@ MOST_FACTOR = 10**_DIGITS
 """No measurement counts as further from its figure than this."""
 
 
-class Moments(Struct, array_like=True):
+class Moments(Extensible, array_like=True):
     """The running mean and variance of one quantity."""
 
     samples: int = 0
@@ -39,7 +38,7 @@ class Moments(Struct, array_like=True):
         self.variance = (1 - weight) * (self.variance + weight * gap**2)
 
 
-class PerformanceEstimator(Struct):
+class PerformanceEstimator(Extensible):
     """The moments of every quantity, by op or by kind of link. It is saved in the records as it is."""
 
     step_time: dict[str, Moments] = {}

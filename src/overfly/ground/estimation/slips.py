@@ -10,8 +10,7 @@ distribution, and needs no setting for a fleet or a rate of faults.
 
 import math
 
-from msgspec import Struct
-
+from overfly.model.codec import Extensible
 from overfly.model.history import Revision
 from overfly.model.job import JobRecord
 
@@ -27,13 +26,13 @@ _HANDOVER_S = 15
 """Any product may take this long from a station to two sites, which is in no plan."""
 
 
-class _Slip(Struct, frozen=True, array_like=True):
+class _Slip(Extensible, frozen=True, array_like=True):
     ahead_s: int
     """How long the plan had to run."""
     slip_s: int
 
 
-class Slips(Struct):
+class Slips(Extensible):
     """The slips of the latest plans whose jobs have ended, oldest first. It is saved in the records as it is."""
 
     first: list[_Slip] = []

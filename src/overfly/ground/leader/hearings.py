@@ -9,11 +9,10 @@ import math
 from collections.abc import Iterable
 from functools import partial
 
-from msgspec import msgpack
-
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.records.schema import HEARINGS, encode
 from overfly.ground.records.writer import FencedWriter
+from overfly.model import codec
 from overfly.model.job import JobRecord
 from overfly.model.ports import Entry
 
@@ -26,7 +25,7 @@ class Hearings:
         self._noted_s = -math.inf
 
     def recover(self, entry: Entry | None) -> None:
-        self._state.term.hearings_s = msgpack.decode(entry.value, type=tuple[float, ...]) if entry else ()
+        self._state.term.hearings_s = codec.decode(entry.value, tuple[float, ...]) if entry else ()
 
     def note(self, records: Iterable[JobRecord]) -> None:
         """Note the present hearing, unless that has been done. `records` are those of the live jobs."""

@@ -4,7 +4,7 @@ import math
 from collections.abc import Awaitable, Callable
 from functools import partial
 
-from msgspec import json, msgpack
+from msgspec import json
 
 from overfly.contacts.plan import ContactPlan
 from overfly.contacts.routes import Router
@@ -47,6 +47,7 @@ from overfly.ground.repeats import answer_cancel
 from overfly.ground.term import Term
 from overfly.ground.turns import Lookups
 from overfly.ground.uplink import CommandRouter, Uplinks
+from overfly.model import codec
 from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
 from overfly.model.future import spawn
@@ -201,7 +202,7 @@ class Leader:
             return
         entry = await self._host.records.get(FLIGHT)
         boot_s = min(self.state.membership.live_product_sites().values(), default=0)
-        flight.recall(msgpack.decode(entry.value, type=FlightMemory) if entry else None, boot_s)
+        flight.recall(codec.decode(entry.value, FlightMemory) if entry else None, boot_s)
 
     async def _keep_flight_recent(self) -> None:
         """Write what is known of the batteries again and again, so that no later leader takes idle time for work."""

@@ -7,13 +7,13 @@ learned again, so it is in no backup, and nothing waits for it to be saved.
 import math
 from collections.abc import Iterator
 
-from msgspec import Struct, msgpack
-
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.performance import MOST_FACTOR, PerformanceEstimator
 from overfly.ground.estimation.slips import Slips
 from overfly.ground.records.schema import LEARNED, encode
 from overfly.ground.records.writer import FencedWriter
+from overfly.model import codec
+from overfly.model.codec import Extensible
 from overfly.model.messages import Telemetry
 from overfly.model.performance import SURE_SAMPLES, Comparison, Factor
 from overfly.model.ports import Entry, SiteHost, sleep
@@ -22,7 +22,7 @@ _STANDARD_ERRORS = 3
 """A mean counts as having drifted only if it is this many standard errors from 1, so that chance raises no alarm."""
 
 
-class _Saved(Struct):
+class _Saved(Extensible):
     estimator: PerformanceEstimator
     slips: Slips
     drifted: list[str]
@@ -44,7 +44,7 @@ class Learning:
     def recover(self, entry: Entry | None) -> None:
         """Begin with what the last leader had learned, which is in `entry`, unless a figure has been changed since."""
         if entry:
-            saved = msgpack.decode(entry.value, type=_Saved)
+            saved = codec.decode(entry.value, _Saved)
             self._estimator, self._state.slips, self._drifted = saved.estimator, saved.slips, saved.drifted
             figures = self._declared().items()
             if not saved.declared or any(

@@ -16,7 +16,6 @@ import math
 from collections.abc import Iterator
 
 import numpy as np
-from msgspec import msgpack
 
 from overfly.contacts.routes import Reach
 from overfly.contacts.table import senders
@@ -25,6 +24,7 @@ from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.records.schema import CANCELLED
 from overfly.ground.records.writer import FencedWriter
 from overfly.ground.uplink import Uplinks
+from overfly.model import codec
 from overfly.model.contact import StandingLink
 from overfly.model.messages import Telecommand
 from overfly.model.ports import SiteHost, sleep
@@ -43,7 +43,7 @@ class Savings:
 
     async def recover(self) -> None:
         if self._state.fleet.power and (entry := await self._host.records.get(CANCELLED)):
-            links, nodes = msgpack.decode(entry.value, type=list[StandingLink]), self._state.fleet.index
+            links, nodes = codec.decode(entry.value, list[StandingLink]), self._state.fleet.index
             self._state.cancelled.add([k for k in links if k.a in nodes and k.b in nodes], self._host.now())
 
     async def watch(self) -> None:
@@ -58,7 +58,7 @@ class Savings:
                 state.cancelled.add([link], now_s)
                 chosen.append(link)
             if chosen:
-                await self._writer.write({CANCELLED: msgpack.encode(state.cancelled.links)})
+                await self._writer.write({CANCELLED: codec.encode(state.cancelled.links)})
                 self._tell(chosen)
             await sleep(self._host, policy.review_gap_s)
 

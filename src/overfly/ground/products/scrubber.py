@@ -25,7 +25,7 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from msgspec import Struct, msgpack
+from msgspec import Struct
 
 from overfly.ground.network.membership import SILENT_WALL_S, Membership, product_sites_in_order
 from overfly.ground.network.messages import Alarm
@@ -34,6 +34,7 @@ from overfly.ground.products.shelf import parts_of
 from overfly.ground.products.store import ProductStore
 from overfly.ground.records.archive import Archive
 from overfly.ground.records.schema import HEAD, JOB, decode_record, head_of, read_all
+from overfly.model import codec
 from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
 from overfly.model.future import spawn
@@ -217,7 +218,7 @@ class Scrubber:
 
     def _mend_soon(self, key: str, delivery: Delivery) -> None:
         if key not in self._lacking:
-            self._lacking[key] = msgpack.encode(delivery)
+            self._lacking[key] = codec.encode(delivery)
             self._to_mend.append(key)
             if self._menders < (MENDERS_ON_A_LINE if self._fleet.ground else MENDERS):
                 self._menders += 1
@@ -226,7 +227,7 @@ class Scrubber:
     async def _keep_mending(self) -> None:
         while self._to_mend:
             key = self._to_mend.popleft()
-            if await self._mend(key, msgpack.decode(self._lacking[key], type=Delivery)):
+            if await self._mend(key, codec.decode(self._lacking[key], Delivery)):
                 del self._lacking[key]
                 await next_turn(self._host)
             else:

@@ -22,9 +22,9 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
 import google_crc32c
-from msgspec import msgpack, structs
 
 from overfly.dtn.store import Held, Store, log_span
+from overfly.model import codec
 from overfly.model.bundles import Piece
 from overfly.model.errors import Unreadable
 from overfly.model.job import Delivery
@@ -41,8 +41,13 @@ class _Owner(Delivery, frozen=True, omit_defaults=True):
     is_unchecked: bool = False
 
 
-_decode = msgpack.Decoder(Delivery).decode
-_decode_owner = msgpack.Decoder(_Owner).decode
+_decode_owner = codec.decoder(_Owner)
+
+
+def _decode(label: bytes) -> Delivery:
+    owner = codec.known_fields(_decode_owner(label))
+    del owner["is_unchecked"]
+    return Delivery(**owner)
 
 
 def output_of(key: str, delivery: Delivery) -> Output:
@@ -58,7 +63,7 @@ def matches(data: bytes, delivery: Delivery) -> bool:
 
 
 def part_label(data: bytes, delivery: Delivery) -> bytes:
-    return _crc(data) + msgpack.encode(delivery)
+    return _crc(data) + codec.encode(delivery)
 
 
 @dataclass(eq=False)
@@ -206,7 +211,7 @@ class Shelf:
 
     def keep(self, key: str, delivery: Delivery) -> None:
         """Write the entry of a large product that is whole here."""
-        disk, entry = self._host.disk, msgpack.encode(delivery)
+        disk, entry = self._host.disk, codec.encode(delivery)
         disk.put(PRODUCTS, key, entry, b"")
         for index in parts_of(delivery):
             if self._is_unchecked(key, index) and (label := self._label(key, delivery, index)):
@@ -230,18 +235,18 @@ class Shelf:
             self._store.remove(list(self._store.pieces(output_of(key, entry)).values()))
 
     def _write_small(self, key: str, delivery: Delivery, data: bytes) -> None:
-        self._host.disk.put(PRODUCTS, key, msgpack.encode(delivery), data)
+        self._host.disk.put(PRODUCTS, key, codec.encode(delivery), data)
         self._host.disk.sync()
 
     def _move_in(self, held: Held, delivery: Delivery) -> None:
-        label = held.piece.crc32c.to_bytes(_CRC_BYTES) + msgpack.encode(delivery)
+        label = held.piece.crc32c.to_bytes(_CRC_BYTES) + codec.encode(delivery)
         self._store.move_out(held, PARTS, f"{held.piece.index}/{held.job}", label)
 
     def _unchecked(self, key: str, delivery: Delivery) -> _Owner:
         """Doubt a copy that is about to get an unchecked part, and return what that part's label is to say."""
         if self.has(key):
             self._mark(key)
-        return _Owner(**structs.asdict(delivery), is_unchecked=True)
+        return _Owner(**codec.known_fields(delivery), is_unchecked=True)
 
     def _is_unchecked(self, key: str, index: int) -> bool:
         named = (self._host.disk.label(PARTS, f"{index}/{key}") or b"")[_CRC_BYTES:]
@@ -291,7 +296,7 @@ class Shelf:
             output, index, count, delivery.size_mb, delivery.attempts, crc32c, math.inf, is_product=True
         )
         name = f"{key}/{output.attempt}/{index}/{delivery.sha256}"
-        disk.move(*place, UNCLAIMED, name, msgpack.encode(piece))
+        disk.move(*place, UNCLAIMED, name, codec.encode(piece))
 
     def _note_stored(self, key: str, delivery: Delivery, index: int, source: str) -> None:
         self._corrupt.discard((key, index))

@@ -9,14 +9,13 @@ import hashlib
 import math
 from collections.abc import Callable, Sequence
 
-from msgspec import msgpack
-
 from overfly.dtn.store import Store
 from overfly.ground.network.calls import Calls
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Fetch, ReplicateProduct
 from overfly.ground.products.fetcher import FETCH_WALL_S, Fetcher
 from overfly.ground.products.shelf import Shelf, matches, output_of, part_label, parts_of
+from overfly.model import codec
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future
 from overfly.model.job import Answer, Delivery
@@ -41,7 +40,7 @@ def put_product(disk: Disk, key: str, delivery: Delivery, read: Callable[[int], 
             disk.put(PARTS, f"{index}/{key}", part_label(part, delivery), part)
     if digest.hexdigest() != delivery.sha256:
         return False
-    disk.put(PRODUCTS, key, msgpack.encode(delivery), data)
+    disk.put(PRODUCTS, key, codec.encode(delivery), data)
     return True
 
 

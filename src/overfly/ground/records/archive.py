@@ -23,12 +23,12 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 
-from msgspec import Struct, msgpack
-
 from overfly.ground.network.calls import Calls
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import FetchSegment
 from overfly.ground.records.schema import SEGMENT, Head, decode_record, digest_key, encode
+from overfly.model import codec
+from overfly.model.codec import Extensible
 from overfly.model.errors import Unavailable, Unreadable
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future
@@ -50,7 +50,7 @@ class SegmentLost(Unavailable):
     """A segment of the archive is lost: every control site has answered that it has no intact copy."""
 
 
-class ArchivedJob(Struct, frozen=True, array_like=True):
+class ArchivedJob(Extensible, frozen=True, array_like=True):
     """One job in a segment."""
 
     revision: int
@@ -63,7 +63,7 @@ class ArchivedJob(Struct, frozen=True, array_like=True):
     history: bytes
 
 
-class Segment(Struct, frozen=True, array_like=True):
+class Segment(Extensible, frozen=True, array_like=True):
     number: int
     """Segments are numbered from 1."""
     jobs: tuple[ArchivedJob, ...]
@@ -79,17 +79,17 @@ class Segment(Struct, frozen=True, array_like=True):
     def digest(self) -> bytes:
         """Return what tells this segment from any other. It is the same in whichever version encodes the records."""
         jobs = [(job.revision, job.record.key, job.history) for job in self.jobs]
-        return hashlib.sha256(encode(jobs)).digest()[:16]
+        return hashlib.sha256(codec.encode_bare(jobs)).digest()[:16]
 
 
-class _IndexEntry(Struct, frozen=True, array_like=True):
+class _IndexEntry(Extensible, frozen=True, array_like=True):
     segment: int
     record: JobRecord
     era: float = 0.0
     digest: bytes = b""
 
 
-class Summary(Struct, frozen=True, array_like=True):
+class Summary(Extensible, frozen=True, array_like=True):
     """What a disk can tell of a segment without reading it."""
 
     last_revision: int
@@ -99,9 +99,9 @@ class Summary(Struct, frozen=True, array_like=True):
     """It is empty if an earlier version wrote the segment."""
 
 
-_decode_segment = msgpack.Decoder(Segment).decode
-_decode_entry = msgpack.Decoder(_IndexEntry).decode
-_decode_summary = msgpack.Decoder(Summary).decode
+_decode_segment = codec.decoder(Segment)
+_decode_entry = codec.decoder(_IndexEntry)
+_decode_summary = codec.decoder(Summary)
 
 
 @dataclass(eq=False)

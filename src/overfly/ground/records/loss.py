@@ -19,7 +19,6 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from typing import TypeVar
 
-from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
 from overfly.ground.records import schema
@@ -37,6 +36,8 @@ from overfly.ground.records.schema import (
     digest_key,
     encode,
 )
+from overfly.model import codec
+from overfly.model.codec import Extensible
 from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
 from overfly.model.history import JobHistory
@@ -54,7 +55,7 @@ _PRODUCT_ONLY = "the job's record was lost, and only its product is left"
 _Vote = TypeVar("_Vote")
 
 
-class Remains(Struct, frozen=True):
+class Remains(Extensible, frozen=True):
     """What one control site's disk knows about jobs, apart from the job records."""
 
     segments: dict[int, Summary]
@@ -67,7 +68,7 @@ class Remains(Struct, frozen=True):
 
 def remains_in(labels: Callable[[str], Iterable[tuple[str, bytes]]]) -> Remains:
     """Read the remains from a disk. `labels` lists one of its buckets, as `Disk.labels` does."""
-    products = {key: msgpack.decode(label, type=Delivery) for key, label in labels(PRODUCTS)}
+    products = {key: codec.decode(label, Delivery) for key, label in labels(PRODUCTS)}
     archived, lost_s = {}, 0.0
     with suppress(Unavailable):  # A damaged row of the index must not keep the fleet down.
         lost_s = loss_in(labels)
@@ -85,7 +86,7 @@ def records_after_loss(
     """Return the records with which to go on, from the newest that are left and the remains at every site."""
     # Without its `LEADER` entry, a leader that was paused through all this can write nothing.
     records = {key: value for key, value in old.items() if key != LEADER}
-    before = msgpack.decode(old[HEAD], type=Head) if HEAD in old else Head()
+    before = codec.decode(old[HEAD], Head) if HEAD in old else Head()
     products, era = _latest_products(remains), before.era_of(before.count)
     remains, digests = _vouched(old, before, remains)
     records |= digests
@@ -158,7 +159,7 @@ def _conflicts(
     old: Mapping[str, bytes], home: str, sites: Mapping[str, Remains]
 ) -> Iterator[tuple[set[str], list[set[str]]]]:
     """Yield the sites that would lose something, and for each thing that may be the cause, those that have it."""
-    before = msgpack.decode(old[HEAD], type=Head) if HEAD in old else Head()
+    before = codec.decode(old[HEAD], Head) if HEAD in old else Head()
     products = _latest_products(sites.values())
     remains, _ = _vouched(old, before, list(sites.values()))
     kept = {n: replace(its, digest=b"") for n, its in _segments_to_keep(before, remains, products).items()}

@@ -11,11 +11,10 @@ ask again.
 
 from collections.abc import Sequence
 
-from msgspec import msgpack
-
 from overfly.ground.records import schema
 from overfly.ground.records.archive import Archive
 from overfly.ground.records.schema import HEAD, HISTORY, JOB, LIVE, UNLOGGED, LiveJob
+from overfly.model import codec
 from overfly.model.errors import Unavailable
 from overfly.model.history import JobHistory
 from overfly.model.job import JobRecord
@@ -76,7 +75,7 @@ class Registry:
             entries = await self._host.records.get_many([UNLOGGED + key for key in some])
             for key, entry in zip(some, entries, strict=True):
                 if entry is not None:
-                    found[key] = msgpack.decode(entry.value, type=float)
+                    found[key] = codec.decode(entry.value, float)
         return found
 
     async def history(self, key: str) -> JobHistory | tuple[JobRecord, LiveJob] | None:

@@ -24,9 +24,10 @@ import math
 import zlib
 from collections.abc import AsyncIterator, Iterable
 
-from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
+from overfly.model import codec
+from overfly.model.codec import Extensible
 from overfly.model.fleet import Fleet
 from overfly.model.history import JobHistory, PlacedStep, Revision, placed_steps, planned_transfers
 from overfly.model.job import Job, JobRecord
@@ -73,7 +74,7 @@ MAX_REVISIONS = 200
 """A job's entry lists its first plan and the latest ones, and no more than this in all."""
 
 
-class Look(Struct, frozen=True):
+class Look(Extensible, frozen=True):
     """A capture that turned out too cloudy."""
 
     capture: Task
@@ -85,7 +86,7 @@ class Look(Struct, frozen=True):
     """How many satellites had all of it when the job was last written. It is 1 if that was not known."""
 
 
-class LiveJob(Struct, frozen=True):
+class LiveJob(Extensible, frozen=True):
     """Everything that a new leader needs to take over a job."""
 
     job: Job
@@ -179,7 +180,7 @@ class LiveJob(Struct, frozen=True):
         return tuple(old for old in known if (old.step, old.attempt) not in chosen)[-_MOST_REPLACED:]
 
 
-class Era(Struct, frozen=True, array_like=True):
+class Era(Extensible, frozen=True, array_like=True):
     """The segments of the archive that are sealed between one accepted loss and the next."""
 
     first: int
@@ -188,7 +189,7 @@ class Era(Struct, frozen=True, array_like=True):
     """When the loss was accepted. This names the era."""
 
 
-class Head(Struct, frozen=True):
+class Head(Extensible, frozen=True):
     count: int = 0
     cursor_base: int = 0
     """The offset that turns a store revision into a cursor.
@@ -233,9 +234,9 @@ class Head(Struct, frozen=True):
         return replace(self, lost_s=now_s, eras=eras, given_up=tuple(runs))
 
 
-encode = msgpack.Encoder().encode
-decode_record = msgpack.Decoder(JobRecord).decode
-decode_live = msgpack.Decoder(LiveJob).decode
+encode = codec.encode
+decode_record = codec.decoder(JobRecord)
+decode_live = codec.decoder(LiveJob)
 
 
 def refusal_for_size(plan: Plan) -> Refusal | None:
@@ -254,11 +255,11 @@ def digest_key(number: int, era: float) -> str:
 
 
 def head_of(entry: Entry | None) -> Head:
-    return msgpack.decode(entry.value, type=Head) if entry else Head()
+    return codec.decode(entry.value, Head) if entry else Head()
 
 
 def pause_of(entry: Entry | None) -> Pause | None:
-    return msgpack.decode(entry.value, type=Pause) if entry else None
+    return codec.decode(entry.value, Pause) if entry else None
 
 
 def pack(history: JobHistory) -> bytes:
@@ -266,7 +267,7 @@ def pack(history: JobHistory) -> bytes:
 
 
 def unpack(history: bytes) -> JobHistory:
-    return msgpack.decode(zlib.decompress(history), type=JobHistory)
+    return codec.decode(zlib.decompress(history), JobHistory)
 
 
 async def read_all(records: Records, prefix: str, per_page: int = 100) -> AsyncIterator[Entry]:

@@ -19,13 +19,13 @@ from dataclasses import dataclass
 from itertools import islice
 from typing import Protocol, TypeVar
 
-from msgspec import msgpack
 from msgspec.structs import replace
 
 from overfly.ground.network.messages import StationReport
 from overfly.ground.records.archive import Archive
 from overfly.ground.records.loss import found_again
 from overfly.ground.records.schema import HEAD, HISTORY, JOB, TAKEN_IN, encode, head_of, pack
+from overfly.model import codec
 from overfly.model.bundles import SEAL_BYTES
 from overfly.model.errors import Unavailable
 from overfly.model.job import Delivery
@@ -79,7 +79,7 @@ async def take_in_products(host: SiteHost, archive: Archive) -> None:
         return
     after = ""
     while labels := dict(islice(host.disk.labels(PRODUCTS, after), PRODUCTS_PER_READ)):
-        await _write_again(host, archive, {k: msgpack.decode(v, type=Delivery) for k, v in labels.items()})
+        await _write_again(host, archive, {k: codec.decode(v, Delivery) for k, v in labels.items()})
         after = max(labels)
     await host.records.commit({}, {TAKEN_IN + host.name: encode(lost_s)})
     host.disk.put(_TAKEN_IN, _TAKEN_IN, encode(lost_s), b"")

@@ -3,9 +3,7 @@
 import heapq
 from itertools import islice
 
-from msgspec import msgpack
-
-from overfly.model import trail
+from overfly.model import codec, trail
 from overfly.model.ports import Records
 from overfly.model.trail import TOPIC_OF, TOPICS, Topic, TrailEntry, TrailPage, TrailQuery
 
@@ -14,7 +12,7 @@ ENTRIES_PER_READ = 250
 NEXT_PATTERN = rf"^[0-9]{{1,15}}(\.[0-9]{{1,15}}){{{len(TOPICS) - 1}}}$"
 """A page's `next` has, for each topic, the number of the newest entry that is still to be listed."""
 
-_decode = msgpack.Decoder(TrailEntry).decode
+_decode = codec.decoder(TrailEntry)
 
 
 async def search(records: Records, query: TrailQuery) -> TrailPage:

@@ -10,7 +10,7 @@ jobs are identical.
 
 from dataclasses import dataclass
 
-from msgspec import UNSET, UnsetType, msgpack
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from overfly.ground.network.calls import UNSURE, Calls
@@ -23,6 +23,7 @@ from overfly.ground.records.catalogue import Catalogue
 from overfly.ground.records.registry import Registry
 from overfly.ground.repeats import answer_cancel, answer_repeat
 from overfly.ground.service.entry_points import answered
+from overfly.model import codec
 from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
 from overfly.model.history import JobHistory
@@ -134,7 +135,7 @@ class JobService:
             return found if found.job.steps else Answer(409, record, f"it has no history: {record.reason}")
         # Only the leader has the latest reports. Without it, the history is as of the latest plan.
         reported = await self._calls.ask_leader(RUNS_WALL_S, AskRuns, key)
-        runs = msgpack.decode(reported.body, type=tuple[Run, ...]) if reported.body else ()
+        runs = codec.decode(reported.body, tuple[Run, ...]) if reported.body else ()
         return found[1].history(record, runs, self.fleet)
 
     @answered

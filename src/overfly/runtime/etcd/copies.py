@@ -14,8 +14,7 @@ from collections.abc import Callable, Mapping
 from contextlib import suppress
 from pathlib import Path
 
-from msgspec import msgpack
-
+from overfly.model import codec
 from overfly.model.ports import Entry
 from overfly.runtime.durable import sync_folder, write_durably
 from overfly.runtime.etcd.checksums import (
@@ -80,7 +79,7 @@ class Copy:
         except Damaged as error:
             return Position(), Snapshot(), error
         size = int.from_bytes(body[:2])
-        start = msgpack.decode(body[2 : 2 + size], type=Bookmark)
+        start = codec.decode(body[2 : 2 + size], Bookmark)
         state = State(Snapshot.decode(body[2 + size :]))
         entries: list[tuple[Bookmark, bytes | None]] = []
         damage = None if start.file else Damaged("etcd's log was given up as damaged")
@@ -152,7 +151,7 @@ class Copy:
 
 
 def _write_checkpoint(path: Path, snapshot: Snapshot, place: Bookmark) -> None:
-    bookmark = msgpack.encode(place)
+    bookmark = codec.encode(place)
     write_durably(path, with_checksum(b"".join((len(bookmark).to_bytes(2), bookmark, snapshot.encode()))))
 
 

@@ -6,7 +6,7 @@ there. So a few numbers say which of all the commits that were ever made are in 
 
 from typing import NamedTuple
 
-from msgspec import Struct
+from overfly.model.codec import Extensible
 
 MAX_ENDS = 64
 
@@ -18,7 +18,7 @@ class Mark(NamedTuple):
     revision: int
 
 
-class Lineage(Struct, frozen=True):
+class Lineage(Extensible, frozen=True):
     """The earlier generations from which a copy of the records descends."""
 
     ends: tuple[Mark, ...] = ()

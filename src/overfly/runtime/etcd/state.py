@@ -10,8 +10,10 @@ from bisect import bisect_left, insort
 from collections.abc import Mapping, Sequence
 from itertools import takewhile
 
-from msgspec import Struct, msgpack
+from msgspec import Struct
 
+from overfly.model import codec
+from overfly.model.codec import Extensible
 from overfly.model.ports import Entry, first_page
 from overfly.runtime.etcd.checksums import checksum_of, verified, with_checksum
 from overfly.runtime.etcd.lineage import Lineage, Mark
@@ -19,7 +21,7 @@ from overfly.runtime.etcd.lineage import Lineage, Mark
 _MSGPACK_ARRAY = b"\xdd"
 
 
-class _Commit(Struct, frozen=True, array_like=True):
+class _Commit(Extensible, frozen=True, array_like=True):
     nonce: bytes
     """Random bytes that make each commit's checksum unique, so that the checksum can identify the commit."""
     expect: dict[str, int]
@@ -29,10 +31,10 @@ class _Commit(Struct, frozen=True, array_like=True):
 
 def encode_commit(expect: Mapping[str, int], put: Mapping[str, bytes], delete: Sequence[str]) -> bytes:
     commit = _Commit(secrets.token_bytes(16), dict(expect), dict(put), tuple(delete))
-    return with_checksum(msgpack.encode(commit))
+    return with_checksum(codec.encode(commit))
 
 
-class Progress(Struct, frozen=True):
+class Progress(Extensible, frozen=True):
     """How far the records in memory have got in applying etcd's log of commits."""
 
     generation: int = 0
@@ -69,11 +71,13 @@ class Snapshot(Struct, frozen=True):
         event loop.
         """
         count = _MSGPACK_ARRAY + len(self.entries).to_bytes(4)
-        return b"".join((b"\x92", msgpack.encode(self.progress), count, *map(msgpack.encode, self.entries)))
+        return b"".join(
+            (b"\x92", codec.encode_bare(self.progress), count, *map(codec.encode_bare, self.entries))
+        )
 
     @classmethod
     def decode(cls, encoded: memoryview) -> "Snapshot":
-        return cls(*msgpack.decode(encoded, type=tuple[Progress, tuple[Entry, ...]]))
+        return cls(*codec.decode_bare(encoded, tuple[Progress, tuple[Entry, ...]]))
 
 
 class State:
@@ -91,7 +95,7 @@ class State:
 
         If a key does not have the revision that the commit expects, write nothing and return None.
         """
-        commit = msgpack.decode(verified(encoded, "a commit to the job records"), type=_Commit)
+        commit = codec.decode(verified(encoded, "a commit to the job records"), _Commit)
         holds = all(self._revision_of(key) == revision for key, revision in commit.expect.items())
         was = self.progress
         revision = was.revision + bool(holds and (commit.put or commit.delete))

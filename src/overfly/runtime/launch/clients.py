@@ -17,6 +17,7 @@ import msgspec
 import uvloop
 from yarl import URL
 
+from overfly.model import codec
 from overfly.model.confirming import HEADER, MAX_QUESTIONS, QUESTION, confirming
 from overfly.model.future import Future
 from overfly.model.job import Answer, JobRecord
@@ -76,7 +77,7 @@ class HttpTransport:
         if response.content_type in (GEOTIFF, GEOJSON):
             return Answer(code, body=content)
         if code < 300:
-            return Answer(code, msgspec.json.decode(content, type=JobRecord))
+            return Answer(code, codec.decode_json(content, JobRecord))
         if response.content_type != "application/json":
             return Answer(code, reason=content.decode(errors="replace"))
         said = msgspec.json.decode(content, type=_Explanation)

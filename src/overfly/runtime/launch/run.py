@@ -13,9 +13,9 @@ from contextlib import ExitStack
 
 from msgspec.structs import replace
 
-from overfly.aio.rpc import decoder, encode
 from overfly.contacts.plan import ContactPlan
 from overfly.imaging.registry import not_installed
+from overfly.model import codec
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet, with_files_copied
 from overfly.runs.record import EVENTS_FOLDER, Record
@@ -93,7 +93,7 @@ class _Run:
         self._on_status(RunStatus(self._end_s, self._clients.tally, "writing the record"))
         # The contact cache is keyed by the fleet as the fork server decoded it, which turns integer defaults into
         # floats. Encode and decode the fleet here too, to get the same key.
-        contacts = ContactPlan(decoder(Fleet).decode(encode(self._fleet)), self._folders.contacts)
+        contacts = ContactPlan(codec.decode(codec.encode(self._fleet), Fleet), self._folders.contacts)
         self._record.write_contacts(contacts.rows(0, self._end_s), read_meters([self._folders.work]))
         return self._record.finish(
             speed=self._speed,

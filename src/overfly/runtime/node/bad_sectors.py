@@ -16,8 +16,8 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from msgspec import Struct, msgpack
-
+from overfly.model import codec
+from overfly.model.codec import Extensible
 from overfly.model.decoding import UNDECODABLE
 from overfly.runtime.durable import sync_folder, write_durably
 from overfly.runtime.node.database import BLOBS, DAMAGE_FOUND, DATABASE, UNREADABLE, WAL
@@ -36,7 +36,7 @@ Holes = dict[str, list[int]]
 """The offsets of the sectors that could not be read, by the name of their file."""
 
 
-class Notes(Struct):
+class Notes(Extensible):
     holes: Holes
     taken: set[int]
     """A digest of each blob that a salvage has had from the copy. None is taken twice, as it may have been deleted."""
@@ -52,7 +52,7 @@ class Remains:
     notes: Notes
 
     def save(self) -> None:
-        write_durably(self.folder / _NOTES, msgpack.encode(self.notes))
+        write_durably(self.folder / _NOTES, codec.encode(self.notes))
 
     def fill_holes(self) -> Holes:
         """Fill each sector that can be read by now into the copy, and return the others."""
@@ -109,7 +109,7 @@ def all_remains(folder: Path) -> Iterator[Remains]:
     """Yield what is kept for the disk in `folder`. Remains whose notes are damaged are left to the operator."""
     for path in sorted(folder.glob(f"{UNREADABLE}/*/{_NOTES}")):
         try:
-            notes = msgpack.decode(path.read_bytes(), type=Notes)
+            notes = codec.decode(path.read_bytes(), Notes)
         except (OSError, *UNDECODABLE):
             continue
         yield Remains(path.parent, notes)

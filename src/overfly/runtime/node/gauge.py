@@ -7,9 +7,10 @@ since it was written. That is also why it need never be synced.
 
 from pathlib import Path
 
-from msgspec import DecodeError, msgpack
+from msgspec import DecodeError
 from msgspec.structs import replace
 
+from overfly.model import codec
 from overfly.model.ports import GaugeReading
 from overfly.runtime.durable import read_if_readable
 
@@ -22,7 +23,7 @@ class FileGauge:
 
     def read(self) -> GaugeReading | None:
         try:
-            return msgpack.decode(read_if_readable(self._path) or b"", type=GaugeReading)
+            return codec.decode(read_if_readable(self._path) or b"", GaugeReading)
         except DecodeError:
             return None
 
@@ -34,5 +35,5 @@ class FileGauge:
     def record(self, reading: GaugeReading) -> None:
         self._path.parent.mkdir(exist_ok=True)
         draft = self._path.with_name(self._path.name + ".new")
-        draft.write_bytes(msgpack.encode(reading))
+        draft.write_bytes(codec.encode(reading))
         draft.replace(self._path)

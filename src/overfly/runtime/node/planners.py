@@ -26,7 +26,8 @@ from typing import NamedTuple
 from msgspec import Raw
 from msgspec.structs import replace
 
-from overfly.aio.rpc import BlockingChannel, Channel, Message, decoder, encode
+from overfly.aio.rpc import BlockingChannel, Channel, Message
+from overfly.model import codec
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.plan import PlanRequest, Proposal, Refusal, Reservations
@@ -129,7 +130,7 @@ def _work(planner: Proposer, connection: socket.socket) -> None:
         else:
             began = time.perf_counter()
             try:
-                proposal = planner.propose(decoder(PlanRequest).decode(command.request))
+                proposal = planner.propose(codec.decode(command.request, PlanRequest))
             except Exception:
                 site.send(_Raised())
                 raise
@@ -177,7 +178,7 @@ class Worker:
 
     def ask(self, task: _Task) -> None:
         self.task, self.asked_wall_s = task, time.monotonic()
-        self.send(encode(_Solve(Raw(encode(task.request)))), flush=True)
+        self.send(codec.encode(_Solve(Raw(codec.encode(task.request)))), flush=True)
 
     def take_task(self) -> _Task:
         task, self.task, self.busy_wall_s = self.task, None, 0.0
@@ -301,7 +302,7 @@ class PlannerPool:
                 spare.dismiss()
 
     def _broadcast(self, command: _Command) -> None:
-        encoded = encode(command)
+        encoded = codec.encode(command)
         for worker in self._workers:
             worker.send(encoded)
 
@@ -366,7 +367,7 @@ class PlannerPool:
 
     def _add(self, worker: Worker) -> None:
         for reservations in self._held.values():
-            worker.send(encode(_Apply([reservations])))
+            worker.send(codec.encode(_Apply([reservations])))
         self._workers.append(worker)
         self._workers.sort(key=lambda worker: worker.lender is not None)
 

@@ -13,7 +13,8 @@ from typing import Any
 
 from msgspec import Raw
 
-from overfly.aio.rpc import Channel, Message, Streams, decoder, encode
+from overfly.aio.rpc import Channel, Message, Streams
+from overfly.model import codec
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.ports import Entry, Records
@@ -90,7 +91,7 @@ class RecordsProxy:
         return self._call("commit", dict(expect), dict(put), delete)
 
     def _call(self, method: str, *arguments: object) -> Future[Any]:
-        call = _Call(next(self._ids), method, Raw(encode(arguments)))
+        call = _Call(next(self._ids), method, Raw(codec.encode(arguments)))
         timed_out = _Reply(call.id, Raw(), "this site's API process does not answer")
         timer = asyncio.get_running_loop().call_later(TIMEOUT_WALL_S, self._settle, timed_out)
         outcome: Future[Any] = Future()
@@ -105,7 +106,7 @@ class RecordsProxy:
             method, outcome, timer = self._pending.pop(reply.id)
             timer.cancel()
             if reply.error is None:
-                outcome.resolve(decoder(_SIGNATURES[method][1]).decode(reply.result))
+                outcome.resolve(codec.decode(reply.result, _SIGNATURES[method][1]))
             else:
                 outcome.fail(Unavailable(reply.error))
 
@@ -119,7 +120,7 @@ class RecordsServer:
     async def run(self, records: Records, mark: Callable[[], bytes] = bytes) -> None:
         """Run each forwarded call on `records`, and send back its result. Raises EOFError when the connection ends."""
         while call := await self._channel.receive():
-            arguments = decoder(_SIGNATURES[call.method][0]).decode(call.arguments)
+            arguments = codec.decode(call.arguments, _SIGNATURES[call.method][0])
             outcome = getattr(records, call.method)(*arguments)
             outcome.when_done(
                 partial(self._reply, call.id, outcome, mark if call.method == "commit" else bytes)
@@ -135,4 +136,4 @@ class RecordsServer:
             result, error = outcome.result(), None
         except Unavailable as failure:
             result, error = None, str(failure)
-        self._channel.send(_Reply(call_id, Raw(encode(result)), error, mark()))
+        self._channel.send(_Reply(call_id, Raw(codec.encode(result)), error, mark()))

@@ -9,13 +9,14 @@ from msgspec import msgpack
 from typer.testing import CliRunner
 
 from overfly.cli.app import app
-from overfly.dtn.store import Held, cut
+from overfly.dtn.store import Held
 from overfly.model.bundles import Piece
 from overfly.model.messages import EXPIRY_S
 from overfly.model.plan import REVISIONS_PER_JOB, Output
 from overfly.model.ports import PIECES, UNCLAIMED
 from overfly.runtime.node.database import DATABASE
 from overfly.runtime.node.disk import LARGE_BYTES, SqliteDisk
+from tests.pieces import cut
 
 PRODUCT = b"a" * (LARGE_BYTES + 1) + b"b" * (LARGE_BYTES + 1)
 FIRST, SECOND = cut(Output("a", "merge", 1), PRODUCT, 2, 200, {"merge": 1}, 9e4, is_product=True)

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from overfly.dtn.bookings import Bookings
 from overfly.dtn.custody import Custody
 from overfly.dtn.links import Links
-from overfly.dtn.store import Held, Store, cut
+from overfly.dtn.store import Held, Store
 from overfly.model.bundles import Bundle, CustodySignal, DataBundle, SourceRoute
 from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND
@@ -19,6 +19,7 @@ from overfly.runtime.node.ports import store_deadline_s
 from overfly.simulation.disk import MemoryDisk
 from tests.dtn.samples import FLEET, STATION, A, B, C
 from tests.fleets import small
+from tests.pieces import cut
 
 OUTPUT = Output("port-17", "ortho", 1)
 ((PIECE, DATA),) = cut(OUTPUT, b"pixels", 1, 100, {"ortho": 1}, expires_s=9000)

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 from msgspec import msgpack
 
-from overfly.dtn.store import Held, cut
+from overfly.dtn.store import Held
 from overfly.model.errors import InputError
 from overfly.model.plan import Output
 from overfly.model.ports import PIECES
@@ -17,6 +17,7 @@ from overfly.runtime.launch.up import up
 from overfly.runtime.layout import Folders
 from overfly.runtime.node.disk import SqliteDisk
 from tests.fleets import SMALL
+from tests.pieces import cut
 
 
 def contents(folder: Path) -> dict[Path, bytes]:

@@ -8,7 +8,6 @@ from itertools import permutations
 import pytest
 from msgspec.structs import replace
 
-from overfly.dtn.store import cut
 from overfly.model.bundles import DataBundle, SourceRoute
 from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND
@@ -18,6 +17,7 @@ from overfly.satellite.assignment import UNDER_WAY_S
 from overfly.satellite.worker import REMIND_S, SWEEP_S
 from overfly.simulation.disk import MemoryDisk
 from tests.dtn.samples import STATION, A, B, C
+from tests.pieces import cut
 from tests.satellite.bench import STORE_MB, Bench
 
 EXPIRES_S = 9000

@@ -6,13 +6,14 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from overfly.dtn.store import UNREADABLE_WALL_S, cut
+from overfly.dtn.store import UNREADABLE_WALL_S
 from overfly.ground.network.messages import Ended, Fetch, ReplicateProduct
 from overfly.ground.products import sweep
 from overfly.model import fleet
 from overfly.model.errors import Unreadable
 from overfly.model.ports import PARTS, PIECES, PRODUCTS, UNCLAIMED
 from overfly.simulation.disk import MemoryDisk
+from tests.pieces import cut
 from tests.simulation.stage import Stage, chain, early_and_late_capture, job
 from tests.simulation.test_readiness import is_ready, until_ready
 

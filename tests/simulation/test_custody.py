@@ -4,10 +4,11 @@ from pathlib import Path
 
 import pytest
 
-from overfly.dtn.store import Held, cut
+from overfly.dtn.store import Held
 from overfly.model.bundles import CustodySignal, DataBundle, SourceRoute
 from overfly.model.messages import BELIEVE_S, Command, Holding, Telecommand, encode
 from overfly.model.plan import Hop, Output
+from tests.pieces import cut
 from tests.simulation.stage import Stage, chain, job
 
 FAR_ORIGIN = "s-013"

@@ -10,7 +10,7 @@ import tifffile
 from msgspec.structs import replace
 
 from overfly.dtn import forwarding, rations
-from overfly.dtn.store import Store, cut
+from overfly.dtn.store import Store
 from overfly.dtn.wire.bundles import Codec, WireError
 from overfly.ground import computing, station
 from overfly.ground.network import messages as msg
@@ -20,7 +20,6 @@ from overfly.imaging import encoding
 from overfly.imaging.imager import Imager
 from overfly.imaging.product import smallest_image
 from overfly.imaging.raster import Shot
-from overfly.model import real_sizes
 from overfly.model.bundles import ControlBundle, DataBundle, Piece, SourceRoute
 from overfly.model.errors import InputError, OverflyError
 from overfly.model.future import Future
@@ -28,6 +27,7 @@ from overfly.model.plan import Hop, Output
 from overfly.model.ports import PIECES, UNCLAIMED, Room
 from overfly.simulation.machine import Machine
 from tests.fleets import small
+from tests.pieces import cut
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_senders import PRODUCT, say, under_way
 
@@ -214,11 +214,17 @@ def test_a_flood_of_questions_makes_only_so_many_reads_of_the_records(
     assert len(read) == 2 * LOOKUPS_AT_ONCE
 
 
-def test_a_product_that_no_station_would_read_fails_its_job_at_once(
+def test_a_product_that_has_grown_large_is_never_read_whole(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(real_sizes, "WHOLE_BYTES", 10)
-    assert "far more than was planned" in Stage(tmp_path, chain()).until("failed")["reason"]
+    compute = Imager.compute
+    monkeypatch.setattr(
+        Imager, "compute", lambda *a, **more: compute(*a, **more) + bytes(20 * MB * more["product"])
+    )
+    stage = Stage(tmp_path, chain())
+    stage.until("delivered")
+    parts = stage.record("a").delivery.parts
+    assert parts.size_bytes > 20 * MB and parts.size_bytes / parts.count < 9 * MB
 
 
 def test_a_site_remembers_only_so_many_offered_pieces(

@@ -5,7 +5,6 @@ from pathlib import Path
 import pytest
 
 from overfly.dtn.spare_storage import SpareStorage
-from overfly.dtn.store import cut
 from overfly.ground.network.messages import Forward
 from overfly.ground.products.scrubber import ROUND_S
 from overfly.ground.products.shelf import output_of
@@ -17,6 +16,7 @@ from overfly.satellite.other_holders import OtherHolders
 from overfly.simulation.noise import Noise
 from overfly.workloads.faults import Fault, Kind
 from overfly.workloads.workload import Submission
+from tests.pieces import cut
 from tests.simulation.stage import SUBMITTED_S, Stage, chain, job, slow_join
 from tests.swarm.trial import Trial
 

@@ -6,7 +6,6 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from overfly.dtn.store import cut
 from overfly.dtn.wire.bundles import Codec, WireError
 from overfly.imaging import encoding
 from overfly.imaging.imager import Imager
@@ -16,6 +15,7 @@ from overfly.model.messages import Holding, MissedContact, Report, StepError, Te
 from overfly.model.performance import LinkMeasurement, StepMeasurement
 from overfly.model.plan import Hop, Output
 from tests.fleets import small
+from tests.pieces import cut
 from tests.simulation.stage import Stage, chain
 from tests.swarm import liar
 

@@ -5,11 +5,11 @@ from pathlib import Path
 import pytest
 from msgspec import msgpack
 
-from overfly.dtn.store import cut
 from overfly.model.bundles import ControlBundle, DataBundle, SourceRoute
 from overfly.model.messages import BELIEVE_S, Holding
 from overfly.model.plan import Hop, Output
 from overfly.satellite.other_holders import Word
+from tests.pieces import cut
 from tests.simulation.stage import Stage, chain, job
 from tests.swarm.jobs import Json
 

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from overfly.dtn.store import Store
 from overfly.ground.network.line import Crossing, Line
 from overfly.imaging import imager, registry
 from overfly.imaging.operations import Operation, mosaic
@@ -14,9 +15,11 @@ from overfly.imaging.registry import BUILT_IN, GROUP
 from overfly.model.errors import OverflyError
 from overfly.model.future import Future
 from overfly.model.messages import ON_TIME_S
-from overfly.model.ports import PlugInCall
+from overfly.model.ports import PlugInCall, Room
+from overfly.model.real_sizes import bundle_bytes
 from overfly.model.variation import Variation
 from overfly.satellite.worker import Worker
+from overfly.simulation.machine import Machine
 from overfly.workloads.faults import Kind
 from tests.simulation.stage import Stage, chain, job
 from tests.simulation.test_ground_processing import merging_on_the_ground
@@ -194,34 +197,33 @@ def test_a_plug_in_runs_once_though_its_failure_is_heard_only_after_a_repair(
     assert (plug_ins.runs, len(stage.all("failure", kind="operation_failed"))) == (1, 1)
 
 
-@pytest.mark.parametrize("limit", ["a radio", "a step"])
-def test_plug_ins_whose_growth_adds_up_to_too_much_fail_their_job_at_the_step_that_outgrows_it(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, limit: str
-) -> None:
-    compute, pieces = imager.Imager.compute, 1 if limit == "a radio" else 4
-    size_bytes = 33_000_000 if limit == "a radio" else 70_000_000
+def grow(monkeypatch: pytest.MonkeyPatch, op: str, size_bytes: int) -> list[int]:
+    """Have `op` return that much more, which the next step takes off. Return the sizes of the pieces that arrive."""
+    compute, take, growth, sizes = imager.Imager.compute, Store.take, bytes(size_bytes), []
 
-    def grown(self: imager.Imager, op: str, *args: object, **more: object) -> bytes:
-        return compute(self, op, *args, **more) + bytes(size_bytes * (op == "cloud_mask"))
+    def grown(self: imager.Imager, name: str, inputs: list[bytes], *args: object, **more: object) -> bytes:
+        shrunk = [bytes(data).removesuffix(growth) for data in inputs]
+        return compute(self, name, shrunk, *args, **more) + growth * (name == op)
 
     monkeypatch.setattr(imager.Imager, "compute", grown)
-    reason = Stage(tmp_path, chain(size_mb=400 * pieces)).until("failed")["reason"]
-    assert reason.startswith("step mask: its output has") and "`output_ratio`" in reason
-
-
-def test_a_fleet_with_plug_ins_sends_no_piece_that_is_too_large_to_store_in_time(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    """On real hosts every receiver would stall over it and give it up, again and again."""
-    compute = imager.Imager.compute
-
-    def grown(self: imager.Imager, op: str, *args: object, **more: object) -> bytes:
-        return compute(self, op, *args, **more) + bytes(125_000_000 * (op == "cloud_mask"))
-
-    monkeypatch.setattr(imager.Imager, "compute", grown)
+    monkeypatch.setattr(Store, "take", lambda *a, **more: sizes.append(len(a[2])) or take(*a, **more))
     monkeypatch.setitem(ALL_SHAPES, "with-a-plug-in", WITH_A_PLUG_IN)
-    stage = Stage(tmp_path, chain(size_mb=400), shape="with-a-plug-in")
-    assert stage.until("failed")["reason"].startswith("step mask: its output has")
+    return sizes
+
+
+@pytest.mark.parametrize("free_bytes", [math.inf, 1e9])
+def test_only_its_hosts_memory_limits_what_a_step_reads_of_grown_outputs(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, free_bytes: float
+) -> None:
+    sizes = grow(monkeypatch, "cloud_mask", 270_000_000)
+    monkeypatch.setattr(Machine, "room", lambda _: Room(math.inf, free_bytes))
+    stage = Stage(tmp_path, chain(size_mb=400, deadline_s=20_000), shape="with-a-plug-in")
+    if free_bytes == math.inf:
+        stage.until("delivered")
+    else:
+        reason = stage.until("failed")["reason"]
+        assert reason.startswith("step ortho: its inputs") and "`output_ratio`" in reason
+    assert 1_000_000 < max(sizes) < bundle_bytes(stage.world.fleet.settings)
 
 
 @pytest.mark.parametrize(
@@ -234,43 +236,28 @@ def test_a_station_sends_no_piece_that_is_too_large_to_store_in_time(
     stage, join = merging_on_the_ground(tmp_path)
     (task,) = (task for task in stage.plan("a").tasks if task.output.step == step)
     assert task.node == join.node
-    compute, count = imager.Imager.compute, stage.world.fleet.artifact(task.size_mb).piece_count
-    growth = bytes(count * 2_000_000)
-
-    def grown(self: imager.Imager, name: str, inputs: list[bytes], *args: object, **more: object) -> bytes:
-        shrunk = [bytes(data).removesuffix(growth) for data in inputs]
-        return compute(self, name, shrunk, *args, **more) + growth * (name == op)
-
-    monkeypatch.setattr(imager.Imager, "compute", grown)
+    sizes = grow(monkeypatch, op, stage.world.fleet.artifact(task.size_mb).piece_count * 2_000_000)
     monkeypatch.setattr("overfly.model.real_sizes.bundle_bytes", lambda _: 1_500_000)
+    stage.until("delivered")
+    assert max(sizes) < 1_500_000
     if step == "join":
         assert stage.keeps_every_promise().figures["delivered"] == 1
     else:
-        assert stage.until("failed")["reason"].startswith("step diff: its output has")
+        assert len(stage.ask(stage.leader(), "product", "a").body) > 2_000_000
 
 
-NO_RADIO_TAKES_IT = pytest.mark.xfail(
-    reason="pieces are cut by the plan, and not by their real bytes", raises=AssertionError, strict=True
-)
-
-
-@pytest.mark.parametrize("piece_bytes", [1_000_000, pytest.param(2_000_000, marks=NO_RADIO_TAKES_IT)])
+@pytest.mark.parametrize("piece_bytes", [1_000_000, 2_000_000])
 def test_a_grown_output_on_a_station_gets_a_spare_though_no_other_can_store_so_large_a_piece_in_time(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, piece_bytes: int
 ) -> None:
     stage, join = merging_on_the_ground(tmp_path)
-    compute, carry, most_bytes = imager.Imager.compute, Line.carry, 1_500_000
-    growth = bytes(stage.world.fleet.artifact(join.size_mb).piece_count * piece_bytes)
-
-    def grown(self: imager.Imager, op: str, inputs: list[bytes], *args: object, **more: object) -> bytes:
-        shrunk = [bytes(data).removesuffix(growth) for data in inputs]
-        return compute(self, op, shrunk, *args, **more) + growth * (op == "mosaic")
+    carry, most_bytes = Line.carry, 1_500_000
+    grow(monkeypatch, "mosaic", stage.world.fleet.artifact(join.size_mb).piece_count * piece_bytes)
 
     def carry_if_stored_in_time(self: Line, crossing: Crossing, *args: object) -> None:
         if not crossing.bundle or len(crossing.bundle.loaded().data) <= most_bytes:
             carry(self, crossing, *args)
 
-    monkeypatch.setattr(imager.Imager, "compute", grown)
     monkeypatch.setattr(Line, "carry", carry_if_stored_in_time)
     monkeypatch.setattr("overfly.model.real_sizes.bundle_bytes", lambda _: most_bytes)
     stage.until("computed", step="join")
@@ -282,7 +269,7 @@ def test_a_grown_output_on_a_station_gets_a_spare_though_no_other_can_store_so_l
 @pytest.mark.parametrize(
     ("shape", "size_mb", "size_bytes", "stays"),
     [
-        pytest.param("with-a-plug-in", 400, 33_000_000, False, marks=NO_RADIO_TAKES_IT),
+        ("with-a-plug-in", 400, 33_000_000, False),
         ("with-a-plug-in", 1600, 70_000_000, False),
         ("passes-only", 1600, 70_000_000, True),
     ],
@@ -291,15 +278,8 @@ def test_a_grown_output_on_a_station_gets_a_spare_though_no_other_can_store_so_l
 def test_an_output_that_no_radio_takes_fails_no_job_if_it_is_shrunk_where_it_was_made(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, shape: str, size_mb: float, size_bytes: int, stays: bool
 ) -> None:
-    """Nor does it if the plan has it shrunk on another satellite, as long as radios take its pieces."""
-    compute, growth = imager.Imager.compute, bytes(size_bytes)
-
-    def grown(self: imager.Imager, op: str, inputs: list[bytes], *args: object, **more: object) -> bytes:
-        shrunk = [bytes(data).removesuffix(growth) for data in inputs]
-        return compute(self, op, shrunk, *args, **more) + growth * (op == "cloud_mask")
-
-    monkeypatch.setattr(imager.Imager, "compute", grown)
-    monkeypatch.setitem(ALL_SHAPES, "with-a-plug-in", WITH_A_PLUG_IN)
+    """Nor does it if the plan has it shrunk on another satellite."""
+    grow(monkeypatch, "cloud_mask", size_bytes)
     monkeypatch.setitem(ALL_SHAPES, "passes-only", SHAPES["five-sites"]._replace(terminals=0))
     stage = Stage(tmp_path, chain(size_mb=size_mb, deadline_s=20_000), shape=shape)
     assert stage.keeps_every_promise().figures["delivered"] == 1

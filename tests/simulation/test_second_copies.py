@@ -9,7 +9,6 @@ import pytest
 from overfly.contacts.routes import Router
 from overfly.dtn.links import Links
 from overfly.dtn.spare_storage import SpareStorage
-from overfly.dtn.store import cut
 from overfly.ground.jobs.copies import Copies
 from overfly.model.bundles import DataBundle, SourceRoute
 from overfly.model.fleet import GROUND
@@ -20,6 +19,7 @@ from overfly.satellite import copies
 from overfly.satellite.core import SatelliteCore
 from overfly.satellite.other_holders import OtherHolders
 from overfly.simulation.planners import SimulatedPlanners
+from tests.pieces import cut
 from tests.simulation.stage import Stage, chain, early_and_late_capture, job, slow_join
 from tests.swarm.fleets import ALL_SHAPES, SHAPES
 from tests.swarm.jobs import Json

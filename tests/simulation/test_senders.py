@@ -6,7 +6,6 @@ import google_crc32c
 import pytest
 from msgspec.structs import replace
 
-from overfly.dtn.store import cut
 from overfly.ground.network import messages as msg
 from overfly.model.future import Future, spawn
 from overfly.model.job import Answer, Delivery, Parts
@@ -14,6 +13,7 @@ from overfly.model.messages import Command, Report, StepError, Telecommand, Tele
 from overfly.model.plan import Output
 from overfly.model.ports import DAMAGE, PARTS, PRODUCTS
 from overfly.simulation.disk import MemoryDisk
+from tests.pieces import cut
 from tests.simulation.stage import Stage, chain
 
 PRODUCT = Delivery("ortho", {"ortho": 1}, "0" * 64, 1)

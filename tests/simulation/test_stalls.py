@@ -5,11 +5,11 @@ from pathlib import Path
 
 import pytest
 
-from overfly.dtn.store import cut
 from overfly.ground.network.messages import Forward
 from overfly.model.plan import Output
 from overfly.runtime.node.ports import store_deadline_s
 from overfly.satellite.core import SatelliteCore
+from tests.pieces import cut
 from tests.simulation.stage import STEP_S, Stage, chain
 
 STALL_S = 300

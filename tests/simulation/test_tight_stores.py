@@ -5,12 +5,12 @@ from pathlib import Path
 import pytest
 
 from overfly.dtn.signatures import Signer
-from overfly.dtn.store import cut
 from overfly.model.plan import Output, Refusal, Reservations, Task
 from overfly.model.policy import RepairPolicy
 from overfly.planning.planner import Planner
 from overfly.satellite.core import SatelliteCore
 from overfly.workloads.faults import Fault
+from tests.pieces import cut
 from tests.simulation.stage import Stage, chain, job
 from tests.simulation.test_outages import take_out
 from tests.swarm.jobs import Json

@@ -284,7 +284,7 @@ class Custody:
             return
         self._links.transmit(peer, CustodySignal(accepted=(data_bundle.sequence,)))
         if detour:
-            journey = piece.output, piece.index, detour.destination, detour.issued_s
+            journey = piece.output, piece.number, detour.destination, detour.issued_s
             self._owner.detoured(Detour(*journey, self._host.now(), None, (*detour.avoid, self._host.name)))
         if source_route.origin != self._host.name:
             self._count_origin(held, source_route, peer)
@@ -344,7 +344,7 @@ class Custody:
         return others
 
     def _is_large(self, held: Held) -> bool:
-        return self._fleet.settings.is_large(held.piece.output_mb)
+        return held.piece.is_large(self._fleet.settings)
 
     def _is_intact(self, transit: Transit) -> bool:
         if self._is_current(transit):
@@ -499,7 +499,9 @@ class Custody:
         if lost := [i for i, copy in copied.items() if any(self.doubts(n, copy.at_s) for n in copy.nodes)]:
             for index in lost:
                 del copied[index]
-            self._owner.send_spares((Holding(output, tuple(lost)),))
+            self._owner.send_spares(
+                (Holding(output, tuple(dict.fromkeys(i // held.piece.fragments for i in lost))),)
+            )
         else:
             self._saved.add(output)
             self._host.log("saved", job=output.job, step=output.step, attempt=output.attempt)
@@ -553,7 +555,7 @@ class Custody:
             elif not held.resting:
                 self._rest(held)
             leaves_s, arrival_s = (route[0].end_s, route[-1].end_s) if route else (0.0, None)
-            journey = held.piece.output, held.piece.index, old.destination, old.issued_s
+            journey = held.piece.output, held.piece.number, old.destination, old.issued_s
             about, is_late = (*avoid, self._host.name), not (refused or self._links.has_failed(old.route[0]))
             self._owner.detoured(Detour(*journey, now_s, arrival_s, about, leaves_s, is_late))
         self.forward(rerouted)

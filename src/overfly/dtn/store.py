@@ -18,6 +18,7 @@ import math
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 
 import google_crc32c
+from msgspec.structs import replace
 
 from overfly.dtn.rations import Charge, Rations, label_bytes
 from overfly.model import codec
@@ -100,26 +101,26 @@ def is_intact(piece: Piece, data: bytes) -> bool:
     return bool(google_crc32c.value(data) == piece.crc32c)
 
 
-def cut(
-    output: Output,
-    data: bytes,
-    count: int,
-    size_mb: float,
-    lineage: dict[str, int],
-    expires_s: float,
-    *,
-    is_oversize: bool = False,
-    is_product: bool = False,
-    seal: bytes = b"",
-) -> list[tuple[Piece, bytes]]:
-    """Split an output's `data` into `count` equal pieces, and return each piece's metadata with its bytes."""
-    parts = []
-    for i in range(count):
-        part = data[len(data) * i // count : len(data) * (i + 1) // count]
-        crc32c = google_crc32c.value(part)
-        piece = Piece(output, i, count, size_mb, lineage, crc32c, expires_s, is_oversize, is_product, seal)
-        parts.append((piece, part))
-    return parts
+def cut(label: Piece, data: bytes) -> list[tuple[Piece, bytes]]:
+    """Split an output into as many equal pieces as `label` says, and return each one's label with its bytes."""
+    size, count = len(data), label.count
+    parts = (data[size * i // count : size * (i + 1) // count] for i in range(count))
+    return [
+        (replace(label, index=i, crc32c=google_crc32c.value(part), output_bytes=size), part)
+        for i, part in enumerate(parts)
+    ]
+
+
+def holdings_of(pieces: Iterable[Held], *, whole: bool = True) -> tuple[Holding, ...]:
+    """Name `pieces` as their plans do. With `whole`, a planned piece is named only if all its fragments are there."""
+    lacking: dict[Output, dict[int, int]] = {}
+    for piece in (held.piece for held in pieces):
+        numbers = lacking.setdefault(piece.output, {})
+        numbers[piece.number] = numbers.get(piece.number, piece.fragments if whole else 1) - 1
+    named = {
+        output: sorted(n for n, lack in numbers.items() if lack <= 0) for output, numbers in lacking.items()
+    }
+    return tuple(Holding(output, tuple(numbers)) for output, numbers in named.items() if numbers)
 
 
 def log_span(
@@ -198,16 +199,21 @@ class Store:
         return [held for job in self.jobs for held in self.of_job(job)]
 
     def resting(self, output: Output) -> set[int]:
-        return {index for index, held in self.pieces(output).items() if held.resting}
+        """Return the numbers of the planned pieces of `output` that this node keeps whole."""
+        kept = holdings_of(held for held in self.pieces(output).values() if held.resting)
+        return set(kept[0].pieces) if kept else set()
+
+    def among(self, holdings: Iterable[Holding]) -> list[Held]:
+        """Return the pieces here that `holdings` name, and the fragments of those."""
+        found: dict[Held, None] = {}
+        for holding in holdings:
+            here, numbers = self.pieces(holding.output), set(holding.pieces)
+            found.update((here[i], None) for i in sorted(here) if here[i].piece.number in numbers)
+        return list(found)
 
     def resting_among(self, holdings: Iterable[Holding]) -> list[Held]:
         """Return those of the pieces in `holdings` that this node keeps."""
-        return [
-            held
-            for holding in holdings
-            for i, held in self.pieces(holding.output).items()
-            if i in holding.pieces and held.resting
-        ]
+        return [held for held in self.among(holdings) if held.resting]
 
     def note_sightings(self, sightings: Iterable[Sighting]) -> None:
         for sighting in sightings:
@@ -219,13 +225,12 @@ class Store:
 
         Pieces that are only being relayed are left out.
         """
-        resting = ((output, self.resting(output)) for output in self.jobs.get(job, ()))
-        return tuple(Holding(output, tuple(sorted(pieces))) for output, pieces in resting if pieces)
+        return holdings_of(held for held in self.of_job(job) if held.resting)
 
     def label(self, output: Output) -> Piece | None:
         """Return the metadata of the first piece of `output` if this node keeps all its pieces, and otherwise None."""
         pieces = self.pieces(output)
-        if 0 in pieces and len(pieces) == pieces[0].piece.count == len(self.resting(output)):
+        if 0 in pieces and len(pieces) == pieces[0].piece.count and all(h.resting for h in pieces.values()):
             return pieces[0].piece
         return None
 
@@ -282,7 +287,7 @@ class Store:
         )
         if onward is not None:
             queued_bytes += label_bytes(label, [onward]) if held else 0
-            queued_bytes += 0 if self._settings.is_large(label.output_mb) else size_bytes
+            queued_bytes += 0 if label.is_large(self._settings) else size_bytes
         return Charge(account, size_bytes, entry_bytes, queued_bytes)
 
     def add_spools(self, spools: Mapping[str, Piece]) -> None:

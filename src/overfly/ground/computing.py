@@ -187,8 +187,7 @@ class ComputingStation(StationCore, Worker):
             sites = [
                 site for site in self.membership.product_sites(holding.output.job) if site != self.host.name
             ]
-            pieces = self.store.pieces(holding.output).items()
-            for held in [held for index, held in pieces if index in holding.pieces]:
+            for held in self.store.among([holding]):
                 self._spread([held], sites[:1] or self._untried_stations(held)[:1])
 
     def _untried_stations(self, held: Held) -> list[str]:
@@ -215,7 +214,7 @@ class ComputingStation(StationCore, Worker):
             if (is_unheard_of or self.custody.has_word_of_loss(held)) and Worker.wants(
                 self, held.piece.output
             ):
-                self.send_spares((Holding(held.piece.output, (held.piece.index,)),))
+                self.send_spares((Holding(held.piece.output, (held.piece.number,)),))
 
     def _spread(self, pieces: Iterable[Held], stations: Iterable[str]) -> None:
         """Send `pieces` to each of `stations` in idle time, unless they are on their way there already."""

@@ -243,7 +243,7 @@ class StationCore(Agent):
     def _messages_for(self, pieces: list[Held], is_new: bool) -> Sequence[msg.Message]:
         name, label = self.host.name, pieces[0].piece
         offer = msg.Offer(name, label.output, tuple(held.piece.index for held in pieces))
-        if self.fleet.settings.is_large(label.output_mb):
+        if label.is_large(self.fleet.settings):
             return [offer]
         forwards = [
             msg.Forward(name, h.piece, data, self.host.now())
@@ -305,9 +305,9 @@ class StationCore(Agent):
         self._repeat_s[job] = self.host.now() + self._repeat_wall_s * self.host.speed
         arrivals = []
         for output, pieces in list(products.items()):
-            count = next(iter(pieces.values())).piece.count
+            count = next(iter(pieces.values())).piece.planned_count
             whole = self._whole(output)
-            arrivals.append(msg.Arrival(output, tuple(sorted(pieces)), count, whole))
+            arrivals.append(msg.Arrival(output, tuple(sorted(self.store.resting(output))), count, whole))
         name, now_s, seal = self.host.name, self.host.now(), self.store.seal(job)
         self.tell(
             leader, msg.StationReport(name, job, now_s, tuple(arrivals), spares, self._repeat_wall_s, seal)
@@ -327,7 +327,7 @@ class StationCore(Agent):
         label = self.store.label(output)
         if label is None or self.host.name not in self.fleet.sites:
             return None
-        if self.fleet.settings.is_large(label.output_mb):
+        if label.is_large(self.fleet.settings):
             return self._large.whole(output, lambda: self._report_holdings(output.job))
         if (data := self.store.read_whole(output)) is None:
             return None

@@ -5,13 +5,19 @@ from collections.abc import Callable
 from msgspec import Struct
 
 from overfly.model.codec import Extensible
+from overfly.model.fleet import Settings
 from overfly.model.plan import Output, Route
 
 SEAL_BYTES = 8
 
 
 class Piece(Extensible, frozen=True, array_like=True):
-    """The metadata of one piece: which output it belongs to, and which of that output's `count` equal parts it is."""
+    """The label of one piece: which output it belongs to, and which of that output's `count` equal parts it is.
+
+    A plan numbers an output's pieces before its real size is known. If those would be too large for a radio, the maker
+    cuts each into `fragments`, which are stored and carried as pieces in their own right. Plans, orders and reports go
+    by the planned `number`, and a node is said to have that piece once it has all of its fragments.
+    """
 
     output: Output
     index: int
@@ -24,11 +30,28 @@ class Piece(Extensible, frozen=True, array_like=True):
     expires_s: float
     """When satellites may discard the piece, which is six hours after its job's deadline."""
     is_oversize: bool = False
-    """Whether the output is larger than its plan booked. It has as many pieces as planned, so each is larger too."""
+    """Whether the output is larger than its plan booked. Its pieces then need more than their slots."""
     is_product: bool = False
     """Whether the output is its job's product."""
     seal: bytes = b""
     """As in `Command.seal`."""
+    fragments: int = 1
+    """How many pieces stand for each that was planned."""
+    output_bytes: int = 0
+    """The real size of the whole output."""
+
+    @property
+    def number(self) -> int:
+        """The planned piece that this is, or is a fragment of."""
+        return self.index // self.fragments
+
+    @property
+    def planned_count(self) -> int:
+        return self.count // self.fragments
+
+    def is_large(self, settings: Settings) -> bool:
+        """Return whether the output is too large to hold in memory, by its modelled size or by its real one."""
+        return settings.is_large(max(self.output_mb, self.output_bytes * settings.byte_scale / 1e6))
 
     @property
     def size_mb(self) -> float:

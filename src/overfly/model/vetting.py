@@ -90,6 +90,8 @@ def check_piece(piece: Piece) -> None:
     check_output(piece.output)
     check_times(piece.expires_s, or_never=True)
     check_counts(piece.count)
+    require(piece.fragments > 0 and piece.count % piece.fragments == 0, "the fragments make no whole pieces")
+    require(0 <= piece.output_bytes < 2**63, "a size is out of range")
     require(0 <= piece.crc32c < 2**32, "a number is out of range")
     require(len(piece.seal) <= SEAL_BYTES, "a seal is too long")
     _check_lineage(piece.lineage, piece.output.step)

@@ -84,7 +84,7 @@ class CopyKeeper:
             held
             for held in self._store.resting_among(release.holdings)
             if all(map(self._is_long_detour, held.source_routes))
-            and (held.piece.output, held.piece.index) not in sent
+            and (held.piece.output, held.piece.number) not in sent
         ]
 
     def _is_long_detour(self, source_route: SourceRoute) -> bool:

@@ -19,7 +19,6 @@ from overfly.model.job_format import limited_mb
 from overfly.model.performance import StepMeasurement
 from overfly.model.plan import Target, Task
 from overfly.model.ports import SatelliteHost, StepCall, WorkerHost, start_early
-from overfly.model.real_sizes import travelling_bytes
 from overfly.orbits.sky import Sky
 from overfly.satellite.attitude import Attitude
 from overfly.satellite.battery import Supply
@@ -30,6 +29,8 @@ TaskOutput = bytes | Spool
 """A task's bytes, either in memory or being written to the disk."""
 _PROMPT_S = 1
 """A capture has had to wait for a turn if that put it off by more than this."""
+_MEMORY_SHARE = 1 / 8
+"""The share of the free memory that grown inputs may take. A step needs several times their size."""
 _RAISE_RATIO = "raise the `output_ratio` of the plug-ins up to here that return more than it declares"
 _NO_CAMERA = hardware.Camera(max_off_nadir_deg=0, capture_s=math.inf)
 """What a relay has. It is given no capture, and could finish none in time."""
@@ -39,9 +40,6 @@ class Owner(Protocol):
     """The callbacks through which the camera and the processor consult and inform their node's core."""
 
     def is_product(self, task: Task) -> bool: ...
-
-    def is_read_elsewhere(self, task: Task) -> bool:
-        """Return whether the plan has a step on another node that reads the task's output."""
 
     def made(
         self,
@@ -273,13 +271,6 @@ class Processor:
             except OverflyError as error:
                 self._owner.failed(task, error)
                 return
-            if len(data) > (most_bytes := self._most_to_write(task, size_mb)):
-                self._owner.failed(
-                    task,
-                    f"its output has {len(data):,} bytes, far more than was planned, and other nodes take at most "
-                    f"{most_bytes:,}; {_RAISE_RATIO}",
-                )
-                return
             self._owner.measured(
                 StepMeasurement.of(task.op, self._ops[task.op], input_mb, step.took_s(), size_mb)
             )
@@ -298,25 +289,17 @@ class Processor:
         return self._supply.draw(execution, finish)
 
     def _can_hold(self, task: Task, input_mb: float) -> bool:
-        """Return whether a step's data is within reason, by its inputs' real sizes and by those on their labels."""
-        ratio, most_bytes = self._ops[task.op].output_ratio, self._host.computer.most_bytes
-        output_bytes = 1e6 * input_mb * ratio / self._fleet.settings.byte_scale
-        input_bytes = sum(map(self._store.received_bytes, task.inputs))
-        return input_bytes <= most_bytes(task.size_mb / ratio) and output_bytes <= most_bytes(task.size_mb)
+        """Return whether a step's data is within reason, by its inputs' real sizes and by those on their labels.
 
-    def _most_to_write(self, task: Task, size_mb: float) -> int:
-        """Return the most bytes of output that other nodes would carry, and read if the plan has them do so.
-
-        A spare or a repair may have to move any output.
+        What plug-ins in a row return has no bound that a plan could know, so only this host's memory sets one.
         """
-        count, product = self._fleet.artifact(task.size_mb).piece_count, self._owner.is_product(task)
-        leaves = product or self._owner.is_read_elsewhere(task)
-        carried = travelling_bytes(
-            self._fleet, self._host.name, size_mb, count, is_product=product, is_to_leave=leaves
+        ratio, most_bytes = self._ops[task.op].output_ratio, self._host.computer.most_bytes
+        if 1e6 * input_mb * ratio / self._fleet.settings.byte_scale > most_bytes(task.size_mb):
+            return False
+        input_bytes = sum(map(self._store.received_bytes, task.inputs))
+        return input_bytes <= most_bytes(task.size_mb / ratio) or (
+            self._fleet.has_plug_ins and input_bytes <= _MEMORY_SHARE * self._host.room().memory_bytes
         )
-        if product or not leaves:
-            return carried
-        return min(carried, int(self._host.computer.most_bytes(task.size_mb)))
 
     def may_start_early(self, task: Task) -> bool:
         """Return whether the store has room, outside all reservations, for this and the other early outputs."""

@@ -14,7 +14,7 @@ from functools import partial
 from overfly.contacts.plan import ContactPlan
 from overfly.dtn.agent import Agent
 from overfly.dtn.hold_ups import log_hold_up
-from overfly.dtn.store import Held, cut
+from overfly.dtn.store import Held, cut, holdings_of
 from overfly.imaging.imager import cloud_in
 from overfly.imaging.registry import BUILT_IN
 from overfly.model.bundles import Piece, SourceRoute
@@ -39,6 +39,7 @@ from overfly.model.messages import (
 from overfly.model.performance import LinkMeasurement, StepMeasurement
 from overfly.model.plan import Output, Task, Transfer, loss_before_s
 from overfly.model.ports import WorkerHost
+from overfly.model.real_sizes import fragments_for
 from overfly.satellite.assignment import Assignment
 from overfly.satellite.battery import Battery, Supply
 from overfly.satellite.booked_order import Execution
@@ -150,7 +151,9 @@ class Worker(Agent):
         wanted = {(s.output, i, s.route, s.issued_s) for s in command.transfers for i in s.pieces}
         self.custody.cancel(
             command.job,
-            lambda h, w: not w.detours and (h.piece.output, h.piece.index, w.route, w.issued_s) not in wanted,
+            lambda h, w: (
+                not w.detours and (h.piece.output, h.piece.number, w.route, w.issued_s) not in wanted
+            ),
         )
         self._assign(command, assignment.to_run())
         self._supply.follow(command.job)
@@ -237,11 +240,6 @@ class Worker(Agent):
     def is_product(self, task: Task) -> bool:
         return task.output.step == self._command_of(task).product
 
-    def is_read_elsewhere(self, task: Task) -> bool:
-        command = self._command_of(task)
-        here = {other.output.step for other in command.tasks}
-        return not here.issuperset(command.readers.get(task.output.step, ()))
-
     def made(
         self,
         task: Task,
@@ -263,27 +261,17 @@ class Worker(Agent):
         fields |= self._supply.logged()
         self.host.log(event, job=output.job, step=output.step, attempt=output.attempt, **fields)
         self._assignments[output.job].made[output] = self.host.now()
-        # Transfers name pieces by number, so an output has as many as were planned, and they share its real size.
         count = self.fleet.artifact(task.size_mb).piece_count
+        fragments = fragments_for(self.fleet.settings, len(data), count) if isinstance(data, bytes) else 1
         lineage = {**lineage, output.step: output.attempt}
         command, is_product = self._command_of(task), self.is_product(task)
-        described = lineage, 0, command.expires_s, is_oversize, is_product, command.seal
-        self._keep(task, data, Piece(output, 0, count, size_mb, *described))
+        described = lineage, 0, command.expires_s, is_oversize, is_product, command.seal, fragments
+        self._keep(task, data, Piece(output, 0, count * fragments, size_mb, *described))
 
     def _keep(self, task: Task, data: TaskOutput, label: Piece) -> None:
-        """Store a task's output, in pieces that differ from `label` only in their number and checksum."""
+        """Store a task's output, in pieces that differ from `label` only in their index and checksum."""
         assert isinstance(data, bytes)
-        described = label.count, label.output_mb, label.lineage, label.expires_s
-        self.store.add(
-            cut(
-                task.output,
-                data,
-                *described,
-                is_oversize=label.is_oversize,
-                is_product=label.is_product,
-                seal=label.seal,
-            )
-        )
+        self.store.add(cut(label, data))
         self._stored(task, self._assignments[task.output.job])
 
     def _stored(self, task: Task, assignment: Assignment) -> None:
@@ -356,7 +344,7 @@ class Worker(Agent):
             if percent >= limit.keep_below_percent:
                 self._free([source])
             else:  # The job may settle for it, and no plan saves it.
-                self.send_spares((Holding(source, tuple(self.store.pieces(source))),))
+                self.send_spares(holdings_of(self.store.pieces(source).values()))
         self.report_setback(job)
         return False
 
@@ -425,9 +413,12 @@ class Worker(Agent):
         pieces_to_send: list[tuple[Held, SourceRoute]] = []
         for output in outputs:
             if output in assignment.to_send and (resting := self.store.resting(output)):
-                here = self.store.pieces(output)
+                here: dict[int, list[Held]] = {}
+                for _, held in sorted(self.store.pieces(output).items()):
+                    here.setdefault(held.piece.number, []).append(held)
                 for transfer in assignment.launch(output, resting):
-                    pieces_to_send += [(here[i], self._source_route(transfer)) for i in transfer.pieces]
+                    pieces = (held for number in transfer.pieces for held in here[number])
+                    pieces_to_send += [(held, self._source_route(transfer)) for held in pieces]
         if pieces_to_send:
             self.custody.send(pieces_to_send)
 
@@ -448,7 +439,7 @@ class Worker(Agent):
 
     def needs(self, piece: Piece) -> bool:
         assignment = self._assignments.get(piece.output.job)
-        return assignment is not None and assignment.uses(piece.output, piece.index)
+        return assignment is not None and assignment.uses(piece.output, piece.number)
 
     def arrived(self, held: Held) -> None:
         self._send_ready(self._assignment(held.job), held.piece.output)
@@ -484,7 +475,7 @@ class Worker(Agent):
     def _give_up_routes(self, held: Held) -> None:
         """Tell ground control that a piece will not arrive by the routes that it has from here."""
         for route in held.source_routes:
-            journey = held.piece.output, held.piece.index, route.destination, route.issued_s
+            journey = held.piece.output, held.piece.number, route.destination, route.issued_s
             self.detoured(Detour(*journey, self.host.now(), None, (self.host.name,)))
 
     @abstractmethod
@@ -569,7 +560,7 @@ class Worker(Agent):
             era=assignment.command.era if assignment.command else FIRST_ERA,
             behind=tuple(self._processors.behind(job, runs)),
             sending=tuple(
-                Sending(held.piece.output, held.piece.index, source_route.route[-1].end_s)
+                Sending(held.piece.output, held.piece.number, source_route.route[-1].end_s)
                 for held in self.store.of_job(job)
                 for source_route in held.source_routes
                 if held.resting and source_route.detours and not source_route.spare

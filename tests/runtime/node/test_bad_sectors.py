@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from overfly.backup.later_events import read_later_events
-from overfly.dtn.store import Store, cut
+from overfly.dtn.store import Store
 from overfly.model.errors import InputError
 from overfly.model.inventory import Damaged
 from overfly.model.plan import Output
@@ -26,6 +26,7 @@ from overfly.runtime.node.bad_sectors import FAILED_STARTS, SECTOR_BYTES
 from overfly.runtime.node.database import COMMITS, DAMAGE_FOUND, DATABASE, UNREADABLE, WAL
 from overfly.runtime.node.disk import LARGE_BYTES, SqliteDisk
 from overfly.runtime.node.gauge import FileGauge
+from tests.pieces import cut
 
 Sectors = set[tuple[int, int]]
 """Sectors, each as its file's inode and its offset."""

@@ -1,7 +1,6 @@
 """The front's own answers, in front of a site that says 418 to whatever reaches it."""
 
 import asyncio
-from collections.abc import Sequence
 from typing import Any
 
 import msgspec
@@ -10,9 +9,7 @@ from msgspec.structs import replace
 from starlette.responses import Response
 
 from overfly.api.statuses import with_statuses
-from overfly.ground.records.registry import MAX_PER_READ
 from overfly.ground.records.schema import JOB, UNLOGGED, encode
-from overfly.model.future import Future
 from overfly.model.job import Delivery, JobRecord
 from overfly.model.ports import Entry
 from overfly.model.principal import FIRST_OPERATOR, Principal
@@ -61,36 +58,4 @@ def test_a_delivery_that_no_leader_has_logged_is_left_to_the_site() -> None:
         del front.records.entries[UNLOGGED + "k"]
         assert await front.ask("k") == (200, "delivered")
 
-    uvloop.run(scenario())
-
-
-def test_a_crowd_shares_reads_and_each_gets_their_own_job() -> None:
-    async def scenario() -> None:
-        front = Front(MemoryRecords())
-        answers = await asyncio.gather(*map(front.ask, ["k", "old"] * (MAX_PER_READ // 2 + 1)))
-        assert answers == [(200, "accepted"), (200, "delivered")] * (MAX_PER_READ // 2 + 1)
-        assert front.records.reads == 2
-
-    uvloop.run(scenario())
-
-
-def test_nobody_shares_a_read_that_began_before_they_asked() -> None:
-    class FirstIsSlow(MemoryRecords):
-        def get_many(self, keys: Sequence[str]) -> Future[list[Entry | None]]:
-            read = super().get_many(keys)
-            return slow if self.reads == 1 else read
-
-    async def scenario() -> None:
-        front = Front(FirstIsSlow())
-        before = list(front.records.entries.values())
-        early = asyncio.create_task(front.ask("k"))
-        while not front.records.reads:
-            await asyncio.sleep(0)
-        front.write(replace(RECORD, status="capturing"))
-        late = asyncio.create_task(front.ask("k"))
-        await asyncio.sleep(0)
-        slow.resolve([*before])
-        assert (await early, await late) == ((200, "accepted"), (200, "capturing"))
-
-    slow: Future[list[Entry | None]] = Future()
     uvloop.run(scenario())

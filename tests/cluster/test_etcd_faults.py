@@ -136,6 +136,7 @@ def test_a_leader_whose_heartbeats_arrive_but_not_its_appends_gives_way(tmp_path
         narrow = tmp_path / f"{leader}.narrow"
         narrow.touch()
         sites.wait_for_writes(sites.names.replace(leader, ""))
+        wait_until(lambda: sites.events(sites.names, "narrow_path"), "word of the path")
         narrow.unlink()
         sites.kill(leader)
         sites.start(leader)

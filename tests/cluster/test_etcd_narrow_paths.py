@@ -46,14 +46,7 @@ def narrow(identity: Identity, is_narrow: Callable[[], bool]) -> None:
     )
 
 
-_KEEPS_THE_LEAD = pytest.mark.xfail(
-    reason="etcd's leader stays in office for about 25 s on its heartbeats, which are small",
-    raises=AssertionError,
-    strict=False,  # On a busy machine a real etcd may change its leader by chance.
-)
-
-
-@pytest.mark.parametrize("leads", [False, pytest.param(True, marks=_KEEPS_THE_LEAD)])
+@pytest.mark.parametrize("leads", [False, True])
 def test_the_records_take_a_write_though_one_site_can_send_no_large_packet(
     tmp_path: Path, leads: bool
 ) -> None:

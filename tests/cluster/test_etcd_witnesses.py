@@ -77,16 +77,18 @@ async def refuse(_: str) -> Streams:
     raise ConnectionRefusedError
 
 
-def test_sound_disks_serve_while_every_witness_is_silent(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+@pytest.mark.parametrize("ends_the_wait", ["a witness", "an operator"])
+def test_sound_disks_serve_again_with_all_that_they_have(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, ends_the_wait: str
 ) -> None:
-    """The site sees just what it does at the end of the next test, so only one of the two can pass."""
-    monkeypatch.setattr("overfly.runtime.etcd.witnesses.FIRST_WAIT_S", 0)
-    members = free_addresses(1)
+    """Until then the site sees just what it does on the old disk of the next test, so it must wait here too."""
+    monkeypatch.setattr("overfly.runtime.etcd.member.PATIENCE_WALL_S", 0)
+    members, station, is_up = free_addresses(1), Witness(tmp_path, ["a"]), list[bool]()
     identity = Identity(issue_keys(members, tmp_path / "keys"), "a", Rejections(ignore))
+    answer = calling(lambda streams: station.answer("a", streams, bool))
 
-    async def serve() -> None:
-        silent = Witnesses(b"key", ["s"], ["s"], refuse)
+    async def serve(*, restarts: bool) -> None:
+        witnesses = Witnesses(b"key", ["s"], ["s"], lambda name: answer(name) if is_up else refuse(name))
         member = Member(
             "a",
             members,
@@ -95,22 +97,25 @@ def test_sound_disks_serve_while_every_witness_is_silent(
             founding=True,
             log=ignore,
             identity=identity,
-            witnesses=silent,
+            witnesses=witnesses,
         )
         async with running(member):
+            while restarts and not member.is_lost():
+                assert member.replica is None
+                await asyncio.sleep(0.02)
+            if restarts:
+                assert "no plain station answers" in member.why_lost()
+                is_up.append(True) if ends_the_wait == "a witness" else member.accept_loss()
             while member.replica is None:
                 await asyncio.sleep(0.02)
+            assert bool(member.replica.state.get("early")) == restarts
+            assert member.replica.state.progress.lineage.since == 0, "no loss has been accepted"
             await member.replica.commit(encode_commit({}, {"early": b""}, ()), PATIENCE_S)
 
-    asyncio.run(serve())
-    asyncio.run(serve())
+    asyncio.run(serve(restarts=False))
+    asyncio.run(serve(restarts=True))
 
 
-@pytest.mark.xfail(
-    reason="an old disk cannot be told from a current one until a witness is heard",
-    raises=AssertionError,
-    strict=False,  # A real etcd is killed, and a copy that it leaves damaged would count as lost.
-)
 def test_old_disks_deny_no_job_while_every_witness_is_silent(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -119,7 +124,7 @@ def test_old_disks_deny_no_job_while_every_witness_is_silent(
     identity = Identity(issue_keys(members, tmp_path / "keys"), "a", Rejections(ignore))
 
     async def denies(key: str, *, then_admit: bool) -> bool:
-        silent = Witnesses(b"key", ["s"], ["s"], refuse)
+        silent = None if then_admit else Witnesses(b"key", ["s"], ["s"], refuse)
         member = Member(
             "a", members, disk, find_etcd(), founding=True, log=ignore, identity=identity, witnesses=silent
         )
@@ -132,9 +137,9 @@ def test_old_disks_deny_no_job_while_every_witness_is_silent(
                 await replica.commit(encode_commit({}, {key: b""}, ()), PATIENCE_S)
             return True
 
-    asyncio.run(denies("early", then_admit=True))
+    assert asyncio.run(denies("early", then_admit=True))
     shutil.copytree(disk, old)
-    asyncio.run(denies("late", then_admit=True))
+    assert asyncio.run(denies("late", then_admit=True))
     shutil.rmtree(disk)
     old.rename(disk)
     assert not asyncio.run(denies("late", then_admit=False))
@@ -210,6 +215,7 @@ def test_a_site_that_wakes_to_a_new_generation_raises_no_alarm(
             asyncio.sleep,
             lambda _: False,
             identities[me.name],
+            ignore,
         )
         for me in members[1:]
     ]

@@ -17,19 +17,15 @@ from overfly.ground.service.operators import OperatorService
 from overfly.model.errors import Unavailable
 
 ACCEPT_LOSS = "/v1/records/accept-loss"
-_LOST = (
-    "most control sites have lost their job records, so no site can be sure of any job. An operator must bring "
-    "their disks back, restore a backup, or run `overfly accept-loss`"
-)
 
 
-def explaining_loss(front: ASGIApp, is_lost: Callable[[], bool]) -> ASGIApp:
+def explaining_loss(front: ASGIApp, why_lost: Callable[[], str | None]) -> ASGIApp:
     """Wrap `front` so that, while the records are lost, a request that needs them gets a 503 that says so."""
 
     async def route(scope: Scope, receive: Receive, send: Send) -> None:
         path = scope["raw_path"].decode("latin-1")
         needs_records = path == "/readyz" or (path.startswith("/v1") and path != ACCEPT_LOSS)
-        answer = as_json(503, {"reason": _LOST}) if needs_records and is_lost() else front
+        answer = as_json(503, {"reason": reason}) if needs_records and (reason := why_lost()) else front
         await answer(scope, receive, send)
 
     return route

@@ -6,7 +6,6 @@ its archive is complete, so only the site answers 404. An out-of-date archive do
 but an archived job never changes.
 """
 
-import asyncio
 from collections.abc import Callable
 
 from starlette.exceptions import HTTPException
@@ -15,31 +14,25 @@ from starlette.types import ASGIApp, Receive, Scope, Send
 from overfly.aio.bridge import awaited
 from overfly.api.replies import as_json, key_in, respond
 from overfly.ground.network.calls import UNSURE
-from overfly.ground.records.registry import MAX_PER_READ
 from overfly.ground.records.schema import JOB, UNLOGGED, decode_record
 from overfly.model.errors import Unavailable
-from overfly.model.future import Future
 from overfly.model.job import JobRecord
-from overfly.model.ports import Entry, Records
+from overfly.model.ports import Records
 
-GATHER_WALL_S = 0.01
-"""The least time between two shared reads. Each read costs a round of heartbeats among all the sites."""
 MAX_REMEMBERED = 50_000
 
 
 def with_statuses(site: ASGIApp, records: Records, archived: Callable[[str], JobRecord | None]) -> ASGIApp:
-    reads = _SharedReads(records)
-
     logged: set[str] = set()
     """The keys of jobs whose delivery is known to be logged, so that their status takes one read instead of two."""
 
     async def find(key: str) -> JobRecord | None:
-        entry = await reads.get(JOB + key)
+        entry = await awaited(records.get(JOB + key))
         if entry is None:
             return archived(key)
         record = decode_record(entry.value)
         if record.delivery and key not in logged:
-            if await reads.get(UNLOGGED + key):
+            if await awaited(records.get(UNLOGGED + key)):
                 return None
             if len(logged) >= MAX_REMEMBERED:
                 logged.clear()
@@ -67,33 +60,3 @@ def _key_asked_for(scope: Scope) -> str | None:
         return key_in(segment) if scope["method"] == "GET" and folder == "/v1/jobs" and segment else None
     except HTTPException:
         return None
-
-
-class _SharedReads:
-    """Batches concurrent reads of the job records into one round trip.
-
-    A batch is read only after its last key was requested, so every caller gets a linearizable result.
-    """
-
-    def __init__(self, records: Records) -> None:
-        self._records = records
-        self._keys: list[str] = []
-        self._entries: Future[Future[list[Entry | None]]] = Future()
-        """The future through which the waiting callers get the next batch's read, once that read has started."""
-        self._next_wall_s = 0.0
-
-    async def get(self, key: str) -> Entry | None:
-        place, entries = len(self._keys), self._entries
-        self._keys.append(key)
-        if place == 0:
-            self._timer = asyncio.get_running_loop().call_at(self._next_wall_s, self._read)
-        elif place + 1 == MAX_PER_READ:
-            self._timer.cancel()
-            self._read()
-        return (await awaited(await awaited(entries)))[place]
-
-    def _read(self) -> None:
-        keys, entries = self._keys, self._entries
-        self._keys, self._entries = [], Future()
-        self._next_wall_s = asyncio.get_running_loop().time() + GATHER_WALL_S
-        entries.resolve(self._records.get_many(keys))

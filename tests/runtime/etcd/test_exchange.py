@@ -28,7 +28,7 @@ def test_a_site_is_waited_for_as_long_as_it_is_gathering_its_remains(monkeypatch
         status = MemberStatus(Phase.LOOKING, "label")
         asker, holder = (
             exchange.StatusExchange(
-                me, [other], lambda _: status, share, lambda _: False, identity_of(me.name)
+                me, [other], lambda _: status, share, lambda _: False, identity_of(me.name), print
             )
             for me, other in (members, members[::-1])
         )

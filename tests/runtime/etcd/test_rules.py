@@ -187,18 +187,10 @@ def test_the_cluster_is_steady_only_while_every_site_votes_with_a_quorum() -> No
         assert not rules.is_steady(steady | {"c": changed}, 3)
 
 
-@pytest.mark.parametrize(
-    ("statuses", "spared"),
-    [
-        ({"a": voter("a1", quorate=True), "b": voter("b1"), "c": voter("c1")}, True),
-        ({"a": voter("a1"), "b": voter("b1"), "c": voter("c1")}, False),
-        ({"a": voter("a1", quorate=True), "b": voter("b1")}, False),
-        ({"a": voter("a1", quorate=True), "b": voter("b1"), "c": idle(label="c2")}, False),
-        ({"a": replace(voter("a1", quorate=True), members=members("a1 b1?")), "b": voter("b1")}, False),
-        ({"a": replace(voter("a1", quorate=True), members=members("a1"))}, False),
-    ],
-)
-def test_a_member_can_be_spared_only_if_the_others_make_a_quorum(
-    statuses: rules.Statuses, spared: bool
-) -> None:
-    assert rules.can_be_spared("a", statuses) == spared
+def test_sites_that_have_all_just_started_wait_for_a_witness_or_an_operator() -> None:
+    alone = {site: replace(idle(2, entry, f"{site}2"), unwitnessed=True) for entry, site in enumerate("abc")}
+    assert rules.next_move("c", alone, 3) == "wait"
+    assert not rules.is_lost(alone, 3), "so an operator's word begins an ordinary recovery"
+    assert rules.next_move("c", alone | {"a": replace(alone["a"], unwitnessed=False)}, 3) == "recover"
+    consent = replace(alone["a"], accepted=rules.labels_of(alone))
+    assert rules.next_move("c", alone | {"a": consent}, 3) == "recover"

@@ -140,6 +140,6 @@ def test_a_site_waits_for_the_stations_from_when_it_could_recover(monkeypatch: p
     clock = SimpleNamespace(now_s=0.0)
     monkeypatch.setattr("overfly.runtime.etcd.witnesses.time", SimpleNamespace(monotonic=lambda: clock.now_s))
     witnesses, had_time = Witnesses(b"key", ["s"], ["s"], asyncio.open_connection), []
-    for clock.now_s in (600, 610, 630):
+    for clock.now_s in (600, 602, 604):
         had_time.append(witnesses.have_had_time())
     assert had_time == [False, False, True]

@@ -51,10 +51,16 @@ class Client:
     async def append(self, commit: bytes, timeout_s: float) -> None:
         await _call(self._kv.Put, rpc.PutRequest(key=LOG_KEY, value=commit), timeout_s)
 
-    async def last_revision(self, timeout_s: float) -> int:
-        """Return etcd's latest revision, by a linearizable read.
+    async def agreed_revision(self, timeout_s: float) -> int:
+        """Return etcd's latest revision, by an entry in Raft's log that changes nothing: it deletes an absent key."""
+        reply = await _call(self._kv.DeleteRange, rpc.DeleteRangeRequest(key=b"\0"), timeout_s)
+        return int(reply.header.revision)
 
-        The key that is read does not exist, so etcd answers from memory.
+    async def recent_revision(self, timeout_s: float) -> int:
+        """Return a recent revision, by etcd's own "linearizable" read. That takes a quorum, but writes nothing.
+
+        No answer may rest on it. After a pause of etcd's leader it can be stale, in every release up to 3.4.41 and
+        3.5.27 (etcd's issue 20418).
         """
         reply = await _call(self._kv.Range, rpc.RangeRequest(key=b"\0"), timeout_s)
         return int(reply.header.revision)
@@ -95,18 +101,9 @@ class Client:
         reply = await _call(self._maintenance.Status, rpc.StatusRequest(), timeout_s)
         return reply.isLearner, reply.leader == reply.header.member_id
 
-    async def committed_as_leader(self) -> int | None:
-        """Return Raft's commit index if the local member is the leader, or else None."""
-        reply = await _call(self._maintenance.Status, rpc.StatusRequest(), _UPKEEP_TIMEOUT_S)
-        return int(reply.raftIndex) if reply.leader == reply.header.member_id else None
-
-    async def propose_nothing(self) -> None:
-        """Put an entry in Raft's log that changes nothing, not even etcd's revision, by deleting an absent key."""
-        await _call(self._kv.DeleteRange, rpc.DeleteRangeRequest(key=b"\0"), _UPKEEP_TIMEOUT_S)
-
     async def members(self) -> tuple[MemberEntry, ...]:
-        """Return etcd's current members. A linearizable read comes first, so that the list is not stale."""
-        await self.last_revision(_UPKEEP_TIMEOUT_S)
+        """Return etcd's current members. An entry in the log comes first, so that the list is not stale."""
+        await self.agreed_revision(_UPKEEP_TIMEOUT_S)
         return await self.known_members()
 
     async def known_members(self) -> tuple[MemberEntry, ...]:

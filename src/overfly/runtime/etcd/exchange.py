@@ -2,10 +2,16 @@
 
 A site that is cut off, or too slow to answer, is left out of the statuses. A site that joins the etcd cluster also
 fetches the job records through this service. Only other control sites may connect, over mutual TLS.
+
+A path that loses only large packets counts as cut too. Raft's heartbeats would cross it, so a leader behind it would
+stay in office and commit nothing. So a large *probe* crosses each connection both ways, at first and then every second.
 """
 
 import asyncio
+import math
 import socket
+import time
+from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import closing, suppress
 from typing import Any
@@ -14,6 +20,7 @@ import msgspec
 
 from overfly.aio.rpc import Channel, Message
 from overfly.model.errors import Unavailable
+from overfly.model.timeouts import SILENT_WALL_S
 from overfly.runtime.etcd.address import MemberAddress
 from overfly.runtime.etcd.rules import MemberStatus
 from overfly.security.identity import Identity
@@ -23,6 +30,9 @@ SILENT_AFTER_S = 2.0
 FETCH_STALLED_AFTER_S = 5.0
 _PART_BYTES = 1 << 18
 _LIMIT_BYTES = 1 << 20
+_PROBE = bytes(9000)
+"""It fills a packet on any network, even one with jumbo frames."""
+_PROBES_LOST_TO_TELL = 2
 _GATHERING = True
 _SERVICE = "etcd status"
 
@@ -42,7 +52,8 @@ class _AskRecords(Message, frozen=True):
     """Whether to send, in place of the records, what else the site knows about jobs: see `member.AfterLoss`."""
 
 
-_Request = _AskStatus | _AskRecords
+_Request = _AskStatus | _AskRecords | bytes
+"""Bytes are a probe, and are sent back as they came."""
 
 
 class StatusExchange:
@@ -54,14 +65,19 @@ class StatusExchange:
         share: Callable[[bool], Awaitable[bytes]],
         cut: Callable[[str], bool],
         identity: Identity,
+        log: Callable[..., None],
     ) -> None:
-        self._identity = identity
+        self._identity, self._log = identity, log
         self.statuses: dict[str, MemberStatus] = {}
         """The latest status of each other site that answers."""
         self._me, self._answer, self._share, self._cut = me, answer, share, cut
         self._others = {other.name: other for other in others}
         self._turns = {other.name: asyncio.Lock() for other in others}
-        self._channels: dict[str, Channel[MemberStatus]] = {}
+        self._channels: dict[str, Channel[Any]] = {}
+        self._probed_s: dict[str, float] = {}
+        """When the last probe came back over each connection."""
+        self._probes_lost: Counter[str] = Counter()
+        """How many probes in a row each site has not sent back, though it had just answered a small request."""
 
     async def run(self) -> None:
         try:
@@ -126,10 +142,24 @@ class StatusExchange:
         if self._cut(site):
             return None
         if site not in self._channels:
-            self._channels[site] = await self._call(site, MemberStatus)
-        self._channels[site].send(_AskStatus(generation))
-        status = await self._channels[site].receive()
-        return None if self._cut(site) else status
+            self._channels[site], self._probed_s[site] = (
+                await self._call(site, MemberStatus | bytes),
+                -math.inf,
+            )
+        channel = self._channels[site]
+        channel.send(_AskStatus(generation))
+        status = await channel.receive()
+        if status and time.monotonic() > self._probed_s[site] + SILENT_WALL_S:
+            if self._probes_lost[site] == _PROBES_LOST_TO_TELL:
+                self._log(
+                    "narrow_path", site=site, reason="only small packets get through; check the path's MTU"
+                )
+            self._probes_lost[site] += 1
+            channel.send(_PROBE)
+            if not await channel.receive():
+                return None
+            self._probes_lost[site], self._probed_s[site] = 0, time.monotonic()
+        return status if isinstance(status, MemberStatus) and not self._cut(site) else None
 
     async def _serve(self, asker: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         channel = Channel[_Request]((reader, writer), _Request, _LIMIT_BYTES)
@@ -137,6 +167,9 @@ class StatusExchange:
             while (request := await channel.receive()) and not self._cut(asker):
                 if isinstance(request, _AskStatus):
                     await channel.send_and_drain(self._answer(request.generation))
+                    continue
+                if isinstance(request, bytes):
+                    await channel.send_and_drain(request)
                     continue
                 records = await self._gather(channel, request.remains)
                 for at in range(0, len(records), _PART_BYTES):

@@ -5,6 +5,7 @@ times here are wall time.
 """
 
 import asyncio
+import math
 import random
 import shutil
 import sys
@@ -18,6 +19,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from overfly.model.errors import Unavailable
+from overfly.model.timeouts import PATIENCE_WALL_S
 from overfly.runtime.etcd import rules
 from overfly.runtime.etcd.address import MemberAddress
 from overfly.runtime.etcd.checksums import Damaged
@@ -28,12 +30,12 @@ from overfly.runtime.etcd.incarnation import BadSnapshot, Incarnation
 from overfly.runtime.etcd.labels import founder_label, fresh_label
 from overfly.runtime.etcd.lineage import Lineage, Mark
 from overfly.runtime.etcd.links import guard_peers, keep_links, make_socket_folder, watch_sockets
+from overfly.runtime.etcd.loss_reports import describe_loss
 from overfly.runtime.etcd.owner import Owner
 from overfly.runtime.etcd.process import EtcdProcess, cluster_flags
 from overfly.runtime.etcd.replica import Replica
 from overfly.runtime.etcd.rules import MemberEntry, MemberStatus, Phase, Position, Statuses
 from overfly.runtime.etcd.scrubber import in_thread
-from overfly.runtime.etcd.stall import wait_for_stall
 from overfly.runtime.etcd.state import Progress, Snapshot
 from overfly.runtime.etcd.witnesses import Witnesses
 from overfly.security.identity import Identity
@@ -119,11 +121,14 @@ class Member:
         self._after_loss, self._witnesses = after_loss, witnesses
         self._on_disk: Progress | None = None
         """How far the newest copy on the disk goes, while the site is idle."""
+        self._has_served = False
+        self._unwitnessed_since_s = math.inf
+        """Since when all sites have been idle, and have heard no witness."""
         self._cut: Callable[[str], bool] = lambda other: cut(name, other)
         self._copies = Copies(folder.absolute(), self._alarm, owner)
         self._founding = founding and not self._copies.labels()
         self._exchange = StatusExchange(
-            self._me, self._others, self._answer, self._share, self._cut, identity
+            self._me, self._others, self._answer, self._share, self._cut, identity, log
         )
         self._status = MemberStatus(Phase.VOTING, founder_label(name))
         if not self._founding:
@@ -164,8 +169,17 @@ class Member:
         shutil.rmtree(self._sockets, ignore_errors=True)
 
     def is_lost(self) -> bool:
-        """Return whether the records are lost, and the sites wait for an operator (rule 9)."""
-        return rules.awaits_operator(self._statuses, len(self._sites))
+        """Return whether the records count as lost, and the sites wait for an operator (rules 9 to 11)."""
+        return rules.awaits_operator(self._statuses, len(self._sites)) and self._may_be_lost()
+
+    def _may_be_lost(self) -> bool:
+        """A station's host may only be slower to start than the sites' are, so its silence counts after a while."""
+        has_waited = time.monotonic() > self._unwitnessed_since_s + PATIENCE_WALL_S
+        return has_waited or rules.is_lost(self._statuses, len(self._sites))
+
+    def why_lost(self) -> str | None:
+        """Return why the sites wait for an operator, if they do, and what the operator can do."""
+        return self._describe_loss()[1] if self.is_lost() else None
 
     def loss(self) -> frozenset[str]:
         """Return the labels that tell the loss which `accept_loss` would accept from any other. They may be none."""
@@ -182,7 +196,7 @@ class Member:
             raise Unavailable(
                 f"{', '.join(silent)} may have the job records, and must first be started or replaced"
             )
-        if not rules.is_lost(self._statuses, len(self._sites)):
+        if not self._may_be_lost():
             raise Unavailable("the control sites are still comparing their job records")
         self._status = replace(self._status, accepted=rules.labels_of(self._statuses))
         return True
@@ -218,7 +232,8 @@ class Member:
         # The highest of each generation is enough.
         highest = {mark.generation: mark for mark in sorted(heard)}
         lacks = frozenset(mark for mark in highest.values() if progress.lineage.lacks(mark, end))
-        self._status = replace(self._status, lacks=lacks)
+        unwitnessed = bool(self._witnesses and self._witnesses.are_unheard) and not self._has_served
+        self._status = replace(self._status, lacks=lacks, unwitnessed=unwitnessed)
         if lacks:
             self.replica = None
 
@@ -294,20 +309,20 @@ class Member:
         """Wait until this idle site must join, recover or look at its disk again. Raise the alarm for lost records."""
         reported, read_s = None, time.monotonic()
         while True:
+            is_unwitnessed = rules.is_unwitnessed(self._statuses, len(self._sites))
+            since_s = min(self._unwitnessed_since_s, time.monotonic())
+            self._unwitnessed_since_s = since_s if is_unwitnessed else math.inf
             move = rules.next_move(self._me.name, self._statuses, len(self._sites))
             if move == "join" or (
                 move == "recover" and (not self._witnesses or self._witnesses.have_had_time())
             ):
+                self._unwitnessed_since_s = math.inf
                 return move
             if self.is_lost() and self._describe_loss() != reported:
                 # After a pause, the mark of a new generation may be heard before the statuses that explain it.
                 await self._exchange.ask(self._sites)
             if self.is_lost() and (loss := self._describe_loss()) != reported:
-                about, finding = reported = loss
-                reason = (
-                    f"{finding}. Clients get 503 until you bring those disks back, restore a backup, or run "
-                    "`overfly accept-loss`. If the disks only give read errors, the sites go on once those pass"
-                )
+                about, reason = reported = loss
                 self._log("failure", kind="records_lost", about=about, jobs=[], reason=reason)
             if self.is_lost() and time.monotonic() > read_s + READ_AGAIN_S:
                 if await in_thread(self._copies.have_mended):
@@ -316,22 +331,7 @@ class Member:
             await asyncio.sleep(STEP_S)
 
     def _describe_loss(self) -> tuple[list[str], str]:
-        """Return the sites that are to blame for the loss of the records, and what shows it."""
-        bad = rules.without_whole_copy(self._statuses)
-        if len(bad) > len(self._sites) // 2:
-            return (
-                bad,
-                f"the job records of {', '.join(bad)} are missing or damaged, so the latest may be lost",
-            )
-        if foreign := rules.with_foreign_copy(self._statuses, len(self._sites)):
-            return foreign, (
-                f"the job records of {', '.join(foreign)} do not descend from those of most sites, so that folder "
-                "seems to be another cluster's. If it is, move it aside and start its host again, and nothing is lost"
-            )
-        return sorted(self._sites), (
-            "the job records had got further than any control site now has them, so most sites are on old or empty "
-            "disks"
-        )
+        return describe_loss(self._statuses, len(self._sites))
 
     async def _join(self) -> None:
         self._status = replace(self._status, phase=Phase.JOINING)
@@ -411,16 +411,8 @@ class Member:
         incarnation = self._incarnation = Incarnation(Client(self._sockets, self._sites), copy, start)
         watching = asyncio.create_task(self._watch(etcd, incarnation))
         keeping = asyncio.create_task(incarnation.run(self._fetch, self._alarm))
-        stalling = asyncio.create_task(
-            wait_for_stall(incarnation.client, lambda: rules.can_be_spared(self._me.name, self._statuses))
-        )
         try:
-            done, _ = await asyncio.wait((watching, keeping, stalling), return_when=asyncio.FIRST_COMPLETED)
-            if done == {stalling}:
-                stalling.result()
-                raise Unavailable(
-                    "this member leads, and its heartbeats reach the others but its writes do not"
-                )
+            done, _ = await asyncio.wait((watching, keeping), return_when=asyncio.FIRST_COMPLETED)
             if watching not in done and isinstance(keeping.exception(), Unavailable):
                 # If etcd has died, give `_watch` time to report that.
                 await asyncio.wait([watching], timeout=HOPELESS_FOR_S)
@@ -436,8 +428,7 @@ class Member:
             etcd.kill()
             watching.cancel()
             keeping.cancel()
-            stalling.cancel()
-            await asyncio.gather(watching, keeping, stalling, return_exceptions=True)
+            await asyncio.gather(watching, keeping, return_exceptions=True)
             await incarnation.client.close()
 
     async def _watch(self, etcd: EtcdProcess, incarnation: Incarnation) -> None:
@@ -463,6 +454,7 @@ class Member:
             if serving != (self.replica is not None):
                 self._log("etcd_serving" if serving else "etcd_not_serving")
                 if serving:
+                    self._has_served = True
                     await in_thread(self._copies.note_serving)
             self.replica = incarnation.replica if serving and not self._status.lacks else None
             if (latest := rules.outlook(self._me.name, self._statuses, len(self._sites))) != outlook:
@@ -500,7 +492,7 @@ class Member:
             self._status = replace(self._status, phase=Phase.CAUGHT_UP)
             return
         incarnation.votes.set()
-        await incarnation.replica.current(CHECK_TIMEOUT_S)
+        await incarnation.replica.keep_up(CHECK_TIMEOUT_S)
         members = await client.known_members()
         first = not self._status.members
         self._status = replace(

@@ -10,6 +10,7 @@ from typing import TypeVar
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.ports import Entry
+from overfly.model.timeouts import RECORDS_WALL_S
 from overfly.runtime.etcd.client import Leaderless
 from overfly.runtime.etcd.member import Member
 from overfly.runtime.etcd.replica import Replica
@@ -17,7 +18,6 @@ from overfly.runtime.etcd.state import State, encode_commit
 
 T = TypeVar("T")
 
-TIMEOUT_S = 1.5
 RETRY_AFTER_S = 0.03
 
 
@@ -55,7 +55,7 @@ class EtcdRecords:
     ) -> Future[T]:
         future: Future[T] = Future()
         loop = asyncio.get_running_loop()
-        deadline_s = loop.time() + TIMEOUT_S
+        deadline_s = loop.time() + RECORDS_WALL_S
 
         # The future is settled in a loop callback and not in this task, so that an exception in the core's own
         # callbacks reaches the loop's exception handler at once.

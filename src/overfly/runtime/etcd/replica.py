@@ -1,17 +1,23 @@
 """A site's records in memory, kept up to date from its etcd's log of commits.
 
-A read first asks etcd how long the log is, which takes a quorum, and waits until it has applied that much. So
-reads are linearizable, and no answer comes from a disk.
+A read first has a *barrier* committed, which is an entry in Raft's log that changes nothing, and waits until every
+commit before it has been applied. So reads are linearizable just as writes are, and no answer comes from a disk.
+All reads that wait share the next barrier.
 """
 
 import asyncio
+import itertools
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
 from overfly.model.errors import Unavailable
+from overfly.model.timeouts import RECORDS_WALL_S, REST_WALL_S
 from overfly.runtime.etcd.checksums import Damaged, checksum_of
 from overfly.runtime.etcd.client import Client
-from overfly.runtime.etcd.state import State
+from overfly.runtime.etcd.state import State, encode_commit
+
+BARRIERS_PER_COMMIT = 500
+"""One barrier in so many is an empty commit, since the log can be cut short only at a commit."""
 
 
 class Replica:
@@ -22,6 +28,11 @@ class Replica:
         self._advanced = asyncio.Event()
         self._outcomes: dict[bytes, asyncio.Future[int | None]] = {}
         """The results that this site is waiting for, by the checksum of the commit."""
+        self._next_barrier: asyncio.Task[Unavailable | None] | None = None
+        """The barrier that has yet to be proposed. A read that joined a proposed one could miss a later write."""
+        self._barriers: set[asyncio.Task[Unavailable | None]] = set()
+        self._numbers = itertools.count(1)
+        self._proposed_s = 0.0
 
     async def follow(self) -> None:
         """Apply each new commit from etcd to the records in memory.
@@ -40,11 +51,41 @@ class Replica:
 
     async def current(self, timeout_s: float) -> State:
         """Return the records once they have every commit that was acknowledged before this call."""
+        if self._next_barrier is None:
+            self._next_barrier = asyncio.create_task(self._pass_barrier())
+            self._barriers.add(self._next_barrier)
+            self._next_barrier.add_done_callback(self._barriers.discard)
         async with _within(timeout_s):
-            needed = await self._client.last_revision(timeout_s)
-            while self.state.progress.applied < needed:
-                await self._advanced.wait()
+            if failure := await asyncio.shield(self._next_barrier):
+                raise Unavailable(str(failure))
         return self.state
+
+    async def _pass_barrier(self) -> Unavailable | None:
+        """Gather reads for a moment, and pass one barrier for them all. Return why that failed, if it did.
+
+        It does not wait for the barrier before, which a change of leader may have lost.
+        """
+        loop = asyncio.get_running_loop()
+        await asyncio.sleep(self._proposed_s + REST_WALL_S - loop.time())
+        self._next_barrier, self._proposed_s = None, loop.time()
+        try:
+            async with _within(RECORDS_WALL_S):
+                if next(self._numbers) % BARRIERS_PER_COMMIT:
+                    await self._reach(await self._client.agreed_revision(RECORDS_WALL_S))
+                else:
+                    await self.commit(encode_commit({}, {}, ()), RECORDS_WALL_S)
+        except Unavailable as failure:
+            return failure
+        return None
+
+    async def keep_up(self, timeout_s: float) -> None:
+        """Raise `Unavailable` unless this member has a quorum and follows the log. This writes nothing."""
+        async with _within(timeout_s):
+            await self._reach(await self._client.recent_revision(timeout_s))
+
+    async def _reach(self, revision: int) -> None:
+        while self.state.progress.applied < revision:
+            await self._advanced.wait()
 
     async def commit(self, commit: bytes, timeout_s: float) -> int | None:
         """Append an encoded commit to etcd's log, and return the records' revision once it has been applied.

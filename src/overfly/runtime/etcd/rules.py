@@ -42,7 +42,8 @@ never forgets, so:
 10. **The newest log must have all that a node remembers.** A disk that was rolled back as a whole looks like that
    of a site that lagged, so rule 9 cannot count it. But sites that serve keep telling other nodes how far the records
    have got (`witnesses.py`). They tell only of committed writes, which rule 4 keeps, so a newest log that lacks one
-   proves that the limit was passed, and the records count as lost. If that proof comes after the recovery, every member
+   proves that the limit was passed, and the records count as lost. So sites that have all restarted wait until one has
+   heard a plain station, or an operator tells them to go on. If the proof comes after the recovery, every member
    stands down.
 11. **The newest log must descend from what most sites have.** By rule 4, every later generation descends from one that
    most sites took part in. A newer log that does not is *foreign*, from another cluster's disk. The records then
@@ -106,7 +107,7 @@ class MemberStatus(Struct, frozen=True):
     generation: int = 0
     """The highest generation that the site has heard of."""
     quorate: bool = False
-    """Whether the site's member has a quorum, as shown by a linearizable read that has just succeeded."""
+    """Whether the site's member has a quorum, as shown by a read that has just succeeded."""
     members: tuple[MemberEntry, ...] = ()
     """The membership as the site last saw it."""
     damaged: bool = False
@@ -125,6 +126,8 @@ class MemberStatus(Struct, frozen=True):
     """The generation of the site's newest copy, and those that it descends from. It is set while the site is idle."""
     since: int = 0
     """That copy's `Lineage.since`."""
+    unwitnessed: bool = False
+    """Whether the site has neither served nor heard a plain station since it started, though the fleet has one."""
 
 
 Statuses = Mapping[str, MemberStatus]
@@ -196,9 +199,15 @@ def is_lost(statuses: Statuses, sites: int) -> bool:
     return _newest_lacks_a_mark(statuses) or (len(without_whole_copy(statuses)) > sites // 2 and not is_new)
 
 
+def is_unwitnessed(statuses: Statuses, sites: int) -> bool:
+    """Return whether all sites are idle, and nothing but their disks tells how far the records had got (rule 10)."""
+    return _all_idle(statuses, sites) and all(status.unwitnessed for status in statuses.values())
+
+
 def awaits_operator(statuses: Statuses, sites: int) -> bool:
-    """Return whether the records are lost, and no operator has accepted this loss."""
-    return is_lost(statuses, sites) and all(s.accepted != labels_of(statuses) for s in statuses.values())
+    """Return whether the records are lost or unwitnessed, and no operator has told these sites to go on."""
+    is_in_doubt = is_lost(statuses, sites) or is_unwitnessed(statuses, sites)
+    return is_in_doubt and all(status.accepted != labels_of(statuses) for status in statuses.values())
 
 
 def _all_idle(statuses: Statuses, sites: int) -> bool:
@@ -263,14 +272,6 @@ def outlook(me: str, statuses: Statuses, sites: int) -> Literal["fine", "doubtfu
         ):
             return "doubtful"
     return "hopeless"
-
-
-def can_be_spared(me: str, statuses: Statuses) -> bool:
-    """Return whether the member of the site `me` has a quorum, and the other running voters would make one too."""
-    mine = statuses[me]
-    others = {s.label for site, s in statuses.items() if site != me and s.phase is Phase.VOTING}
-    left = count_voters([member for member in mine.members if member.label in others])
-    return mine.quorate and 2 * left > count_voters(mine.members)
 
 
 def next_change(

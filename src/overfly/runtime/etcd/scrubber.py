@@ -22,6 +22,8 @@ REST_PER_WORK = 20
 """The pause between two scrubs, as a multiple of the time that the last one took. This limits the load on the disk."""
 CHECKPOINT_AFTER_BYTES = 16 << 20
 CHECKPOINT_AFTER_COMMITS = 1000
+CHECKPOINT_AFTER_ENTRIES = 5000
+"""Reads add entries to the log too, and each scrub goes over all of them."""
 NOTE_EVERY_S = 0.1
 UNREADABLE_SCRUBS = 4
 """A log is given up once this many scrubs in a row have met a read error. Until then the site serves from memory."""
@@ -86,6 +88,7 @@ class Scrubber:
             self._failed_scrubs = 0
         due = (
             progress.applied - self._applied > CHECKPOINT_AFTER_COMMITS
+            or place.entry - self._place.entry > CHECKPOINT_AFTER_ENTRIES
             or applied_bytes - self._applied_bytes > CHECKPOINT_AFTER_BYTES
         )
         try:

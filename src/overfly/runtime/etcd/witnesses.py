@@ -29,9 +29,7 @@ from overfly.runtime.etcd.lineage import Mark
 ASK_EVERY_S = 0.25
 SILENT_AFTER_S = 2.0
 FIRST_WAIT_S = 3.0
-"""How long a site that could recover first waits for the plain stations that it has not heard since it started."""
-UNWITNESSED_WAITS = 7
-"""It waits this many times as long if it has heard none. Their hosts may only be slower to start than the sites'."""
+"""How long a site that could recover still waits for the plain stations that it has not heard since it started."""
 _FILE = "witness"
 _MOST_RELAYED = 64
 """The most satellites in one answer. A site checks each seal on the loop that keeps its etcd member alive."""
@@ -140,8 +138,12 @@ class Witnesses:
         """Return whether the site has waited enough for the stations. The wait begins when this is first asked."""
         if self._waiting_since_s is None:
             self._waiting_since_s = time.monotonic()
-        wait_s = FIRST_WAIT_S * (UNWITNESSED_WAITS if self._unheard == self._hurry.keys() else 1)
-        return not self._unheard or time.monotonic() - self._waiting_since_s > wait_s
+        return not self._unheard or time.monotonic() - self._waiting_since_s > FIRST_WAIT_S
+
+    @property
+    def are_unheard(self) -> bool:
+        """Whether there are plain stations, and none has answered since this site started."""
+        return bool(self._unheard) and self._unheard == self._hurry.keys()
 
     @property
     def are_in_touch(self) -> bool:

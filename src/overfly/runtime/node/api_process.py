@@ -91,7 +91,9 @@ async def run_api_process(
     behind = with_acceptance(relay_to(relay), member.loss, member.accept_loss, member.refusal)
     front = make_front(behind, records, archived, Tokens(records, deployment.token), reject)
     front = witnessed(front, member.tell_witness)
-    api = serve(explaining_loss(front, member.is_lost), listener, crash, identity if deployment.tls else None)
+    api = serve(
+        explaining_loss(front, member.why_lost), listener, crash, identity if deployment.tls else None
+    )
     try:
         await asyncio.gather(member.run(), site.run(records, member.sealed_mark), api)
     except Exception as error:

@@ -34,7 +34,7 @@ _LEVELS = {
         ),
         "warning",
     ),
-    **dict.fromkeys(("incident", "drifted", "records_created", "loss_accepted"), "warning"),
+    **dict.fromkeys(("incident", "drifted", "records_created", "loss_accepted", "narrow_path"), "warning"),
     **dict.fromkeys(
         ("failed", "planner_died", "planner_hung", "planner_frozen", "etcd_join_failed"), "error"
     ),

@@ -1,0 +1,95 @@
+"""Reads pass a barrier in the log, which all that wait share."""
+
+import asyncio
+from collections.abc import AsyncIterator
+from typing import Any
+
+import pytest
+
+from overfly.model.errors import Unavailable
+from overfly.runtime.etcd import replica as module
+from overfly.runtime.etcd.replica import Replica
+from overfly.runtime.etcd.state import Snapshot, State, encode_commit
+
+
+class Log:
+    """An etcd whose barriers end when the test says so. Its own reads are always stale."""
+
+    def __init__(self) -> None:
+        self.barriers: asyncio.Queue[asyncio.Future[int]] = asyncio.Queue()
+        self.commits: asyncio.Queue[bytes] = asyncio.Queue()
+
+    async def agreed_revision(self, _: float) -> int:
+        self.barriers.put_nowait(barrier := asyncio.get_running_loop().create_future())
+        return await barrier
+
+    async def recent_revision(self, _: float) -> int:
+        return 1
+
+    async def append(self, commit: bytes, _: float) -> None:
+        self.commits.put_nowait(commit)
+
+    async def commits_after(self, revision: int) -> AsyncIterator[tuple[int, bytes]]:
+        while True:
+            yield (revision := revision + 1), await self.commits.get()
+
+
+def play(scenario: Any) -> None:
+    async def main() -> None:
+        log: Any = Log()
+        replica = Replica(log, State(Snapshot()))
+        following = asyncio.create_task(replica.follow())
+
+        async def has_job() -> bool:
+            return (await replica.current(60)).get("job") is not None
+
+        await asyncio.wait_for(scenario(log, lambda: asyncio.create_task(has_job())), 60)
+        following.cancel()
+
+    asyncio.run(main())
+
+
+@pytest.fixture(autouse=True)
+def _patient(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(module, "RECORDS_WALL_S", 60)
+
+
+def test_a_crowd_shares_one_barrier_and_sees_every_commit_before_it() -> None:
+    async def scenario(log: Log, read: Any) -> None:
+        gives_up, *crowd = (read() for _ in range(500))
+        barrier = await log.barriers.get()
+        gives_up.cancel()
+        barrier.set_result(2)
+        assert not (await asyncio.wait(crowd, timeout=0.05))[0]
+        await log.append(encode_commit({}, {"job": b""}, ()), 0)
+        assert all(await asyncio.gather(*crowd)) and log.barriers.empty()
+
+    play(scenario)
+
+
+def test_nobody_shares_or_waits_for_a_barrier_that_was_proposed_before_they_asked() -> None:
+    async def scenario(log: Log, read: Any) -> None:
+        early = read()
+        first = await log.barriers.get()
+        late = read()
+        second = await log.barriers.get()
+        first.set_result(1)
+        assert not await early and not late.done()
+        await log.append(encode_commit({}, {"job": b""}, ()), 0)
+        last = read()
+        (await log.barriers.get()).set_result(2)
+        assert await last
+        second.set_exception(Unavailable("lost in a change of leader"))
+        with pytest.raises(Unavailable):
+            await late
+
+    play(scenario)
+
+
+def test_reads_alone_leave_commits_at_which_the_log_can_be_cut_short(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(module, "BARRIERS_PER_COMMIT", 1)
+
+    async def scenario(log: Log, read: Any) -> None:
+        assert not await read() and log.barriers.empty()
+
+    play(scenario)

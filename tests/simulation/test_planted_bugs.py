@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from overfly.dtn.custody import Custody, Transit
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.job_estimate import JobEstimate
-from overfly.ground.jobs.replanning import Replanner
+from overfly.ground.jobs.reviews import Reviews
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.records.writer import Deposed, FencedWriter
 from overfly.model.future import spawn
@@ -122,13 +122,13 @@ def a_lost_capture(folder: Path, patch: Patch) -> Stage:
 
 
 def take_each_repair_for_broken(patch: Patch) -> None:
-    is_delayed, review_s = JobEstimate.is_delayed.fget, Replanner.next_review_s
+    is_delayed, review_s = JobEstimate.is_delayed.fget, Reviews.next_s
     patch.setattr(
         JobEstimate, "is_delayed", property(lambda self: self._plan.is_repaired or is_delayed(self))
     )
     patch.setattr(
-        Replanner,
-        "next_review_s",
+        Reviews,
+        "next_s",
         lambda self, plan: self._not_before_s if plan.is_repaired else review_s(self, plan),
     )
 

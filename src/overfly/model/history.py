@@ -1,6 +1,6 @@
 """A job's history: its plan revisions, steps and transfers, in a form that is archived and shown as JSON."""
 
-from typing import Literal
+from typing import Literal, get_args
 
 from overfly.model.codec import Extensible, known_fields
 from overfly.model.fleet import Fleet
@@ -8,7 +8,11 @@ from overfly.model.job import Job, JobRecord
 from overfly.model.messages import Run
 from overfly.model.plan import FlightNote, Plan
 
-Cause = Literal["admitted", "plan_broken", "copy_lost", "improved", "outage", "moved", "cloudy"]
+Repair = Literal["plan_broken", "copy_lost"]
+"""Why a plan had to be mended: its product would have come late or never, or an output had lost its second copy."""
+REPAIRS: tuple[Repair, ...] = get_args(Repair)
+
+Cause = Literal["admitted", Repair, "improved", "outage", "moved", "cloudy"]
 """Why a plan was made. It is `improved` when a change, such as a satellite's return, allowed an earlier delivery.
 
 It is `outage` when the old plan needed a node during its planned outage, and `moved` when the job made way for an

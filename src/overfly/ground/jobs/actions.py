@@ -1,12 +1,13 @@
 """The actions that a job controller returns. `runner.py` carries them out in order."""
 
 import math
+from typing import Literal
 
 from msgspec import Struct
 
 from overfly.ground.network.messages import Message
 from overfly.ground.records.schema import LiveJob
-from overfly.model.history import Cause, JobHistory
+from overfly.model.history import Cause, JobHistory, Repair
 from overfly.model.job import JobRecord
 from overfly.model.messages import Telecommand
 from overfly.model.plan import CommandRoute, Plan, Progress
@@ -19,10 +20,14 @@ class Log(Struct):
     fields: dict[str, object]
 
 
+SetbackKind = Repair | Literal["plan_slipped", "admission_held_up", "delivery_held_up", "plug_in_failed"]
+"""The kinds of `failure` event that ground control logs for a job. `setbacks.py` says when."""
+
+
 class LogFailure(Struct):
     """Log that a failure of these nodes has set the job back."""
 
-    kind: str
+    kind: SetbackKind
     about: list[str]
 
 

@@ -8,7 +8,6 @@ one to delete data, waits until the records have confirmed that this site still 
 Telemetry is taken in at any time. If the controller is busy then, it evaluates the job again once it is free.
 """
 
-import math
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from enum import Enum, auto
@@ -20,23 +19,27 @@ from overfly.ground.estimation.holders import Holders
 from overfly.ground.estimation.job_estimate import JobEstimate
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs import actions as act
-from overfly.ground.jobs import events
+from overfly.ground.jobs import events, failures
+from overfly.ground.jobs.announcements import Announcements, drained_s
 from overfly.ground.jobs.attempts import Attempts
 from overfly.ground.jobs.collection import Collection
 from overfly.ground.jobs.commands import Commands
 from overfly.ground.jobs.copies import Copies
 from overfly.ground.jobs.credence import Credence
+from overfly.ground.jobs.entries import Entries
 from overfly.ground.jobs.landings import Landings
 from overfly.ground.jobs.losses import Losses
+from overfly.ground.jobs.plan_requests import PlanRequests
 from overfly.ground.jobs.replanning import Decision, GiveUp, Replanner
+from overfly.ground.jobs.retakes import Retakes
+from overfly.ground.jobs.reviews import Reviews
 from overfly.ground.jobs.setbacks import Setbacks
-from overfly.ground.jobs.unfollowed import end_fields, reason_for
-from overfly.ground.network.messages import Ended, StationReport
+from overfly.ground.jobs.unfollowed import reason_for
+from overfly.ground.network.messages import StationReport
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.uplink import CommandRouter
-from overfly.model.history import Cause, JobHistory, Revision
-from overfly.model.job import UNDER_WAY, JobRecord, Status
-from overfly.model.messages import EXPIRY_S, Telecommand
+from overfly.model.history import Cause
+from overfly.model.job import JobRecord
 from overfly.model.plan import Plan, PlanRequest
 
 
@@ -125,15 +128,21 @@ class JobController:
         self._copies = Copies(fleet_state, live.job, self.telemetry, self._attempts)
         self._losses = Losses(fleet_state, self.telemetry)
         self._landings = Landings(fleet_state, self.telemetry)
+        self._retakes = Retakes(fleet_state, self.telemetry, self._attempts, live)
+        self._reviews = Reviews(fleet_state, live.plan, planners_are_behind)
+        self._requests = PlanRequests(fleet_state, self.telemetry, self._retakes, self._setbacks)
         self._replanner = Replanner(
             fleet_state,
             self.telemetry,
             self._attempts,
             self._copies,
+            self._retakes,
             self._setbacks,
-            live,
-            planners_are_behind,
+            self._reviews,
+            self._requests,
         )
+        self._entries = Entries(fleet_state, self.telemetry, self._attempts, self._retakes, self._setbacks)
+        self._announce = Announcements(fleet_state, self.telemetry, self._commands, self._actions)
         for node, error in live.failed_tries:
             self.telemetry.add_error(node, error)
         self.telemetry.note_verdicts_saved()
@@ -168,18 +177,18 @@ class JobController:
     @property
     def slack_s(self) -> float:
         """How much later the job may be delivered, to make way for an urgent one."""
-        return self._replanner.moved_by_s(self.record, self.live) - self.live.plan.delivery_s
+        return self._requests.moved_by_s(self.record, self.live) - self.live.plan.delivery_s
 
     @property
     def may_move(self) -> bool:
         """Whether the job may make way for an urgent one now: it is routine, on plan and idle, and has slack."""
-        is_troubled = self.is_set_back or self.live.plan.is_repaired or self._replanner.is_review_pending
+        is_troubled = self.is_set_back or self.live.plan.is_repaired or self._reviews.is_pending
         is_quiet = self.state is State.FOLLOWING and not is_troubled
         return is_quiet and self.record.priority == "routine" and self.slack_s > 0
 
     def move_request(self, from_s: float) -> PlanRequest | None:
         """Build the request for planning the job around an urgent one, or return None if its plan is in doubt."""
-        return self._replanner.move_request(self.record, self.live, from_s)
+        return self._requests.move_request(self.record, self.live, from_s)
 
     def accepts_move(self, plan: Plan) -> bool:
         """Return whether the job is free to move, and `plan` would deliver by all that has been reported so far."""
@@ -219,9 +228,9 @@ class JobController:
             self._drained_s = max(state.now_s, self.live.plan.delivery_s)
             self._enter(State.DRAINING, act.AnswerCancellations(), act.MarkLogged())
         elif self._errors >= policy.max_errors and state.now_s >= overdue_s:
-            self._end(replace(self.record, status="failed", reason=reason_for(error)))
+            self._fail(reason_for(error))
         else:
-            self._replanner.put_off(state.now_s + policy.min_gap_s)
+            self._reviews.put_off(state.now_s + policy.min_gap_s)
             self._enter(State.FOLLOWING, act.SetTimer(state.now_s + policy.min_gap_s, self._timer))
         return self._take_actions()
 
@@ -232,7 +241,7 @@ class JobController:
 
     def plan_request(self, asked: act.RequestPlan, from_s: float) -> PlanRequest:
         """Build the `PlanRequest` for `asked`, starting at `from_s`. It is called when a planner is free to take it."""
-        return self._replanner.plan_request(asked, self.record, self.live, from_s)
+        return self._requests.plan_request(asked, self.record, self.live, from_s)
 
     def _act_on(self, event: events.Event, next_states: set[State]) -> None:
         self._is_acting = True
@@ -243,7 +252,7 @@ class JobController:
                 self._planned(event)
             case events.Moved():
                 self._timer += 1
-                self._replanner.moved(event.plan)
+                self._replanner.blamed = []  # To make way is no setback.
                 self._save_plan(event.plan, "moved")
             case events.Saved():
                 self.record, self.live = event.record, event.live
@@ -269,11 +278,11 @@ class JobController:
 
     def _start(self, *, is_inherited: bool) -> None:
         if self.record.ended:
-            return self._announce_end()
-        self._issue_commands(use_reserved_routes=not is_inherited)
+            return self._ended()
+        self._announce.plan(self.record, self.live, is_inherited=is_inherited)
         if self.record.setback is None:
             self._setbacks.notice_late_admission(self.record, self.live)
-        self._replanner.needs_review |= is_inherited
+        self._reviews.is_wanted |= is_inherited
         self._evaluate()
 
     def _take_in(self, event: events.News) -> bool:
@@ -285,9 +294,9 @@ class JobController:
                 return self._collection.add(event)
             case events.NodeChanged():
                 self._commands.node_changed(event.node)
-                self._replanner.node_changed(event.node)
+                self._reviews.node_changed(event.node)
             case events.OutageAnnounced():
-                self._replanner.check_outages(self.live.plan)
+                self._reviews.check_outages(self.live.plan)
             case events.CancelRequested():
                 self._is_cancelled = True
         return True
@@ -302,7 +311,8 @@ class JobController:
             self._commands.send(node, order)
         for holder, word in self._copies.sightings(node, plan, self.record.start_s).items():
             self._commands.send(holder, word)
-        self._replanner.reported(event, plan)
+        self._retakes.reported(report.cloudy, plan)
+        self._reviews.reported(event, plan, has_turned_up=self._attempts.revival.has_turned_up(node, plan))
         return True
 
     # While the job is under way
@@ -326,12 +336,12 @@ class JobController:
         elif errors:
             node, error = next(iter(errors.items()))
             self._setbacks.log("plug_in_failed", [node], self.live)
-            self._end(replace(self.record, status="failed", reason=f"step {error.output.step}: {error.why}"))
+            self._fail(failures.reason(failures.StepFailed(error)))
         else:
             self._collection.resend_s = None
             if state.now_s > self.record.due_s + state.fleet.policy.repair.grace_s:
                 return self._decide(self._replanner.review_overdue(self.record, self.live))
-            is_due = state.now_s >= self._replanner.next_review_s(plan)
+            is_due = state.now_s >= self._reviews.next_s(plan)
             self._decide(self._replanner.review(self.record, self.live) if is_due else None)
 
     def _collect(self) -> None:
@@ -341,7 +351,7 @@ class JobController:
         if plan.sites or self.telemetry.holders.stranded:
             with self._if_still_leading():
                 self._commands.send_due()
-            if self._fleet_state.now_s >= self._replanner.next_review_s(plan):
+            if self._fleet_state.now_s >= self._reviews.next_s(plan):
                 request = self._replanner.review_lines(self.record, self.live)
         return self._decide(request) if request else self._wait()
 
@@ -359,14 +369,12 @@ class JobController:
         if self.telemetry.holders.is_product_on_ground and self._may_collect():
             return self._evaluate()
         if self._fleet_state.now_s < (sure_s := self._sure_s()):
-            self._replanner.put_off(sure_s)
+            self._reviews.put_off(sure_s)
             return self._decide(self._replanner.keep_verdicts(self.record, self.live))
-        reason = self._replanner.reason(decision, self.record, self.live)
-        for step, tries in list(self.telemetry.passing_errors.items())[:1]:
-            reason += f"; in an attempt at step {step}, {next(iter(tries.values())).why}"
-        if keepers := self._landings.keepers():
-            reason += f"; an operator may be able to reclaim its product from {', '.join(keepers)}"
-        self._end(replace(self.record, status="failed", reason=reason))
+        blamed = self._replanner.blamed or self.live.revisions[-1].about
+        cause = None if decision.names_its_cause else self._setbacks.cause(blamed, self.record, self.live)
+        tried = (error for tries in self.telemetry.passing_errors.values() for error in tries.values())
+        self._fail(failures.reason(decision.failure, cause, next(tried, None), self._landings.keepers()))
 
     def _may_collect(self) -> bool:
         return self._fleet_state.now_s <= self._landings.last_s(self.record)
@@ -387,60 +395,23 @@ class JobController:
                 self._actions.append(act.Log("parked", {"reason": plan.reason, "for_s": plan.retry_after_s}))
             return self._decide(decision)
         if asked:
-            self._replanner.planned(asked, live, plan)
+            self._replanner.planned(asked, live)
             self._save_plan(plan, asked.cause, asked.settle)
         else:
-            self._save_extension(plan)
-
-    def _save_extension(self, plan: Plan) -> None:
-        """Save a plan that differs only in its storage reservations. It is no repair, so nothing is said of it."""
-        record = replace(self.record, setback=self._setbacks.latest)
-        self._enter(State.SAVING_STORAGE, act.Save(record, replace(self._with_verdicts(), plan=plan)))
-
-    def _with_verdicts(self) -> LiveJob:
-        """Return the job's entry with the cloudy looks and failed tries that are known by now. It must be saved."""
-        looks, tries = self._replanner.retakes.to_save(), self.telemetry.failed_tries()
-        self.telemetry.note_verdicts_saved()
-        return replace(self.live, looks=looks, failed_tries=tries)
+            self._enter(State.SAVING_STORAGE, self._entries.with_extension(self.record, live, plan))
 
     def _save_plan(self, plan: Plan, cause: Cause, settle: frozenset[str] = frozenset()) -> None:
-        live, chosen = self.live, {task.output for task in plan.tasks}
+        record, live = self.record, self.live
+        self._reviews.replanned(cause, live, plan)
         self.telemetry.holders.send_again(set(plan.transfers).difference(live.plan.transfers))
         self._losses.replan(live.plan, plan)
-        runs = {run.output: run for run in live.runs + self.telemetry.runs() if run.output in chosen}
-        before = set(live.plan.tasks)
-        rebooked = [task.output for task in plan.tasks if task not in before]
-        self.telemetry.rebooked_in.update(dict.fromkeys(rebooked, plan.revision))
-        revision = Revision(
-            plan.revision, self._fleet_state.now_s, plan.delivery_s, cause, tuple(self._replanner.blamed)
-        )
-        # Only a failure counts towards giving the job up, and mere lateness blames nobody.
-        is_rerun = self._attempts.replan(live.plan, plan) and (cause == "moved" or bool(revision.about))
-        live = replace(
-            self._with_verdicts(),
-            plan=plan,
-            relied_on=live.relied_on | plan.nodes(),
-            reruns=live.reruns + (is_rerun and cause != "cloudy"),
-            revivable=self._attempts.revival.to_save(plan),
-            rescued=self._attempts.revival.rescued,
-            settled=live.settled | self._replanner.retakes.settled_by(plan, settle, self.record),
-            revisions=live.revised(revision),
-            replaced=live.replaced_by(plan, self.telemetry.runs(), self._fleet_state.fleet),
-            runs=tuple(runs.values()),
-            planned_by=self._fleet_state.site,
-            unanswered=self.telemetry.unanswered(task.node for task in plan.tasks),
-            rebooked_s=live.rebooked_s | {output.step: revision.at_s for output in rebooked},
-        )
-        likely_by_s = self._fleet_state.slips.likely_by_s(revision, self.record.start_s)
-        record = replace(
-            self.record, expected_s=plan.delivery_s, likely_by_s=likely_by_s, setback=self._setbacks.latest
-        )
-        self._enter(State.SAVING_PLAN, act.Save(record, live))
+        save = self._entries.with_plan(record, live, plan, cause, self._replanner.blamed, settle)
+        self._enter(State.SAVING_PLAN, save)
 
     def _saved(self) -> None:
         state, plan = self.state, self.live.plan
         if state is State.SAVING_END:
-            return self._announce_end()
+            return self._ended()
         if state is State.DRAINING:
             return self._actions.append(act.SetTimer(self._drained_s, self._timer))
         if state is State.SAVING_STATUS:
@@ -451,42 +422,9 @@ class JobController:
         self._actions.append(
             act.Log("replanned", {"about": self._replanner.blamed, "revision": plan.revision, "cause": cause})
         )
-        self._issue_commands(use_reserved_routes=True)
-        self._replanner.check_outages(plan)
+        self._announce.plan(self.record, self.live)
+        self._reviews.check_outages(plan)
         self._follow()
-
-    def _issue_commands(self, *, use_reserved_routes: bool) -> None:
-        plan, fleet = self.live.plan, self._fleet_state.fleet
-        nodes = sorted(plan.nodes())
-        fields: dict[str, object] = {
-            "nodes": nodes,
-            "owner": self.record.owner,
-            "submitted_s": self.record.submitted_s,
-            "revision": plan.revision,
-            "expected_s": plan.delivery_s,
-            "likely_by_s": self.record.likely_by_s,
-            "spans": plan.spans(self.live.revisions[-1].at_s),
-            **({"uplink_s": plan.uplink_s} if plan.uplink_s else {}),
-            **self._chosen_start(),
-        }
-        if not use_reserved_routes and (about := self.live.revisions[-1].about):
-            fields["about"] = (
-                about  # The leader that saved this repair may have stopped before it logged `replanned`.
-            )
-        # A later revision has only extended storage, and its plan was logged before that.
-        if plan.revision == self.live.revisions[-1].revision:
-            self._actions.append(act.Log("booked", fields))
-        # Commands that are held back are sent by whichever site leads by then.
-        senders = fleet.sites if plan.uplink_s else (self.live.planned_by,)
-        self.telemetry.command_paths[plan.revision] = {
-            node: (*senders, way.station, *(hop.to for hop in way.route))
-            for node, way in plan.command_routes.items()
-        } | {task.node: (self.live.planned_by,) for task in plan.tasks if fleet.is_station(task.node)}
-        self._commands.issue(self.live, self.record.due_s + EXPIRY_S, use_reserved_routes=use_reserved_routes)
-
-    def _chosen_start(self) -> dict[str, float]:
-        """Return the job's start as a field of an event, if ground control has put it off."""
-        return {"start_s": self.record.start_s} if self.live.waits_for_captures else {}
 
     def _follow(self) -> None:
         """Carry on with the plan: repeat unanswered commands, free surplus copies, and update the job's status."""
@@ -494,31 +432,15 @@ class JobController:
         with self._if_still_leading():
             self._commands.send_due()
             self._actions += self._attempts.supersede(plan, self._copies.unsafe)
-            self._actions += self._attempts.discard(self._replanner.retakes.surplus(plan))
+            self._actions += self._attempts.discard(self._retakes.surplus(plan))
             for node, order in self._copies.release_orders(plan).items():
                 self._commands.send(node, order)
         for node, word in self._losses.notices(plan, self._copies.unneeded).items():
             self._commands.send(node, word)
-        status = self._reported_status()
-        has_moved_on = UNDER_WAY.index(status) > UNDER_WAY.index(self.record.status)
-        # A new leader logs a late admission unless the record has a setback, and the status may stand for hours.
-        if has_moved_on or (self._setbacks.was_admitted_late and self.record.setback is None):
-            status = status if has_moved_on else self.record.status
-            self._enter(
-                State.SAVING_STATUS,
-                act.Save(replace(self.record, status=status, setback=self._setbacks.latest)),
-            )
+        if save := self._entries.with_status(self.record, self.live):
+            self._enter(State.SAVING_STATUS, save)
         else:
             self._wait()
-
-    def _reported_status(self) -> Status:
-        telemetry, tasks = self.telemetry, self.live.plan.tasks
-        has_arrived = telemetry.holders.product_keepers()
-        if has_arrived or any(output.step == self.live.job.product for output in telemetry.made):
-            return "downlinking"
-        if all(task.output in telemetry.made for task in tasks if task.target):
-            return "processing"
-        return "capturing" if any(task.output in telemetry.ends_s for task in tasks) else "accepted"
 
     def _wait(self) -> None:
         """Wait for the next event, or evaluate again at once if one has come meanwhile."""
@@ -530,50 +452,29 @@ class JobController:
         else:
             give_up_s = self.record.due_s + state.fleet.policy.repair.grace_s + 1
             give_up_s = give_up_s if state.now_s < give_up_s else self._sure_s()
-            due_s = min(self._replanner.next_review_s(self.live.plan), give_up_s, self._commands.next_due_s())
+            due_s = min(self._reviews.next_s(self.live.plan), give_up_s, self._commands.next_due_s())
             self._enter(State.FOLLOWING, act.SetTimer(max(state.now_s, due_s), self._timer))
 
     # The end
 
+    def _fail(self, reason: str) -> None:
+        self._end(replace(self.record, status="failed", reason=reason))
+
     def _end(self, record: JobRecord) -> None:
-        record = replace(record, ended_s=self._fleet_state.now_s, setback=self._setbacks.latest)
-        if self._errors < self._fleet_state.fleet.policy.repair.max_errors:
-            history = self.live.history(record, self.telemetry.runs(), self._fleet_state.fleet)
-        else:  # It may be the history that raises.
-            history = JobHistory(record, self.live.job, self.live.revisions, (), ())
-        self._enter(State.SAVING_END, act.SaveEnd(history, earliest_due_s=record.due_s - self.live.unseen_s))
+        # After so many exceptions, it may be the details that raise them.
+        has_details = self._errors < self._fleet_state.fleet.policy.repair.max_errors
+        self._enter(State.SAVING_END, self._entries.ending(record, self.live, has_details=has_details))
 
-    def _announce_end(self) -> None:
-        """Log the job's end, and tell every node that may hold its data.
+    def _ended(self) -> None:
+        """Announce the end that the records have. Close the job, unless satellites may still follow its plan.
 
-        If the leader dies before the job is closed, the next leader repeats this.
+        They may after a repair, since the product may have come by another way than the one that is reserved.
         """
-        state, record, plan = self._fleet_state, self.record, self.live.plan
-        fields = end_fields(record)
-        if delivery := record.delivery:
-            if not self._is_logged:
-                self._setbacks.notice_wait_for_log(record, self.live)
-            fields |= self._chosen_start()
-        self._actions += act.Log(record.status, fields), act.AnswerCancellations()
-        holders = {*self._commands.latest, *self.telemetry.satellites, *(copy.node for copy in plan.copies)}
-        holders.update(transfer.destination for transfer in plan.transfers)
-        working = sorted(filter(state.fleet.is_station, holders)) if state.fleet.ground else ()
-        self._actions += (
-            act.SendToStation(station, Ended(record.key, delivery, record.status == "failed"))
-            for station in dict.fromkeys((*self.telemetry.holders.stations, *working))
-        )
-        told_s = state.now_s
-        for node in sorted(holders & state.fleet.index.keys()):
-            if not state.fleet.is_station(node) and node not in state.detector.down:
-                way = self._commands.send(node, Telecommand(ended=(record.key,)))
-                told_s = max(told_s, way.route[-1].end_s if way else math.inf)
-        if delivery and not plan.is_repaired:
+        record, plan = self.record, self.live.plan
+        if record.delivery and not self._is_logged:
+            self._setbacks.notice_wait_for_log(record, self.live)
+        told_s = self._announce.end(record, self.live)
+        if record.delivery and not plan.is_repaired:
             return self._enter(State.CLOSED, act.Close())
-        # Satellites follow the plan until they hear, and pieces that have left travel on. That holds after a repair
-        # too, since the product may have come by another way than the one that is reserved.
-        under_way_s = (
-            transfer.arrival_s for transfer in plan.transfers if transfer.route[0].opens_s <= told_s
-        )
-        last_s = max([plan.delivery_s, *(transfer.arrival_s for transfer in plan.transfers)])
-        self._drained_s = min(max([told_s, *under_way_s]), last_s)
+        self._drained_s = drained_s(plan, told_s)
         self._enter(State.DRAINING, act.MarkLogged())

@@ -19,6 +19,7 @@ from msgspec.structs import replace
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs.attempts import Attempts
+from overfly.ground.jobs.failures import TooCloudy
 from overfly.ground.jobs.revival import without_outline
 from overfly.ground.records.schema import LiveJob, Look
 from overfly.model.job import JobRecord
@@ -141,16 +142,12 @@ class Retakes:
         retaken = {o.step for o in outputs if o not in self._looks[o.step] and self._best(o.step)}
         return settle if self._state.now_s > record.due_s else settle - retaken
 
-    def reason(self, live: LiveJob, tiles: Collection[str]) -> str:
+    def failure(self, live: LiveJob, tiles: Collection[str]) -> TooCloudy:
         """Return why the job fails, now that these cloudy tiles cannot be captured again."""
-        tile = min(tiles)
-        looks, most_percent = self._ranked(tile), live.job.step[tile].max_cloud_percent
-        others = f" (and so with {len(tiles) - 1} more of its tiles)" if len(tiles) > 1 else ""
-        nor = ", nor could the clearest" if live.job.if_cloudy == "deliver_best" else ""
-        return (
-            f"too cloudy: '{tile}' had {looks[0].cloud_percent:.0f}% cloud at best, in "
-            f"{_count(looks)} capture{'s' * (_count(looks) > 1)}, and may have {most_percent:g}%"
-            f"{others}; no further capture could be delivered by the deadline{nor}"
+        tile, may_settle = min(tiles), live.job.if_cloudy == "deliver_best"
+        looks, allowed_percent = self._ranked(tile), live.job.step[tile].max_cloud_percent
+        return TooCloudy(
+            tile, looks[0].cloud_percent, _count(looks), allowed_percent, len(tiles) - 1, may_settle
         )
 
     def _ranked(self, tile: str) -> list[Look]:

@@ -8,12 +8,13 @@ a reason to name a job, and neither is a missed deadline.
 Nobody is blamed for mere lateness. The node at which a step or a contact was slow logs that: see `dtn/hold_ups.py`.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.job_estimate import JobEstimate
 from overfly.ground.estimation.telemetry import JobTelemetry
-from overfly.ground.jobs.actions import Action, LogFailure
+from overfly.ground.jobs.actions import Action, LogFailure, SetbackKind
+from overfly.ground.jobs.failures import Cause, Oversize
 from overfly.ground.records.schema import LiveJob
 from overfly.model.job import JobRecord
 from overfly.model.messages import SKEW_S
@@ -37,11 +38,11 @@ class Setbacks:
         """A description of the latest failure that names the job, or None. It is stored in the job's record."""
         self.was_admitted_late = False
         """Whether this leader has logged that the job's admission was held up."""
-        self._logged: set[tuple[int, str, frozenset[str]]] = set()
+        self._logged: set[tuple[int, SetbackKind, frozenset[str]]] = set()
         self._frozen_s, self._woke_s = self._state.frozen_s, 0.0
         self._down_since_s: float | None = None
 
-    def log(self, kind: str, about: Collection[str], live: LiveJob) -> None:
+    def log(self, kind: SetbackKind, about: Collection[str], live: LiveJob) -> None:
         """Log that the nodes in `about` have set the job back.
 
         An identical entry is logged only once per plan revision.
@@ -67,23 +68,18 @@ class Setbacks:
             about.add(self._state.site)  # It may be this site that was cut off from that station.
         return about
 
-    def cause(self, blamed: Collection[str], record: JobRecord, live: LiveJob) -> str:
-        """Return in words what has set back a job that fails, now that its broken plan points to the nodes `blamed`.
+    def cause(self, blamed: Sequence[str], record: JobRecord, live: LiveJob) -> Cause:
+        """Return what has set back a job that fails, now that its broken plan points to the nodes `blamed`.
 
         An output that is too large breaks a plan at nodes that are well, and those are not named for it.
         """
-        state, oversize_mb = self._state, self._telemetry.oversize_mb
-        causes = [f"set back by {', '.join(blamed)}"] if blamed else []
-        if oversize := [task for task in live.plan.tasks if task.output.step in oversize_mb]:
-            task = max(oversize, key=lambda task: oversize_mb[task.output.step] - task.size_mb)
-            troubled = state.troubled_since(frozenset(blamed), record.submitted_s)
-            causes = [] if troubled.isdisjoint(blamed) else causes
-            causes.append(
-                f"the output of '{task.output.step}' was {oversize_mb[task.output.step]:,.0f} MB, "
-                f"where the fleet file's figures give {task.size_mb:,.0f} MB"
-            )
-        by_cloud = "set back by cloud" if self._telemetry.cloudy else "the cause is unknown"
-        return ", and ".join(causes) or self.latest or by_cloud
+        sizes_mb, oversize = self._telemetry.oversize_mb, None
+        if tasks := [task for task in live.plan.tasks if task.output.step in sizes_mb]:
+            task = max(tasks, key=lambda task: sizes_mb[task.output.step] - task.size_mb)
+            oversize = Oversize(task.output.step, sizes_mb[task.output.step], task.size_mb)
+            troubled = self._state.troubled_since(frozenset(blamed), record.submitted_s)
+            blamed = () if troubled.isdisjoint(blamed) else blamed
+        return Cause(blamed, oversize, self.latest, bool(self._telemetry.cloudy))
 
     def notice_slip(self, estimate: JobEstimate, live: LiveJob) -> None:
         """Log a setback if the product is expected late, but by too little to be worth a repair."""

@@ -1,0 +1,87 @@
+"""Makes known each plan of a job, and its end, once the records have them: in the event log, and to the nodes.
+
+If a leader dies before it has done that, the next one repeats it.
+"""
+
+import math
+
+from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.estimation.telemetry import JobTelemetry
+from overfly.ground.jobs import actions as act
+from overfly.ground.jobs.commands import Commands
+from overfly.ground.jobs.unfollowed import end_fields
+from overfly.ground.network.messages import Ended
+from overfly.ground.records.schema import LiveJob
+from overfly.model.job import JobRecord
+from overfly.model.messages import EXPIRY_S, Telecommand
+from overfly.model.plan import Plan
+
+
+class Announcements:
+    def __init__(
+        self, state: FleetState, telemetry: JobTelemetry, commands: Commands, actions: list[act.Action]
+    ) -> None:
+        self._state, self._telemetry, self._commands, self._actions = state, telemetry, commands, actions
+
+    def plan(self, record: JobRecord, live: LiveJob, *, is_inherited: bool = False) -> None:
+        """Log a plan that is in the records, and send its commands. An inherited one has lost its reserved routes."""
+        plan, fleet = live.plan, self._state.fleet
+        nodes = sorted(plan.nodes())
+        fields: dict[str, object] = {
+            "nodes": nodes,
+            "owner": record.owner,
+            "submitted_s": record.submitted_s,
+            "revision": plan.revision,
+            "expected_s": plan.delivery_s,
+            "likely_by_s": record.likely_by_s,
+            "spans": plan.spans(live.revisions[-1].at_s),
+            **({"uplink_s": plan.uplink_s} if plan.uplink_s else {}),
+            **_chosen_start(record, live),
+        }
+        if is_inherited and (about := live.revisions[-1].about):
+            # The leader that saved this repair may have stopped before it logged `replanned`.
+            fields["about"] = about
+        # A later revision has only extended storage, and its plan was logged before that.
+        if plan.revision == live.revisions[-1].revision:
+            self._actions.append(act.Log("booked", fields))
+        # Commands that are held back are sent by whichever site leads by then.
+        senders = fleet.sites if plan.uplink_s else (live.planned_by,)
+        self._telemetry.command_paths[plan.revision] = {
+            node: (*senders, way.station, *(hop.to for hop in way.route))
+            for node, way in plan.command_routes.items()
+        } | {task.node: (live.planned_by,) for task in plan.tasks if fleet.is_station(task.node)}
+        self._commands.issue(live, record.due_s + EXPIRY_S, use_reserved_routes=not is_inherited)
+
+    def end(self, record: JobRecord, live: LiveJob) -> float:
+        """Log the job's end, and tell every node that may hold its data. Return when the last satellite will know."""
+        state, plan, delivery = self._state, live.plan, record.delivery
+        fields = end_fields(record) | (_chosen_start(record, live) if delivery else {})
+        self._actions += act.Log(record.status, fields), act.AnswerCancellations()
+        holders = {*self._commands.latest, *self._telemetry.satellites, *(copy.node for copy in plan.copies)}
+        holders.update(transfer.destination for transfer in plan.transfers)
+        working = sorted(filter(state.fleet.is_station, holders)) if state.fleet.ground else ()
+        self._actions += (
+            act.SendToStation(station, Ended(record.key, delivery, record.status == "failed"))
+            for station in dict.fromkeys((*self._telemetry.holders.stations, *working))
+        )
+        told_s = state.now_s
+        for node in sorted(holders & state.fleet.index.keys()):
+            if not state.fleet.is_station(node) and node not in state.detector.down:
+                way = self._commands.send(node, Telecommand(ended=(record.key,)))
+                told_s = max(told_s, way.route[-1].end_s if way else math.inf)
+        return told_s
+
+
+def drained_s(plan: Plan, told_s: float) -> float:
+    """Return until when an ended job needs its reservations, if its satellites will know of the end at `told_s`.
+
+    They follow the plan until they hear, and pieces that have left travel on.
+    """
+    under_way_s = (transfer.arrival_s for transfer in plan.transfers if transfer.route[0].opens_s <= told_s)
+    last_s = max([plan.delivery_s, *(transfer.arrival_s for transfer in plan.transfers)])
+    return min(max([told_s, *under_way_s]), last_s)
+
+
+def _chosen_start(record: JobRecord, live: LiveJob) -> dict[str, object]:
+    """Return the job's start as a field of an event, if ground control has put it off."""
+    return {"start_s": record.start_s} if live.waits_for_captures else {}

@@ -1,0 +1,111 @@
+"""Makes the writes by which a job's controller keeps its entry in the records up to date.
+
+An entry has all that the next leader cannot learn again from telemetry.
+"""
+
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.estimation.telemetry import JobTelemetry
+from overfly.ground.jobs import actions as act
+from overfly.ground.jobs.attempts import Attempts
+from overfly.ground.jobs.retakes import Retakes
+from overfly.ground.jobs.setbacks import Setbacks
+from overfly.ground.records.schema import LiveJob
+from overfly.model.history import Cause, JobHistory, Revision
+from overfly.model.job import UNDER_WAY, JobRecord, Status
+from overfly.model.plan import Plan
+
+
+class Entries:
+    def __init__(
+        self,
+        state: FleetState,
+        telemetry: JobTelemetry,
+        attempts: Attempts,
+        retakes: Retakes,
+        setbacks: Setbacks,
+    ) -> None:
+        self._state, self._telemetry = state, telemetry
+        self._attempts, self._retakes, self._setbacks = attempts, retakes, setbacks
+
+    def with_status(self, record: JobRecord, live: LiveJob) -> act.Save | None:
+        """Return a write of the job's status, if that has moved on or the record lacks a setback that it must have."""
+        status = max(record.status, self._reported_status(live), key=UNDER_WAY.index)
+        # A new leader logs a late admission unless the record has a setback, and the status may stand for hours.
+        if status != record.status or (self._setbacks.was_admitted_late and record.setback is None):
+            return act.Save(replace(record, status=status, setback=self._setbacks.latest))
+        return None
+
+    def with_extension(self, record: JobRecord, live: LiveJob, plan: Plan) -> act.Save:
+        """Return a write of a plan that differs only in its storage. It is no repair, so nothing is said of it."""
+        record = replace(record, setback=self._setbacks.latest)
+        return act.Save(record, replace(self._with_verdicts(live), plan=plan))
+
+    def with_plan(
+        self,
+        record: JobRecord,
+        live: LiveJob,
+        plan: Plan,
+        cause: Cause,
+        about: Sequence[str],
+        settle: frozenset[str],
+    ) -> act.Save:
+        """Return a write of a new plan, and note which attempts and slots it replaces.
+
+        The nodes in `about` are blamed for it, and it was asked to settle for the tiles in `settle`.
+        """
+        chosen = {task.output for task in plan.tasks}
+        runs = {run.output: run for run in live.runs + self._telemetry.runs() if run.output in chosen}
+        before = set(live.plan.tasks)
+        rebooked = [task.output for task in plan.tasks if task not in before]
+        self._telemetry.rebooked_in.update(dict.fromkeys(rebooked, plan.revision))
+        revision = Revision(plan.revision, self._state.now_s, plan.delivery_s, cause, tuple(about))
+        # Only a failure counts towards giving the job up, and mere lateness blames nobody.
+        is_rerun = self._attempts.replan(live.plan, plan) and (cause == "moved" or bool(revision.about))
+        live = replace(
+            self._with_verdicts(live),
+            plan=plan,
+            relied_on=live.relied_on | plan.nodes(),
+            reruns=live.reruns + (is_rerun and cause != "cloudy"),
+            revivable=self._attempts.revival.to_save(plan),
+            rescued=self._attempts.revival.rescued,
+            settled=live.settled | self._retakes.settled_by(plan, settle, record),
+            revisions=live.revised(revision),
+            replaced=live.replaced_by(plan, self._telemetry.runs(), self._state.fleet),
+            runs=tuple(runs.values()),
+            planned_by=self._state.site,
+            unanswered=self._telemetry.unanswered(task.node for task in plan.tasks),
+            rebooked_s=live.rebooked_s | {output.step: revision.at_s for output in rebooked},
+        )
+        likely_by_s = self._state.slips.likely_by_s(revision, record.start_s)
+        record = replace(
+            record, expected_s=plan.delivery_s, likely_by_s=likely_by_s, setback=self._setbacks.latest
+        )
+        return act.Save(record, live)
+
+    def ending(self, record: JobRecord, live: LiveJob, *, has_details: bool) -> act.SaveEnd:
+        """Return a write of the job's end. Without `has_details`, its history leaves out its steps and transfers."""
+        record = replace(record, ended_s=self._state.now_s, setback=self._setbacks.latest)
+        if has_details:
+            history = live.history(record, self._telemetry.runs(), self._state.fleet)
+        else:
+            history = JobHistory(record, live.job, live.revisions, (), ())
+        return act.SaveEnd(history, earliest_due_s=record.due_s - live.unseen_s)
+
+    def _with_verdicts(self, live: LiveJob) -> LiveJob:
+        """Return the job's entry with the cloudy looks and failed tries that are known by now. It must be saved."""
+        looks, tries = self._retakes.to_save(), self._telemetry.failed_tries()
+        self._telemetry.note_verdicts_saved()
+        return replace(live, looks=looks, failed_tries=tries)
+
+    def _reported_status(self, live: LiveJob) -> Status:
+        telemetry, tasks = self._telemetry, live.plan.tasks
+        has_arrived = telemetry.holders.product_keepers()
+        if has_arrived or any(output.step == live.job.product for output in telemetry.made):
+            return "downlinking"
+        if all(task.output in telemetry.made for task in tasks if task.target):
+            return "processing"
+        return "capturing" if any(task.output in telemetry.ends_s for task in tasks) else "accepted"

@@ -1,0 +1,114 @@
+"""Builds what a planner is given to plan the rest of one job: how far the job has got, and what to keep clear of.
+
+A request is built only once a planner is free to take it, so that it has the latest telemetry.
+"""
+
+import math
+
+from msgspec.structs import replace
+
+from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.estimation.job_estimate import JobEstimate
+from overfly.ground.estimation.telemetry import JobTelemetry
+from overfly.ground.estimation.timetable import Outlook
+from overfly.ground.jobs.actions import RequestPlan
+from overfly.ground.jobs.precautions import Precautions
+from overfly.ground.jobs.retakes import Retakes
+from overfly.ground.jobs.setbacks import Setbacks
+from overfly.ground.records.schema import LiveJob
+from overfly.model.history import REPAIRS
+from overfly.model.job import JobRecord
+from overfly.model.plan import Plan, PlanRequest, Progress
+
+_MAX_SLACK_DOUBLINGS = 3
+
+
+class PlanRequests:
+    def __init__(
+        self, state: FleetState, telemetry: JobTelemetry, retakes: Retakes, setbacks: Setbacks
+    ) -> None:
+        self._state, self._telemetry, self._retakes, self._setbacks = state, telemetry, retakes, setbacks
+        self._policy = state.fleet.policy.repair
+        self.precautions = Precautions(state, telemetry)
+        self.planned_around: set[str] = set()
+        """The nodes that had broken the plan by the time that a planner took the latest request."""
+
+    def plan_request(
+        self, asked: RequestPlan, record: JobRecord, live: LiveJob, from_s: float
+    ) -> PlanRequest:
+        """Build the planner's input for planning the rest of the job from `from_s`.
+
+        It holds the job's estimated progress under the plan `asked.basis`, and the nodes to avoid.
+        """
+        lost = live.settled & self.missing(asked.basis) if live.settled else ()
+        basis = self._retakes.basis(asked.basis, live, asked.settle, lost)
+        leaving = self._state.outages.crossing(basis, self._state.now_s)
+        estimate = JobEstimate(self._state, basis, self._telemetry, Outlook(leaving))
+        is_broken = asked.cause == "plan_broken" and estimate.is_delayed
+        self.planned_around = (
+            self._setbacks.causes(estimate, live).difference(leaving) if is_broken else set()
+        )
+        if asked.has_slack and estimate.is_behind and (slack_s := self.slack_s(record, live)):
+            estimate = JobEstimate(self._state, basis, self._telemetry, Outlook(leaving, slack_s=slack_s))
+        progress = self.progress(live, estimate)
+        # Avoid nodes that are merely suspected, except those that hold the job's data or have its steps waiting.
+        in_use = {copy.node for copy in progress.copies}
+        in_use |= {task.node for task in basis.tasks if task.output.step in progress.waiting}
+        if not self.precautions.trusts_trail(live.plan, progress):
+            progress = replace(progress, trail=())
+        avoid = (self._state.to_avoid() - in_use).union(
+            leaving,
+            self.precautions.to_avoid(live, self.planned_around, progress, is_lenient=asked.is_lenient),
+        )
+        contacts = self._state.detector.broken_contacts(from_s)
+        broken = frozenset(c for c in contacts if avoid.isdisjoint((c.witness, c.peer)))
+        is_retake = asked.cause == "cloudy" or asked.settle
+        due_s = min(record.due_s + self._policy.grace_s, asked.by_s if is_retake else math.inf)
+        return PlanRequest(
+            live.job,
+            from_s,
+            record.start_s,
+            due_s,
+            avoid,
+            progress,
+            afresh=asked.cause == "improved",
+            broken=broken,
+            cloudy_s=self._retakes.cloudy_s(),
+        )
+
+    def slack_s(self, record: JobRecord, live: LiveJob) -> float:
+        """Return how much more a step that is behind may slip without breaking the next plan.
+
+        It grows with each repair, but takes at most half of the time that is left to spare.
+        """
+        repairs = sum(revision.cause in REPAIRS for revision in live.revisions)
+        slack_s = self._policy.slack_s * 2.0 ** min(repairs - 1, _MAX_SLACK_DOUBLINGS) if repairs else 0
+        spare_s = record.due_s - live.unseen_s - max(live.plan.delivery_s, self._state.now_s)
+        return slack_s if spare_s < 0 else min(slack_s, spare_s / 2)
+
+    def moved_by_s(self, record: JobRecord, live: LiveJob) -> float:
+        """Return the latest delivery that the job may be moved to, to make way for an urgent one."""
+        return record.due_s - live.unseen_s - self._state.fleet.policy.moves.margin_s
+
+    def move_request(self, record: JobRecord, live: LiveJob, from_s: float) -> PlanRequest | None:
+        """Build the planner's input for moving the job. Return None if any of its steps or holders is in doubt."""
+        progress, avoid = self.progress(live), self._state.to_avoid()
+        if len(progress.sound) < len(live.plan.tasks) or any(copy.node in avoid for copy in progress.copies):
+            return None
+        # A job that has had no setback must not come to depend on a relay's copy, which has no reservation.
+        plan, address = live.plan, self._state.fleet.address
+        places = {(task.output, task.node) for task in plan.tasks} | {(c.output, c.node) for c in plan.copies}
+        places.update((transfer.output, address(transfer.destination)) for transfer in plan.transfers)
+        copies = tuple(copy for copy in progress.copies if (copy.output, copy.node) in places)
+        progress = replace(progress, copies=copies, trail=())
+        return PlanRequest(live.job, from_s, record.start_s, self.moved_by_s(record, live), avoid, progress)
+
+    def progress(self, live: LiveJob, estimate: JobEstimate | None = None) -> Progress:
+        progress = (estimate or JobEstimate(self._state, live.plan, self._telemetry)).progress()
+        stored_mb, oversize_mb = self._state.stores.taken_mb(live), self._telemetry.oversize_mb.copy()
+        cut_short_s = self._telemetry.cut_short_s.copy()
+        return replace(progress, stored_mb=stored_mb, oversize_mb=oversize_mb, cut_short_s=cut_short_s)
+
+    def missing(self, plan: Plan) -> set[str]:
+        """Return the steps of `plan` that must run again."""
+        return JobEstimate(self._state, plan, self._telemetry).missing_steps()

@@ -45,7 +45,7 @@ def test_messages_arrive_in_order_with_their_types_until_the_connection_ends() -
     uvloop.run(scenario())
 
 
-def test_a_message_of_another_type_is_refused_and_one_over_the_limit_ends_the_channel() -> None:
+def test_an_unknown_kind_is_skipped_a_malformed_message_refused_and_a_long_one_ends_the_channel() -> None:
     async def scenario() -> None:
         near, far = socket.socketpair()
         with far:
@@ -53,7 +53,10 @@ def test_a_message_of_another_type_is_refused_and_one_over_the_limit_ends_the_ch
                 await Channel[Stop].open(near, Stop, limit_bytes=200),
                 BlockingChannel[None](far, None),
             )
-            for wrong in (Save(Path("/a"), 1), pickle.dumps(Stop())):
+            child.send(Save(Path("/a"), 1))
+            child.send(Stop())
+            assert await parent.receive() == Stop()
+            for wrong in ([1], pickle.dumps(Stop())):
                 child.send(wrong)
                 with pytest.raises(msgspec.ValidationError):
                     await parent.receive()

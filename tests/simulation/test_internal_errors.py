@@ -56,7 +56,7 @@ def test_a_job_whose_repair_raises_fails_with_that_reason(tmp_path: Path, plant:
     assert "an error in Overfly itself (RecursionError)" in judged(stage).record("a").reason
 
 
-@pytest.mark.parametrize("method", ["_decide", "_reported", "_announce_end"])
+@pytest.mark.parametrize("method", ["_decide", "_reported", "_ended"])
 def test_a_job_whose_plan_still_works_is_delivered_by_it(tmp_path: Path, plant: Plant, method: str) -> None:
     stage = Stage(tmp_path, chain("a"), chain("b", lon=20))
     stage.until("booked", job="b")

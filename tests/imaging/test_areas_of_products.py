@@ -12,9 +12,10 @@ from rasterio.features import geometry_mask
 from rio_cogeo import cog_validate
 from shapely.affinity import translate
 
+from overfly.imaging import terrain
 from overfly.imaging.imager import Imager
 from overfly.imaging.product import describe
-from overfly.imaging.raster import Shot
+from overfly.imaging.raster import Shot, blank
 from overfly.model.fleet import Fleet
 from overfly.model.job_format import job_to_json, output_sizes_mb, parse_job
 from overfly.orders.recipes import TILE_MB, Terms, write_job
@@ -105,7 +106,11 @@ ROAD = shapely.LineString([(9.7, 49.7), (10.26, 49.7), (10.26, 50.24)]).buffer(0
 
 @pytest.mark.parametrize("recipe", ["mosaic", "change"])
 @pytest.mark.parametrize("turn_deg", [0, 170], ids=["inland", "across the antimeridian"])
-def test_a_product_keeps_every_pixel_that_an_area_narrower_than_a_pixel_touches(recipe, turn_deg):
+def test_a_product_keeps_every_pixel_that_an_area_narrower_than_a_pixel_touches(
+    recipe, turn_deg, monkeypatch
+):
+    # Over even ground without cloud, `change` can tell everywhere.
+    monkeypatch.setattr(terrain, "_render", lambda grid, *_, **__: blank(grid) + 0x80101810)
     road = translate(ROAD, turn_deg)
     halves = [translate(road & shapely.box(west, 0, west + 180, 90), -2 * west) for west in (0, 180)]
     with (

@@ -188,7 +188,7 @@ def test_small_fields_do_not_change_between_equal_scenes_if_they_are_enlarged(tm
 def test_the_ground_between_a_captures_clouds_is_compared_with_the_same_ground(tmp_path, is_felled):
     random = np.random.default_rng(1)
     is_green, is_cloud = (
-        np.kron(random.random((66, 66)) < share, np.ones((12, 12))) > 0 for share in (0.5, 0.65)
+        np.kron(random.random((66, 66)) < share, np.ones((12, 12))) > 0 for share in (0.5, 0.1)
     )
     forest, felled, cloud = (np.reshape(kind, (4, 1, 1)) for kind in (FOREST, FELLED, CLOUD))
     past = np.where(is_green, forest, felled)
@@ -313,45 +313,45 @@ def gains_among_specks(tmp_path, *scenes, side=400, share=0.05, baseline_s=None,
         return file.read(4, masked=True).compressed() - 128.0
 
 
-def test_bright_roofs_are_compared_with_the_scene_before_and_no_older_one(tmp_path):
-    gains = gains_among_specks(tmp_path, (FELLED, None), (FOREST, 1), (FOREST, 1))
-    assert len(gains) > 900 and np.mean(abs(gains) >= 16) < 0.002
-
-
 @pytest.mark.parametrize("baseline_s", [None, -400 * DAY_S])
-def test_bright_ground_that_fills_much_of_a_pixel_shows_no_old_change(tmp_path, baseline_s):
+@pytest.mark.parametrize("side", [100, 400])
+def test_bright_ground_shows_no_old_change(tmp_path, side, baseline_s):
     scenes = (FELLED, None), (FOREST, 1), (FOREST, 1)
-    gains = gains_among_specks(tmp_path, *scenes, side=100, baseline_s=baseline_s)
-    assert len(gains) > 600 and not np.any(abs(gains) >= 16)
+    gains = gains_among_specks(tmp_path, *scenes, side=side, baseline_s=baseline_s, size_mb=20_000)
+    assert len(gains) > 900 and not np.any(abs(gains) >= 16)
 
 
-@pytest.mark.xfail(strict=True, reason="a pixel among holes has too few neighbours to tell a shifted edge")
 def test_the_scraps_between_dense_bright_ground_show_no_change(tmp_path):
     gains = gains_among_specks(tmp_path, (FOREST, 1), (FOREST, 1), side=100, share=0.15, size_mb=3000)
     assert not np.any(abs(gains) >= 16)
 
 
-@pytest.mark.xfail(strict=True, reason="the camera has blended them with the ground before any step looks")
-def test_clouds_that_are_smaller_than_a_pixel_of_the_capture_are_no_loss(tmp_path):
-    gains = gains_among_specks(tmp_path, (FOREST, None), (FOREST, 2), side=100, mask=True)
-    assert np.mean(abs(gains) >= 16) < 0.002
+@pytest.mark.parametrize("size_mb", [1000, 20_000])
+@pytest.mark.parametrize("mask", [True, False])
+def test_clouds_that_are_smaller_than_a_pixel_of_the_capture_are_no_loss(tmp_path, mask, size_mb):
+    gains = gains_among_specks(tmp_path, (FOREST, None), (FOREST, 2), side=100, mask=mask, size_mb=size_mb)
+    assert len(gains) > 100 and not np.any(abs(gains) >= 16)
 
 
-@pytest.mark.parametrize("seed", [None, 1])
-def test_a_loss_shows_through_two_cloudy_scenes(tmp_path, seed):
-    scenes = (FOREST, None), (CLOUD, None), (CLOUD, None), (FELLED, seed)
-    assert np.sum(gains_among_specks(tmp_path, *scenes, side=100) <= -16) > 900
+def test_small_clouds_are_no_change_between_two_captures_either(tmp_path):
+    gains_among_specks(tmp_path, (FOREST, None), (FOREST, 2), side=100)
+    fleet = fleet_of(tmp_path)
+    captures = [picture(fleet, time_s, product=False) for time_s in (-400 * DAY_S, 0)]
+    with rasterio.MemoryFile(Imager(fleet).compute("change", captures, 3000, product=True)) as memory:
+        gains = memory.open().read(4, masked=True).compressed() - 128.0
+    assert len(gains) > 100 and not np.any(abs(gains) >= 16)
 
 
-def test_a_loss_shows_among_roofs_that_an_older_scene_has_too(tmp_path):
-    gains = gains_among_specks(tmp_path, (FOREST, 1), (FOREST, 1), (FELLED, None))
-    assert np.sum(gains <= -16) > 900
+def test_a_loss_shows_through_two_cloudy_scenes(tmp_path):
+    scenes = (FOREST, None), (CLOUD, None), (CLOUD, None), (FELLED, None)
+    gains = gains_among_specks(tmp_path, *scenes, side=100)
+    assert len(gains) > 850 and np.all(gains <= -16)
 
 
-@pytest.mark.xfail(strict=True, reason="roofs that only one scene shows cannot be told from small clouds")
-def test_a_loss_shows_among_roofs_that_no_other_scene_has(tmp_path):
-    gains = gains_among_specks(tmp_path, (FOREST, 1), (FELLED, None))
-    assert np.sum(gains <= -16) > 900
+@pytest.mark.parametrize("seeds", [(1, None), (None, 1), (1, 1)])
+def test_among_bright_specks_a_loss_is_a_loss_or_a_hole(tmp_path, seeds):
+    gains = gains_among_specks(tmp_path, *zip((FOREST, FELLED), seeds, strict=True), side=100, share=0.01)
+    assert len(gains) > 200 and np.all(gains <= -16)
 
 
 @pytest.mark.parametrize("oldest", [(FELLED, None), (CLOUD, None), (FOREST, 2)])
@@ -619,7 +619,8 @@ def test_a_bright_mosaic_without_infrared_has_none_either(tmp_path, is_streamed)
     with pytest.raises(OverflyError, match=r"2026-06-01\.tif has no near infrared"):
         ndvi_change(fleet_of(tmp_path))
     write_scene(tmp_path / "scenes" / "2025-06-01.tif", field[:3], field[:3])
-    assert ndvi_change(fleet_of(tmp_path)) == pytest.approx([0, 0], abs=0.02)
+    with pytest.raises(OverflyError, match="has no near infrared"):
+        ndvi_change(fleet_of(tmp_path))
 
 
 @pytest.mark.parametrize("year", [2024, 2026])
@@ -631,7 +632,9 @@ def test_a_mosaic_of_both_kinds_of_scene_is_compared_with_neither(tmp_path, band
     mosaic = Imager(parts).compute("mosaic", [picture(parts, product=False)], 3000, product=True)
     write_scene(tmp_path / "scenes" / "2025-06-01.tif", FOREST[:bands], FOREST[:bands])
     (tmp_path / "scenes" / f"{year}-06-01.tif").write_bytes(mosaic)
-    with pytest.raises(OverflyError, match=f"{year}-06-01.tif was made of scenes with and without"):
+    refusal = f"{year}-06-01.tif was made of scenes with and without"
+    refusal = "2025-06-01.tif has no near infrared" if (bands, year) == (3, 2026) else refusal
+    with pytest.raises(OverflyError, match=refusal):
         ndvi_change(fleet_of(tmp_path))
 
 

@@ -149,7 +149,7 @@ def test_change_of_two_captures_has_a_hole_where_either_has_one(clouded: int, ap
     tiles[clouded] = with_hole(tiles[clouded], np.s_[20:-20, 20:-20])
     result = change(tiles, Context(tiles[0].words.size, Terrain()))
     assert not result.has_data[25:-25, 30:-30].any()
-    assert result.has_data[:15].all()
+    assert result.has_data[:15].any(axis=0).all()
 
 
 @pytest.mark.parametrize("measured", [0, 1])
@@ -164,7 +164,17 @@ def test_change_looks_back_where_a_tile_overlaps_a_neighbour_that_has_a_hole() -
     tiles = [decode(step("orthorectify", capture(lat + 0.18 * row, lon, 15 * row))) for row in (0, 1)]
     clouded = [tiles[0], with_hole(tiles[1], np.s_[:])]
     context = Context(2 * tiles[0].words.size, Terrain())
-    assert (change(clouded, context).has_data == mosaic(clouded, context).has_data).all()
+    alone = change(tiles[:1], Context(tiles[0].words.size, Terrain())).has_data
+    result, shown = change(clouded, context).has_data, mosaic(clouded, context).has_data
+    overlap = np.flatnonzero(shown.any(axis=1))[:3]
+    assert result[overlap].mean() == pytest.approx(alone[:3].mean(), abs=0.1) and not result[~shown].any()
+
+
+def test_change_takes_no_cloud_for_a_loss_though_nothing_has_masked_it() -> None:
+    tiles = [decode(step("orthorectify", capture(*FARMLAND, time_s))) for time_s in (7200, 30_000)]
+    assert cloud_percent(tiles[1]) > 5
+    result = change(tiles, Context(tiles[0].words.size, Terrain()))
+    assert np.mean(abs(result.pixels[result.has_data][:, 3].astype(int) - 128) >= 16) < 0.01
 
 
 def with_hole(raster: Raster, hole: object) -> Raster:

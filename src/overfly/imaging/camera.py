@@ -3,6 +3,9 @@
 from functools import lru_cache
 from typing import Protocol
 
+import numpy as np
+from numpy.typing import NDArray
+
 from overfly.imaging.grid import Bounds, Grid, cos_deg, lon_stretch, wrap_lon
 from overfly.imaging.raster import Raster, Shot, Words, as_pixels
 from overfly.model.job import Outline, beside
@@ -17,8 +20,11 @@ class Earth(Protocol):
     def seen(self, grid: Grid, time_s: float) -> Words:
         """Return what a camera sees at that time."""
 
-    def cloudless(self, grid: Grid, time_s: float, shown_s: float | None = None) -> Words:
-        """Return the ground as it was at that time, to be compared with a capture of `shown_s` if that is given."""
+    def cloudless(self, grid: Grid, time_s: float) -> Words:
+        """Return the ground as it was at that time."""
+
+    def clouded(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
+        """Return the pixels into which a capture of that time blends cloud, which no mask may then be able to find."""
 
     def earlier(self, grid: Grid, time_s: float) -> Words:
         """Return the cloudless ground that a capture of that time is compared with, unless it names a baseline."""

@@ -48,6 +48,7 @@ class Conditions:
             _ = self._cover
         self._is_dark_at_night = fleet.weather is not None and fleet.weather.dark
         self.cloudless, self.earlier, self.tags = ground.cloudless, ground.earlier, ground.tags
+        self.clouded = ground.clouded
 
     @cached_property
     def _cover(self) -> CloudCover | None:

@@ -166,7 +166,7 @@ class Imager:
             or (op in self._ops and self._ops[op].output_ratio > 1)
             or any(isinstance(given, Raster) and given.enlarged_from_deg for given in results)
         )
-        context = Context(self._pixels(size_mb), self._earth, ground, unlit, self._averaged, minds_grains)
+        context = Context(self._pixels(size_mb), self._earth, ground, unlit, self._averaged)
         result = replace(work(results, context), shots=shots)
         if minds_grains and isinstance(result, Raster):
             result = _with_grains_noted(result, results)

@@ -33,8 +33,9 @@ from rasterio.warp import reproject, transform, transform_bounds
 
 from overfly.imaging.clouds import is_cloud, without_clouds
 from overfly.imaging.grid import Bounds, Grid
-from overfly.imaging.operations import CHANGE_THRESHOLD, VEGETATION_CHANGE
+from overfly.imaging.operations import VEGETATION_CHANGE
 from overfly.imaging.raster import BANDS, FULL_REFLECTANCE, NEAR_INFRARED, Raster, Words, as_pixels, blank
+from overfly.imaging.vegetation import CHANGE_THRESHOLD
 from overfly.model.errors import InputError, OverflyError, SceneUnreadable
 from overfly.model.job import beside
 
@@ -52,6 +53,11 @@ _INFRARED_TAG = "OVERFLY_NEAR_INFRARED"
 """The tag in which a product says whether green has stood in for its near infrared."""
 _MEASURED, _GREEN, _MIXED, _UNKNOWN = "measured", "green", "partly green", "unknown"
 """What a scene has for near infrared. Pixels cannot tell: measured bands may be equal, and resampling blends a copy."""
+_INFRARED_TROUBLES = {
+    _GREEN: "has no near infrared, so it shows no vegetation index. An operator must give it that band",
+    _MIXED: "was made of scenes with and without near infrared. An operator must put those in its place",
+    _UNKNOWN: f"does not say whether its near infrared was measured. An operator must give it the tag {_INFRARED_TAG}",
+}
 _TIFF_LAYOUTS = {
     b"II*\0": ("<H", "<I", 12),
     b"MM\0*": (">H", ">I", 12),
@@ -105,10 +111,6 @@ class Scene:
             if mask.exists():
                 _check_end(mask, f"{self.place}: its mask {mask.name}")
 
-    def is_like(self, other: "Scene") -> bool:
-        """Return whether both scenes surely have the same for near infrared, wherever both have data."""
-        return self is other or (self.infrared == other.infrared and self.infrared in (_MEASURED, _GREEN))
-
     def overlaps(self, grid: Grid) -> bool:
         """Return whether the scene may have data within `grid`."""
         half_lon = (grid.width * grid.lon_per_column / 2, grid.height * grid.lon_per_row / 2)
@@ -147,36 +149,21 @@ class Scene:
         pixels[np.isnan(planes).any(axis=0)] = 0
         return Raster(pixels, grid, self.bounds)
 
-    def blends_cloud(self, grid: Grid, others: Sequence["Scene"]) -> NDArray[np.bool_]:
-        """Return the pixels of `read` that are spoilt by clouds which are too small to be found in it.
-
-        Bright specks are ground, such as roofs, if one of the `others` has them at the same places.
-        To show the ground between such clouds would be no better: a capture blends bright roofs in, and would differ.
-        """
+    def blends_cloud(self, grid: Grid) -> NDArray[np.bool_]:
+        """Return the pixels of `read` that are spoilt by clouds, or bright ground, too small to be found in it."""
         padded = grid.window(-1, -1, grid.height + 2, grid.width + 2)  # A mean reaches beyond its pixel.
         square_deg = abs(grid.lon_per_column * grid.lat_per_row - grid.lon_per_row * grid.lat_per_column)
         pixels = padded.width * padded.height
         finer = min(round(4 * pixels * square_deg * self._pixels_per_square_deg), _CLOUD_PIXELS)
         if finer <= pixels or not (cloud := is_cloud(fine := self.read(padded.resized(finer)))).any():
             return np.zeros((grid.height, grid.width), np.bool_)
-        blended = _ndvi(averaged(fine, grid))
+        clear = averaged(replace(fine, pixels=as_pixels(fine.words * ~cloud)), grid)
+        return np.where(clear == 0, True, abs(_ndvi(clear) - _ndvi(averaged(fine, grid))) > _MOST_BLENDED)
 
-        def means(words: Words) -> Words:
-            return averaged(replace(fine, pixels=as_pixels(words)), grid)
-
-        def spoilt_by(specks: NDArray[np.bool_]) -> NDArray[np.bool_]:
-            clear = means(fine.words * ~specks)
-            return np.where(clear == 0, True, abs(_ndvi(clear) - blended) > _MOST_BLENDED)
-
-        def share(specks: NDArray[np.bool_]) -> NDArray[np.uint8]:
-            return as_pixels(means(np.where(specks, np.uint32(0xFFFFFFFF), np.uint32(0x01010101))))[..., 0]
-
-        spoilt = spoilt_by(cloud)
-        for other in others:
-            if spoilt.any() and (both := cloud & (bright := is_cloud(other.read(fine.grid)))).any():
-                # A cloud of the other scene covers specks too, but most of it lies beside them.
-                spoilt &= spoilt_by(cloud & ~both) | (share(bright ^ cloud) >= share(both))
-        return spoilt
+    def check_infrared(self) -> None:
+        """Raise OverflyError unless the scene has the near infrared that a vegetation index needs."""
+        if trouble := _INFRARED_TROUBLES.get(self.infrared):
+            raise OverflyError(f"the scene {self.path.name} {trouble}")
 
     @contextmanager
     def _opened(self) -> Iterator[rasterio.DatasetReader]:
@@ -272,78 +259,48 @@ class Imagery:
                 break
         return picture
 
-    def cloudless(self, grid: Grid, time_s: float, shown_s: float | None = None) -> Words:
-        shown = blank(grid) if shown_s is None else self.seen(grid, shown_s)
-        return self._clear_ground(grid, time_s, shown, before_shown=False)
+    def clouded(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
+        found, is_open = (
+            np.zeros((grid.height, grid.width), np.bool_),
+            np.ones((grid.height, grid.width), np.bool_),
+        )
+        for _, scene, layer in self._layers(grid, time_s):
+            if (shown := is_open & layer.has_data).any():
+                scene.check_infrared()
+                found |= shown & (is_cloud(layer) | scene.blends_cloud(grid))
+            if not (is_open := is_open & ~shown).any():
+                break
+        return found
+
+    def cloudless(self, grid: Grid, time_s: float) -> Words:
+        return self._clear_ground(grid, time_s, before_shown=False)
 
     def earlier(self, grid: Grid, time_s: float) -> Words:
-        return self._clear_ground(grid, time_s, blank(grid), before_shown=True)
+        return self._clear_ground(grid, time_s, before_shown=True)
 
-    def _clear_ground(self, grid: Grid, time_s: float, shown: Words, *, before_shown: bool) -> Words:
+    def _clear_ground(self, grid: Grid, time_s: float, *, before_shown: bool) -> Words:
         """Return each pixel from the latest scene in which it is clear.
 
         With `before_shown`, that scene must be of an earlier day than the one that a capture shows there.
         Specks that may be cloud leave a hole: if they are ground, an older scene would show an old change.
-        So does cloud that is hardly brighter than `shown`, the capture's view, which `before_shown` fills in.
         """
-        is_open = np.ones((grid.height, grid.width), np.bool_)
-        picture, before_s = (
-            blank(grid),
-            np.full((grid.height, grid.width), np.nan if before_shown else np.inf),
-        )
+        picture, is_open = blank(grid), np.ones((grid.height, grid.width), np.bool_)
+        before_s = np.full(picture.shape, np.nan if before_shown else np.inf)
         for date_s, scene, layer in self._layers(grid, time_s):
             clear = without_clouds(layer)
-            settled = is_open & (date_s < before_s) & ((clear != 0) | _may_be_ground(layer, shown))
-            if (taken := settled & (clear != 0)).any():
-                taken &= ~scene.blends_cloud(grid, self._next_to(date_s, grid))
-            if settled.any():
-                self._check_comparable(scene, date_s, grid, settled)
-            is_open &= ~settled
-            np.copyto(picture, clear, where=taken)
-            np.copyto(shown, layer.words, where=np.isnan(before_s))
+            if (settled := is_open & (date_s < before_s) & (clear != 0)).any():
+                scene.check_infrared()
+                np.copyto(picture, clear, where=settled & ~scene.blends_cloud(grid))
             midnight_s = date_s - (self._epoch_s + date_s) % 86_400
             before_s[layer.has_data & np.isnan(before_s)] = min(midnight_s, date_s - _OVERFLIGHT_S)
-            if not is_open.any():
-                return picture
-        # Where there is nothing to look back to, two captures may still be compared, and they may show any scenes.
-        here = [scene for _, scene in self._latest_first if scene.overlaps(grid)]
-        for scene in here:
-            if scene.infrared != _MEASURED and not all(map(scene.is_like, here)):
-                self._check_comparable(scene, -math.inf, grid, is_open & scene.read(grid).has_data)
+            if not (is_open := is_open & ~settled).any():
+                break
         return picture
-
-    def _next_to(self, date_s: float, grid: Grid) -> list[Scene]:
-        """Return the scenes over `grid` that are nearest to `date_s` on either side, and at least a day from it."""
-        here = [(other_s - date_s, scene) for other_s, scene in self._latest_first if scene.overlaps(grid)]
-        found = []
-        for sign in (1, -1):
-            apart = [(sign * gap_s, scene) for gap_s, scene in here if sign * gap_s >= 86_400]
-            least_s = min((gap_s for gap_s, _ in apart), default=0)
-            found += [scene for gap_s, scene in apart if gap_s <= least_s + _OVERFLIGHT_S]
-        return found
-
-    def _check_comparable(self, scene: Scene, date_s: float, grid: Grid, taken: NDArray[np.bool_]) -> None:
-        """Raise OverflyError if, at any pixel that is `taken`, `scene` is unlike a later scene in its infrared.
-
-        Green would be compared with near infrared, and all vegetation would seem to have gone or grown.
-        """
-        for later_s, later in self._latest_first:
-            differs = later_s > date_s and later.overlaps(grid) and not later.is_like(scene)
-            if differs and (later.read(grid).has_data & taken).any():
-                raise OverflyError(_why_unlike(later, scene))
 
     def _layers(self, grid: Grid, time_s: float) -> Iterator[tuple[float, Scene, Raster]]:
         for date_s, scene in self._latest_first:
             if date_s <= time_s and scene.overlaps(grid):
                 yield date_s, scene, scene.read(grid)
-
-
-def _may_be_ground(layer: Raster, shown: Words) -> NDArray[np.bool_]:
-    """Return the cloud of `layer` at which `shown` has nearly as much blue, or more, and the pixels next to that."""
-    blue = layer.pixels[..., 2]
-    lasts = np.pad(is_cloud(layer) & (as_pixels(shown)[..., 2] >= blue - blue // 8), 1)
-    near = lasts[1:-1, 1:-1] | lasts[:-2, 1:-1] | lasts[2:, 1:-1] | lasts[1:-1, :-2] | lasts[1:-1, 2:]
-    return np.asarray(near & layer.has_data)
 
 
 def averaged(raster: Raster, grid: Grid) -> Words:
@@ -437,24 +394,6 @@ def _read_directories(path: Path) -> None:
         while offset not in seen:
             seen.add(offset)
             offset = number_at(offset + struct.calcsize(count) + number_at(offset, count) * entry_bytes, link)
-
-
-def _why_unlike(one: Scene, other: Scene) -> str:
-    """Return why two scenes cannot be compared, which is for the one of which less is known."""
-    order = _UNKNOWN, _MIXED, _GREEN, _MEASURED
-    scene, other = sorted((one, other), key=lambda scene: order.index(scene.infrared))
-    trouble, remedy = {
-        _UNKNOWN: (
-            "does not say whether its near infrared was measured",
-            f"give it the tag {_INFRARED_TAG} (see docs/extending.md), or put its sources in its place",
-        ),
-        _MIXED: ("was made of scenes with and without near infrared", "put those scenes in its place"),
-        _GREEN: ("has no near infrared", "give both the same bands"),
-    }[scene.infrared]
-    return (
-        f"the scene {scene.path.name} {trouble}, so it cannot be compared with {other.path.name}. "
-        f"An operator must {remedy}"
-    )
 
 
 def _unreadable(path: Path) -> SceneUnreadable:

@@ -15,21 +15,19 @@ from msgspec.structs import astuple, replace
 from numba import njit
 from numpy.typing import NDArray
 
-from overfly.imaging.blur import blurred_gains
 from overfly.imaging.camera import TILE_DEG, Earth, tile_bounds, window_of
-from overfly.imaging.clouds import WATER_INFRARED, without_clouds
+from overfly.imaging.clouds import WATER_INFRARED, is_cloud, without_clouds
 from overfly.imaging.grid import Bounds, Grid, grid_over, lon_stretch, union, wrap_lon
 from overfly.imaging.packed import band, clamp, gather, mix, pixel, spread
 from overfly.imaging.raster import BANDS, NEAR_INFRARED, Band, Raster, Shot, Words, as_pixels, blank
-from overfly.imaging.rims import rim_of
+from overfly.imaging.rims import Borrowed
+from overfly.imaging.vegetation import CHANGE_THRESHOLD, unresolved, vegetation
 from overfly.imaging.warp import paint, resample, windows
 from overfly.model.job import beside
 
 VEGETATION_CHANGE = "vegetation change"
 UNLIKE_MEASURES = "unlike measures"
 """The name of a mosaic's fourth band if those of its inputs measure different things."""
-CHANGE_THRESHOLD = 32
-"""The least change of the vegetation index that is reported, in 256ths."""
 GAINED, LOST = (30, 220, 90), (245, 60, 40)
 """The colours in which `change` marks vegetation that has grown and gone."""
 
@@ -37,13 +35,10 @@ _BLURRED_GRAINS = 1.4
 """The reach of the blur under which a change must still show, in the largest pixels that an input has gone through."""
 _WHOLE = 240
 """A pixel counts as whole if an input has data for so many 255ths of it."""
-_STRIP_PIXELS = 2**22
-"""The past is read at an input's resolution in strips of so many pixels, since that takes much memory."""
 _MOST_ENLARGED = 32
 """One of several inputs of a mask is drawn with at most so many times its pixels, and not with those of them all."""
 _SAME_GROUND_DEG = 0.9 * TILE_DEG
 """Captures whose centres are nearer than this both ways are of the same ground. Others at most share an edge."""
-_VEGETATION_SCALE = np.array([0, *(65536 // total for total in range(1, 511))], np.int32)
 
 
 class Context(Struct, frozen=True):
@@ -59,8 +54,6 @@ class Context(Struct, frozen=True):
     """The captures behind the inputs that were too dark to tell cloud or vegetation."""
     averaged: Callable[[Raster, Grid], Words] | None = None
     """If `earth` gives each pixel the mean of its ground, this resamples a raster in the same way."""
-    minds_grains: bool = False
-    """Whether `earth` may show detail that the inputs lack, since it is the user's scenes or a step enlarges them."""
 
     @property
     def size_bytes(self) -> int:
@@ -137,11 +130,11 @@ def _masked(raster: Raster, context: Context, most_enlarged: float) -> Raster:
 def change(inputs: Sequence[Raster], context: Context) -> Raster:
     """Show where vegetation has grown (green) or gone (red), over the land in grey and water in blue.
 
-    At each pixel, the last input with data is compared with the previous one that has data there. If there is none,
-    it is compared with past imagery: see `_baseline`. That is not done where the inputs hold a before and an after of
-    their own, so a hole in either is a hole. The fourth band is the change of the vegetation index, NDVI.
-    A capture that was too dark counts as having no data, since all of it would look bare. So does an input whose
-    fourth band is not near infrared.
+    The fourth band is the difference of the vegetation index, NDVI. At each pixel, the last input with data is compared
+    with the previous one that has data there. If there is none, it is compared with past imagery: see `_baseline`. That
+    is not done where the inputs hold a before and an after of their own, so a hole in either is a hole.
+
+    There is no data where the difference cannot be told: see `_present` and `_unresolved`.
     """
     area = union([raster.area for raster in inputs])
     grid = context.grid_over(area)
@@ -150,28 +143,14 @@ def change(inputs: Sequence[Raster], context: Context) -> Raster:
     shots = [shot for raster in inputs for shot in raster.shots]
     before, after, layer = _baseline(grid, shots, context.earth), blank(grid), blank(grid)
     before[twice] = 0
+    clouded = np.zeros(after.shape, np.bool_)
     for raster in inputs:
-        borrowed = paint(layer, grid, raster)
-        if context.averaged:
-            # A sample of the present would differ from a mean of the past, wherever fields are smaller than a pixel.
-            on_rim = layer[borrowed.pixels]
-            for _, (top, bottom, left, right) in windows(grid, raster.area):
-                box = layer[top:bottom, left:right]
-                if box.any():
-                    cut, window = grid.window(top, left, *box.shape), np.s_[top:bottom, left:right]
-                    means = context.averaged(raster, cut)
-                    np.copyto(box, means, where=(box != 0) & (means != 0))
-                    looks_back = (box != 0) & (before[window] != 0) & (after[window] == 0)
-                    _match_holes(before[window], box, looks_back, raster, cut, context)
-            layer[borrowed.pixels] = on_rim
+        borrowed = _present(layer, clouded, grid, raster, context)
         if len(borrowed.pixels[0]):
             # These pixels do not show the ground at their centres, so the past is looked up where they do.
             past = _baseline(raster.grid, raster.shots, context.earth)[borrowed.sources]
             past[twice[borrowed.pixels]] = 0
             before[borrowed.pixels] = np.where(after[borrowed.pixels], before[borrowed.pixels], past)
-        for shot in context.unlit.intersection(raster.shots):
-            for window in _covered_by(shot, grid):
-                layer[window] = 0
         # Only what was painted is gone over, or each of many tiles would cost as much as all of them.
         boxes: list[Any] = [
             np.s_[top:bottom, left:right] for _, (top, bottom, left, right) in windows(grid, raster.area)
@@ -180,64 +159,71 @@ def change(inputs: Sequence[Raster], context: Context) -> Raster:
             new, last = layer[part], after[part]
             before[part] = np.where((new != 0) & (last != 0), last, before[part])
             after[part], layer[part] = np.where(new != 0, new, last), 0
-    for raster in inputs if context.minds_grains else ():
-        for shot, grain_deg in raster.grains_deg.items():
-            _drop_unresolved(before, after, grid, shot, grain_deg)
-    # The small clouds of a scene leave scraps of ground anywhere, which are as narrow as a rim.
-    rim = np.full(after.shape, context.averaged is not None)
-    rim[rim_of(grid, shots).pixels] = True
+    for window, pixels in list(_unresolved(before, after, clouded, grid, inputs)):
+        after[window][pixels] = 0
     return Raster(
-        as_pixels(_compare(before, after, rim)), grid, area, VEGETATION_CHANGE, scale=1 / 128, offset=-1.0
+        as_pixels(_compare(before, after)), grid, area, VEGETATION_CHANGE, scale=1 / 128, offset=-1.0
     )
 
 
-def _match_holes(
-    before: Words, after: Words, wanted: NDArray[np.bool_], raster: Raster, grid: Grid, context: Context
-) -> None:
-    """Where `raster` has data for only a part of a `wanted` pixel, make both of its means over the same part."""
+def _present(
+    layer: Words, clouded: NDArray[np.bool_], grid: Grid, raster: Raster, context: Context
+) -> Borrowed:
+    """Paint on `layer` what `raster` shows of the ground, and note in `clouded` where cloud has spoilt it.
 
-    def means(words: Words) -> Words:
-        assert context.averaged
-        return context.averaged(replace(raster, pixels=as_pixels(words)), grid)
+    A capture that was too dark shows nothing, since all of it would look bare.
+    """
+    borrowed = paint(layer, grid, raster)
+    if context.averaged:
+        # The past is a mean of all of a pixel's ground, so the present must be that too, and no sample or part of it.
+        on_rim = layer[borrowed.pixels]
+        for _, (top, bottom, left, right) in windows(grid, raster.area):
+            if (box := layer[top:bottom, left:right]).any():
+                cut = grid.window(top, left, *box.shape)
+                means = context.averaged(raster, cut)
+                np.copyto(box, means, where=(box != 0) & (means != 0))
+                if not raster.has_data.all():
+                    shares = context.averaged(_coverage(raster), cut) & 255
+                    box[(shares != 0) & (shares < _WHOLE)] = 0
+        layer[borrowed.pixels] = on_rim
+    for shot in raster.shots:
+        for window in _covered_by(shot, grid):
+            if shot in context.unlit:
+                layer[window] = 0
+            elif layer[window].any():
+                part = _part_of(grid, *window)
+                shown = Raster(as_pixels(layer[window].copy()), part, raster.area)
+                spoilt = is_cloud(shown) | context.earth.clouded(part, shot.time_s)
+                clouded[window] |= spoilt
+                layer[window][spoilt] = 0
+    return borrowed
 
-    if not wanted.any() or (has_data := raster.has_data).all():
-        return
+
+def _coverage(raster: Raster) -> Raster:
+    """Return a raster that is 255 where `raster` has data, and 1 in its holes."""
     shares = blank(raster.grid)  # It stays empty between the tiles, where averaging would take long.
     for shot in raster.shots:
         for window in _covered_by(shot, raster.grid):
-            shares[window] = np.where(has_data[window], np.uint32(0xFFFFFFFF), np.uint32(0x01010101))
-    if not (is_partial := wanted & (means(shares) & 255 < _WHOLE)).any():
-        return
-    past, own = blank(raster.grid), raster.grid
-    rows = max(_STRIP_PIXELS // own.width, 1)
-    for top in range(0, own.height, rows):
-        if (kept := has_data[top : top + rows]).any():
-            strip = _baseline(own.window(top, 0, *kept.shape), raster.shots, context.earth)
-            np.copyto(past[top : top + rows], strip, where=kept)
-    then, now = means(past), means(raster.words * (past != 0))
-    is_partial &= (then != 0) & (now != 0)
-    before[is_partial], after[is_partial] = then[is_partial], now[is_partial]
+            shares[window] = np.where(raster.words[window], np.uint32(0xFFFFFFFF), np.uint32(0x01010101))
+    return replace(raster, pixels=as_pixels(shares))
 
 
-def _drop_unresolved(before: Words, after: Words, grid: Grid, shot: Shot, grain_deg: float) -> None:
-    """Undo in `before` each change within `shot` that does not show at a resolution which that really has.
+def _unresolved(
+    before: Words, after: Words, clouded: NDArray[np.bool_], grid: Grid, inputs: Sequence[Raster]
+) -> Iterator[tuple[tuple[slice, slice], NDArray[np.bool_]]]:
+    """Yield windows, and the pixels in each whose difference may have come from the ground or the cloud nearby.
 
-    Earlier steps have blurred or sampled the present, and not the past. So the two differ in their finest detail.
+    The camera and earlier steps have blended each pixel of the present with its neighbours, and not those of the past.
     """
-    reach_deg = _BLURRED_GRAINS * grain_deg
-    reach = (
-        round(reach_deg / -grid.lat_per_row),
-        round(reach_deg * lon_stretch(shot.lat) / grid.lon_per_column),
-    )
-    for window in _covered_by(shot, grid) if any(reach) else ():
-        for block, blurred in blurred_gains(before[window].copy(), after[window], reach):
-            past, present = before[window][block], after[window][block]
-            gains = _vegetation_of(present) - _vegetation_of(past)
-            # Half of the threshold is what blurring leaves at the edge of a real change.
-            is_unresolved = (abs(gains) >= CHANGE_THRESHOLD) & (
-                2 * np.sign(gains) * blurred < CHANGE_THRESHOLD
+    for raster in inputs:
+        for shot, grain_deg in raster.grains_deg.items():
+            reach_deg = _BLURRED_GRAINS * grain_deg
+            reach = (
+                max(round(reach_deg / -grid.lat_per_row), 1),
+                max(round(reach_deg * lon_stretch(shot.lat) / grid.lon_per_column), 1),
             )
-            np.copyto(past, present, where=is_unresolved & (past != 0) & (present != 0))
+            for window in _covered_by(shot, grid):
+                yield window, unresolved(before[window], after[window], clouded[window], reach)
 
 
 def _captured_twice(inputs: Sequence[Raster], grid: Grid) -> NDArray[np.bool_]:
@@ -267,20 +253,22 @@ def _baseline(grid: Grid, shots: Sequence[Shot], earth: Earth) -> Words:
     latest_first = sorted(shots, key=lambda shot: -shot.time_s)
     for shot in {window_of(shot): shot for shot in latest_first}.values():
         for rows, columns in _covered_by(shot, grid):
-            part = grid.window(
-                rows.start, columns.start, rows.stop - rows.start, columns.stop - columns.start
-            )
+            part = _part_of(grid, rows, columns)
             past[rows, columns] = (
                 earth.earlier(part, shot.time_s)
                 if shot.baseline_s is None
-                else earth.cloudless(part, shot.baseline_s, shot.time_s)
+                else earth.cloudless(part, shot.baseline_s)
             )
             for lat, lon, time_s in shot.baselines:
-                _draw_past(past[rows, columns], part, tile_bounds(lat, lon), earth, time_s, shot.time_s)
+                _draw_past(past[rows, columns], part, tile_bounds(lat, lon), earth, time_s)
     return past
 
 
-def _draw_past(canvas: Words, grid: Grid, area: Bounds, earth: Earth, time_s: float, shown_s: float) -> None:
+def _part_of(grid: Grid, rows: slice, columns: slice) -> Grid:
+    return grid.window(rows.start, columns.start, rows.stop - rows.start, columns.stop - columns.start)
+
+
+def _draw_past(canvas: Words, grid: Grid, area: Bounds, earth: Earth, time_s: float) -> None:
     """Draw the ground of that time on the pixels whose centres lie in `area`. The grid may be skewed."""
     across, down = np.arange(grid.width) + 0.5, np.arange(grid.height)[:, None] + 0.5
     lons, lats = (
@@ -293,7 +281,7 @@ def _draw_past(canvas: Words, grid: Grid, area: Bounds, earth: Earth, time_s: fl
     if inside.any():
         (left, right), (top, bottom) = (np.flatnonzero(inside.any(axis))[[0, -1]].tolist() for axis in (0, 1))
         box = np.s_[top : bottom + 1, left : right + 1]
-        ground = earth.cloudless(grid.window(top, left, bottom + 1 - top, right + 1 - left), time_s, shown_s)
+        ground = earth.cloudless(grid.window(top, left, bottom + 1 - top, right + 1 - left), time_s)
         np.copyto(canvas[box], ground, where=inside[box])
 
 
@@ -311,20 +299,7 @@ def _covered_by(shot: Shot, grid: Grid) -> Iterator[tuple[slice, slice]]:
 
 
 @njit(cache=True)
-def _vegetation(word: int) -> int:
-    """Return the NDVI in 256ths, with water counted as bare ground. It is a ratio, so shadows do not affect it."""
-    red, infrared = band(word, 0), band(word, 3)
-    return int(max(infrared - red, 0) * _VEGETATION_SCALE[infrared + red] >> 8)
-
-
-def _vegetation_of(words: Words) -> NDArray[np.int64]:
-    """Return the `_vegetation` of each pixel."""
-    red, infrared = (words & 255).astype(np.int64), (words >> 24).astype(np.int64)
-    return np.asarray(np.maximum(infrared - red, 0) * _VEGETATION_SCALE[infrared + red] >> 8)
-
-
-@njit(cache=True)
-def _compare(before: Words, after: Words, rim: NDArray[np.bool_]) -> Words:
+def _compare(before: Words, after: Words) -> Words:
     height, width = after.shape
     out = np.zeros(after.shape, np.uint32)
     for row in range(height):
@@ -332,12 +307,7 @@ def _compare(before: Words, after: Words, rim: NDArray[np.bool_]) -> Words:
             word = after[row, column]
             if not (word and before[row, column]):
                 continue
-            now = _vegetation(word)
-            gain = now - _vegetation(before[row, column])
-            if abs(gain) >= CHANGE_THRESHOLD and _only_an_edge(
-                before, after, row, column, gain, rim[row, column]
-            ):
-                gain = 0
+            gain = vegetation(word) - vegetation(before[row, column])
             grey = min(72 + (2 * band(word, 0) + 3 * band(word, 1) + band(word, 3) >> 3), 207)
             is_water = band(word, 3) <= WATER_INFRARED
             colour = spread(
@@ -346,22 +316,5 @@ def _compare(before: Words, after: Words, rim: NDArray[np.bool_]) -> Words:
             if abs(gain) >= CHANGE_THRESHOLD:
                 mark = pixel(*GAINED, 0) if gain > 0 else pixel(*LOST, 0)
                 colour = mix(colour, spread(mark), min(120 + 2 * abs(gain), 256))
-            out[row, column] = gather(colour) | clamp(128 + (gain >> 1), 1, 255) << 24
+            out[row, column] = gather(colour) | clamp(128 + int(gain / 2), 1, 255) << 24
     return out
-
-
-@njit(cache=True)
-def _only_an_edge(before: Words, after: Words, row: int, column: int, gain: int, on_rim: bool) -> bool:
-    """Return whether the vegetation change `gain` at a pixel is probably just an edge that resampling has shifted.
-
-    A change counts as real if at least three neighbouring pixels have changed in the same direction. On the
-    rim of a narrow area there may be fewer, and then all of them must have.
-    """
-    agreeing = compared = 0
-    for y in range(max(row - 1, 0), min(row + 2, after.shape[0])):
-        for x in range(max(column - 1, 0), min(column + 2, after.shape[1])):
-            if after[y, x] and before[y, x]:
-                near = _vegetation(after[y, x]) - _vegetation(before[y, x])
-                agreeing += near * gain > 0 and abs(near) >= CHANGE_THRESHOLD
-                compared += 1
-    return agreeing < (min(compared, 4) if on_rim else 4)

@@ -13,6 +13,7 @@ from itertools import pairwise
 
 import numpy as np
 from numba import njit
+from numpy.typing import NDArray
 
 from overfly.imaging.coasts import Axis, draw_land
 from overfly.imaging.grid import Grid
@@ -73,8 +74,12 @@ class Terrain:
     def seen(self, grid: Grid, time_s: float) -> Words:
         return _render(grid, time_s, cloudy=True)
 
-    def cloudless(self, grid: Grid, time_s: float, shown_s: float | None = None) -> Words:
+    def cloudless(self, grid: Grid, time_s: float) -> Words:
         return _render(grid, time_s, cloudy=False)
+
+    def clouded(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
+        """Each pixel shows one point, so nothing is blended."""
+        return np.zeros((grid.height, grid.width), np.bool_)
 
     def tags(self, grid: Grid, time_s: float) -> dict[str, str]:
         return {}

@@ -24,6 +24,7 @@ NAMES = (
     "fault_check",
     "excuses",
     "hostile_clients",
+    "status_reads",
 )
 
 

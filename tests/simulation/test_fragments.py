@@ -32,3 +32,14 @@ def test_an_output_in_fragments_outlasts_its_maker(
     assert stage.keeps_every_promise().figures["delivered"] == 1
     if moment == "saved":
         assert len(stage.all("computed", step="ortho")) == 1
+
+
+def test_a_station_with_a_stray_fragment_is_told_that_its_job_has_ended(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain())
+    maker = stage.world.machines[stage.until("computed", step="mask")["node"]].core
+    stray = next(held for held in maker.store.of_job("a") if held.piece.fragments > 1)
+    station = stage.world.machines[stage.world.fleet.stations[-1].name].core
+    station.arrived(station.store.take(stray.piece, maker.store.read(stray), maker.host.name))
+    stage.until("delivered")
+    stage.run(3600)
+    assert not any(stage.world.machines[s.name].core.store.jobs for s in stage.world.fleet.stations)

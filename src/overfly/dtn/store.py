@@ -111,12 +111,12 @@ def cut(label: Piece, data: bytes) -> list[tuple[Piece, bytes]]:
     ]
 
 
-def holdings_of(pieces: Iterable[Held], *, whole: bool = True) -> tuple[Holding, ...]:
-    """Name `pieces` as their plans do. With `whole`, a planned piece is named only if all its fragments are there."""
+def holdings_of(pieces: Iterable[Held]) -> tuple[Holding, ...]:
+    """Name `pieces` as their plans do. A planned piece is named only if all its fragments are there."""
     lacking: dict[Output, dict[int, int]] = {}
     for piece in (held.piece for held in pieces):
         numbers = lacking.setdefault(piece.output, {})
-        numbers[piece.number] = numbers.get(piece.number, piece.fragments if whole else 1) - 1
+        numbers[piece.number] = numbers.get(piece.number, piece.fragments) - 1
     named = {
         output: sorted(n for n, lack in numbers.items() if lack <= 0) for output, numbers in lacking.items()
     }

@@ -320,7 +320,9 @@ class StationCore(Agent):
 
     def _spares_of(self, job: str) -> tuple[Holding, ...]:
         products = self._products_of(job)
-        return tuple(holding for holding in self.store.holdings(job) if holding.output not in products)
+        # An output is listed even for mere fragments, so that this station is told when its job has ended.
+        others = (output for output in self.store.jobs.get(job, ()) if output not in products)
+        return tuple(Holding(output, tuple(sorted(self.store.resting(output)))) for output in others)
 
     def _whole(self, output: Output) -> Delivery | None:
         """Return the `Delivery` for `output` if this is a product site with all its pieces, or else None."""

@@ -13,16 +13,17 @@ delete theirs. That holds even if one of the keepers lies.
 
 import math
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
 from overfly.dtn.custody import Custody
-from overfly.dtn.store import Held, Store, holdings_of
+from overfly.dtn.store import Held, Store
 from overfly.model import codec
 from overfly.model.codec import Extensible
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.fleet import Fleet
 from overfly.model.messages import BELIEVE_S, Holding
+from overfly.model.plan import Output
 from overfly.model.ports import SatelliteHost
 from overfly.model.vetting import Implausible, check_past, require
 
@@ -33,7 +34,10 @@ _FEWEST_KEEPERS = 3
 
 
 class Word(Extensible, frozen=True):
-    """A question from one holder to another, or the answer."""
+    """A question from one holder to another, or the answer.
+
+    It names pieces by their `index`, and not as plans do. Otherwise stray fragments would multiply.
+    """
 
     at_s: float
     kept: tuple[Holding, ...]
@@ -87,8 +91,7 @@ class OtherHolders:
                     questions[peer].append(held)
                 known.to_ask, known.asked_s = set(), now_s
         for peer, pieces in questions.items():
-            kept = holdings_of(held for held in pieces if held.resting)
-            self._tell(peer, Word(now_s, kept, holdings_of(pieces, whole=False)))
+            self._tell(peer, Word(now_s, _holdings(h for h in pieces if h.resting), _holdings(pieces)))
 
     def hear(self, sender: str, sealed: bytes) -> None:
         """Take in another satellite's question or answer."""
@@ -102,11 +105,11 @@ class OtherHolders:
             return
         if self._custody.doubts(sender, word.at_s):
             return
-        for held in self._store.among(word.kept):
+        for held in self._among(word.kept):
             self._note(held, sender, min(word.at_s, now_s), word.others)
-        if kept := [held for held in self._store.among(word.asked) if held.resting]:
+        if kept := [held for held in self._among(word.asked) if held.resting]:
             others = {other for held in kept for other in self._keepers(held) if other != sender}
-            self._tell(sender, Word(now_s, holdings_of(kept), others=tuple(sorted(others)[: self._enough])))
+            self._tell(sender, Word(now_s, _holdings(kept), others=tuple(sorted(others)[: self._enough])))
 
     def is_surplus(self, held: Held) -> bool:
         return sum(keeper < self._host.name for keeper in self._keepers(held)) >= self._enough
@@ -133,5 +136,16 @@ class OtherHolders:
             name for name, at_s in kept_s.items() if at_s >= since_s and not self._custody.doubts(name, at_s)
         ]
 
+    def _among(self, holdings: Iterable[Holding]) -> list[Held]:
+        found = (self._store.pieces(holding.output).get(i) for holding in holdings for i in holding.pieces)
+        return [held for held in dict.fromkeys(found) if held is not None]
+
     def _tell(self, peer: str, word: Word) -> None:
         self._send(peer, self._host.seals.seal(codec.encode(word)))
+
+
+def _holdings(pieces: Iterable[Held]) -> tuple[Holding, ...]:
+    indices: dict[Output, list[int]] = defaultdict(list)
+    for held in pieces:
+        indices[held.piece.output].append(held.piece.index)
+    return tuple(Holding(output, tuple(numbers)) for output, numbers in indices.items())

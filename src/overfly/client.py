@@ -35,7 +35,7 @@ from msgspec.structs import asdict, replace
 from overfly.model.backup import BackupTaken, SavedJob, Snapshot
 from overfly.model.confirming import HEADER, MAX_QUESTIONS, QUESTION, confirming
 from overfly.model.decoding import UNDECODABLE
-from overfly.model.endpoints import ENDPOINTS, Endpoints
+from overfly.model.endpoints import ENDPOINTS, Endpoints, held_urls
 from overfly.model.errors import (
     NO_SUCH_PAGE,
     InputError,
@@ -183,6 +183,8 @@ class Client:
         if not (token and token.isascii() and token.isprintable()):
             raise InputError("the token is missing or garbled; copy it from endpoints.json")
         self._urls = [url.rstrip("/") for url in urls]
+        self._vouching: tuple[Path, ...] = ()
+        """The files of which one must be locked, and name a URL, before the token is sent there: see `Endpoints`."""
         self._retry_for_s, self._timeout_s = retry_for_s, timeout_s
         try:
             trust = ssl.create_default_context(cafile=ca) if ca else True
@@ -207,7 +209,9 @@ class Client:
         # The first site is normally the leader, and requests there slow admission. So it is tried last.
         first, others = endpoints.urls[:1], endpoints.urls[1:]
         urls = random.sample(others, len(others)) + first
-        return cls(urls, token or endpoints.token, ca=ca, retry_for_s=retry_for_s)
+        client = cls(urls, token or endpoints.token, ca=ca, retry_for_s=retry_for_s)
+        client._vouching = (path.absolute(), Path(endpoints.original)) if endpoints.original else ()
+        return client
 
     def __enter__(self) -> Self:
         return self
@@ -556,6 +560,12 @@ class Client:
             if not any(seen):
                 raise
 
+    def _require_held(self, url: str) -> None:
+        if self._vouching and not any(url in held_urls(path) for path in self._vouching):
+            raise httpx.ConnectError(
+                f"{self._vouching[-1]} shows no running fleet at this URL, so nothing was sent"
+            )
+
     def _move_on(self) -> None:
         self._urls.append(self._urls.pop(0))
 
@@ -593,6 +603,7 @@ class Client:
                 try_s = min(self._timeout_s, max(until_s - time.monotonic(), _LAST_TRY_S))
                 timeout = httpx.Timeout(try_s, read=read_s or try_s)
                 try:
+                    self._require_held(self._urls[0])
                     request = self._http.build_request(
                         method, self._urls[0] + path, content=body, headers=headers, timeout=timeout
                     )

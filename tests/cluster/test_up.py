@@ -2,13 +2,15 @@
 
 import json
 import random
+import select
 import shutil
 import signal
+import socket
 import subprocess
 import tempfile
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from itertools import islice
 from pathlib import Path
 from typing import Any
@@ -18,9 +20,11 @@ import psutil
 import pytest
 
 from overfly.client import Client
+from overfly.model.errors import NotRunning
 from overfly.model.fleet_file import load_fleet
 from overfly.model.job import UNDER_WAY
 from overfly.model.listing import Query
+from overfly.model.principal import Principal
 from overfly.runtime.clock import MissionClock
 from tests.cluster.fleets import (
     PATIENCE_WALL_S,
@@ -84,9 +88,9 @@ class Up:
 
 
 @contextmanager
-def up(fleet: Path, data: Path) -> Iterator[Up]:
+def up(fleet: Path, data: Path, *options: str) -> Iterator[Up]:
     (data / "endpoints.json").unlink(missing_ok=True)
-    with overfly("up", "--fleet", fleet, "--data", data, "--speed", 200) as launcher:
+    with overfly("up", "--fleet", fleet, "--data", data, "--speed", 200, *options) as launcher:
         yield Up(launcher, data)
 
 
@@ -129,6 +133,42 @@ def test_it_carries_on_after_a_stop_and_after_a_kill(tmp_path: Path) -> None:
     for log in (data / "events").iterdir():
         times_s = [json.loads(line)["t"] for line in log.read_text().split("\n")[:-1]]
         assert times_s == sorted(times_s)
+
+
+def test_its_token_goes_to_no_stranger_once_it_is_killed_and_can_be_replaced(tmp_path: Path) -> None:
+    fleet, data, copy = three_site_fleet(tmp_path), tmp_path / "data", tmp_path / "copy.json"
+    with up(fleet, data) as first, Client.from_folder(data, retry_for_s=PATIENCE_WALL_S) as operator:
+        shutil.copy(data / "endpoints.json", copy)
+        with Client.from_folder(copy, retry_for_s=PATIENCE_WALL_S) as by_copy:
+            ada = by_copy.add_token(Principal("ada", "operator"))
+        operator.submit(JOB)
+        clients = [Client.from_folder(path, retry_for_s=0) for path in (data, copy)]
+        processes = family(first.launcher)
+        first.launcher.kill()
+        eventually(lambda: not survivors(processes))
+
+    def send_nothing() -> None:
+        for client in clients:
+            with pytest.raises(NotRunning, match="nothing was sent"):
+                client.status("rotterdam")
+
+    with ExitStack() as held:
+        addresses = [("127.0.0.1", httpx.URL(url).port) for url in first.urls]
+        strangers = [held.enter_context(socket.create_server(address)) for address in addresses]
+        send_nothing()
+        with up(fleet, data, "--new-token") as second:
+            send_nothing()
+            assert second.token != first.token and second.product("rotterdam")
+            with Client(second.urls, ada, retry_for_s=PATIENCE_WALL_S) as other:
+                assert other.status("rotterdam").status == "delivered"
+            old = {"Authorization": f"Bearer {first.token}"}
+            assert {second.http.get(f"{url}/v1/fleet", headers=old).status_code for url in second.urls} == {
+                401
+            }
+        assert select.select(strangers, [], [], 0)[0] == []
+    with up(fleet, data) as third:
+        assert third.token == second.token
+    assert json.loads((data / "state.json").read_text())["founding_token"] == first.token
 
 
 @pytest.mark.parametrize("data", ["data", "."], ids=["elsewhere", "in place"])

@@ -95,6 +95,10 @@ def up(
     ],
     speed: Speed = DEFAULT_SPEED,
     tls: Tls = False,
+    new_token: Annotated[
+        bool,
+        typer.Option("--new-token", help="Replace the token in endpoints.json. Jobs and other tokens stay."),
+    ] = False,
     as_json: AsJson = False,
 ) -> None:
     """Start a fleet that takes orders until Ctrl-C."""
@@ -112,7 +116,7 @@ def up(
         print(f"The token is in {data / ENDPOINTS}. Ctrl-C stops the fleet. To order from it:")
         print(f"  overfly order mosaic --aoi examples/port.geojson --data {data} --download out", flush=True)
 
-    drive(fleet, data, speed, announce, tls=tls)
+    drive(fleet, data, speed, announce, tls=tls, replaces_token=new_token)
 
 
 def play(driver: Callable[[Callable[["RunStatus"], None]], "Summary"], *, as_json: bool = False) -> None:

@@ -1,6 +1,18 @@
-"""The format of `endpoints.json`, which gives clients the URLs of a fleet's API and a token for it."""
+"""The format of `endpoints.json`, which gives clients the URLs of a fleet's API and a token for it.
 
+Over plain HTTP nothing shows a client who listens at a URL. A fleet holds its ports only while its launcher lives, and
+a launcher that is killed leaves its file behind. So the launcher keeps that file locked, and a client sends its token
+only to a URL that a locked file names.
+"""
+
+import fcntl
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
 from msgspec import Struct
+
+from overfly.model.decoding import UNDECODABLE
 
 ENDPOINTS = "endpoints.json"
 
@@ -10,3 +22,15 @@ class Endpoints(Struct, frozen=True, omit_defaults=True):
     token: str
     ca: str | None = None
     """With https: the certificate to trust. A relative path starts at this file's folder."""
+    original: str | None = None
+    """With http: the path of the file that the launcher keeps locked, of which this one may be a copy."""
+
+
+def held_urls(path: Path) -> list[str]:
+    """Return the URLs in an `endpoints.json` if its launcher still has it locked, and otherwise none."""
+    with suppress(OSError, *UNDECODABLE), path.open("rb") as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return msgspec.json.decode(file.read(), type=Endpoints).urls
+    return []

@@ -139,6 +139,8 @@ class Deployment(Struct, frozen=True):
     """Whether the fleet has several hosts. They may share an address, so the layout does not tell."""
     owner: Owner | None = None
     """The cluster whose folders the control sites have. A fleet of `overfly up` has none."""
+    founding_token: str | None = None
+    """The token that the fleet began with, if `token` has replaced it. It then opens nothing, and is only `secret`."""
 
     def __post_init__(self) -> None:
         for node, host in () if self.tls else self.layout.hosts.items():
@@ -149,6 +151,16 @@ class Deployment(Struct, frozen=True):
     def tls(self) -> bool:
         """Whether the API and the contacts use TLS."""
         return self.loopback_key is None
+
+    @property
+    def secret(self) -> bytes:
+        """What the control sites derive their keys from. It outlasts a change of the token, as their seals must."""
+        return (self.founding_token or self.token).encode()
+
+    def listen_for_clients(self, site: str) -> socket.socket:
+        """Open a site's API port. Outside a cluster it shares that with the launcher's reservation: see `_hold`."""
+        address = self.layout.addresses("api")[site]
+        return socket.create_server(address, backlog=socket.SOMAXCONN, reuse_port=self.owner is None)
 
     def urls(self) -> dict[str, str]:
         return self.layout.urls(tls=self.tls)
@@ -174,16 +186,16 @@ def lay_out_locally(fleet: Fleet, held: ExitStack, earlier: Layout | None = None
     """
     first, is_ours = random.SystemRandom().randrange(len(_PORTS)), cache(partial(_claim_block, held))
     ports_in_turn = (port for port in (*_PORTS[first:], *_PORTS[:first]) if is_ours(port // _BLOCK))
-    free = (port for port in ports_in_turn if _hold(port, held, again=False))
     ports: dict[str, dict[str, int]] = {name: {} for name in fleet.names}
     wanted = [(name, service) for name in fleet.names for service in services_of(fleet, name)]
     if earlier is not None:
         for name, service in wanted:
             port = earlier.ports[name][service]
-            if is_ours(port // _BLOCK) and _hold(port, held, again=True):
+            if is_ours(port // _BLOCK) and _hold(port, service, held, again=True):
                 ports[name][service] = port
     for name, service in wanted:
         if service not in ports[name]:
+            free = (port for port in ports_in_turn if _hold(port, service, held, again=False))
             ports[name][service] = next(free, 0)
             if not ports[name][service]:
                 raise OverflyError(f"Too few free ports from {_PORTS[0]} to {_PORTS[-1]} for this fleet.")
@@ -211,18 +223,22 @@ def _claim_block(held: ExitStack, block: int) -> bool:
     return True
 
 
-def _hold(port: int, held: ExitStack, *, again: bool) -> bool:
+def _hold(port: int, service: str, held: ExitStack, *, again: bool) -> bool:
     """Reserve `port` until `held` closes, and return whether that succeeded.
 
     With `again`, connections left in TIME_WAIT by the port's last use do not prevent the reservation.
+
+    Clients send their token to whoever listens on an API port. So that is shared by `SO_REUSEPORT`, which Linux grants
+    only to the same user, and nobody else can take it while its site is down. On other ports, both ends prove who
+    they are.
     """
-    holder = socket.socket()
-    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, again)
+    holder, sharing = socket.socket(), socket.SO_REUSEPORT if service == "api" else socket.SO_REUSEADDR
+    holder.setsockopt(socket.SOL_SOCKET, sharing, again)
     try:
         holder.bind((LOOPBACK, port))
     except OSError:
         holder.close()
         return False
-    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, True)
+    holder.setsockopt(socket.SOL_SOCKET, sharing, True)
     held.enter_context(holder)
     return True

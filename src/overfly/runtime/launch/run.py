@@ -26,7 +26,7 @@ from overfly.runtime.host.supervisor import Supervisor
 from overfly.runtime.host.usage import Usage
 from overfly.runtime.launch.clients import Clients
 from overfly.runtime.launch.local import claim, deploy_locally, renew_credentials, until_signalled
-from overfly.runtime.launch.up import write_endpoints
+from overfly.runtime.launch.up import publish_endpoints
 from overfly.runtime.layout import Folders
 from overfly.workloads.faults import Fault, read_faults, read_variation
 from overfly.workloads.scenario import RunStatus, Scenario
@@ -62,7 +62,7 @@ class _Run:
         aim: Aim | None,
     ):
         self._usage = Usage()
-        self._on_status, self._aim = on_status, aim
+        self._on_status, self._aim, self._held = on_status, aim, held
         fleet = load_fleet(scenario.fleet_path)
         workload = read_workload(scenario.workload_path)
         faults = read_faults(scenario.faults_path, fleet)
@@ -117,7 +117,7 @@ class _Run:
         clock = self._supervisor.clock
         async with self._supervisor.started(founding=True) as tasks:
             self._startup_s, self._note = self._usage.wall_s, ""
-            write_endpoints(self._supervisor.deployment, self._folders.work)
+            publish_endpoints(self._supervisor.deployment, self._folders.work, self._held)
             self._usage.start_sampling()
             tasks.create_task(self._injector.play())
             if self._aim:

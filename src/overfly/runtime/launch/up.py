@@ -10,6 +10,7 @@
 """
 
 import asyncio
+import fcntl
 import shutil
 import statistics
 import sys
@@ -71,12 +72,19 @@ class _State(Struct, frozen=True):
     token: str
     world: WorldDescription | None = None
     """It is None in a folder from version 0.1.0, whose copy of the fleet file says the same."""
+    founding_token: str | None = None
 
 
 def up(
-    fleet_path: Path, data: Path, speed: float, on_ready: Callable[[Endpoints], None], *, tls: bool = False
+    fleet_path: Path,
+    data: Path,
+    speed: float,
+    on_ready: Callable[[Endpoints], None],
+    *,
+    tls: bool = False,
+    replaces_token: bool = False,
 ) -> None:
-    """Run a fleet until SIGINT or SIGTERM."""
+    """Run a fleet until SIGINT or SIGTERM. With `replaces_token` it gets a new first token, and keeps all others."""
     fleet = load_fleet(fleet_path)
     data = data.absolute()
     folders = _folders(data)
@@ -94,12 +102,14 @@ def up(
         if is_in_place:
             write_durably(data / _USERS_FLEET, b"")
         (data / ENDPOINTS).unlink(missing_ok=True)
-        held.callback((data / ENDPOINTS).unlink, missing_ok=True)
         if state is None:
             deployment, start_s = deploy_locally(fleet, folders, held, tls=tls), 0.0
             _clear(data, folders)
         else:
             deployment = deploy_locally(fleet, folders, held, state.layout, state.token, tls=tls)
+            deployment = replace(deployment, founding_token=state.founding_token)
+            if replaces_token:
+                deployment = replace(deployment, token=new_token(), founding_token=deployment.secret.decode())
             start_s = _resume_s(data, folders, fleet)
             _save_state(data, deployment, world)
         take_over(data)
@@ -121,7 +131,11 @@ def up(
             supervisor.alarm(
                 "damaged", [], f"{path} or its spare was damaged, and was mended from the other."
             )
-        until_signalled(_stay_up(supervisor, data, speed, on_ready, world, founding=state is None))
+
+        def announce() -> None:
+            on_ready(publish_endpoints(deployment, data, held))
+
+        until_signalled(_stay_up(supervisor, data, speed, announce, world, founding=state is None))
 
 
 def prepare_restored(fleet_path: Path, data: Path, from_s: float) -> Folders:
@@ -148,7 +162,7 @@ async def _stay_up(
     supervisor: Supervisor,
     data: Path,
     speed: float,
-    on_ready: Callable[[Endpoints], None],
+    announce: Callable[[], None],
     world: WorldDescription,
     *,
     founding: bool,
@@ -184,7 +198,7 @@ async def _stay_up(
                 # The operator needs the endpoints to accept a loss.
                 if not announced and (serving or lost):
                     with supervisor.trying_to_write(str(data / ENDPOINTS)):
-                        on_ready(write_endpoints(deployment, data))
+                        announce()
                         announced = True
                 if lost and not warned:
                     with suppress(OSError):
@@ -196,15 +210,19 @@ async def _stay_up(
             deployment.folders.stats.unlink()
 
 
-def write_endpoints(deployment: Deployment, folder: Path) -> Endpoints:
-    ca = str(deployment.authority) if deployment.authority else None
-    endpoints = Endpoints(list(deployment.urls().values()), deployment.token, ca)
-    write_durably(folder / ENDPOINTS, msgspec.json.encode(endpoints) + b"\n")
+def publish_endpoints(deployment: Deployment, folder: Path, held: ExitStack) -> Endpoints:
+    """Write `endpoints.json`, and keep it locked until `held` closes. It is deleted before the ports are given up."""
+    path, ca = folder / ENDPOINTS, str(deployment.authority) if deployment.authority else None
+    endpoints = Endpoints(list(deployment.urls().values()), deployment.token, ca, None if ca else str(path))
+    write_durably(path, msgspec.json.encode(endpoints) + b"\n")
+    held.callback(path.unlink, missing_ok=True)
+    fcntl.flock(held.enter_context(path.open("r+b")), fcntl.LOCK_EX)
     return endpoints
 
 
 def _save_state(data: Path, deployment: Deployment, world: WorldDescription) -> None:
-    write_with_spare(data / STATE, msgspec.json.encode(_State(deployment.layout, deployment.token, world)))
+    state = _State(deployment.layout, deployment.token, world, deployment.founding_token)
+    write_with_spare(data / STATE, msgspec.json.encode(state))
 
 
 def _earlier_state(data: Path, world: WorldDescription, fleet_path: Path) -> _State | None:

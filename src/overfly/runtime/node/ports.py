@@ -216,7 +216,7 @@ class SiteProcessHost(StationProcessHost):
 
     def __init__(self, deployment: Deployment, name: str, contacts: ContactPlan, steps: PlugIns) -> None:
         super().__init__(deployment, name, contacts, steps)
-        self.sealing_key = hmac.digest(deployment.token.encode(), b"seals", "sha256")
+        self.sealing_key = hmac.digest(deployment.secret, b"seals", "sha256")
 
 
 def crash_on_loop_errors(crash: Callable[[BaseException], NoReturn]) -> None:

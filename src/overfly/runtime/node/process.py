@@ -113,7 +113,7 @@ class NodeProcess:
         deployment, name = self._deployment, self._name
         path = make_socket_folder() / "relay"
         relay = socket.create_server(str(path), family=socket.AF_UNIX, backlog=socket.SOMAXCONN)
-        listener = socket.create_server(deployment.layout.addresses("api")[name], backlog=socket.SOMAXCONN)
+        listener = deployment.listen_for_clients(name)
         ours, theirs = socket.socketpair()
 
         def work() -> None:

@@ -104,7 +104,7 @@ def _witnesses(
     deployment: Deployment, name: str, identity: Identity, cut: Callable[[str, str], bool]
 ) -> Witnesses:
     stations, sites = deployment.layout.addresses("terrestrial"), deployment.fleet.sites
-    key = hmac.digest(deployment.token.encode(), b"marks", "sha256")
+    key = hmac.digest(deployment.secret, b"marks", "sha256")
     call = Terrestrial(name, stations, cut, identity).call_witness
     # When the whole fleet starts, a control site answers other stations only once the records serve.
     witnesses = Witnesses(key, stations, stations.keys() - sites, call)

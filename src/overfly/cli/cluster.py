@@ -1,5 +1,6 @@
 """Commands that set up and run a fleet on many hosts. docs/operations.md has examples."""
 
+import sys
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -60,9 +61,37 @@ def update(
     """Issue every bundle again, with new keys, after a change to the fleet or the cluster file."""
     from overfly.runtime.cluster import credentials
 
-    _announce(credentials.update(folder, fleet), as_json)
+    _announce(credentials.update(folder, fleet, lambda: _require_idle(folder)), as_json)
     if not as_json:
         print(f"Only if this cluster has never run, first delete {folder / credentials.HOSTS}/*/*.started.")
+
+
+def _require_idle(folder: Path) -> None:
+    """Raise unless the cluster is stopped, or has no job under way and admits none."""
+    from overfly.client import Client
+    from overfly.model.errors import NoAnswer, NotRunning, Refused
+    from overfly.model.job import UNDER_WAY
+    from overfly.model.listing import Query
+
+    rule = "the fleet can change only while no job is under way, so the bundles are as they were"
+    with Client.from_folder(folder, retry_for_s=0) as client:
+        try:
+            is_paused = client.admission().pause is not None
+            job = next(client.jobs(Query(frozenset(UNDER_WAY))), None)
+        except NotRunning:
+            print(
+                "overfly: no control site is running to say whether jobs are under way. If the hosts refuse the new "
+                f"bundles for that, the present ones are kept under {folder / 'earlier'}.",
+                file=sys.stderr,
+            )
+            return
+        except NoAnswer as error:
+            raise NoAnswer(f"{rule}; the cluster runs, but cannot say whether one is: {error}") from None
+    pausing = "" if is_paused else "run `overfly admission pause`, and "
+    if job is not None:
+        raise Refused(f"{rule}; {job.key!r} is {job.status}, so {pausing}let all jobs end or cancel them")
+    if not is_paused:
+        raise Refused(f"{rule}; the cluster still admits jobs, so {pausing}update again")
 
 
 def adopt(

@@ -14,7 +14,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from overfly.model.errors import InputError
+from overfly.model.errors import InputError, Refused
 from overfly.model.fleet_file import load_fleet
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.cluster import credentials
@@ -65,6 +65,27 @@ def test_a_bundle_has_only_its_own_secrets(bundle: HostBundle) -> None:
         files = [path for path in folder.rglob("*") if path.is_file()]
         assert {path.stem for path in files if b"PRIVATE KEY" in path.read_bytes()} == set(host.nodes)
         assert any(bundle.token.encode() in path.read_bytes() for path in files) == host.name.startswith("g")
+
+
+def test_a_change_of_the_world_waits_for_jobs_and_keeps_the_earlier_bundles(
+    bundle: HostBundle, tmp_path: Path
+) -> None:
+    def files_in(folder: Path) -> dict[Path, bytes]:
+        return {path.relative_to(folder): path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+    busy, moved = Mock(side_effect=Refused("a job is under way")), tmp_path / "moved.toml"
+    credentials.update(bundle.folder, None, busy)
+    before = files_in(bundle.folder)
+    for number, lat in enumerate(("-53", "-54"), 1):
+        moved.write_text(SMALL.read_text().replace("-52.94", lat))
+        with pytest.raises(Refused):
+            credentials.update(bundle.folder, moved, busy)
+        assert files_in(bundle.folder) == before
+        credentials.update(bundle.folder, moved)
+        kept = files_in(bundle.folder / f"earlier/{number}")
+        assert kept.items() <= before.items() and Path("endpoints.json") in kept
+        assert HostBundle.open(bundle.folder / f"earlier/{number}/hosts/g0").token == bundle.token
+        before = files_in(bundle.folder)
 
 
 def test_an_update_moves_no_node_and_renews_every_key(bundle: HostBundle, tmp_path: Path) -> None:

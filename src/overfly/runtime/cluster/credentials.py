@@ -4,6 +4,7 @@
     credentials/ca.pem, world.json, sites.json       in every bundle
     credentials/all-named                            in every bundle, after a restore that has named all it wrote
     token  endpoints.json  hosts/NAME/               in the operator's bundle, which holds those of the hosts
+    earlier/N/                                       there too: the bundles from before each change of the world
     credentials/NODE.pem, NODE.key                   in the bundle of that node's host
     token                                            in the bundle of a control site's host
     SITE.started                                     there too, once the site has been started from it, or may have been
@@ -21,8 +22,10 @@ import re
 import secrets
 import shutil
 import tempfile
+from collections.abc import Callable
 from contextlib import suppress
 from datetime import UTC, datetime
+from itertools import count
 from pathlib import Path
 from typing import Self
 
@@ -47,6 +50,7 @@ CLUSTER = "cluster.toml"
 FLEET = "fleet.toml"
 CREDENTIALS = "credentials"
 HOSTS = "hosts"
+EARLIER = "earlier"
 _TOKEN = "token"
 _STARTED = ".started"
 _WORLD = "world.json"
@@ -178,8 +182,14 @@ def create(folder: Path, fleet_path: Path, cluster: Cluster) -> HostBundle:
     return _issue(folder, fleet_path, replace(cluster, id=secrets.token_hex(8)), new_token())
 
 
-def update(folder: Path, fleet_path: Path | None) -> HostBundle:
-    """Reissue all host bundles in `folder` from its cluster file, and from the new fleet file, if one is given."""
+def update(
+    folder: Path, fleet_path: Path | None, require_idle: Callable[[], None] = lambda: None
+) -> HostBundle:
+    """Reissue all host bundles in `folder` from its cluster file, and from the new fleet file, if one is given.
+
+    The world may change only while no job is under way. So `require_idle` is called before such a change, and may
+    raise. It can learn nothing of a cluster that is stopped, so the earlier bundles are kept, with which jobs can end.
+    """
     fleet_path = fleet_path or folder / FLEET
     cluster, old, fleet = read_cluster(folder / CLUSTER), load_fleet(folder / FLEET), load_fleet(fleet_path)
     bundle = HostBundle(folder, cluster, old)
@@ -197,9 +207,20 @@ def update(folder: Path, fleet_path: Path | None) -> HostBundle:
             "or make a new cluster with `overfly cluster init`"
         )
     cluster = replace(cluster, hosts=place_again(fleet, cluster.hosts, old), id=bundle.id)
-    return _issue(
-        folder, fleet_path, cluster, bundle.token, may_have_run=True, all_named=bundle.has_named_all
-    )
+    token = bundle.token
+    if difference(world | clock, _world(fleet, cluster)):
+        _require_issuable(folder, fleet, cluster)
+        require_idle()
+        _keep_earlier(folder)
+    return _issue(folder, fleet_path, cluster, token, may_have_run=True, all_named=bundle.has_named_all)
+
+
+def _keep_earlier(folder: Path) -> None:
+    """Copy the hosts' bundles, and what a client needs to reach them, to the next free folder under `EARLIER`."""
+    kept = next(path for number in count(1) if not (path := folder / EARLIER / str(number)).exists())
+    kept.mkdir(mode=0o700, parents=True)
+    for path in filter(Path.exists, (folder / name for name in (HOSTS, CREDENTIALS, ENDPOINTS))):
+        (shutil.copytree if path.is_dir() else shutil.copy)(path, kept / path.name)
 
 
 def _has_taken_another_id(folder: Path, cluster: Cluster) -> bool:
@@ -242,6 +263,15 @@ def _issued_files(bundle: Path, operators: Path) -> list[Path]:
     return [path for path in files if path in keys or path in named or is_copy(path)]
 
 
+def _require_issuable(folder: Path, fleet: Fleet, cluster: Cluster) -> None:
+    check_cluster(cluster, fleet, folder / CLUSTER)
+    for disks in (folder / HOSTS).glob("**/disks/nodes"):
+        raise InputError(
+            f"{disks.parent.parent}: is a host's data folder, and the bundles in {folder / HOSTS} are made anew; "
+            "stop that host, and move its --data elsewhere"
+        )
+
+
 def _issue(
     folder: Path,
     fleet_path: Path,
@@ -252,12 +282,7 @@ def _issue(
     all_named: bool = False,
 ) -> HostBundle:
     fleet = load_fleet(fleet_path)
-    check_cluster(cluster, fleet, folder / CLUSTER)
-    for disks in (folder / HOSTS).glob("**/disks/nodes"):
-        raise InputError(
-            f"{disks.parent.parent}: is a host's data folder, and the bundles in {folder / HOSTS} are made anew; "
-            "stop that host, and move its --data elsewhere"
-        )
+    _require_issuable(folder, fleet, cluster)
     with tempfile.TemporaryDirectory() as temporary:
         issued = Path(temporary)
         issue_credentials(fleet, cluster.addresses, issued)

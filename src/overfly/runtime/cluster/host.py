@@ -27,7 +27,7 @@ from overfly.model.fields import suggestion
 from overfly.model.own_files import refuse_taken
 from overfly.runs.events import EventLog
 from overfly.runtime.clock import MissionClock
-from overfly.runtime.cluster.credentials import HostBundle
+from overfly.runtime.cluster.credentials import EARLIER, HostBundle
 from overfly.runtime.cluster.file import Cluster
 from overfly.runtime.data_format import FORMAT_FILE, check_format, mark_format, take_over
 from overfly.runtime.durable import mend_from_spare, write_with_spare
@@ -273,7 +273,8 @@ def _last_status(path: Path, bundle: HostBundle) -> Status | None:
     if changed and set(status.busy) & set(bundle.fleet.sites):
         raise InputError(
             f"{bundle.folder}: the fleet has changed ({changed}), but jobs were under way when this host stopped; "
-            "start all hosts with their earlier bundles, and let the jobs end first"
+            "start all hosts with their earlier bundles, and let the jobs end first. `overfly cluster update` has kept "
+            f"those in the operator's bundle, under {EARLIER}/"
         )
     return status
 

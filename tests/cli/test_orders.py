@@ -262,6 +262,20 @@ def test_a_resolution_and_an_earlier_product_are_turned_into_the_terms_of_an_ord
     assert (terms.tile_mb, terms.baseline_s) == (12_000, 3600)
 
 
+@pytest.mark.parametrize(
+    ("answer", "exit_code"),
+    [((409, {"reason": "too little storage"}), 3), ((422, {"reason": "`size_mb` is too large"}), 2)],
+)
+def test_a_refusal_names_the_resolution_behind_its_sizes(site, answer, exit_code):
+    site.script += [(200, {"epoch": "2027-01-04T00:00:00Z", "resolution_m": {ORDER[1]: 100}}), answer]
+    result = overfly(*ORDER, "--resolution", 10)
+    assert result.exit_code == exit_code and answer[1]["reason"] in result.stderr
+    assert (
+        "--resolution 10 makes a whole tile's capture 300,000 MB" in result.stderr
+        and "100.0 m" in result.stderr
+    )
+
+
 def test_a_list_is_a_table_that_says_when_it_is_cut_short(site):
     jobs = [
         record("capturing", key="port-17", priority="urgent"),

@@ -121,10 +121,24 @@ def test_a_capture_waits_for_a_view_that_is_steep_enough(tmp_path: Path) -> None
 
 @pytest.mark.parametrize(
     ("terms", "reason"),
-    [({"window": window(-2, -1)}, "within its window"), ({"min_sun_elevation_deg": 10}, "when_possible")],
+    [
+        ({"window": window(-2, -1)}, "is over before the capture could begin, which is at 2027-"),
+        ({"window": window(1, 1.001)}, "within its window"),
+        ({"window": window(48, 50)}, "opens after the job's deadline"),
+        ({"window": window(31 * 24, 32 * 24)}, "opens over 30 days from now"),
+        ({"min_sun_elevation_deg": 10}, "when_possible"),
+    ],
 )
 def test_a_refusal_names_the_terms_that_cannot_be_met(tmp_path: Path, terms: Json, reason: str) -> None:
     stage = Stage(tmp_path, asking(chain(lon=NIGHT_LON), **terms))
+    assert reason in stage.until("refused")["reason"]
+
+
+@pytest.mark.parametrize(("from_h", "reason"), [(-50, "is over before"), (31 * 24, "over 30 days")])
+def test_a_job_that_would_wait_is_told_that_its_window_is_past_or_too_far_ahead(
+    tmp_path: Path, from_h: float, reason: str
+) -> None:
+    stage = Stage(tmp_path, asking(chain(start="when_possible"), window=window(from_h, from_h + 24)))
     assert reason in stage.until("refused")["reason"]
 
 

@@ -1,11 +1,13 @@
 """Explains to the analyst why a job was refused. If a plan exists but is late, the reason is its longest delay."""
 
 from collections.abc import Collection
+from datetime import datetime, timedelta
 from typing import NamedTuple
 
 from overfly.model.fleet import Fleet
 from overfly.model.job import Job, Step
-from overfly.model.plan import Plan, Refusal
+from overfly.model.job_format import MAX_NOT_BEFORE_S
+from overfly.model.plan import Plan, PlanRequest, Refusal
 from overfly.planning.problem.job_graph import JobGraph
 from overfly.planning.tier import CAMERAS, ENERGY, LINES, LINKS, PASSES, PROCESSORS, STORAGE, TURNS
 from overfly.resources.timelines import Ints
@@ -39,10 +41,8 @@ _SHORTAGE = {
     LINES: "the lines between stations cannot carry its data in time",
 }
 FEW_OVERFLIGHTS = "too few satellites pass over its targets before the deadline"
-TOO_EARLY = (
-    "the daylight or the time window that its captures ask for comes too late; "
-    'with `"start": "when_possible"` its deadline would count from then'
-)
+_WHEN_POSSIBLE = 'with `"start": "when_possible"` its deadline would count from then'
+TOO_EARLY = f"the daylight or the time window that its captures ask for comes too late; {_WHEN_POSSIBLE}"
 RESERVED = (
     "it could meet its deadline only on camera time, processor time or storage "
     "that is kept for urgent jobs, smaller jobs and repairs"
@@ -112,7 +112,26 @@ def of(shortage: str) -> Refusal:
     return Refusal(shortage, lack="room" if shortage == NO_STORAGE else None)
 
 
-def no_access(capture: Step) -> str:
+def no_access(capture: Step, request: PlanRequest, epoch: datetime, last_s: float) -> str:
+    """Return the reason for a capture that no satellite can make by `last_s`, where the search has ended."""
+    (opens_s, closes_s), from_s = capture.window_s(epoch), max(request.uplink_s, request.start_s)
+
+    def date(time_s: float) -> str:
+        return (epoch + timedelta(seconds=round(time_s))).isoformat()
+
+    window = f"the `window` of '{capture.id}'"
+    if closes_s <= from_s:
+        return (
+            f"{window} is over before the capture could begin, which is at {date(from_s)} by this fleet's clock; "
+            "give a later window"
+        )
+    if opens_s > max(last_s, request.uplink_s + MAX_NOT_BEFORE_S):
+        return (
+            f"{window} opens over {MAX_NOT_BEFORE_S // 86_400} days from now, which is {date(request.uplink_s)} by "
+            "this fleet's clock, and a job waits no longer; order it nearer to that time"
+        )
+    if opens_s > max(last_s, request.due_s):
+        return f"{window} opens after the job's deadline, {date(request.due_s)}; {_WHEN_POSSIBLE}"
     light, view = capture.min_sun_elevation_deg, capture.max_off_nadir_deg
     terms = "" if light is None else f" in daylight (the sun {light:g} degrees high)"
     terms += "" if view is None else f" at most {view:g} degrees off nadir"

@@ -5,18 +5,21 @@ import shutil
 import subprocess
 import sys
 from collections.abc import Iterator
+from itertools import cycle
 from pathlib import Path
 from urllib.parse import quote
 
 import httpx
 import pytest
-from playwright.sync_api import Page, expect, sync_playwright
+from playwright.sync_api import Page, Route, expect, sync_playwright
 from prometheus_client.parser import text_string_to_metric_families
 
 from overfly.client import Client
 from overfly.model.errors import InputError, NotFound
+from overfly.model.fleet_file import load_fleet
 from tests.cluster.fleets import PATIENCE_WALL_S, eventually, three_site_fleet
 from tests.cluster.test_up import JOB, Up, up
+from tests.fleets import SMALL
 
 CHROMIUM = shutil.which("chromium") or shutil.which("chromium-browser")
 KEY = "<img src=x> & a/b"
@@ -99,6 +102,64 @@ def test_an_operator_follows_a_job_and_a_failure(fleet: Up, data: Path, page: Pa
     with page.expect_download() as download:
         page.get_by_role("button", name="Download").click()
     assert download.value.path().read_bytes() == fleet.product(quote(KEY, safe=""))
+
+
+def test_a_pause_in_admission_shows_until_it_ends(fleet: Up, data: Path, page: Page) -> None:
+    sign_in(page, fleet.token)
+    with Client.from_folder(data, retry_for_s=PATIENCE_WALL_S) as operator:
+        operator.pause_admission(KEY)
+        try:
+            expect(page.locator("#age.warn")).to_have_text("admission is paused")
+            expect(page.locator("#pause")).to_contain_text(KEY)
+        finally:
+            operator.resume_admission()
+    expect(page.locator("#age.good")).to_be_visible()
+    expect(page.locator("#pause")).to_be_hidden()
+
+
+def test_a_forwarded_change_to_the_pause_or_the_outages_must_name_their_latest_version(fleet: Up) -> None:
+    def code_of(method: str, path: str, version: str | None, body: object = None) -> int:
+        headers = {"X-Forwarded-For": "127.0.0.1"} | ({"If-Match": version} if version else {})
+        return sure(method, path, json=body, headers=headers).status_code
+
+    def sure(method: str, path: str, **more: object) -> httpx.Response:
+        answers = (fleet.http.request(method, f"{url}/v1/{path}", **more) for url in cycle(fleet.urls))
+        return next(answer for answer in answers if answer.status_code != 503)
+
+    outage = {"node": "a-000", "from_s": 10**8, "for_s": 60}
+    for read_at, late, undoing, code in (
+        ("admission", ("PUT", "admission/pause", {"reason": "lunch"}), "admission/pause", 200),
+        ("outages", ("POST", "outages", outage), "outages?node=a-000", 404),
+    ):
+        (method, path, body), version = late, sure("GET", read_at).headers["ETag"]
+        assert code_of(method, path, None, body) == code_of("DELETE", undoing, None) == 428
+        assert code_of("DELETE", undoing, version) == code
+        assert code_of(method, path, version, body) == 412
+
+
+def test_a_satellite_is_not_counted_both_at_work_and_as_a_relay(fleet: Up, page: Page) -> None:
+    history = fleet.ask("GET", f"/{quote(KEY, safe='')}/history").json()
+    working = {task["node"] for task in history["tasks"]}
+    (first, *_), satellites = history["transfers"], load_fleet(SMALL).satellites
+    first["route"] = [first["route"][0] | {"to": it.name} for it in satellites] + first["route"]
+    page.route("**/history", lambda route: route.fulfill(json=history))
+    page.goto(f"{fleet.urls[-1]}/console/#job={quote(KEY, safe='')}")
+    sign_in(page, fleet.token)
+    figure = page.locator("[data-figure='Satellites at work']")
+    expect(figure).to_contain_text(f"{len(working)}and {len(satellites) - len(working)} more")
+
+
+def test_satellites_without_an_orbit_count_as_down(fleet: Up, page: Page) -> None:
+    def with_old_elements(route: Route) -> None:
+        route.fulfill(json=route.fetch().json() | {"decayed": [0, 1], "unreached": [2]})
+
+    page.route("**/fleet/sky/*", with_old_elements)
+    sign_in(page, fleet.token)
+    figure = page.locator("[data-figure='Nodes down']")
+    expect(figure.locator("small")).to_contain_text("2 with no orbit")
+    expect(figure.locator("small")).to_contain_text("1 with no contact")
+    assert int(figure.locator("b.bad").text_content()) >= 2
+    page.unroute_all(behavior="ignoreErrors")
 
 
 def test_a_small_screen_has_room_for_jobs_and_another_day_has_its_date(fleet: Up, page: Page) -> None:

@@ -11,7 +11,7 @@ from starlette.exceptions import HTTPException
 from overfly.aio.bridge import awaited
 from overfly.api.access import OBSERVERS_TOO, holder_of
 from overfly.api.replies import as_json, respond, respond_with_json
-from overfly.contacts.plan import ContactPlan, ContactTable
+from overfly.contacts.plan import ContactPlan, SearchTable
 from overfly.ground.site import SiteCore
 from overfly.model.overview import Overview
 from overfly.orbits.ephemeris import KNOT_S, Propagator
@@ -31,8 +31,8 @@ def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
     @lru_cache(maxsize=4)
     def interval(number: int) -> asyncio.Task[bytes]:
         from_s = number * INTERVAL_S
-        table = contacts.near(from_s).contacts
-        return asyncio.create_task(asyncio.to_thread(encode_sky, propagator(), table, from_s))
+        near, nodes = contacts.near(from_s), len(fleet.names)
+        return asyncio.create_task(asyncio.to_thread(encode_sky, propagator(), near, nodes, from_s))
 
     @routes.get("")
     async def describe(request: Request) -> Response:
@@ -88,18 +88,27 @@ def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
     return routes
 
 
-def encode_sky(propagator: Propagator, table: ContactTable, from_s: float) -> bytes:
+def encode_sky(propagator: Propagator, near: SearchTable, nodes: int, from_s: float) -> bytes:
     """Encode the positions and contacts of one interval as JSON.
 
     `km` has a row for each time, with three Earth-fixed coordinates for each satellite. A contact is two nodes, a
-    start and an end.
+    start and an end. No neighbour misses a satellite that has no contacts, so the leader never takes it to be down.
+    So `decayed` lists the satellites whose elements give no orbit, and `unreached` the others that have no contact,
+    nor a pass that could be booked, until `unreached_until_s`.
     """
+    table = near.contacts
     times_s = from_s + np.arange(0.0, INTERVAL_S + 1, KNOT_S)
     km = propagator.positions_km(times_s).round().reshape(len(times_s), -1)
     rows = np.flatnonzero((table.end_s > from_s) & (table.start_s < from_s + INTERVAL_S))
     sender = np.searchsorted(table.first, rows, "right") - 1
     columns = np.stack([sender, table.peer[rows], table.start_s[rows], table.end_s[rows]], axis=1)
     contacts = columns[sender < table.peer[rows]].astype(np.int64)
-    return msgspec.json.encode(
-        {"from_s": from_s, "step_s": KNOT_S, "km": km.tolist(), "contacts": contacts.tolist()}
-    )
+    has_decayed = np.isnan(propagator.ephemeris(from_s, from_s + INTERVAL_S).km).any(axis=(0, 2))
+    reached = (np.searchsorted(table.first, np.flatnonzero(table.end_s > from_s), "right") - 1) % nodes
+    sky = {"from_s": from_s, "step_s": KNOT_S, "km": km.tolist(), "contacts": contacts.tolist()}
+    out_of_reach = {
+        "decayed": np.flatnonzero(has_decayed).tolist(),
+        "unreached": np.setdiff1d(np.flatnonzero(~has_decayed), reached).tolist(),
+        "unreached_until_s": near.until_s,
+    }
+    return msgspec.json.encode(sky | out_of_reach)

@@ -90,8 +90,9 @@ export class JobPage {
     const width = Math.max(640, $("#job").clientWidth - (innerWidth > 1100 ? BESIDE_PX : 62));
     const latencyS = latencyOf(record, nowS);
     const slipS = (record.ended_s ?? record.expected_s) - revisions[0].expected_s;
-    const relays = new Set(transfers.flatMap(({ route }) => route.slice(0, -1).map((leg) => leg.to)).filter((node) => !this.stations.has(node)));
     const working = [...new Set(tasks.map((task) => task.node))];
+    const carriers = transfers.flatMap(({ route }) => route.slice(0, -1).map((leg) => leg.to));
+    const relays = new Set(carriers.filter((node) => !this.stations.has(node) && !working.includes(node)));
     const onGround = working.filter((node) => this.stations.has(node));
     const movedMb = transfers.reduce((sum, transfer) => sum + transfer.size_mb, 0);
     const steps = card("Steps", "green once it is known to have ended",
@@ -115,7 +116,7 @@ export class JobPage {
         figure("Start", moment(record.start_s, timeOfDay), `deadline ${span(record.due_s - record.start_s)} later`),
         figure("First expected", moment(revisions[0].expected_s, timeOfDay),
           latencyS === Infinity ? "not delivered" : `${hasEnded(record) ? "came" : "now expected"} ${span(Math.abs(slipS))} ${slipS < 0 ? "sooner" : "later"}`),
-        figure("Satellites at work", working.length - onGround.length, `and ${relays.size} relaying`),
+        figure("Satellites at work", working.length - onGround.length, `and ${relays.size} more that only relay`),
         onGround.length > 0 && figure("On the ground", `${tasks.filter((task) => task.on_ground).length} of ${tasks.length} steps`, `at ${onGround.join(", ")}`),
         ...flightFigures(tasks),
         figure("Data in the plan", `${count(Math.round(movedMb))} MB`, `in ${transfers.length} transfers`)),

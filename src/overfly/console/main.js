@@ -9,7 +9,7 @@ import { Jobs, hasEnded, isLate, percentile, latencyOf } from "./jobs.js";
 import { drawLoad, drawOutages, drawPerformance } from "./panels.js";
 import { Sky } from "./sky.js";
 import { JobPage } from "./job-page.js";
-import { clock, count, dateOf, span } from "./time.js";
+import { clock, count, dateOf, moment, span } from "./time.js";
 import { drawLatencies } from "./latency-plot.js";
 
 const TARGET_MINUTES = 110;
@@ -21,6 +21,8 @@ for (const [name, title] of Object.entries(fleet.titles)) titles.set(name, title
 const seesAll = fleet.role !== "analyst";
 const [jobs, list, jobPage] = [new Jobs(), new JobList(), new JobPage(fleet)];
 const targetS = () => 60 * (Number($("#target").value) > 0 ? Number($("#target").value) : TARGET_MINUTES);
+const sky = new Sky(fleet);
+let pause = null;
 let overview = null;
 let overviewMs = 0;
 
@@ -52,8 +54,11 @@ function drawHeader() {
     clock.sinceAnswerS() > STALE_WALL_S ? ["bad", `no answer from ${fleet.site} for ${span(clock.sinceAnswerS())}`]
     : seesAll && !overview ? ["warn", "waiting for the leader"]
     : seesAll && overviewAge > STALE_WALL_S ? ["warn", `no leader heard for ${span(overviewAge)}`]
+    : pause ? ["warn", "admission is paused"]
     : ["good", "● live"];
   Object.assign($("#age"), { hidden: false, className: `pill ${tone}`, textContent: words });
+  $("#pause").hidden = !pause;
+  if (pause) $("#pause").textContent = `New jobs are refused: ${pause.reason} · paused by ${pause.by} at ${moment(pause.since_s)}`;
 }
 
 function drawJobs() {
@@ -84,16 +89,22 @@ function fleetFigures() {
   const { down, suspected, outages, heard_s, at_s } = overview;
   const heard = heard_s.slice(0, fleet.satellites.length).filter((timeS) => timeS !== null);
   const ages = Float64Array.from(heard, (timeS) => at_s - timeS).sort();
-  const lost = Object.keys(down).sort();
-  const notes = [suspected.length && `${suspected.length} suspected`, outages.length && `${outages.length} planned`, lost.map(called).join(", ")];
+  const { decayed, unreached, untilS } = sky.outOfReach(clock.now());
+  const lost = [...new Set([...Object.keys(down).sort(), ...decayed])];
+  const notes = [
+    decayed.length && `${decayed.length} with no orbit: decayed, or elements too old`,
+    unreached.length && `${unreached.length} with no contact before ${moment(untilS)}`,
+    suspected.length && `${suspected.length} suspected`,
+    outages.length && `${outages.length} planned`,
+    lost.map(called).join(", "),
+  ];
   return [
-    figure("Nodes down", lost.length, notes.filter(Boolean).join(" · ") || "none suspected", lost.length ? "bad" : ""),
-    figure("Telemetry age", ages.length ? span(percentile(ages, 0.5)) : "–", `median of ${ages.length} satellites`),
+    figure("Nodes down", lost.length, notes.filter(Boolean).join(" · ") || "none suspected", lost.length ? "bad" : unreached.length ? "warn" : ""),
+    figure("Telemetry age", ages.length ? span(percentile(ages, 0.5)) : "–", `median of the ${ages.length} heard, of ${fleet.satellites.length} satellites`),
   ];
 }
 
 function watchFleet() {
-  const sky = new Sky(fleet);
   const globe = new Globe(fleet, sky);
   let drawnMs = 0;
   requestAnimationFrame(function frame(timeMs) {
@@ -103,6 +114,7 @@ function watchFleet() {
     globe.draw(overview);
   });
   repeat(2, async () => drawIncidents(await get("incidents")));
+  repeat(1, async () => ({ pause } = await get("admission")));
   repeat(0.5, () => sky.fetch(clock.now()));
   repeat(1, async () => {
     [overview, overviewMs] = [await get("fleet/overview"), performance.now()];

@@ -3,15 +3,18 @@
 import json
 import random
 import shutil
+import ssl
 import subprocess
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
+import httpx
 import psutil
 
 from overfly.client import Client
+from overfly.runtime.cluster.credentials import HostBundle
 from tests.cluster.fleets import PATIENCE_WALL_S, eventually, family, overfly, survivors, three_site_fleet
 
 NAMES = ("h0", "h1", "h2")
@@ -79,6 +82,22 @@ class Hosts:
                     process.suspend()
                     thaw.callback(_resume, process)
             yield
+
+    def has_heard(self, node: str) -> bool:
+        """Return whether the leader has had telemetry from the node."""
+        bundle = HostBundle.open(self.bundles)
+        trust = ssl.create_default_context(cafile=bundle.credentials / "ca.pem")
+        url, *_ = bundle.cluster.layout(bundle.fleet).urls(tls=True).values()
+        token = {"Authorization": f"Bearer {bundle.token}"}
+        overview = httpx.get(f"{url}/v1/fleet/overview", headers=token, verify=trust, timeout=None)
+        return overview.is_success and overview.json()["heard_s"][bundle.fleet.index[node]] is not None
+
+    def kill_node(self, node: str) -> None:
+        """Its host starts it again."""
+        (process,) = (
+            p for host in self._running.values() for p in survivors(family(host)) if p.name() == node
+        )
+        process.kill()
 
     def erase(self, name: str) -> None:
         shutil.rmtree(self.folder / name)

@@ -44,6 +44,22 @@ def product(hosts: Hosts, key: str) -> bytes:
         return client.product(key)
 
 
+def test_a_first_start_is_no_restart_and_a_second_is(hosts: Hosts) -> None:
+    def restarts() -> set[str]:
+        with hosts.client() as client:
+            incidents = client.incidents(limit=500).incidents
+        return {it.about[0] for it in incidents if it.state == "restarted" or "restarted" in it.failures}
+
+    hosts.start(*NAMES)
+    deliver(hosts, "first")
+    assert restarts() == set()
+    bundle = HostBundle.open(hosts.bundles)
+    satellite = bundle.fleet.satellites[0].name
+    eventually(lambda: hosts.has_heard(satellite))
+    hosts.kill_node(satellite)
+    assert eventually(restarts) == {satellite}
+
+
 def test_a_replaced_site_never_founds_and_old_disks_bring_all_back(hosts: Hosts, tmp_path: Path) -> None:
     hosts.start(*NAMES)
     first = deliver(hosts, "first")
@@ -151,20 +167,23 @@ def test_the_fleet_changes_between_jobs(hosts: Hosts, tmp_path: Path) -> None:
 
     with hosts.client() as client:
         client.submit(JOB | {"key": "waiting", "not_before_s": 30_000})
+    authority = (hosts.bundles / "credentials/ca.pem").read_bytes()
+    update = ("cluster", "update", hosts.bundles, "--fleet", changed)
+    assert "only while no job is under way" in command(*update, fails=True)
+    assert (hosts.bundles / "credentials/ca.pem").read_bytes() == authority
     sites = set(HostBundle.open(hosts.bundles).fleet.sites)
     leader = eventually(lambda: next((n for n in NAMES if sites & set(hosts.status(n)["busy"])), None))
     hosts.stop(leader, *(name for name in NAMES if name != leader))
-    shutil.copytree(hosts.bundles, tmp_path / "earlier")
-    command("cluster", "update", hosts.bundles, "--fleet", changed)
+    assert "are kept under" in command(*update)
     assert "jobs were under way" in command(*hosts.arguments(leader), fails=True)
 
-    shutil.copytree(tmp_path / "earlier", hosts.bundles, dirs_exist_ok=True)
+    updated, hosts.bundles = hosts.bundles, hosts.bundles / "earlier/1"
     hosts.start(*NAMES)
     with hosts.client() as client:
         client.cancel("waiting")
     eventually(lambda: not any(hosts.status(name)["busy"] for name in NAMES))
     hosts.stop(*NAMES)
-    command("cluster", "update", hosts.bundles, "--fleet", changed)
+    hosts.bundles = updated
     hosts.start(*NAMES)
     assert product(hosts, "first") == first
     assert deliver(hosts, "second")

@@ -122,6 +122,8 @@ class IncidentLog:
         """How many failures of each witness the last tick has left waiting, or have come since."""
         self._unlogged: dict[_Case, None] = {}
         self._damaged_s: dict[str, float] = {}
+        self._first_boot_s: dict[str, float] = {}
+        """When the nodes of a new cluster first started, which is no restart."""
         self.damage_reports = 0
 
     def listed(self, limit: int, node: str | None = None, job: str | None = None) -> Incidents:
@@ -143,6 +145,9 @@ class IncidentLog:
         outages = (case for case in reversed(self._of.get(node, ())) if case.kind == OUTAGE)
         case = max(outages, key=lambda case: case.until_s, default=None)
         outage, is_station = state.detector.latest_outage(node), state.fleet.is_station(node)
+        if state.membership.is_founding and heard_s == -math.inf < state.detector.heard_s(node):
+            self._first_boot_s[node] = state.detector.boot_s(node)
+        first_boot_s = self._first_boot_s.get(node, -math.inf)
         if (since_s := state.down().get(node)) is not None:
             if case is None or not case.spans(since_s, math.inf):
                 case = self._open_outage(node, since_s, heard_s)
@@ -153,8 +158,10 @@ class IncidentLog:
                 # Of an earlier restart, the last leader has told. But a station's may be why there is a new leader.
                 if outage.until_s < state.term.since_s - is_station * self._unexplained_s:
                     return
+                if outage.until_s <= first_boot_s:
+                    return
                 case = self._open_outage(node, outage.since_s, heard_s)
-            has_restarted = state.detector.boot_s(node) >= case.since_s
+            has_restarted = first_boot_s < state.detector.boot_s(node) >= case.since_s
             self._set(case, "restarted" if has_restarted else "over", outage.until_s)
         elif case and case.state == "open":
             self._set(case, "over" if is_station else "withdrawn", self._host.now())
@@ -196,7 +203,8 @@ class IncidentLog:
 
     def node_failure(self, kind: str, node: str, witness: str, noticed_s: float) -> None:
         """Add a sign of a node's outage other than a missed contact: its restart, or its silence on the ground."""
-        self._take(_Sign(Failure(kind, (node,), witness, noticed_s, self._host.now()), (), noticed_s))
+        if noticed_s != self._first_boot_s.get(node):
+            self._take(_Sign(Failure(kind, (node,), witness, noticed_s, self._host.now()), (), noticed_s))
 
     def setback(self, kind: str, about: list[str], job: str, from_s: float) -> None:
         """Add a setback that the leader itself has found, and log its `failure` event.

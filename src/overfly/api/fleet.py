@@ -98,12 +98,16 @@ def encode_sky(propagator: Propagator, near: SearchTable, nodes: int, from_s: fl
     """
     table = near.contacts
     times_s = from_s + np.arange(0.0, INTERVAL_S + 1, KNOT_S)
-    km = propagator.positions_km(times_s).round().reshape(len(times_s), -1)
+    has_decayed = np.isnan(propagator.ephemeris(from_s, from_s + INTERVAL_S).km.sum(axis=(0, 2)))
+    km = (
+        np.where(has_decayed[:, None], np.nan, propagator.positions_km(times_s))
+        .round()
+        .reshape(len(times_s), -1)
+    )
     rows = np.flatnonzero((table.end_s > from_s) & (table.start_s < from_s + INTERVAL_S))
     sender = np.searchsorted(table.first, rows, "right") - 1
     columns = np.stack([sender, table.peer[rows], table.start_s[rows], table.end_s[rows]], axis=1)
     contacts = columns[sender < table.peer[rows]].astype(np.int64)
-    has_decayed = np.isnan(propagator.ephemeris(from_s, from_s + INTERVAL_S).km).any(axis=(0, 2))
     reached = (np.searchsorted(table.first, np.flatnonzero(table.end_s > from_s), "right") - 1) % nodes
     sky = {"from_s": from_s, "step_s": KNOT_S, "km": km.tolist(), "contacts": contacts.tolist()}
     out_of_reach = {

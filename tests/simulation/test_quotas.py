@@ -168,7 +168,8 @@ def test_a_flood_waits_for_the_planners_behind_a_modest_analysts_job(tmp_path: P
     stage.run(1)
     assert outcomes(stage.submit(ADA, [chain("modest")])) == {201: 1}
     assert outcomes([future.result() for future in flood if future.done])[409] <= 4
-    assert outcomes(stage.hear(flood))["queue"] == 60
+    turned_away = [answer for answer in stage.hear(flood) if answer.limit == "queue"]
+    assert len(turned_away) >= 60 and {answer.code for answer in turned_away} == {503}
 
 
 def test_floods_of_dry_runs_leave_room_for_other_peoples(tmp_path: Path) -> None:

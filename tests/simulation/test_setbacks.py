@@ -7,11 +7,13 @@ from typing import Any
 import pytest
 
 from overfly.ground.jobs.runner import JobRunner
+from overfly.ground.network.first_try import ThisTry
 from overfly.ground.network.messages import Arrival, StationReport
 from overfly.ground.records.writer import FencedWriter
-from overfly.model.job import Delivery
+from overfly.model.job import Answer, Delivery
 from overfly.runs.calls import Call
 from tests.simulation.stage import STEP_S, SUBMITTED_S, Stage, chain, job
+from tests.swarm.jobs import Json
 from tests.swarm.trial import Event
 
 
@@ -28,6 +30,13 @@ def test_a_late_job_is_named_when_it_is_set_back_and_not_when_it_ends(tmp_path: 
     assert naming(stage)[-1]["t"] <= stage.all("replanned")[-1]["t"]
 
 
+@pytest.fixture
+def plain_clients(monkeypatch: pytest.MonkeyPatch) -> None:
+    """No client says how long it has waited."""
+    monkeypatch.setattr("overfly.simulation.world.ThisTry", lambda _, left: ThisTry(left=left))
+
+
+@pytest.mark.usefixtures("plain_clients")
 @pytest.mark.parametrize(("deadline_s", "is_at_risk"), [(3000, True), (20_000, False)])
 def test_trouble_before_admission_is_logged_at_admission_if_the_plan_does_not_make_up_for_it(
     tmp_path: Path, deadline_s: float, is_at_risk: bool
@@ -50,14 +59,25 @@ def test_a_job_whose_client_never_waited_is_not_named_for_trouble_before_it(tmp_
     assert not stage.all("failure", kind="admission_held_up")
 
 
-def after_a_short_reboot(folder: Path, deadline_s: float, after_s: float) -> Stage:
+def after_a_short_reboot(
+    folder: Path, deadline_s: float, after_s: float, waited_s: float | None = None
+) -> Stage:
     """Submit a job `after_s` after a site that does not lead was killed, long into the run."""
     stage = Stage(folder, chain("first"))
     stage.run(10_000)
     stage.strike("reboot", stage.world.fleet.sites[-1], for_s=20)
     stage.run(after_s)
-    assert stage.ask(stage.leader(), "submit", "a", chain(deadline_s=deadline_s)).code == 201
+    assert submit(stage, chain(deadline_s=deadline_s), waited_s).code == 201
     return stage
+
+
+def submit(stage: Stage, job: Json, waited_s: float | None) -> Answer:
+    """Make one try, whose client says that it has waited for so many mission seconds."""
+    waited_wall_s = None if waited_s is None else waited_s / stage.world.timeline.speed
+    answer = stage.world.call(stage.leader(), Call("submit", job["key"], job, waited_wall_s=waited_wall_s))
+    while not answer.done:
+        stage.run(1)
+    return answer.result()
 
 
 @pytest.mark.parametrize(("after_s", "is_at_risk"), [(100, False), (1500, True)])
@@ -69,9 +89,34 @@ def test_a_client_cannot_have_waited_since_long_before_the_trouble_began(
     assert after_s < stage.ground_control.jobs.controllers["a"].live.unseen_s < after_s + 700
 
 
-@pytest.mark.xfail(reason="a try that was lost leaves no trace", raises=AssertionError, strict=True)
 def test_a_job_with_little_time_to_spare_is_not_named_for_a_wait_that_it_never_had(tmp_path: Path) -> None:
-    assert not naming(after_a_short_reboot(tmp_path, 2500, 1500))
+    assert not naming(after_a_short_reboot(tmp_path, 2500, 1500, waited_s=0))
+
+
+def test_a_job_is_named_for_a_wait_that_its_client_says_it_had(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(deadline_s=3000))
+    stage.run(SUBMITTED_S - 10)
+    stage.strike("reboot", *stage.world.fleet.sites, for_s=3000)
+    booked = stage.until("booked")
+    assert [(event["kind"], event["t"]) for event in naming(stage)] == [("admission_held_up", booked["t"])]
+    controller = stage.ground_control.jobs.controllers["a"]
+    assert controller.record.start_s - controller.live.unseen_s == pytest.approx(SUBMITTED_S, abs=2)
+    assert stage.keeps_every_promise().figures["late"] == 1
+
+
+def test_a_wait_that_no_fault_explains_only_shortens_the_deadline(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain("first"))
+    stage.run(10_000)
+    assert submit(stage, chain(deadline_s=9000), waited_s=8900).is_refusal
+    sent_s = stage.now_s
+    record = submit(stage, chain(deadline_s=9000, not_before_s=600), waited_s=3000).record
+    assert (record.submitted_s, record.start_s) == pytest.approx((sent_s, sent_s + 600), abs=2)
+    assert record.expected_s < record.due_s - 3000 and not naming(stage)
+
+
+def test_a_claim_to_have_waited_since_before_a_fault_is_not_put_down_to_it(tmp_path: Path) -> None:
+    stage = after_a_short_reboot(tmp_path, 20_000, 100, waited_s=0)
+    assert submit(stage, chain("liar", deadline_s=9000), waited_s=8900).is_refusal
 
 
 def test_a_station_that_serves_no_clients_holds_up_no_admission(tmp_path: Path) -> None:
@@ -83,6 +128,7 @@ def test_a_station_that_serves_no_clients_holds_up_no_admission(tmp_path: Path) 
     assert not stage.all("failure", kind="admission_held_up")
 
 
+@pytest.mark.usefixtures("plain_clients")
 def test_a_job_that_is_held_up_before_admission_and_again_by_all_sites_is_named_for_both(
     tmp_path: Path,
 ) -> None:

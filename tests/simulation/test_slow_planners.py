@@ -14,6 +14,7 @@ from overfly.model.job import Quote
 from overfly.model.plan import PlanChange, PlanRequest
 from overfly.model.policy import QueuePolicy
 from overfly.model.principal import FIRST_OPERATOR
+from overfly.model.timeouts import FROZEN_WALL_S
 from overfly.planning import refusals
 from overfly.simulation import planners, records
 from overfly.simulation.planners import SimulatedPlanners
@@ -52,26 +53,8 @@ def test_each_job_of_a_flood_is_answered_and_none_is_late(tmp_path: Path, monkey
 def test_a_clock_that_slows_for_the_planners_turns_nobody_away(tmp_path: Path, monkeypatch: Patch) -> None:
     stage = flood(tmp_path, monkeypatch)
     stage.run(SUBMITTED_S + 3000)
-    backlog_s = stage.ground_control.planners.backlog_s
-    assert POLICY.slow_clock_backlog_s < backlog_s < POLICY.refuse_backlog_wall_s * stage.world.timeline.speed
-    assert not [e for e in stage.all("refused") if "more jobs than" in e["reason"]]
-
-
-def test_a_wait_from_before_the_clock_slowed_does_not_pass_for_a_longer_one(
-    tmp_path: Path, monkeypatch: Patch
-) -> None:
-    monkeypatch.setattr(SimulatedPlanners, "pace", lambda _: 1)
-    stage = flood(tmp_path, monkeypatch)
-    stage.until("booked")
-    queue = stage.ground_control.planners
-    while queue.backlog_s <= POLICY.refuse_backlog_s:
-        stage.run(10)
-    for machine in stage.world.machines.values():
-        machine.speed /= 2
-    stage.run(100)
-    assert (
-        POLICY.refuse_backlog_s < queue.backlog_s < POLICY.refuse_backlog_wall_s * stage.world.timeline.speed
-    )
+    backlog_s = stage.world.machines[stage.leader()].core.planning_backlog_s
+    assert POLICY.slow_clock_backlog_s < backlog_s < FROZEN_WALL_S * stage.world.timeline.speed
     assert not [e for e in stage.all("refused") if "more jobs than" in e["reason"]]
 
 

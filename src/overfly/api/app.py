@@ -23,6 +23,7 @@ from overfly.api.jobs import job_routes
 from overfly.api.limits import replaying, with_limits
 from overfly.api.lists import list_routes
 from overfly.api.loss import ACCEPT_LOSS
+from overfly.api.pacing import with_pacing
 from overfly.api.products import product_routes
 from overfly.api.public import public_pages
 from overfly.api.replies import as_json
@@ -44,7 +45,9 @@ def make_front(
     reject: Rejections,
 ) -> ASGIApp:
     """Return the application that the API process serves. `site` relays a request to the application of `make_api`."""
-    limited = with_confirmations(with_limits(guard_again(_without_stray_input(site), tokens, reject)))
+    limited = with_confirmations(
+        with_limits(with_pacing(guard_again(_without_stray_input(site), tokens, reject)))
+    )
     return guard(with_statuses(limited, records, archived), public_pages(site), tokens, reject)
 
 

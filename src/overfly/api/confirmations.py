@@ -68,7 +68,8 @@ def with_confirmations(site: ASGIApp) -> ASGIApp:
                 break
         this_try = _Try(questions, head, request, receive)
         try:
-            await site({**scope, IS_WAITING: this_try.is_waiting}, this_try.receive, this_try.send)
+            asked = {IS_WAITING: this_try.is_waiting, HAS_LEFT: this_try.has_left}
+            await site({**scope, **asked}, this_try.receive, this_try.send)
         finally:
             this_try.close()
 
@@ -98,7 +99,10 @@ class _Try:
             self._questions.pop((self._head, question), None)
             self._request = confirmed.result() if confirmed.done() else None
             confirmed.cancel()  # A confirmation whose body is still arriving becomes a new try.
-        return self._request is not None and not self._request.scope[HAS_LEFT]()
+        return not self.has_left()
+
+    def has_left(self) -> bool:
+        return self._request is None or self._request.scope[HAS_LEFT]()
 
     async def receive(self) -> Message:
         message = await self._receive()

@@ -6,6 +6,7 @@ from overfly.aio.bridge import awaited
 from overfly.api.access import holder_of
 from overfly.api.downloads import send_parts, send_whole
 from overfly.api.replies import json_body, key_in, respond
+from overfly.api.tries import try_of
 from overfly.api.waiting import waiting_for
 from overfly.ground.service.jobs import JobService
 from overfly.model.errors import Unavailable
@@ -17,9 +18,11 @@ def job_routes(service: JobService) -> APIRouter:
 
     @routes.post("/v1/jobs")
     async def submit(request: Request) -> Response:
-        """Submit a job. Sending the same job again is safe."""
-        job = await json_body(request)
-        return respond(await awaited(service.submit(job, holder_of(request), waiting_for(request))))
+        """Submit a job. Sending the same job again is safe. With each try, the header `Overfly-Waited` may give the
+        seconds since the first.
+        """
+        job, who = await json_body(request), holder_of(request)
+        return respond(await awaited(service.submit(job, who, waiting_for(request), try_of(request))))
 
     @routes.post("/v1/quotes")
     async def dry_run(request: Request) -> Response:

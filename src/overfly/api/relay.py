@@ -11,7 +11,7 @@ import socket
 import struct
 import time
 from collections.abc import Callable
-from contextlib import closing
+from contextlib import ExitStack, closing
 from pathlib import Path
 from typing import TypedDict
 
@@ -19,10 +19,12 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from overfly.aio.rpc import Channel
 from overfly.api.replies import respond
+from overfly.api.tries import LEFT
 from overfly.api.waiting import HAS_LEFT, IS_WAITING
 from overfly.ground.network.calls import UNSURE
 from overfly.model.future import Future
 from overfly.model.principal import Principal
+from overfly.model.timeouts import POLL_WALL_S
 
 UNREAD_WALL_S = 4.0
 """A request that the site has left unread for longer counts as given up, since its client's goodbye may be lost."""
@@ -32,6 +34,8 @@ _END = "overfly.end"
 """The type of the message with which the site ends a response."""
 _IS_WAITING = "overfly.is_waiting"
 """The type of the site's question whether the client is still waiting, and of the answer. Both precede the response."""
+_HAS_LEFT = "overfly.has_left"
+"""The type of the word that a client has hung up since it was last asked that."""
 _PEER = struct.Struct("iII")
 """The kernel's `struct ucred`: a process id, a user id and a group id."""
 
@@ -57,6 +61,7 @@ class _Relayed(TypedDict, total=False):
     more_body: bool
     is_waiting: bool
     relayed_wall_s: float
+    crowded_wall_s: float
 
 
 def relay_to(path: Path) -> ASGIApp:
@@ -74,10 +79,18 @@ def relay_to(path: Path) -> ASGIApp:
             while await site.send_and_drain(message) and message["type"] != _DISCONNECT:
                 message = await receive()
 
-        passing = asyncio.create_task(pass_request())
+        async def watch_client() -> None:
+            while not scope[HAS_LEFT]():
+                await asyncio.sleep(POLL_WALL_S)
+            site.send({"type": _HAS_LEFT})
+
+        passing, watching = asyncio.create_task(pass_request()), ExitStack()
         try:
             while (message := await site.receive()) and message["type"] == _IS_WAITING:
+                watching.close()
                 site.send({"type": _IS_WAITING, "is_waiting": await scope[IS_WAITING]()})
+                watching.callback(asyncio.create_task(watch_client()).cancel)
+            watching.close()
             if message is None:  # The site has died.
                 await respond(UNSURE)(scope, receive, send)
             while message and message["type"] != _END:
@@ -85,6 +98,7 @@ def relay_to(path: Path) -> ASGIApp:
                 message = await site.receive()
         finally:
             passing.cancel()
+            watching.close()
             site.close()
 
     return relay
@@ -96,24 +110,34 @@ async def answer_relayed(
     """Start the site's server on `listener`, which answers the requests that the API process relays with `api`."""
 
     async def answer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        unread: list[Message] = []
-        asking: list[asyncio.Task[None]] = []
+        unread: asyncio.Queue[Message] = asyncio.Queue()
+        questions: list[Future[bool]] = []
+        left: Future[None] = Future()
+        soon = asyncio.get_running_loop().call_soon
+
+        async def listen() -> None:
+            while message := await channel.receive():
+                if message["type"] == _IS_WAITING:
+                    soon(questions.pop(0).resolve, message["is_waiting"])
+                elif message["type"] == _HAS_LEFT:
+                    soon(left.resolve, None)
+                else:
+                    unread.put_nowait(message)
+            unread.put_nowait({"type": _DISCONNECT})
+            soon(left.resolve, None)
+            for question in questions:
+                soon(question.resolve, False)
 
         async def receive() -> Message:
-            return unread.pop(0) if unread else await channel.receive() or {"type": _DISCONNECT}
-
-        async def ask(answer: Future[bool]) -> None:
-            channel.send({"type": _IS_WAITING})
-            while (message := await channel.receive()) and message["type"] != _IS_WAITING:
-                unread.append(message)
-            asyncio.get_running_loop().call_soon(answer.resolve, bool(message and message["is_waiting"]))
+            return {"type": _DISCONNECT} if listening.done() and unread.empty() else await unread.get()
 
         async def is_waiting() -> bool:
             """Ask the API process, for the core, which awaits only futures of its own kind."""
-            if not was_fresh:
+            if not was_fresh or listening.done():
                 return False
-            asking.append(asyncio.create_task(ask(answer := Future[bool]())))
-            return await answer
+            questions.append(question := Future[bool]())
+            channel.send({"type": _IS_WAITING})
+            return await question
 
         async def send(message: Message) -> None:
             await channel.send_and_drain(message)
@@ -121,16 +145,16 @@ async def answer_relayed(
         with closing(Channel[Message]((reader, writer), _Relayed)) as channel:
             if not _is_own_process(writer):
                 return
+            listening = asyncio.create_task(listen())
             if (scope := await receive())["type"] != _DISCONNECT:
                 was_fresh = time.monotonic() - scope.get("relayed_wall_s", 0) <= UNREAD_WALL_S
                 try:
-                    await api({**scope, IS_WAITING: is_waiting}, receive, send)
+                    await api({**scope, IS_WAITING: is_waiting, LEFT: left}, receive, send)
                 except Exception as error:
                     on_bug(error)
             # The API process disconnects first. Closing on a body that is still arriving could lose the response.
             await send({"type": _END})
-            while await channel.receive():
-                pass
+            await listening
 
     return await asyncio.start_unix_server(answer, sock=listener, backlog=socket.SOMAXCONN)
 

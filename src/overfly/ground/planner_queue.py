@@ -2,10 +2,12 @@
 
 import heapq
 import math
+from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 from enum import IntEnum
 from functools import partial
 from itertools import count
+from statistics import fmean
 from typing import NamedTuple, Protocol
 
 from msgspec.structs import replace
@@ -20,6 +22,7 @@ from overfly.model.future import Future
 from overfly.model.job import Job
 from overfly.model.plan import Plan, PlanChange, PlanRequest, Proposal, Refusal
 from overfly.model.ports import SiteHost
+from overfly.model.timeouts import LEADER_WALL_S, SAMPLE_WALL_S, TICK_WALL_S
 from overfly.planning import refusals
 
 MakeRequest = Callable[[float], PlanRequest]
@@ -32,6 +35,7 @@ _STEPS_PER_KIND = 10
 """Jobs take about as long to plan if their numbers of steps are within this of each other."""
 _SLACK = 1.5
 """A request whose plan came too late is allowed this many times as long for the next."""
+_TURNS_AVERAGED = 16
 _MOVES_TAKE = 2
 """Planning the moves is allowed this many times as long as the try that found the jobs in the way."""
 
@@ -86,6 +90,11 @@ class PlannerQueue:
         self._waiting: list[_Waiting] = []
         self._serial = count()
         self._planning = 0
+        self.repairs = 0
+        """How many repairs are waiting for their turn."""
+        self._turns_wall_s = deque[float](maxlen=_TURNS_AVERAGED)
+        self._began_s: list[float] = []
+        """When each of the turns that are under way began."""
         self._unsent: dict[str, _Unsent] = {}
         self._lead = LeadTime(state)
         self._right_of_way: list[Future[None]] = []
@@ -95,7 +104,14 @@ class PlannerQueue:
 
     @property
     def is_behind(self) -> bool:
-        return len(self._waiting) > self._policy.behind_per_worker * self._at_once
+        return len(self._waiting) > self._policy.behind_per_worker * self.at_once
+
+    @property
+    def turn_wall_s(self) -> float:
+        """How long recent requests have kept a worker, or how long all workers have been kept now if that is more."""
+        is_full = len(self._began_s) >= self.at_once
+        kept_wall_s = (self._host.now() - self._began_s[-1]) / self._host.speed if is_full else 0
+        return max(fmean(self._turns_wall_s or [SAMPLE_WALL_S]), kept_wall_s)
 
     @property
     def backlog_s(self) -> float:
@@ -111,18 +127,20 @@ class PlannerQueue:
         *,
         may_overbook: bool = True,
         others: OtherJobs | None = None,
+        is_wanted: Callable[[], bool] = lambda: True,
     ) -> PlanChange | Refusal:
         """Queue for a planner, and return a plan that delivers by `by_s`, or a `Refusal`.
 
         The plan is already committed to the ledger, unless this is a dry run. A repair reserves storage for its job's
         data even where there is no room. Unless `may_overbook`, such a plan is refused.
 
+        A plan is committed only at a moment when it `is_wanted`, and is otherwise made again.
+
         If `others` are given, some of them may be moved. The caller must then give them their new plans before it
         awaits anything, and save all the plans in one write.
         """
-        if priority in (Priority.URGENT, Priority.ROUTINE) and self._is_overloaded(priority):
-            return Refusal("ground control has more jobs than it can plan", retry_after_s=self.backlog_s)
         await self._take_turn(priority)
+        self._began_s.append(began_s := self._host.now())
         over: Future[None] = Future()
         try:
             kind = priority, len(job.steps) // _STEPS_PER_KIND
@@ -132,10 +150,13 @@ class PlannerQueue:
                 by_s,
                 others,
                 over,
+                is_wanted,
                 commit=priority != Priority.DRY_RUN,
                 may_overbook=may_overbook,
             )
         finally:
+            self._began_s.remove(began_s)
+            self._note_turn(self._host.now() - began_s)
             self._end_turn()
             if over in self._right_of_way:
                 self._right_of_way = [other for other in self._right_of_way if other is not over]
@@ -164,6 +185,7 @@ class PlannerQueue:
         by_s: float,
         others: OtherJobs | None,
         over: Future[None],
+        is_wanted: Callable[[], bool],
         *,
         commit: bool,
         may_overbook: bool,
@@ -233,6 +255,8 @@ class PlannerQueue:
                     moves_take_s = needs_s + self._lead.saving_s
                 else:
                     planning_s = needs_s
+            elif not is_wanted():
+                continue
             elif not may_overbook and ledger.would_overbook([plan.reservations], request.now_s):
                 return Refusal("its data would take storage that other jobs have reserved")
             elif self._may_move(change.moved, others, request.now_s) and self._committer.commit(change):
@@ -254,37 +278,35 @@ class PlannerQueue:
         reservations = [plan.reservations for plan in moved]
         return others.accept(moved) and not self._committer.ledger.would_overbook(reservations, from_s)
 
-    def _is_overloaded(self, priority: Priority) -> bool:
-        # Convert the wall-time limit at the clock's top speed, since most of a backlog builds up before the clock is
-        # slowed.
-        top_speed = self._state.membership.first_tries.top_speed
-        limit_s = max(self._policy.refuse_backlog_s, self._policy.refuse_backlog_wall_s * top_speed)
-        return self.backlog_s > (2 * limit_s if priority == Priority.URGENT else limit_s)
+    def _note_turn(self, took_s: float) -> None:
+        """A turn that made no plan says nothing of the next, and one that waited out a fault says little."""
+        if took_s > self._state.wall(TICK_WALL_S):
+            took_wall_s = min(took_s / self._host.speed, LEADER_WALL_S)
+            self._turns_wall_s.append(took_wall_s)
 
     def _take_turn(self, priority: Priority) -> Future[None]:
         turn: Future[None] = Future()
-        if not self._waiting and self._planning < self._at_once:
+        if not self._waiting and self._planning < self.at_once:
             self._planning += 1
             turn.resolve(None)
-        elif priority != Priority.REPAIR and len(self._waiting) >= self._policy.max_queued:
-            turn.fail(Unavailable("too many jobs are waiting to be planned"))
         else:
             place_s = self._host.now() + self._state.wall(self._policy.delays_wall_s[priority])
             waiting = _Waiting(
                 place_s, next(self._serial), turn, self._host.now(), priority == Priority.REPAIR
             )
             heapq.heappush(self._waiting, waiting)
+            self.repairs += waiting.is_repair
             self._lend_turns()
         return turn
 
     def _end_turn(self) -> None:
         self._planning -= 1
-        while self._waiting and self._planning < self._at_once:
+        while self._waiting and self._planning < self.at_once:
             self._begin_turn(heapq.heappop(self._waiting))
         self._lend_turns()
 
     def _begin_turn(self, waiting: _Waiting) -> None:
-        self._planning += 1
+        self._planning, self.repairs = self._planning + 1, self.repairs - waiting.is_repair
         self._host.at(self._host.now(), partial(waiting.turn.resolve, None))
 
     async def _give_way(self) -> None:
@@ -295,14 +317,14 @@ class PlannerQueue:
 
     def _lend_turns(self) -> None:
         """Give waiting repairs the turns of the new jobs that are giving way."""
-        if self._giving_way and (idle := self._at_once + self._giving_way - self._planning) > 0:
+        if self._giving_way and (idle := self.at_once + self._giving_way - self._planning) > 0:
             for waiting in sorted(waiting for waiting in self._waiting if waiting.is_repair)[:idle]:
                 self._waiting.remove(waiting)
                 self._begin_turn(waiting)
             heapq.heapify(self._waiting)
 
     @property
-    def _at_once(self) -> int:
+    def at_once(self) -> int:
         return max(self._policy.min_workers, self._host.planners.workers)
 
 

@@ -57,8 +57,10 @@ class SiteCore(StationCore):
 
     @property
     def planning_backlog_s(self) -> float:
-        """How long the oldest request has waited for a planner here."""
-        return self.leader.planners.backlog_s if self.leader else 0
+        """How long the oldest request has waited for a planner, here or by asking again and again."""
+        if self.leader is None:
+            return 0
+        return max(self.leader.planners.backlog_s, self.leader.admissions.submissions.turned_away_s)
 
     @property
     def nodes_down(self) -> int:

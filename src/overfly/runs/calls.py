@@ -6,6 +6,7 @@ from collections.abc import Callable, Sequence
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from overfly.model.future import Future
 from overfly.model.job import Answer
@@ -26,6 +27,8 @@ class Call(Struct, frozen=True):
     job: object = None
     line: int | None = None
     """For a submission, its index in the workload, counted from 0. For other calls, None."""
+    waited_wall_s: float | None = None
+    """For a submission, how long ago the job was first tried, unless the client does not say."""
 
 
 Transport = Callable[[str, Call], Future[Answer | None]]
@@ -42,6 +45,8 @@ class Caller:
         self._random = random.Random(seed)
         self._avoided_until_s = dict.fromkeys(sites, -1.0)
         self.in_flight = 0
+        self._submitting: dict[str, list[tuple[object, float]]] = {}
+        """By key: each job that is being submitted, and when it was first tried, by any of the clients."""
 
     async def ask(self, client: str, call: Call, *, not_at: str | None = None) -> tuple[str, Answer | None]:
         """Send `call` once to a random site, and log it in the history.
@@ -65,10 +70,26 @@ class Caller:
 
         Return None instead if `give_up()` is true before a retry.
         """
+        if call.kind != "submit":
+            return await self._repeat(client, lambda: call, give_up)
+        clock, others = self._clock, self._submitting.setdefault(call.key, [])
+        first_s = min((tried_s for job, tried_s in others if job == call.job), default=clock.now())
+        others.append((call.job, first_s))
+        answer = await self._repeat(
+            client, lambda: replace(call, waited_wall_s=(clock.now() - first_s) / clock.speed), give_up
+        )
+        others.remove((call.job, first_s))
+        if not others:
+            del self._submitting[call.key]
+        return answer
+
+    async def _repeat(
+        self, client: str, next_try: Callable[[], Call], give_up: Callable[[], bool]
+    ) -> Answer | None:
         site = None
         backoff_wall_s = FIRST_BACKOFF_WALL_S
         while True:
-            site, answer = await self.ask(client, call, not_at=site)
+            site, answer = await self.ask(client, call := next_try(), not_at=site)
             if answer is not None and _is_final(call, answer):
                 return answer
             await sleep(self._clock, backoff_wall_s * self._random.uniform(0.5, 1) * self._clock.speed)

@@ -4,6 +4,7 @@ from collections.abc import Callable, Sequence
 from functools import partial
 
 from overfly.contacts.plan import ContactPlan
+from overfly.ground.network.first_try import ThisTry
 from overfly.ground.service.jobs import JobService
 from overfly.ground.site import SiteCore, site_core, station_core
 from overfly.imaging.computer import OnBoardComputer
@@ -82,6 +83,9 @@ class World:
         machine = self.machines[site]
         answer: Future[Answer | None] = Future()
 
+        left: Future[None] = Future()
+        answer.when_done(lambda: machine.at(self.timeline.now_s, partial(left.resolve, None)))
+
         async def is_waiting() -> bool:
             return not answer.done
 
@@ -94,7 +98,7 @@ class World:
                 "cancel": partial(service.cancel, is_waiting=is_waiting),
             }
             served = (
-                service.submit(call.job, FIRST_OPERATOR, is_waiting)
+                service.submit(call.job, FIRST_OPERATOR, is_waiting, ThisTry(call.waited_wall_s, left=left))
                 if call.kind == "submit"
                 else handlers[call.kind](call.key, FIRST_OPERATOR)
             )

@@ -34,6 +34,7 @@ from overfly.api.stapi.requests import (
     starts_s,
     timed,
 )
+from overfly.api.tries import try_of
 from overfly.api.waiting import waiting_for
 from overfly.ground.service.jobs import DATED_WALL_S, JobService
 from overfly.model.history import JobHistory, PlacedStep
@@ -100,7 +101,9 @@ class Orders:
                 if isinstance(quote, Answer) and did_not_fit(quote):
                     continue
             raw = timed(job, self._service, start_s, until_s)
-            answer = await awaited(self._service.submit(raw, who, waiting_for(request), dates_s=job.dates_s))
+            answer = await awaited(
+                self._service.submit(raw, who, waiting_for(request), try_of(request), dates_s=job.dates_s)
+            )
             if not did_not_fit(answer):
                 return answer
             refusals.append(answer)

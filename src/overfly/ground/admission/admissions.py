@@ -8,19 +8,21 @@ While admission is paused, every new job is refused. Sending an admitted job aga
 
 import math
 import traceback
-from collections.abc import Iterator
+from collections.abc import Callable
 from functools import partial
+from itertools import islice
 from statistics import median_high
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from overfly.ground.admission.dry_runs import DryRuns
-from overfly.ground.admission.fair_share import FairShare
-from overfly.ground.admission.limits import AdmittedJob, AnalystLimits, OverLimit
-from overfly.ground.admission.submissions import Submissions
+from overfly.ground.admission.intake import Busy, Intake
+from overfly.ground.admission.limits import AnalystLimits, OverLimit
+from overfly.ground.admission.submissions import Submission, Submissions
 from overfly.ground.admission.unservable import refusal_unplanned
 from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.estimation.usage import Usage
 from overfly.ground.jobs.runner import FRAMES_LOGGED, JobRunner
 from overfly.ground.planner_queue import MakeRequest, PlannerQueue, Priority
 from overfly.ground.records.registry import Registry
@@ -37,10 +39,14 @@ from overfly.model.pause import Pause
 from overfly.model.plan import Plan, PlanChange, PlanRequest, Refusal
 from overfly.model.ports import SiteHost
 from overfly.model.principal import Principal
+from overfly.model.timeouts import FROZEN_WALL_S, SILENT_WALL_S
 from overfly.orbits.light import start_in_turns
 from overfly.planning import refusals
 from overfly.planning.headroom import Admission
 from overfly.resources.ledger import Ledger
+
+_JOBS_SAMPLED = 500
+"""When storage will be free is judged by so many of the oldest jobs, to bound the leader's work."""
 
 
 class _Times(NamedTuple):
@@ -53,6 +59,14 @@ class _Times(NamedTuple):
     put_off_s: float
 
 
+class _Unseen(NamedTuple):
+    """How long a client had waited before the leader heard of its job, and how much of that faults explain."""
+
+    in_all_s: float
+    by_faults_s: float
+    held_up_by: tuple[str, ...]
+
+
 class Admissions:
     def __init__(
         self,
@@ -63,10 +77,12 @@ class Admissions:
         ledger: Ledger,
         planners: PlannerQueue,
         jobs: JobRunner,
+        usage: Usage,
     ) -> None:
         self._host, self._state, self._registry, self._writer = host, state, registry, writer
         self._ledger, self._planners, self._jobs = ledger, planners, jobs
-        self._limits = AnalystLimits(host, state.fleet, FairShare(state.fleet, ledger), self._live_jobs)
+        self._usage, self._limits = usage, AnalystLimits(host, state.fleet, usage)
+        self._intake = Intake(planners, state.fleet.policy.queue)
         self.submissions = Submissions(host, state, writer, self._decide)
         self.pause: Pause | None = None
         """The pause that is in the records, if any."""
@@ -81,7 +97,8 @@ class Admissions:
     async def _dry_run(self, job: Job, received_s: float, who: Principal) -> Answer:
         try:
             self._check_open()
-            return await self._limits.dry_run(who, job, received_s, partial(self._quote, job))
+            with self._intake.place(who):
+                return await self._limits.dry_run(who, job, received_s, partial(self._quote, job))
         except OverLimit as over:
             return self._refusal(over)
         except (Deposed, Unavailable):
@@ -89,11 +106,28 @@ class Admissions:
         except Exception as error:
             return self._refusal(self._refusal_for(error, job))
 
-    async def _decide(self, job: Job, first_s: float, received_s: float, who: Principal) -> Answer:
-        if record := await self._registry.shown(job.key):
-            return answer_repeat(record, job, who)
+    async def _decide(self, submission: Submission, received_s: float) -> Answer:
+        job, policy = submission.job, self._state.fleet.policy.queue
+        is_urgent = job.priority == "urgent"
+        try:
+            with self._intake.place(submission.who, is_urgent=is_urgent):
+                return await self._answer_known(submission) or await self._decide_new(submission, received_s)
+        except Busy:
+            asked_s = received_s - submission.first_s
+            is_hopeless = asked_s > policy.refuse_after_share * job.deadline_s * (2 if is_urgent else 1)
+            if not (is_hopeless or self._usage.has_plan(job.key)):
+                raise
+        overloaded = Refusal("ground control has more jobs than it can plan", retry_after_s=asked_s)
+        return await self._answer_known(submission) or await self._refuse(job, overloaded)
+
+    async def _answer_known(self, submission: Submission) -> Answer | None:
+        record = await self._registry.shown(submission.job.key)
+        return answer_repeat(record, submission.job, submission.who) if record else None
+
+    async def _decide_new(self, submission: Submission, received_s: float) -> Answer:
+        job, who = submission.job, submission.who
         # Count the wait from this try: the client may have received the first try's refusal and submitted anew.
-        admit = partial(self._admit, job, first_s, received_s, who)
+        admit = partial(self._admit, submission, received_s)
         try:
             self._check_open()
             return await self._limits.submission(who, job, received_s, admit)
@@ -116,27 +150,35 @@ class Admissions:
             f"an error in Overfly itself ({type(error).__name__}); the control site's log says more"
         )
 
-    async def _admit(
-        self, job: Job, first_s: float, received_s: float, who: Principal, start_s: float
-    ) -> Answer:
+    async def _admit(self, submission: Submission, received_s: float, start_s: float) -> Answer:
+        job, first_s, unseen = submission.job, submission.first_s, self._unseen(submission)
         self._check_open()  # The pause may have come while the job was in its analyst's queue.
         waits_for_captures = start_s > received_s + job.not_before_s
         due_s = (start_s if waits_for_captures else first_s + job.not_before_s) + job.deadline_s
         start_s = start_s if start_s > received_s else first_s
-        put_off_s = await self._put_off_s(job, first_s, start_s) if waits_for_captures else 0.0
+        put_off_s = (
+            await self._put_off_s(job, first_s - unseen.by_faults_s, start_s)
+            if waits_for_captures and unseen.held_up_by
+            else 0.0
+        )
         priority = Priority.URGENT if job.priority == "urgent" else Priority.ROUTINE
-        change = await self._plan_by_deadline(priority, job, first_s, start_s, due_s)
+        change = await self._plan_by_deadline(
+            priority,
+            submission,
+            start_s,
+            due_s - (0 if waits_for_captures else unseen.in_all_s - unseen.by_faults_s),
+        )
         if isinstance(change, Refusal):
             return await self._refuse(job, change)
         times = _Times(first_s, start_s, due_s, waits_for_captures, put_off_s)
         return Answer(
-            201, await self._jobs.admit(change, partial(self._entries, job, change.plan, who, times))
+            201, await self._jobs.admit(change, partial(self._entries, submission, change.plan, times))
         )
 
-    def _entries(self, job: Job, plan: Plan, who: Principal, times: _Times) -> tuple[JobRecord, LiveJob]:
+    def _entries(self, submission: Submission, plan: Plan, times: _Times) -> tuple[JobRecord, LiveJob]:
         """Return what the records are to hold of a job that has its first plan."""
         first_s, start_s, due_s, waits_for_captures, put_off_s = times
-        revision = self._first_revision(plan)
+        job, who, revision = submission.job, submission.who, self._first_revision(plan)
         record = JobRecord(
             job.key,
             "accepted",
@@ -150,7 +192,7 @@ class Admissions:
             era=plan.era,
             likely_by_s=self._state.slips.likely_by_s(revision, start_s),
         )
-        unseen_s, held_up_by = self._state.membership.first_tries.unseen(first_s)
+        unseen_s, _, held_up_by = self._unseen(submission)
         live = LiveJob(
             job,
             plan,
@@ -166,24 +208,32 @@ class Admissions:
         return record, live
 
     def _plan_by_deadline(
-        self, priority: Priority, job: Job, first_s: float, start_s: float, due_s: float
+        self, priority: Priority, submission: Submission, start_s: float, due_s: float
     ) -> Future[PlanChange | Refusal]:
         """Plan a new job, or refuse it as soon as it has waited past its deadline, when no plan can be committed.
 
         If this leader stopped meanwhile, the next would not know of the wait, and would admit a job that is late.
         A job that is refused so no longer counts against its analyst's share of the planners, so it is planned no more.
+
+        Nor is one whose client has left. One that is slow to plan may be without a try for as long as it has taken.
         """
-        host, fleet = self._host, self._state.fleet
+        host, fleet, job = self._host, self._state.fleet, submission.job
         outcome: Future[PlanChange | Refusal] = Future()
+        began_s = math.inf
 
         def request(from_s: float) -> PlanRequest:
-            if outcome.done:
-                raise Unavailable("the job has been refused")
+            nonlocal began_s
+            began_s = min(began_s, now_s := host.now())
+            grace_s = max(self._state.wall(SILENT_WALL_S), now_s - began_s)
+            if outcome.done or now_s > submission.wanted_until_s + grace_s:
+                raise Unavailable("nobody waits for the job")
             return self._request(job, start_s, due_s, from_s)
 
         async def plan() -> None:
             try:
-                change = await self._plan(priority, job, start_s, request)
+                change = await self._plan(
+                    priority, job, start_s, request, lambda: host.now() < submission.wanted_until_s
+                )
             except Exception as error:
                 return outcome.fail(error)
             outcome.resolve(change)
@@ -195,15 +245,19 @@ class Admissions:
 
         spawn(plan())
         # The planner has a better reason for a deadline that was hopeless from the start, and is usually quick.
-        host.at(first_s + self._state.wall(fleet.policy.queue.refuse_backlog_wall_s), set_timer)
+        host.at(submission.first_s + self._state.wall(FROZEN_WALL_S), set_timer)
         return outcome
 
-    async def _put_off_s(self, job: Job, first_s: float, start_s: float) -> float:
-        """Return how much sooner than `start_s` the job might have started, but for trouble among the sites."""
-        unseen_s, held_up_by = self._state.membership.first_tries.unseen(first_s)
-        if not held_up_by:
-            return 0.0
-        tried_s = max(0.0, first_s - unseen_s)
+    def _unseen(self, submission: Submission) -> _Unseen:
+        """Apply the rule in `network/first_try.py`."""
+        first_s, tried_s = submission.first_s, submission.tried_s
+        possible_s, sites = self._state.membership.first_tries.unseen(first_s)
+        unseen_s = max(possible_s, submission.crowded_s) if tried_s is None else max(0.0, first_s - tried_s)
+        return _Unseen(unseen_s, min(unseen_s, possible_s), sites if unseen_s else ())
+
+    async def _put_off_s(self, job: Job, tried_s: float, start_s: float) -> float:
+        """Return how much sooner than `start_s` the job might have started, had its try at `tried_s` been seen."""
+        tried_s = max(0.0, tried_s)
         return max(0.0, start_s - await start_in_turns(job, self._state.fleet.epoch, tried_s, self._host))
 
     def _check_open(self) -> None:
@@ -252,7 +306,12 @@ class Admissions:
         return Answer(200, quote=quote)
 
     async def _plan(
-        self, priority: Priority, job: Job, start_s: float, request: MakeRequest
+        self,
+        priority: Priority,
+        job: Job,
+        start_s: float,
+        request: MakeRequest,
+        is_wanted: Callable[[], bool] = lambda: True,
     ) -> PlanChange | Refusal:
         if refusal := await refusal_unplanned(job, self._state.fleet, start_s, self._host):
             return refusal
@@ -263,7 +322,7 @@ class Admissions:
                 retry_after_s=self._state.fleet.policy.stations.repair_patience_s,
             )
         others = self._jobs.movable if job.priority == "urgent" else None
-        return await self._planners.plan(priority, job, request, others=others)
+        return await self._planners.plan(priority, job, request, others=others, is_wanted=is_wanted)
 
     def _request(self, job: Job, start_s: float, due_s: float, from_s: float) -> PlanRequest:
         state = self._state
@@ -273,17 +332,12 @@ class Admissions:
     def _first_revision(self, plan: Plan) -> Revision:
         return Revision(plan.revision, self._host.now(), plan.delivery_s, "admitted")
 
-    def _live_jobs(self) -> Iterator[AdmittedJob]:
-        return (
-            AdmittedJob(job.record, job.live.job, job.live.plan) for job in self._jobs.controllers.values()
-        )
-
     def _storage_wait_s(self) -> float:
         """Return how long it will be until half of the jobs under way have ended and their storage is free.
 
         The ledger cannot tell, since it holds storage until the data expires.
         """
-        now_s, jobs = self._host.now(), self._jobs.controllers.values()
+        now_s, jobs = self._host.now(), islice(self._jobs.controllers.values(), _JOBS_SAMPLED)
         ends_s = [job.live.plan.delivery_s for job in jobs if job.record.start_s <= now_s]
         return (
             max(0, median_high(ends_s or [0]) - now_s) + 2 * self._state.fleet.policy.transfers.vacate_check_s

@@ -11,17 +11,10 @@ Only work that is still ahead counts, so the rule limits an analyst's backlog an
 from collections.abc import Iterator
 from typing import NamedTuple
 
-import numpy as np
-from numpy.typing import NDArray
-
+from overfly.ground.estimation.usage import ANTENNAS, CROSSLINKS, PROCESSORS, Usage, Use
 from overfly.model.fleet import Fleet
 from overfly.model.job import CAPTURE, Job
-from overfly.model.plan import Reservations
-from overfly.orbits.kernel import Floats
 from overfly.orbits.sky import Sky
-from overfly.resources import timelines as tl
-from overfly.resources.kinds import TRANSMITTER
-from overfly.resources.ledger import Ledger
 
 FRACTION_OF_FREE = 0.25
 """An analyst may reserve more of a resource only while they hold at most this fraction of what is still free.
@@ -55,69 +48,34 @@ class Share(NamedTuple):
 
 
 class FairShare:
-    def __init__(self, fleet: Fleet, ledger: Ledger) -> None:
-        self._sky, self._ledger = Sky(fleet), ledger
+    def __init__(self, fleet: Fleet, usage: Usage) -> None:
+        self._sky, self._usage = Sky(fleet), usage
         nodes, count = list(fleet.capabilities.values()), len(fleet.satellites)
-        terminals = np.array([node.terminals for node in nodes[:count]])
-        self._processors, self._terminals = sum(n.processors for n in nodes[:count]), int(terminals.sum())
-        self._antennas = sum(node.antennas for node in nodes[count:])
-        self._ground_radios = ledger.resources.first[TRANSMITTER, :count] + terminals
-        """The resource index of each satellite's ground radio, which comes after those of its crosslink terminals.
-
-        Time reserved on these radios measures the use of the stations' antennas.
-        """
-        self._unpacked: dict[Reservations, tl.Rows] = {}
-
-    def exhausted_share(
-        self, job: Job, start_s: float, own: list[Reservations], others: list[Reservations]
-    ) -> Share | None:
-        """Return the `Share` of a resource that `job` needs and of which its analyst already holds too much, or None.
-
-        `own` has the reservations of that analyst's jobs, and `others` those of all other jobs.
-        """
-        if not own:
-            return None
-        self._unpacked = {reservations: self._unpack(reservations) for reservations in own + others}
-        rows = np.concatenate([self._unpacked[reservations] for reservations in own + others])
-        is_own = np.arange(len(rows)) < sum(len(self._unpacked[reservations]) for reservations in own)
-        return next((share for share in self._shares(job, start_s, rows, is_own) if share.is_used_up), None)
-
-    def _shares(self, job: Job, start_s: float, rows: tl.Rows, is_own: NDArray[np.bool_]) -> Iterator[Share]:
-        def share(resource: str, capacity_s: float, used_s: Floats, is_own: NDArray[np.bool_]) -> Share:
-            capacity_s = max(capacity_s, 1)
-            return Share(resource, used_s[is_own].sum() / capacity_s, max(0, 1 - used_s.sum() / capacity_s))
-
-        end_s, purpose = start_s + SPAN_S, rows[:, tl.PURPOSE]
-        used_s, is_downlink = (
-            _overlap_s(rows, start_s, end_s),
-            np.isin(rows[:, tl.RESOURCE], self._ground_radios),
+        self._pools = (
+            ("the fleet's processor time", PROCESSORS, sum(node.processors for node in nodes[:count])),
+            ("the fleet's crosslink time", CROSSLINKS, sum(node.terminals for node in nodes[:count])),
+            ("the ground stations' antenna time", ANTENNAS, sum(node.antennas for node in nodes[count:])),
         )
-        for resource, units, is_use in (
-            ("the fleet's processor time", self._processors, purpose == tl.COMPUTE),
-            ("the fleet's crosslink time", self._terminals, (purpose == tl.TRANSMIT) & ~is_downlink),
-            ("the ground stations' antenna time", self._antennas, is_downlink),
-        ):
-            yield share(resource, units * SPAN_S, used_s * is_use, is_own)
 
-        is_capture = purpose == tl.CAPTURE
-        if not used_s[is_capture & is_own].any():
-            return
-        captures = rows[is_capture, None]
-        satellite = self._ledger.resources.node[captures[..., tl.RESOURCE]]
+    def exhausted_share(self, owner: str, job: Job, start_s: float) -> Share | None:
+        """Return the `Share` of a resource that `job` needs and of which `owner` already holds too much, or None."""
+        shares = self._shares(owner, job, start_s) if self._usage.has_reserved(owner) else ()
+        return next((share for share in shares if share.is_used_up), None)
+
+    def _shares(self, owner: str, job: Job, start_s: float) -> Iterator[Share]:
+        for resource, pool, units in self._pools:
+            yield _share(resource, units * SPAN_S, self._usage.of_pool(owner, pool, start_s, SPAN_S))
         places = {(s.lat // PLACE_DEG, s.lon // PLACE_DEG): s for s in job.steps if s.op == CAPTURE}
-        for windows in self._sky.access_windows_of(list(places.values())[:MAX_PLACES], start_s, end_s):
-            used_s = _overlap_s(captures, windows.start_s, windows.end_s) * (satellite == windows.satellite)
-            capacity_s = (windows.end_s - windows.start_s).sum()
-            yield share("the camera time over this job's targets", capacity_s, used_s, is_own[is_capture])
-
-    def _unpack(self, reservations: Reservations) -> tl.Rows:
-        """Return a job's reservations of cameras, processors and transmitters, which are the exclusive ones."""
-        if (rows := self._unpacked.get(reservations)) is None:
-            rows = self._ledger.unpack(reservations)
-            rows = rows[rows[:, tl.RESOURCE] < self._ledger.resources.exclusive_count]
-        return rows
+        for found in self._sky.access_windows_of(
+            list(places.values())[:MAX_PLACES], start_s, start_s + SPAN_S
+        ):
+            windows = zip(found.satellite.tolist(), found.start_s.tolist(), found.end_s.tolist(), strict=True)
+            capacity_s = float((found.end_s - found.start_s).sum())
+            yield _share(
+                "the camera time over this job's targets", capacity_s, self._usage.of_cameras(owner, windows)
+            )
 
 
-def _overlap_s(rows: tl.Rows, start_s: float | Floats, end_s: float | Floats) -> Floats:
-    overlap_s = np.minimum(rows[..., tl.END], end_s) - np.maximum(rows[..., tl.START], start_s)
-    return np.asarray(np.maximum(overlap_s, 0))
+def _share(resource: str, capacity_s: float, use: Use) -> Share:
+    capacity_s = max(capacity_s, 1)
+    return Share(resource, use.own_s / capacity_s, max(0, 1 - use.all_s / capacity_s))

@@ -1,42 +1,31 @@
 """Holds each analyst to their token's quota, to a fair share of the fleet, and to a fair share of the planners.
 
-Nothing is stored for this. Only the leader admits jobs, and it counts an analyst's use from the jobs that it is
-running, which a new leader reads from the records before it admits any. A job counts against the quota from the
-moment that it passes the check, so requests that are planned side by side cannot exceed it together.
+Only the leader admits jobs, and `estimation/usage.py` has its totals. A job counts against the quota from the moment
+that it passes the check, so requests that are planned side by side cannot exceed it together.
 
 An analyst's requests wait in a queue of their own, and only a few at a time go on to the planners' queue. So a flood
 delays its sender, and takes turns with everybody else.
 """
 
 from collections import deque
-from collections.abc import Awaitable, Callable, Iterable
-from dataclasses import dataclass, field
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
 from functools import partial
-from typing import NamedTuple
 
 from overfly.ground.admission.fair_share import FairShare
+from overfly.ground.estimation.usage import Usage
 from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future
-from overfly.model.job import Answer, Job, JobRecord, Limit
-from overfly.model.job_format import peak_data_mb
-from overfly.model.plan import Plan
-from overfly.model.ports import Clock
+from overfly.model.job import Answer, Job, Limit
+from overfly.model.ports import Clock, next_turn
 from overfly.model.principal import Principal, Quota
 from overfly.orbits.light import start_in_turns
 
 PLANNED_AT_ONCE = 2
 """How many of one analyst's jobs are planned at once. A leader plans at least twice as many in all."""
-MAX_WAITING = 200
-"""How many of one analyst's submissions may wait for an answer."""
 MAX_DRY_RUNS = 2
 """How many of one analyst's dry runs may be waiting or being planned."""
-
-
-class AdmittedJob(NamedTuple):
-    record: JobRecord
-    job: Job
-    plan: Plan
 
 
 class OverLimit(Exception):
@@ -72,24 +61,15 @@ class _Requests:
     """One analyst's requests that have no answer yet."""
 
     queue: _Queue
-    submissions: int = 0
     dry_runs: int = 0
-    planning_gb: dict[str, float] = field(default_factory=dict)
-    """By key: how much each job that is being planned counts against the quota of data."""
 
 
 class AnalystLimits:
-    def __init__(
-        self, clock: Clock, fleet: Fleet, fair_share: FairShare, admitted: Callable[[], Iterable[AdmittedJob]]
-    ) -> None:
-        self._clock = clock
-        self._fleet = fleet
-        self._admitted = admitted
-        self._fair_share = fair_share
+    def __init__(self, clock: Clock, fleet: Fleet, usage: Usage) -> None:
+        self._clock, self._fleet, self._usage = clock, fleet, usage
+        self._fair_share = FairShare(fleet, usage)
         self._requests: dict[str, _Requests] = {}
-        self._admitted_gb: dict[str, dict[str, float]] = {}
-        """By analyst and key: how much each job under way counted at the last check. It is only a cache."""
-        self._dry_runs = _Queue(clock, at_once=1)
+        self._dry_runs, self._checks = _Queue(clock, at_once=1), _Queue(clock, at_once=1)
 
     async def submission(
         self, who: Principal, job: Job, received_s: float, admit: Callable[[float], Awaitable[Answer]]
@@ -100,23 +80,15 @@ class AnalystLimits:
         """
         if who.quota is None:
             return await admit(await self._start_of(job, received_s))
-        requests = self._requests_of(who)
-        if requests.submissions >= MAX_WAITING:
-            raise OverLimit(
-                "queue",
-                f"over quota: {MAX_WAITING} of your jobs are waiting to be planned. "
-                "Wait for their answers, and submit this one again",
-            )
-        requests.submissions += 1
-        try:
-            async with requests.queue:
-                start_s = await self._start_of(job, received_s)
-                self._check(who.name, who.quota, job, start_s)
-                requests.planning_gb[job.key] = self._data_gb(job)
+        async with self._requests_of(who).queue:
+            start_s = await self._start_of(job, received_s)
+            await self._check(who.name, who.quota, job, start_s)
+            self._usage.count(who.name, job)
+            try:
                 return await admit(start_s)
-        finally:
-            requests.submissions -= 1
-            requests.planning_gb.pop(job.key, None)
+            finally:
+                if not self._usage.has_plan(job.key):
+                    self._usage.discount(job.key)
 
     async def dry_run(
         self, who: Principal, job: Job, received_s: float, quote: Callable[[float], Awaitable[Answer]]
@@ -134,7 +106,7 @@ class AnalystLimits:
         try:
             start_s = await self._start_of(job, received_s)
             async with self._dry_runs:
-                self._check(who.name, who.quota, job, start_s)
+                await self._check(who.name, who.quota, job, start_s)
                 return await quote(start_s)
         finally:
             requests.dry_runs -= 1
@@ -148,39 +120,27 @@ class AnalystLimits:
             self._requests[who.name] = _Requests(_Queue(self._clock, PLANNED_AT_ONCE))
         return self._requests[who.name]
 
-    def _check(self, name: str, quota: Quota, job: Job, start_s: float) -> None:
-        admitted = list(self._admitted())
-        own = [b for b in admitted if b.record.owner == name]
-        known_gb = self._admitted_gb.get(name, {})
-        self._admitted_gb[name] = {
-            b.job.key: known_gb.get(b.job.key) or self._data_gb(b.job) for b in own if not b.record.ended
-        }
-        under_way_gb = self._admitted_gb[name] | self._requests[name].planning_gb
-        _check_quota(name, quota, self._data_gb(job), list(under_way_gb.values()))
-        # A cancelled job keeps its reservations until its satellites have heard, so it still counts here.
-        others = [b.plan.reservations for b in admitted if b.record.owner != name]
-        start_s = max(start_s, self._clock.now())
-        if share := self._fair_share.exhausted_share(
-            job, start_s, [b.plan.reservations for b in own], others
-        ):
+    async def _check(self, name: str, quota: Quota, job: Job, start_s: float) -> None:
+        """Raise `OverLimit` if the job would exceed a limit. Each check has a turn of the loop to itself."""
+        async with self._checks:
+            await next_turn(self._clock)
+        usage = self._usage
+        _check_quota(name, quota, usage.data_of(job) / 1000, usage.jobs[name], usage.data_mb[name] / 1000)
+        if share := self._fair_share.exhausted_share(name, job, max(start_s, self._clock.now())):
             raise OverLimit(
                 "fair_share",
                 f"over your fair share: {share}. Submit it again once some of your jobs are delivered, "
                 "cancel some, or give it a later not_before_s",
             )
 
-    def _data_gb(self, job: Job) -> float:
-        return peak_data_mb(job, self._fleet) / 1000
 
-
-def _check_quota(name: str, quota: Quota, more_gb: float, under_way_gb: list[float]) -> None:
-    if len(under_way_gb) >= quota.jobs:
+def _check_quota(name: str, quota: Quota, more_gb: float, jobs: int, held_gb: float) -> None:
+    if jobs >= quota.jobs:
         raise OverLimit(
             "jobs",
-            f"over quota: your token may have {quota.jobs} jobs under way, and has {len(under_way_gb)}. "
+            f"over quota: your token may have {quota.jobs} jobs under way, and has {jobs}. "
             f"Wait for one to end, cancel one, or ask an operator for `overfly token quota {name} --jobs N`",
         )
-    held_gb = sum(under_way_gb)
     if held_gb + more_gb > quota.capture_gb:
         remedy = "Split the job" if more_gb > quota.capture_gb else "Wait for a job to end, cancel one"
         raise OverLimit(

@@ -11,15 +11,18 @@
   planned.
 - A try whose ticket is older than a refusal of its key is not planned either: see `network/tickets.py`. Its site
   sends it again, and the time for which it had waited here shows no trouble.
+- A job's plan is committed only while one of its tries is waiting, and is not made once its client has clearly left.
 """
 
 import math
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
+from overfly.ground.admission.intake import Overloaded
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.network.first_try import CLIENT_LISTENS_WALL_S, LEADER_WALL_S
-from overfly.ground.network.tickets import Decisions, Ticket
+from overfly.ground.network.messages import Admit, HungUp
+from overfly.ground.network.tickets import Decisions
 from overfly.ground.records.writer import FencedWriter
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
@@ -29,10 +32,22 @@ from overfly.model.principal import Principal
 
 
 @dataclass
-class _Submission:
+class _Try:
+    until_s: float
+    """When its site stops waiting for the answer, or when its client hung up."""
+
+
+@dataclass
+class Submission:
     job: Job
     who: Principal
     first_s: float
+    """When the leader first heard of it."""
+    tried_s: float | None
+    """When its client says that it first tried."""
+    crowded_s: float
+    """For how long before `first_s` busy sites may have turned it away."""
+    tries: list[_Try]
     latest_try: tuple[str, float]
     """The site that received its latest try, and when."""
     shared_until_s: float
@@ -41,6 +56,10 @@ class _Submission:
     refusal: Answer | None = None
     decided: Future[None] = field(default_factory=Future)
 
+    @property
+    def wanted_until_s(self) -> float:
+        return max(one.until_s for one in self.tries)
+
 
 class Submissions:
     def __init__(
@@ -48,11 +67,11 @@ class Submissions:
         clock: Clock,
         state: FleetState,
         writer: FencedWriter,
-        decide: Callable[[Job, float, float, Principal], Awaitable[Answer]],
+        decide: Callable[[Submission, float], Awaitable[Answer]],
     ) -> None:
-        """`decide` admits or refuses a job, given the times of its first try and of this one."""
+        """`decide` admits or refuses a job, given the time of this try."""
         self._clock, self._state, self._writer, self._decide = clock, state, writer, decide
-        self.open: dict[str, _Submission] = {}
+        self.open: dict[str, Submission] = {}
         """By key: the submissions that are being decided, or whose client may try again."""
         self._seen: set[tuple[str, str, float]] = set()
         """The tries that came promptly and may come again, each as its key, its site and when that received it."""
@@ -62,40 +81,80 @@ class Submissions:
 
         It starts at this term's start, since an earlier leader may have refused one.
         """
+        self._tries: dict[tuple[str, str], _Try] = {}
+        """The tries that have no answer yet, by their site and call."""
+        self._crowded_s = -math.inf, -math.inf
+        """Since when sites have been turning tries away by themselves, and when one last said so."""
+        self._turned_away_s = math.inf, -math.inf
+        """The first try of the oldest job that has just been turned away, and when it was."""
 
-    async def answer(
-        self, job: Job, received_s: float, who: Principal, site: str, ticket: Ticket | None
-    ) -> Answer:
-        """Answer one try, which `site` received at `received_s` and has passed on."""
+    async def answer(self, request: Admit) -> Answer:
+        """Answer one try, which a site has passed on."""
+        if request.crowded_since_s is not None:
+            crowded_s = max(request.received_s - request.crowded_since_s, self._crowded_for_s())
+            self._crowded_s = request.received_s - crowded_s, self._clock.now()
+        call = request.caller, request.call_id
+        waiting = self._tries[call] = _Try(request.until_s)
+        try:
+            return await self._answer(request, waiting)
+        finally:
+            self._tries.pop(call, None)
+
+    def hung_up(self, word: HungUp) -> None:
+        if waiting := self._tries.get((word.caller, word.call_id)):
+            waiting.until_s = min(waiting.until_s, self._clock.now())
+
+    @property
+    def turned_away_s(self) -> float:
+        """How long the oldest of the jobs that are being turned away has been asking."""
+        first_s, last_s = self._turned_away_s
+        return last_s - first_s if self._is_listening(last_s) else 0
+
+    def _crowded_for_s(self) -> float:
+        """Return for how long sites may have turned a client away. It is taken to get through within its retries."""
+        (since_s, said_s), now_s = self._crowded_s, self._clock.now()
+        retry_s = self._state.membership.first_tries.retry_s
+        return min(now_s - since_s, retry_s) if now_s < said_s + retry_s else 0
+
+    async def _answer(self, request: Admit, waiting: _Try) -> Answer:
+        job, received_s, who, site = request.job, request.received_s, request.who, request.caller
         was_held_up = not self._is_listening(received_s)
         first_s, this_try = received_s, (job.key, site, received_s)
         came_promptly = not was_held_up or this_try in self._seen
-        shared_until_s = -math.inf
+        shared_until_s, crowded_s = -math.inf, self._crowded_for_s()
         while earlier := self.open.get(job.key):
             is_again = (earlier.job, earlier.who.name) == (job, who.name)
             first_s = min(first_s, earlier.first_s) if is_again else first_s
+            crowded_s = earlier.crowded_s if is_again else crowded_s
             if earlier.decided.done:
                 shared_until_s = earlier.shared_until_s if is_again else shared_until_s
                 break
             if is_again:
                 self._note_retry(earlier, site, received_s)
+                earlier.tries = [*(one for one in earlier.tries if one.until_s > received_s), waiting]
             await earlier.decided
             if is_again and earlier.refusal:
                 # This try may have come after another leader admitted the job.
                 await self._writer.check()
                 return earlier.refusal
-        submission = self.open[job.key] = _Submission(job, who, first_s, (site, received_s), shared_until_s)
+        submission = self.open[job.key] = Submission(
+            job, who, first_s, request.tried_s, crowded_s, [waiting], (site, received_s), shared_until_s
+        )
         may_come_again = True
         try:
             if was_held_up and received_s < self._refused_s:
                 raise Unavailable
-            self._refusals.check(ticket, job.key)
-            answer = await self._decide(job, first_s, received_s, who)
+            self._refusals.check(request.ticket, job.key)
+            answer = await self._decide(submission, received_s)
             if answer.code == 409:
                 submission.refusal, self._refused_s = answer, self._clock.now()
                 self._refusals.note(job.key)
             may_come_again = submission.refusal is not None and not self._is_listening(received_s)
             return answer
+        except Overloaded:
+            if (now_s := self._clock.now()) - first_s >= self.turned_away_s:
+                self._turned_away_s = first_s, now_s
+            raise
         finally:
             first_tries, now_s = self._state.membership.first_tries, self._clock.now()
             if may_come_again and came_promptly:
@@ -122,7 +181,7 @@ class Submissions:
         for submission in list(self.open.values()):
             await submission.decided
 
-    def _note_retry(self, submission: _Submission, site: str, received_s: float) -> None:
+    def _note_retry(self, submission: Submission, site: str, received_s: float) -> None:
         """Note whether this try was made while a site was still waiting for the answer to another."""
         before, submission.latest_try = submission.latest_try, (site, received_s)
         if before != submission.latest_try and received_s < before[1] + self._state.wall(LEADER_WALL_S):
@@ -132,6 +191,6 @@ class Submissions:
         """Return whether a request received at `received_s` is so recent that its client must still be waiting."""
         return self._clock.now() - received_s <= self._state.wall(CLIENT_LISTENS_WALL_S)
 
-    def _forget(self, submission: _Submission) -> None:
+    def _forget(self, submission: Submission) -> None:
         if self.open.get(submission.job.key) is submission:
             del self.open[submission.job.key]

@@ -13,6 +13,7 @@ from functools import partial
 from overfly.ground.committer import Committer
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.incidents import IncidentLog
+from overfly.ground.estimation.usage import Usage
 from overfly.ground.jobs import actions as act
 from overfly.ground.jobs import events
 from overfly.ground.jobs.controller import JobController, State
@@ -52,10 +53,11 @@ class JobRunner:
         uplinks: Uplinks,
         incidents: IncidentLog,
         passes: PassSchedule,
+        usage: Usage,
     ) -> None:
         self._host, self._state, self._writer, self._committer = host, state, writer, committer
         self._planners, self._uplinks, self._incidents = planners, uplinks, incidents
-        self.passes = passes
+        self.passes, self._usage = passes, usage
         self.controllers: dict[str, JobController] = {}
         self.vacating = Vacating(host, state, writer, committer, uplinks)
         self.movable = MovableJobs(self.controllers, self._log_error)
@@ -74,6 +76,7 @@ class JobRunner:
         """
         try:
             self.passes.follow(live.plan)
+            self._usage.follow(record, live.job, live.plan)
             controller = JobController(
                 self._state,
                 self._uplinks.router,
@@ -92,6 +95,8 @@ class JobRunner:
     def leave_unfollowed(self, record: JobRecord, live: LiveJob | None, error: Exception) -> None:
         """See to the end of a job that is in the records, and that `error` keeps from having a controller."""
         self.log_error(record.key, error)
+        self._usage.forget(record.key)
+        self._usage.discount(record.key)
         self._state.term.spawn(partial(self._unfollowed.end, record, live, error))
 
     async def admit(self, change: PlanChange, describe: Callable[[], tuple[JobRecord, LiveJob]]) -> JobRecord:
@@ -286,6 +291,7 @@ class JobRunner:
             if save.live:
                 self._dependents.add(save.record.key, save.live.relied_on)
                 self.passes.follow(save.live.plan)
+                self._usage.follow(save.record, save.live.job, save.live.plan)
                 self._planners.note_saved(save.record.key)
             self.handle(controller, events.Saved(save.record, save.live or controller.live))
 
@@ -294,6 +300,7 @@ class JobRunner:
         if isinstance(action, act.SaveEnd):
             record = action.history.record
             await self._writer.end(action.history, action.earliest_due_s, self._cancellation(record))
+            self._usage.discount(record.key)
             self._state.slips.add(record, action.history.revisions)
         else:
             await self._writer.mark_logged(record.key)
@@ -316,6 +323,7 @@ class JobRunner:
             return self._log_error(controller, error)  # The job has ended, and only keeps its reservations.
         self._dependents.forget(key)
         self.passes.forget(key)
+        self._usage.forget(key)
         self._cancelled_by.pop(key, None)
         self._errors.pop(key, None)
         del self.controllers[key], self._endings[key]

@@ -10,10 +10,12 @@ from overfly.contacts.plan import ContactPlan
 from overfly.contacts.routes import Router
 from overfly.dtn.signatures import Signer
 from overfly.ground.admission.admissions import Admissions
+from overfly.ground.admission.intake import Busy
 from overfly.ground.committer import Committer
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.incidents import IncidentLog
 from overfly.ground.estimation.outages import read_outages
+from overfly.ground.estimation.usage import Usage
 from overfly.ground.jobs.events import NodeChanged, Started
 from overfly.ground.jobs.runner import JobRunner
 from overfly.ground.leader.admin import Admin
@@ -22,6 +24,7 @@ from overfly.ground.leader.learning import Learning
 from overfly.ground.leader.savings import Savings
 from overfly.ground.leader.vitals import Vitals, vitals_of
 from overfly.ground.network import messages as msg
+from overfly.ground.network.calls import BUSY
 from overfly.ground.network.membership import BEAT_WALL_S, SILENT_WALL_S, Membership
 from overfly.ground.network.tickets import Decisions, Overtaken, Ticket
 from overfly.ground.pass_schedule import PassSchedule
@@ -95,6 +98,7 @@ class Leader:
         self._uplinks = Uplinks(CommandRouter(router, state), Signer(host, on_ground=True), tell)
         self._savings = Savings(host, state, self.writer, self.committer, self._uplinks)
         self.passes = PassSchedule(host, term, tell)
+        usage = Usage(fleet, self.committer.ledger)
         self.jobs = JobRunner(
             host,
             state,
@@ -104,9 +108,10 @@ class Leader:
             self._uplinks,
             self.incidents,
             self.passes,
+            usage,
         )
         self.admissions = Admissions(
-            host, state, registry, self.writer, self.committer.ledger, self.planners, self.jobs
+            host, state, registry, self.writer, self.committer.ledger, self.planners, self.jobs, usage
         )
         self._hearings = Hearings(state, self.writer)
         self._acceptances = Decisions(term)
@@ -269,6 +274,8 @@ class Leader:
                 | msg.GiveUpArchive()
             ):
                 spawn(self._reply(message))
+            case msg.HungUp():
+                self.admissions.submissions.hung_up(message)
             case msg.AskBudgets():
                 self._tell(message.caller, msg.Reply(message.call_id, Answer(200, body=self._budgets())))
             case msg.AskRuns():
@@ -296,9 +303,7 @@ class Leader:
         try:
             match request:
                 case msg.Admit():
-                    answer = await self.admissions.submissions.answer(
-                        request.job, request.received_s, request.who, request.caller, request.ticket
-                    )
+                    answer = await self.admissions.submissions.answer(request)
                 case msg.DryRun():
                     answer = await self.admissions.dry_run(request.job, request.received_s, request.who)
                 case msg.Cancel():
@@ -309,6 +314,8 @@ class Leader:
                     answer = await self._admin.answer(request)
         except Overtaken as overtaken:
             answer = overtaken.answer
+        except Busy:
+            answer = BUSY
         except Unavailable:
             pass
         except Deposed:

@@ -6,7 +6,7 @@ from itertools import count
 from typing import Concatenate, ParamSpec
 
 from overfly.ground.network.membership import Membership
-from overfly.ground.network.messages import Admit, Message, Reply, Request
+from overfly.ground.network.messages import Admit, HungUp, Message, Reply, Request
 from overfly.ground.network.tickets import OVERTAKEN, IsWaiting, Ticket, ticket_in
 from overfly.model.future import Future
 from overfly.model.job import Answer
@@ -16,6 +16,12 @@ REMEMBER_WALL_S = 10
 """A request is remembered for this long, which is longer than any caller waits to repeat it."""
 _REPEAT_WALL_S = 2.0
 UNSURE = Answer(503, reason="this site cannot be sure just now; ask again, here or at another site")
+BUSY = Answer(
+    503,
+    reason="ground control has more requests than it can take just now; ask again in a second",
+    limit="queue",
+    retry_after_wall_s=1,
+)
 QUEUED = Answer(202)
 """An answer that only says that the data is waiting for its time on the line."""
 ASK_AGAIN_WALL_S = 0.25
@@ -61,6 +67,11 @@ class Calls:
 
         The answer is `UNSURE` (503) if no reply comes within `wall_s`.
         """
+        return self._send(site, wall_s, kind, *args, **kwargs)[1]
+
+    def _send(
+        self, site: str, wall_s: float, kind: _Kind[P], *args: P.args, **kwargs: P.kwargs
+    ) -> tuple[str, Future[Answer]]:
         # The id includes the start time, so that a reply to a call from before a restart matches nothing.
         host, call_id = self._host, f"{self._boot_s}/{next(self._serial)}"
         answer: Future[Answer] = Future()
@@ -71,7 +82,7 @@ class Calls:
             host.at(
                 host.now() + min(wall_s / 2, _REPEAT_WALL_S) * host.speed, lambda: self._repeat(site, request)
             )
-        return answer
+        return call_id, answer
 
     def ask_for_data(
         self, site: str, still_wall_s: float, by_s: float, kind: _Kind[P], *args: P.args, **kwargs: P.kwargs
@@ -118,20 +129,41 @@ class Calls:
         return await self.ask(leader, wall_s, kind, *args, **kwargs) if leader else UNSURE
 
     async def ask_for_change(
-        self, wall_s: float, is_waiting: IsWaiting, kind: Callable[..., Message], *args: object
+        self,
+        wall_s: float,
+        is_waiting: IsWaiting,
+        kind: Callable[..., Message],
+        *args: object,
+        left: Future[None] | None = None,
+        **fields: object,
     ) -> Answer:
-        """Ask the leader for a change, with a ticket, unless its client has given up: see `tickets.py`."""
+        """Ask the leader for a change, with a ticket, unless its client has given up: see `tickets.py`.
+
+        If `left` is resolved meanwhile, the leader is told that the client has hung up.
+        """
         until_s = self._host.now() + wall_s * self._host.speed
         while (lead := self._membership.lead) and self._host.now() < until_s:
             known = self._tickets.get(kind)
             ticket = known if known and known.term == lead.term else Ticket(lead.term)
             if not await is_waiting():
                 break
-            answer = await self.ask_leader(wall_s, kind, *args, ticket)
+            answer = await self._ask_until_left(wall_s, left, kind, *args, ticket, **fields)
             if answer.code != OVERTAKEN:
                 return answer
             self._tickets[kind] = ticket_in(answer)
         return UNSURE
+
+    async def _ask_until_left(
+        self, wall_s: float, left: Future[None] | None, kind: _Kind[P], *args: P.args, **kwargs: P.kwargs
+    ) -> Answer:
+        if (leader := self._membership.leader) is None:
+            return UNSURE
+        call_id, answer = self._send(leader, wall_s, kind, *args, **kwargs)
+        if left is not None:
+            left.when_done(
+                lambda: None if answer.done else self._tell(leader, HungUp(self._host.name, call_id))
+            )
+        return await answer
 
     def reply(self, request: Request, answer: Answer) -> None:
         self._tell(request.caller, Reply(request.call_id, answer))

@@ -1,8 +1,8 @@
-"""Estimates how long a client may have been trying to submit a job before any site saw it.
+"""Works out how long a client has been trying to submit a job before the leader saw it.
 
 Promise 5 (`docs/promises.md`) counts a job's time from its client's first try. While all is well on the ground, the
-leader sees that try. After a fault, the try may have been lost or answered with 503, and the leader cannot know. So it
-assumes the earliest time that is possible:
+leader sees that try. After a fault, the try may have been lost or answered with 503. So a client may say how long it
+has waited. Of one that does not, the leader assumes the earliest time that is possible:
 
 - A client that gets no answer tries again, at a site that works, within `CLIENT_RETRY_WALL_S`.
 - No try can succeed while there is no leader. So a span that reaches into such a period extends to before it.
@@ -12,14 +12,18 @@ assumes the earliest time that is possible:
 - A fleet opens when it first has a leader. Its first start is no fault, unless a site restarts, is paused or is cut
   off meanwhile. A site that knows of that tells the others.
 
-The estimate changes no deadline. If the first plan's margin before the deadline does not cover the estimated time, the
-job is logged as held up at admission.
+A client's word changes no time in the job's record, and no more of its wait is put down to a fault than that rule
+allows. For the rest of the wait, the first plan must deliver so much sooner. So to claim a longer wait is only to ask
+for a shorter deadline. If the plan's margin does not cover the part that faults explain, the job is logged as held up
+at admission.
 """
 
 import math
 from collections.abc import Callable
+from typing import NamedTuple
 
 from overfly.model.fleet import Fleet
+from overfly.model.future import Future
 from overfly.model.ports import Host
 
 CLIENT_RETRY_WALL_S = 20
@@ -29,6 +33,17 @@ LEADER_WALL_S = 4.0
 """A site waits this long for the leader's answer, and then tells its client to ask again."""
 IN_HAND_WALL_S = 5.0
 """A site that works has passed a try on within this time. So its fault loses no older one."""
+
+
+class ThisTry(NamedTuple):
+    """What a site knows of one try at submitting a job."""
+
+    waited_wall_s: float | None = None
+    """How long ago its client first tried, if that has said so."""
+    crowded_wall_s: float = 0
+    """For how long this site has been turning tries away without telling the leader of them."""
+    left: Future[None] | None = None
+    """It is resolved if the client hangs up."""
 
 
 class FirstTries:

@@ -274,6 +274,16 @@ class Admit(Request, frozen=True):
     received_s: float
     who: Principal
     ticket: Ticket | None = None
+    until_s: float = math.inf
+    """When the caller stops waiting for the answer."""
+    tried_s: float | None = None
+    """When the client says that it first tried."""
+    crowded_since_s: float | None = None
+    """Since when the caller has been turning tries away by itself, if it has lately."""
+
+
+class HungUp(Request, frozen=True):
+    """Says that the client of the `Admit` with this call id has left. It gets no reply."""
 
 
 class DryRun(Request, frozen=True):
@@ -412,6 +422,7 @@ Message = (
     | Resend
     | Ended
     | Admit
+    | HungUp
     | DryRun
     | Cancel
     | Fetch

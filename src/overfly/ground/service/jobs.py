@@ -14,7 +14,7 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from overfly.ground.network.calls import UNSURE, Calls
-from overfly.ground.network.first_try import LEADER_WALL_S
+from overfly.ground.network.first_try import LEADER_WALL_S, ThisTry
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Admit, AskRuns, Cancel, DryRun
 from overfly.ground.network.tickets import IsWaiting, always_waiting
@@ -37,6 +37,7 @@ from overfly.model.principal import Principal
 DATED_WALL_S = 60.0
 """The wait for a job that is made from dates. Its client's next try makes another, which would be planned anew."""
 RUNS_WALL_S = 0.5
+_PLAIN = ThisTry()
 
 
 @dataclass(eq=False)
@@ -60,6 +61,7 @@ class JobService:
         raw: object,
         who: Principal,
         is_waiting: IsWaiting = always_waiting,
+        this_try: ThisTry = _PLAIN,
         *,
         dates_s: tuple[float, float] | UnsetType = UNSET,
     ) -> Answer:
@@ -80,7 +82,19 @@ class JobService:
         # If this site was just paused, the request may be hours old, and the job's time must not count from now.
         if self._membership.leader is not None and not self._membership.has_just_woken:
             wall_s = DATED_WALL_S if dates_s else LEADER_WALL_S
-            return await self._calls.ask_for_change(wall_s, is_waiting, Admit, job, received_s, who)
+            (waited_wall_s, crowded_wall_s, left), speed = this_try, self._host.speed
+            return await self._calls.ask_for_change(
+                wall_s,
+                is_waiting,
+                Admit,
+                job,
+                received_s,
+                who,
+                left=left,
+                until_s=received_s + wall_s * speed,
+                tried_s=None if waited_wall_s is None else max(0.0, received_s - waited_wall_s * speed),
+                crowded_since_s=received_s - crowded_wall_s * speed if crowded_wall_s else None,
+            )
         record = await self._registry.shown(job.key)
         return answer_repeat(record, job, who) if record else UNSURE
 

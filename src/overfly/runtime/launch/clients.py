@@ -18,7 +18,7 @@ import uvloop
 from yarl import URL
 
 from overfly.model import codec
-from overfly.model.confirming import HEADER, MAX_QUESTIONS, QUESTION, confirming
+from overfly.model.confirming import HEADER, MAX_QUESTIONS, QUESTION, WAITED, confirming
 from overfly.model.future import Future
 from overfly.model.job import Answer, JobRecord
 from overfly.model.job_format import GEOJSON, GEOTIFF
@@ -69,8 +69,9 @@ class HttpTransport:
             method = "DELETE" if call.kind == "cancel" else "GET"
             url += "/" + quote(call.key, safe="", errors="surrogatepass")
             url += "/product" if call.kind == "product" else ""
+        said = {} if call.waited_wall_s is None else {WAITED: f"{call.waited_wall_s:.3f}"}
         try:
-            response, content = await self._confirmed(method, URL(url, encoded=True), body)
+            response, content = await self._confirmed(method, URL(url, encoded=True), body, said)
         except (aiohttp.ClientError, OSError):
             return None
         code = 503 if response.status == QUESTION else response.status
@@ -84,13 +85,13 @@ class HttpTransport:
         return Answer(code, said.job, said.reason, said.earliest_deadline_s)
 
     async def _confirmed(
-        self, method: str, url: URL, body: bytes | None
+        self, method: str, url: URL, body: bytes | None, headers: dict[str, str]
     ) -> tuple[aiohttp.ClientResponse, bytes]:
         """Make one try, and confirm it as often as the site asks."""
         questions: list[str] = []
         while True:
             async with self._session.request(
-                method, url, data=body, headers=confirming(questions)
+                method, url, data=body, headers=headers | confirming(questions)
             ) as response:
                 content = await response.read()
             if response.status != QUESTION or len(questions) == MAX_QUESTIONS:

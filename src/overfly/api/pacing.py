@@ -1,0 +1,81 @@
+"""Paces the orders and the cancellations that a site takes, whoever sends them. This runs in the API process.
+
+Each costs the site's event loop, and the leader's, time that grows with its size. So they are relayed at a steady rate,
+of which no one token gets all. One that would wait too long for its turn is answered with 503 at once. Cancellations
+have a rate of their own, and an operator's other changes have none, so a flood of orders holds up neither.
+"""
+
+import asyncio
+import math
+import time
+from collections import defaultdict
+
+from starlette.types import ASGIApp, Receive, Scope, Send
+
+from overfly.api.limits import replaying, whole_body
+from overfly.api.replies import respond
+from overfly.api.tries import CROWDED_WALL_S
+from overfly.ground.network.calls import BUSY
+from overfly.model.timeouts import PATIENCE_WALL_S, SAMPLE_WALL_S, SILENT_WALL_S
+
+REQUESTS_PER_S, BYTES_PER_S = 150, 2e6
+"""What a site takes of orders, and again of cancellations. Both limits draw on one budget."""
+TOKEN_SHARE = 2 / 3
+_PACED = "/v1/jobs", "/v1/quotes", "/v1/stapi/"
+
+
+class _Pace:
+    """A leaky bucket, which lets a short burst through without a wait."""
+
+    def __init__(self) -> None:
+        self.paid_wall_s = -math.inf
+
+    def wait_wall_s(self) -> float:
+        return max(0, self.paid_wall_s - SAMPLE_WALL_S - time.monotonic())
+
+    def charge(self, wall_s: float) -> None:
+        self.paid_wall_s = max(self.paid_wall_s, time.monotonic()) + wall_s
+
+
+class _Lane:
+    """The turns of one kind of request."""
+
+    def __init__(self) -> None:
+        self._site = _Pace()
+        self._tokens = defaultdict[str, _Pace](_Pace)
+        self._crowded_wall_s = -math.inf, -math.inf
+        """When the first and the last request of the latest crowd were turned away."""
+
+    async def take_turn(self, name: str, body_bytes: int) -> bool:
+        """Wait for the token's turn and then for the site's. Return False if either is too far off."""
+        cost_wall_s, now_wall_s = 1 / REQUESTS_PER_S + body_bytes / BYTES_PER_S, time.monotonic()
+        if self._tokens[name].wait_wall_s() + self._site.wait_wall_s() > SILENT_WALL_S:
+            self._crowded_wall_s = now_wall_s - self.crowded_wall_s(), now_wall_s
+            return False
+        for pace, share in ((self._tokens[name], TOKEN_SHARE), (self._site, 1)):
+            wait_wall_s = pace.wait_wall_s()
+            pace.charge(cost_wall_s / share)
+            if wait_wall_s:
+                await asyncio.sleep(wait_wall_s)
+        return True
+
+    def crowded_wall_s(self) -> float:
+        """Return for how long a client that comes now may have been turned away here."""
+        (first_wall_s, last_wall_s), now_wall_s = self._crowded_wall_s, time.monotonic()
+        return now_wall_s - first_wall_s if now_wall_s < last_wall_s + PATIENCE_WALL_S else 0
+
+
+def with_pacing(site: ASGIApp) -> ASGIApp:
+    lanes = {"POST": _Lane(), "DELETE": _Lane()}
+
+    async def paced(scope: Scope, receive: Receive, send: Send) -> None:
+        lane = lanes.get(scope["method"]) if scope["path"].startswith(_PACED) else None
+        if lane is None:
+            return await site(scope, receive, send)
+        if (body := await whole_body(scope, receive, send)) is None:
+            return
+        if not await lane.take_turn(scope["holder"].name, len(body)):
+            return await respond(BUSY)(scope, receive, send)
+        await site({**scope, CROWDED_WALL_S: lane.crowded_wall_s()}, replaying(body, receive), send)
+
+    return paced

@@ -1,0 +1,70 @@
+"""Takes in only as many requests as the planners can answer while their clients wait, and turns the rest away at once.
+
+The queue is measured in wall time, from how long recent plans have taken. A request that is turned away costs the
+leader next to nothing, and its client is told when to ask again.
+
+An analyst's requests go to the planners a few at a time, so only those few count against other people. Only other
+urgent jobs count against an urgent one. Somebody who has no other request waiting may wait a little longer.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from overfly.ground.admission.limits import PLANNED_AT_ONCE
+from overfly.ground.planner_queue import PlannerQueue
+from overfly.model.errors import Unavailable
+from overfly.model.policy import QueuePolicy
+from overfly.model.principal import Principal
+
+_FIRST_REQUEST = 1.5
+"""How many times as long as others the only request of its sender may wait."""
+
+
+class Busy(Unavailable):
+    """A request would wait too long for a planner."""
+
+
+class Overloaded(Busy):
+    """It would wait in the queue that everybody shares, and not only in its analyst's own."""
+
+
+class _Requests:
+    """The requests that have no answer yet."""
+
+    def __init__(self) -> None:
+        self.of_sender = Counter[str]()
+        self.shared = 0
+        """How many of them are with the planners or on their way there, and not in an analyst's own queue."""
+
+    def count(self, who: Principal, more: int) -> None:
+        most, own = math.inf if who.quota is None else PLANNED_AT_ONCE, self.of_sender.pop(who.name, 0)
+        self.shared += int(min(own + more, most) - min(own, most))
+        if own + more:
+            self.of_sender[who.name] = own + more
+
+
+class Intake:
+    def __init__(self, planners: PlannerQueue, policy: QueuePolicy) -> None:
+        self._planners, self._policy = planners, policy
+        self._all, self._urgent = _Requests(), _Requests()
+
+    @contextmanager
+    def place(self, who: Principal, *, is_urgent: bool = False) -> Iterator[None]:
+        """Hold a place in the queue, or raise `Busy`. Two rounds of plans always fit, so that no planner is idle."""
+        planners, ahead = self._planners, self._urgent if is_urgent else self._all
+        rounds, own = max(2, self._policy.wait_wall_s / planners.turn_wall_s), ahead.of_sender[who.name]
+        if who.quota is not None and own >= rounds * PLANNED_AT_ONCE:
+            raise Busy
+        room = rounds * planners.at_once * (1 if own else _FIRST_REQUEST)
+        if ahead.shared + (0 if is_urgent else planners.repairs) >= room:
+            raise Overloaded
+        counts = {self._all, ahead}
+        for requests in counts:
+            requests.count(who, 1)
+        try:
+            yield
+        finally:
+            for requests in counts:
+                requests.count(who, -1)

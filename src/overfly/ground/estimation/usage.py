@@ -1,0 +1,155 @@
+"""Running totals of what the live jobs of each analyst take, so that no check of a limit goes over the jobs.
+
+Nothing is stored for this. A new leader adds up the jobs that it reads from the records, before it admits any.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import numpy as np
+
+from overfly.model.fleet import Fleet
+from overfly.model.job import Job, JobRecord
+from overfly.model.job_format import peak_data_mb
+from overfly.model.plan import Plan
+from overfly.resources import timelines as tl
+from overfly.resources.kinds import TRANSMITTER
+from overfly.resources.ledger import Ledger
+
+PROCESSORS, CROSSLINKS, ANTENNAS = POOLS = range(3)
+"""The kinds of resource whose time is added up over the whole fleet."""
+_BIN_S = 60
+
+_Seconds = dict[tuple[int, int], int]
+"""The time that is reserved, by pool and by bin."""
+
+
+class Use(NamedTuple):
+    """The seconds of a resource that one analyst's jobs have reserved, and those that all jobs have."""
+
+    own_s: float
+    all_s: float
+
+
+class _Capture(NamedTuple):
+    satellite: int
+    start_s: int
+    end_s: int
+    job: str
+    owner: str
+
+
+class _Reserved(NamedTuple):
+    owner: str
+    seconds: _Seconds
+    captures: list[_Capture]
+
+
+class Usage:
+    def __init__(self, fleet: Fleet, ledger: Ledger) -> None:
+        self._fleet, self._ledger = fleet, ledger
+        terminals = np.array([fleet.capabilities[satellite.name].terminals for satellite in fleet.satellites])
+        self._is_ground_radio = np.zeros(len(ledger.resources.ids), np.bool_)
+        """A satellite's ground radio follows its terminals. Its time measures the use of the stations' antennas."""
+        self._is_ground_radio[ledger.resources.first[TRANSMITTER, : len(terminals)] + terminals] = True
+        self.jobs, self.data_mb = Counter[str](), Counter[str]()
+        """By owner: how many jobs count against the quota, and their data."""
+        self._counted: dict[str, tuple[str, int]] = {}
+        self._reserved: dict[str, _Reserved] = {}
+        self._own: defaultdict[str, _Seconds] = defaultdict(dict)
+        self._all: _Seconds = {}
+        self._captures: defaultdict[tuple[int, int], set[_Capture]] = defaultdict(set)
+        """The captures by their satellite and the bin in which they begin."""
+        self._longest_capture_s = 0
+
+    def data_of(self, job: Job) -> int:
+        """Return how many MB a job counts as."""
+        return round(peak_data_mb(job, self._fleet))
+
+    def count(self, owner: str, job: Job) -> None:
+        """Count a job against its owner's quota, unless it is counted already."""
+        if job.key not in self._counted:
+            self._counted[job.key] = owner, (data_mb := self.data_of(job))
+            self.jobs[owner] += 1
+            self.data_mb[owner] += data_mb
+
+    def discount(self, key: str) -> None:
+        """Stop counting a job against its owner's quota, since it has ended or was not admitted."""
+        if key in self._counted:
+            owner, data_mb = self._counted.pop(key)
+            self.jobs[owner] -= 1
+            self.data_mb[owner] -= data_mb
+
+    def follow(self, record: JobRecord, job: Job, plan: Plan) -> None:
+        """Count a job's latest plan, in place of its last. An ended job keeps its reservations until it is closed."""
+        reserved = self._reserved_by(record.owner, plan)
+        self.forget(job.key)
+        self._reserved[job.key] = reserved
+        self._add(reserved, 1)
+        for capture in reserved.captures:
+            self._captures[capture.satellite, capture.start_s // _BIN_S].add(capture)
+            self._longest_capture_s = max(self._longest_capture_s, capture.end_s - capture.start_s)
+        if not record.ended:
+            self.count(record.owner, job)
+
+    def forget(self, key: str) -> None:
+        """Stop counting a job's reservations."""
+        if reserved := self._reserved.pop(key, None):
+            self._add(reserved, -1)
+            for capture in reserved.captures:
+                self._captures[place := (capture.satellite, capture.start_s // _BIN_S)].discard(capture)
+                if not self._captures[place]:
+                    del self._captures[place]
+
+    def has_plan(self, key: str) -> bool:
+        return key in self._reserved
+
+    def has_reserved(self, owner: str) -> bool:
+        return owner in self._own
+
+    def of_pool(self, owner: str, pool: int, start_s: float, span_s: int) -> Use:
+        """Return the use of a pool in a span, which is taken to begin on a whole minute."""
+        first = int(start_s // _BIN_S)
+        bins = [(pool, number) for number in range(first, first + span_s // _BIN_S)]
+        own = self._own.get(owner, {})
+        return Use(sum(own.get(key, 0) for key in bins), sum(self._all.get(key, 0) for key in bins))
+
+    def of_cameras(self, owner: str, windows: Iterable[tuple[int, float, float]]) -> Use:
+        """Return the use of the cameras in these windows, each of which is a satellite's number, a start and an end."""
+        own_s = all_s = 0.0
+        for satellite, start_s, end_s in windows:
+            first = int((start_s - self._longest_capture_s) // _BIN_S)
+            for number in range(first, int(end_s // _BIN_S) + 1):
+                for capture in self._captures.get((satellite, number), ()):
+                    overlap_s = max(0, min(capture.end_s, end_s) - max(capture.start_s, start_s))
+                    own_s, all_s = own_s + overlap_s * (capture.owner == owner), all_s + overlap_s
+        return Use(own_s, all_s)
+
+    def _add(self, reserved: _Reserved, sign: int) -> None:
+        for totals in (self._own[reserved.owner], self._all):
+            for key, seconds in reserved.seconds.items():
+                if total := totals.pop(key, 0) + sign * seconds:
+                    totals[key] = total
+        if not self._own[reserved.owner]:
+            del self._own[reserved.owner]
+
+    def _reserved_by(self, owner: str, plan: Plan) -> _Reserved:
+        rows, resources = self._ledger.unpack(plan.reservations), self._ledger.resources
+        rows = rows[rows[:, tl.RESOURCE] < resources.exclusive_count]
+        purpose, is_downlink = rows[:, tl.PURPOSE], self._is_ground_radio[rows[:, tl.RESOURCE]]
+        seconds = Counter[tuple[int, int]]()
+        uses = purpose == tl.COMPUTE, (purpose == tl.TRANSMIT) & ~is_downlink, is_downlink
+        for pool, is_use in zip(POOLS, uses, strict=True):
+            for start_s, end_s in rows[is_use][:, [tl.START, tl.END]].tolist():
+                for number in range(start_s // _BIN_S, -(-end_s // _BIN_S)):
+                    seconds[pool, number] += min(end_s, (number + 1) * _BIN_S) - max(start_s, number * _BIN_S)
+        captures = rows[purpose == tl.CAPTURE][:, [tl.RESOURCE, tl.START, tl.END]].tolist()
+        return _Reserved(
+            owner,
+            seconds,
+            [
+                _Capture(int(resources.node[camera]), start_s, end_s, plan.job, owner)
+                for camera, start_s, end_s in captures
+            ],
+        )

@@ -13,9 +13,10 @@ import rasterio
 from rasterio.warp import reproject
 
 from overfly.imaging.grid import grid_over
-from overfly.imaging.imagery import Scene, affine_of
 from overfly.imaging.operations import Context, Operation
 from overfly.imaging.registry import find_operation
+from overfly.imaging.scenes.resampling import affine_of
+from overfly.imaging.scenes.scene import Scene
 from overfly.imaging.terrain import Terrain
 from overfly.model.errors import InputError
 

@@ -16,8 +16,8 @@ from rasterio.warp import transform
 
 from overfly.audit.products import shot_of
 from overfly.imaging.imager import Imager, check_ops
-from overfly.imaging.imagery import Scene
 from overfly.imaging.raster import Shot
+from overfly.imaging.scenes.scene import Scene
 from overfly.model.errors import InputError, OverflyError, SceneUnreadable
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import copy_fleet, load_fleet
@@ -580,12 +580,12 @@ def test_a_mask_that_is_cut_short_is_never_ignored(tmp_path, is_inner, layout):
     ):
         file.write(plain.read())
         file.write_mask(np.tri(100, dtype=bool))
-    Scene(path).check_end()
+    Scene(path).check_pixels()
     cut = path if is_inner else tmp_path / "masked.tif.msk"
     for size in reversed(range(0, cut.stat().st_size, 7)):
         os.truncate(cut, size)
         with suppress(InputError):
-            Scene(path).check_end()
+            Scene(path).check_pixels()
             with rasterio.open(path) as file:
                 assert (file.read_masks(1).astype(bool) == np.tri(100)).all()
 

@@ -261,7 +261,7 @@ def check_ops(fleet: Fleet, *, stand_ins: bool = False) -> None:
     if fleet.scenes:
         from overfly.imaging.imagery import Imagery  # loads GDAL, which other fleets can do without
 
-        Imagery(fleet.scenes, fleet.epoch).check()
+        Imagery(fleet.scenes, fleet.epoch, fleet.settings.scene).check()
 
 
 @cache
@@ -297,7 +297,7 @@ def _surface_of(fleet: Fleet) -> Earth:
         return Terrain()
     from overfly.imaging.imagery import Imagery  # loads GDAL, which other fleets can do without
 
-    return Imagery(fleet.scenes, fleet.epoch)
+    return Imagery(fleet.scenes, fleet.epoch, fleet.settings.scene)
 
 
 def _averaging_of(fleet: Fleet) -> Callable[[Raster, Grid], Words] | None:

@@ -4,8 +4,9 @@ Each `Table` here is also a table of the fleet file. A field's type says which v
 field with a default is optional. So adding a key to the file format takes only a new field here.
 """
 
+import datetime as dt
 import math
-from datetime import datetime
+from fnmatch import fnmatchcase
 from functools import cached_property
 from typing import Annotated, Any, Literal, TypeVar
 
@@ -39,7 +40,7 @@ class Elements(Struct, frozen=True):
     """One satellite's mean elements, as SGP4 takes them."""
 
     name: str
-    epoch: datetime
+    epoch: dt.datetime
     inclination_deg: float
     raan_deg: float
     mean_anomaly_deg: float
@@ -268,6 +269,22 @@ class Capabilities(Struct, frozen=True):
     """
 
 
+class SceneKeys(Table, frozen=True):
+    """How to read some of the user's scenes. Each key that is given comes before what the files themselves say."""
+
+    files: Text = "*"
+    """The name of a file, with `*` for any text."""
+    bands: Annotated[tuple[str, ...], Meta(min_length=3, max_length=1000)] | None = None
+    """A name for each band in order. Those called red, green, blue and nir are read."""
+    scale: Annotated[float, Meta(gt=0, le=1e6)] | None = None
+    offset: Annotated[float, Meta(ge=-1, le=1)] | None = None
+    """A reflectance is the stored value times `scale`, plus `offset`."""
+    date: Annotated[dt.date, Meta(description="a date without quotes, such as 2026-06-30")] | None = None
+
+    def names(self, file: str) -> bool:
+        return fnmatchcase(file, self.files.replace("[", "[[]"))
+
+
 LARGE_REAL_MB = 16
 SMALLEST_PIECE_MB = 0.001
 _MARGIN_S, _MARGIN_SHARE = 15, 0.02
@@ -313,6 +330,8 @@ class Settings(Table, frozen=True):
     # try an operation on real scenes. See `journal/imaging.md`.
     imagery: str = ""
     """A GeoTIFF, or a folder of dated ones, to cut captures from in place of synthetic scenes."""
+    scene: tuple[SceneKeys, ...] = ()
+    """What the scenes do not say of themselves."""
 
     def is_large(self, output_mb: float) -> bool:
         """Return whether an output's real bytes are too many to hold in memory at once."""
@@ -329,7 +348,7 @@ def _with(table: _T, keys: dict[str, Any]) -> _T:
 
 class Fleet(Struct, frozen=True, dict=True):
     name: str
-    epoch: datetime
+    epoch: dt.datetime
     satellites: tuple[Elements, ...]
     stations: tuple[Station, ...]
     satellite: Hardware

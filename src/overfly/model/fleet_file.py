@@ -210,6 +210,12 @@ def _parse(text: str, folder: Path, place: str) -> Fleet:
     if "imagery" in chosen:
         scenes = scenes_at(folder / settings.imagery, f"{place}, [overfly]")
         fleet = replace(fleet, scenes=tuple(str(scene.absolute()) for scene in scenes))
+    for number, table in enumerate(settings.scene, 1):
+        if not any(table.names(Path(scene).name) for scene in fleet.scenes):
+            raise InputError(
+                f"{place}, [overfly], scene {number}: `files` is {shown(table.files)}, which names no scene of "
+                "`imagery`; give a file's name, with * for any text"
+            )
     for op in BUILT_IN_OPS:
         if op in fleet.ops and fleet.ops[op].yields != "raster":
             raise InputError(f"{place}, [op], [{op}]: a built-in operation has no `yields`; remove it")

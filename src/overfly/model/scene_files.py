@@ -1,24 +1,58 @@
 """Finds the files of a fleet's own imagery: the scenes, and the sidecars that GDAL reads with them."""
 
 import os
+import re
 import zlib
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
+from msgspec.structs import asdict
+
 from overfly.model.errors import InputError
+from overfly.model.fleet import SceneKeys
+
+_MASK = re.compile(
+    r"(?i)mask|cloud|(?<![a-z])(scl|qa|msk|cld|cldprb|snwprb|aot|wvp|labels?|quality)(?![a-z])"
+)
+"""How masks are named. Such a file is still a scene if it has the bands for that."""
+_PLANETS_MASK = re.compile(r"_udm2?(_|$)")
 
 
 def scenes_at(path: Path, place: str) -> list[Path]:
-    """Return the GeoTIFF at `path`, or those in that folder."""
+    """Return the GeoTIFF at `path`, or those in that folder that are not hidden, and are no masks."""
     if os.path.isfile(path):  # noqa: PTH113 (`Path.is_file` raises if the name is too long)
         return [path]
     with suppress(OSError, ValueError):
-        if scenes := sorted(file for file in path.iterdir() if file.suffix.lower() in (".tif", ".tiff")):
+        if scenes := sorted(filter(_is_scene, path.iterdir())):
             return scenes
     raise InputError(
         f"{place}: `imagery` names {path}, which is not a file, nor a folder of .tif files; check the path"
     )
+
+
+def keys_for(scene: Path, tables: Sequence[SceneKeys]) -> SceneKeys:
+    """Return what the fleet file says of a scene. Where several tables name it, the later overrides the earlier."""
+    named = [asdict(table) for table in tables if table.names(scene.name)]
+    return SceneKeys(**{key: value for table in named for key, value in table.items() if value is not None})
+
+
+def _is_scene(file: Path) -> bool:
+    if (
+        file.name.startswith(".")
+        or file.suffix.lower() not in (".tif", ".tiff")
+        or _PLANETS_MASK.search(file.stem)
+    ):
+        return False
+    if not _MASK.search(file.stem):
+        return True
+    import tifffile  # slow, and few fleets need it
+
+    try:
+        with tifffile.TiffFile(file) as tiff:
+            return tiff.pages.first.samplesperpixel >= 3
+    except Exception:  # A damaged header may hold anything. It is reported when the scene is read.
+        return True
 
 
 def gather_scenes(scenes: Sequence[Path]) -> tuple[str, dict[str, Path]]:

@@ -1,0 +1,252 @@
+"""One GeoTIFF of the user's, and what is needed to read it as a raster's four bands."""
+
+import math
+import warnings
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
+from datetime import datetime
+from functools import cached_property
+from pathlib import Path
+from xml.sax.saxutils import escape
+
+import numpy as np
+import rasterio
+from msgspec.structs import replace
+from numpy.typing import NDArray
+from rasterio._err import CPLE_BaseError
+from rasterio.dtypes import dtype_rev, typename_fwd
+from rasterio.enums import ColorInterp, MaskFlags, Resampling
+from rasterio.errors import NotGeoreferencedWarning, RasterioError
+from rasterio.warp import reproject, transform_bounds
+
+from overfly.imaging.clouds import is_cloud
+from overfly.imaging.grid import Bounds, Grid
+from overfly.imaging.operations import VEGETATION_CHANGE
+from overfly.imaging.raster import BANDS, FULL_REFLECTANCE, NEAR_INFRARED, Raster, Words, as_pixels
+from overfly.imaging.scenes.bands import COLOURS, bands_of
+from overfly.imaging.scenes.dates import date_of
+from overfly.imaging.scenes.ends import check_end
+from overfly.imaging.scenes.header import SENTINEL_2, Header, Unsettled
+from overfly.imaging.scenes.resampling import affine_of, averaged, reach_of_a_mean
+from overfly.imaging.scenes.values import USUAL_SCALES, check_values, coding_of
+from overfly.imaging.vegetation import CHANGE_THRESHOLD
+from overfly.model.errors import InputError, OverflyError, SceneUnreadable
+from overfly.model.fleet import SceneKeys
+from overfly.model.job import beside
+from overfly.model.scene_files import keys_for
+
+_CLOUD_PIXELS = 2**20
+"""Small clouds are looked for among at most so many pixels. Over a whole tile, each is 20 m wide."""
+_MOST_BLENDED = CHANGE_THRESHOLD / 256 / 3
+"""How far small clouds may shift a pixel's NDVI. The rest of the threshold is for their edges, which are not found."""
+INFRARED_TAG = "OVERFLY_NEAR_INFRARED"
+"""The tag in which a product says whether green has stood in for its near infrared."""
+MEASURED, GREEN, MIXED, UNKNOWN = "measured", "green", "partly green", "unknown"
+"""What a scene has for near infrared. Pixels cannot tell: measured bands may be equal, and resampling blends a copy."""
+_INFRARED_TROUBLES = {
+    GREEN: "has no near infrared, so it shows no vegetation index. An operator must give it that band",
+    MIXED: "was made of scenes with and without near infrared. An operator must put those in its place",
+    UNKNOWN: f"does not say whether its near infrared was measured. An operator must give it the tag {INFRARED_TAG}",
+}
+_GDAL_ERRORS = RasterioError, CPLE_BaseError
+
+
+class Scene:
+    """`tables` are the fleet file's `[[overfly.scene]]`. A file that cannot be used raises `InputError`."""
+
+    def __init__(self, path: Path, tables: Sequence[SceneKeys] = ()) -> None:
+        self.path, self.place = path, f"fleet file, [overfly] imagery: {path}"
+        self._keys = keys = keys_for(path, tables)
+        try:
+            with (
+                self._settling(),
+                warnings.catch_warnings(action="ignore", category=NotGeoreferencedWarning),
+                rasterio.open(path) as file,
+            ):
+                self._check(file)
+                self._header = header = Header.of(path, file)
+                bands = bands_of(file, header, keys.bands)
+                has_infrared = len(bands.numbers) == len(COLOURS)
+                self._bands = bands.numbers if has_infrared else [*bands.numbers, bands.numbers[1]]
+                self._is_own = file.descriptions[3:] == (NEAR_INFRARED,) and file.dtypes[0] == "uint8"
+                stated = header.tags.get(INFRARED_TAG, UNKNOWN if self._is_own else MEASURED)
+                stated = stated if stated in (MEASURED, GREEN, MIXED) else UNKNOWN
+                self.infrared = stated if has_infrared else GREEN
+                self._alpha = _alpha_of(file, self._bands)
+                self._codings = [coding_of(file, header, bands, band, keys) for band in self._bands]
+                self.is_sentinel_2 = bands.sensor == SENTINEL_2
+                self.has_offset = self._codings[0].has_offset
+                self._nodata = 0 if file.nodata is None else file.nodata
+                # Where a scene declares no such value, a 0 in only some bands is data.
+                self._is_unified = "YES" if file.nodata is None else "NO"
+                west, south, east, north = self._degrees(file)
+                self.bounds = Bounds(west, min(south, north), east + 360 * (east < west), max(south, north))
+                self._pixels_per_square_deg = (
+                    file.width * file.height / ((self.bounds.east - west) * abs(north - south) or 1)
+                )
+        except _GDAL_ERRORS as error:
+            raise InputError(f"{self.place} cannot be read ({error}). Name a GeoTIFF.") from error
+
+    def __str__(self) -> str:
+        """Say how the scene is read."""
+        bands = ", ".join(
+            f"{colour} {band}" for colour, band in zip(COLOURS, dict.fromkeys(self._bands), strict=False)
+        )
+        coding = self._codings[0]
+        assumed = "" if coding.has_scale else " (the usual scale, since it gives none)"
+        return f"bands {bands}; reflectance = value * {coding.scale:g} {coding.offset:+g}{assumed}"
+
+    @cached_property
+    def date(self) -> datetime:
+        with self._settling():
+            return date_of(self._header, self._keys, is_own_product=self._is_own)
+
+    def check_pixels(self) -> None:
+        """Raise InputError if the scene or its mask is cut short, or if its values cannot be reflectance."""
+        check_end(self.path, self.place)
+        for mask in (Path(f"{self.path}{suffix}") for suffix in (".msk", ".MSK")):
+            if mask.exists():
+                check_end(mask, f"{self.place}: its mask {mask.name}")
+        try:
+            with self._settling(), rasterio.open(self.path) as file:
+                check_values(file, self._bands, self._codings)
+        except _GDAL_ERRORS as error:
+            raise InputError(f"{self.place} is damaged ({error}). Copy it again.") from error
+
+    def unsettled(self, trouble: str, key: str) -> InputError:
+        return InputError(
+            f"{self.place} {trouble}. "
+            f'In the fleet file, add [[overfly.scene]] with files = "{self.path.name}" and {key}.'
+        )
+
+    @contextmanager
+    def _settling(self) -> Iterator[None]:
+        try:
+            yield
+        except Unsettled as error:
+            raise self.unsettled(*error.args) from None
+
+    def overlaps(self, grid: Grid) -> bool:
+        """Return whether the scene may have data within `grid`."""
+        half_lon = (grid.width * grid.lon_per_column / 2, grid.height * grid.lon_per_row / 2)
+        half_lat = (grid.width * grid.lat_per_column / 2, grid.height * grid.lat_per_row / 2)
+        west, south, east, north = (
+            self.bounds.west,
+            self.bounds.south,
+            self.bounds.east,
+            self.bounds.north,
+        )
+        lon, lat = beside(grid.lon + sum(half_lon), (west + east) / 2), grid.lat + sum(half_lat)
+        wide, tall = sum(map(abs, half_lon)), sum(map(abs, half_lat))
+        return west - wide < lon < east + wide and south - tall < lat < north + tall
+
+    def read(self, grid: Grid) -> Raster:
+        planes = np.full((BANDS, grid.height, grid.width), np.nan, np.float32)
+        with self._opened() as file:
+            reproject(
+                rasterio.band(file, self._bands),
+                planes,
+                dst_transform=affine_of(grid),
+                dst_crs="EPSG:4326",
+                src_nodata=self._nodata,
+                src_alpha=self._alpha,
+                SRC_ALPHA_MAX=1,  # Files differ in what they call opaque, so all but 0 is.
+                UNIFIED_SRC_NODATA=self._is_unified,
+                dst_nodata=math.nan,
+                resampling=Resampling.bilinear,
+                **reach_of_a_mean(file, grid),
+            )
+        counts = [
+            np.nan_to_num((plane * coding.scale + coding.offset) * FULL_REFLECTANCE)
+            .round()
+            .clip(1, 255)
+            .astype(np.uint8)
+            for plane, coding in zip(planes, self._codings, strict=True)
+        ]
+        pixels = np.dstack(counts)
+        pixels[np.isnan(planes).any(axis=0)] = 0
+        return Raster(pixels, grid, self.bounds)
+
+    def blends_cloud(self, grid: Grid) -> NDArray[np.bool_]:
+        """Return the pixels of `read` that are spoilt by clouds, or bright ground, too small to be found in it."""
+        padded = grid.window(-1, -1, grid.height + 2, grid.width + 2)  # A mean reaches beyond its pixel.
+        square_deg = abs(grid.lon_per_column * grid.lat_per_row - grid.lon_per_row * grid.lat_per_column)
+        pixels = padded.width * padded.height
+        finer = min(round(4 * pixels * square_deg * self._pixels_per_square_deg), _CLOUD_PIXELS)
+        if finer <= pixels or not (cloud := is_cloud(fine := self.read(padded.resized(finer)))).any():
+            return np.zeros((grid.height, grid.width), np.bool_)
+        clear = averaged(replace(fine, pixels=as_pixels(fine.words * ~cloud)), grid)
+        return np.where(clear == 0, True, abs(_ndvi(clear) - _ndvi(averaged(fine, grid))) > _MOST_BLENDED)
+
+    def check_infrared(self) -> None:
+        """Raise OverflyError unless the scene has the near infrared that a vegetation index needs."""
+        if trouble := _INFRARED_TROUBLES.get(self.infrared):
+            raise OverflyError(f"the scene {self.path.name} {trouble}")
+
+    @contextmanager
+    def _opened(self) -> Iterator[rasterio.DatasetReader]:
+        """Open the scene for one read, because a GDAL handle does not survive a fork."""
+        try:
+            with rasterio.open(self.path) as file:
+                if file.mask_flag_enums[0] != [MaskFlags.per_dataset]:
+                    yield file
+                else:
+                    with rasterio.open(_mask_as_nodata(file, self._nodata)) as masked:
+                        yield masked
+        except (*_GDAL_ERRORS, IndexError) as error:  # A file that has taken its place may lack a band.
+            raise unreadable(self.path) from error
+
+    def _degrees(self, file: rasterio.DatasetReader) -> tuple[float, float, float, float]:
+        left, right = sorted(file.bounds[::2])  # Its columns may run westward.
+        with suppress(*_GDAL_ERRORS):
+            edges = left, file.bounds.bottom, right, file.bounds.top
+            west, south, east, north = transform_bounds(file.crs, "EPSG:4326", *edges)
+            if math.isfinite(west + south + east + north):
+                return west, south, east, north
+        raise InputError(
+            f"{self.place} has edges that are not on the Earth. Give it another coordinate system with `rio warp`."
+        )
+
+    def _check(self, file: rasterio.DatasetReader) -> None:
+        if file.crs is None:
+            raise InputError(
+                f"{self.place} has no coordinate system. Give it one with `rio edit-info --crs`."
+            )
+        if file.count < 3 or file.dtypes[0] not in USUAL_SCALES:
+            raise InputError(
+                f"{self.place} has {file.count} band(s) of {file.dtypes[0]}, but needs red, green and blue as one of "
+                f"{', '.join(USUAL_SCALES)}. `rio stack` and `rio convert` can make such a file."
+            )
+        if VEGETATION_CHANGE in file.descriptions:
+            raise InputError(f"{self.place} is a change product, and does not show the ground. Use a mosaic.")
+
+
+def _ndvi(words: Words) -> NDArray[np.float64]:
+    red, infrared = (as_pixels(words)[..., band].astype(np.float64) for band in (0, 3))
+    return (infrared - red) / np.maximum(infrared + red, 1)
+
+
+def unreadable(path: Path) -> SceneUnreadable:
+    return SceneUnreadable(
+        f"the scene {path.name} cannot be read. An operator must put a whole copy in its place"
+    )
+
+
+def _mask_as_nodata(file: rasterio.DatasetReader, nodata: float) -> str:
+    """Return a VRT of the file with `nodata` where its mask is 0. GDAL warps by that value or by a mask, never both."""
+    bands = "".join(
+        f'<VRTRasterBand band="{band}" dataType="{typename_fwd[dtype_rev[dtype]]}">'
+        f"<NoDataValue>{nodata!r}</NoDataValue><ComplexSource><SourceFilename>{escape(file.name)}</SourceFilename>"
+        f"<SourceBand>{band}</SourceBand><UseMaskBand>true</UseMaskBand></ComplexSource></VRTRasterBand>"
+        for band, dtype in enumerate(file.dtypes, 1)
+    )
+    return (
+        f'<VRTDataset rasterXSize="{file.width}" rasterYSize="{file.height}"><SRS>{escape(file.crs.to_wkt())}</SRS>'
+        f"<GeoTransform>{','.join(map(repr, file.transform.to_gdal()))}</GeoTransform>{bands}</VRTDataset>"
+    )
+
+
+def _alpha_of(file: rasterio.DatasetReader, bands: Sequence[int]) -> int:
+    """Return the number of the band that says where the file is transparent, or 0."""
+    meanings = enumerate(file.colorinterp, 1)
+    return next((band for band, meaning in meanings if meaning == ColorInterp.alpha and band not in bands), 0)

@@ -13,7 +13,7 @@ from typer.testing import CliRunner
 from overfly.cli.app import app
 from overfly.ground.network.membership import product_sites_in_order
 from overfly.ground.network.messages import StationReport
-from overfly.ground.products.store import put_product
+from overfly.ground.products.parts import put_product
 from overfly.ground.records.archive import ArchivedJob, Segment, Summary, append_segment
 from overfly.ground.records.archiver import Archiver
 from overfly.ground.records.loss import Remains, found_again, records_after_loss, remains_in

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.dtn.store import UNREADABLE_WALL_S
+from overfly.ground import station
 from overfly.ground.network.messages import Ended, Fetch, ReplicateProduct
 from overfly.ground.products import sweep
 from overfly.model import fleet
@@ -162,13 +163,42 @@ def test_a_site_keeps_the_pieces_of_a_small_product_until_it_has_read_its_copy_b
     assert site in keepers(stage) and not stage.world.machines[site].core.store.of_job("a")
 
 
-@pytest.mark.xfail(reason="a site keeps its place while it is up", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("large_mb", [16, 0], ids=["small", "large"])
 def test_a_third_site_copies_a_product_that_one_of_its_two_sites_cannot_read(
-    tmp_path: Path, failing: list, monkeypatch: pytest.MonkeyPatch
+    tmp_path: Path, failing: list, monkeypatch: pytest.MonkeyPatch, large_mb: int
 ) -> None:
-    monkeypatch.setattr(fleet, "LARGE_REAL_MB", 0)
+    monkeypatch.setattr(fleet, "LARGE_REAL_MB", large_mb)
     stage, _ = delivered_beside_a_site_that_cannot_read_its_products(tmp_path, failing)
     assert len(keepers(stage)) >= 2
+
+
+@pytest.mark.parametrize("harm", ["errors", "wrong bytes"])
+@pytest.mark.parametrize("most_named", [64, 0], ids=["for one product", "for all"])
+def test_a_site_gives_up_its_place_while_its_disk_is_bad_and_then_takes_it_again(
+    stage: Stage, failing: list, monkeypatch: pytest.MonkeyPatch, harm: str, most_named: int
+) -> None:
+    """The others are replaced in turn meanwhile, each as soon as all of them are ready."""
+    monkeypatch.setattr(station, "MAX_NAMED", most_named)
+    product, homes = downloads(stage), keepers(stage)
+    disk, others = stage.world.machines[homes[0]].disk, [s for s in stage.world.fleet.sites if s != homes[0]]
+    with monkeypatch.context() as patch:
+        if harm == "errors":
+            failing.append(lambda read, bucket, _: read is disk and bucket in (PRODUCTS, PARTS))
+        else:
+            get = disk.get
+            patch.setattr(
+                disk, "get", lambda bucket, key: b"?" if bucket in (PRODUCTS, PARTS) else get(bucket, key)
+            )
+        stage.until("stored", node=homes[0])
+        stage.run(60)
+        for site in others:
+            until_ready(stage, *others)
+            assert len(keepers(stage)) >= 2 and not is_ready(stage, homes[0])
+            stage.strike("dropout", site, for_s=1)
+            stage.run(2)
+        failing.clear()
+    until_ready(stage, *stage.world.fleet.sites)
+    assert keepers(stage)[:2] == homes and downloads(stage) == product
 
 
 def test_reads_that_give_wrong_bytes_for_a_while_lose_no_product(stage: Stage) -> None:

@@ -14,7 +14,7 @@ from overfly.dtn.store import Store
 from overfly.dtn.wire.bundles import Codec, WireError
 from overfly.ground import computing, station
 from overfly.ground.network import messages as msg
-from overfly.ground.products import large_transfer
+from overfly.ground.products import transfer
 from overfly.ground.turns import LOOKUPS_AT_ONCE
 from overfly.imaging import encoding
 from overfly.imaging.imager import Imager
@@ -230,7 +230,7 @@ def test_a_product_that_has_grown_large_is_never_read_whole(
 def test_a_site_remembers_only_so_many_offered_pieces(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(large_transfer, "MAX_OFFERED", 5)
+    monkeypatch.setattr(transfer, "MAX_OFFERED", 5)
     stage, plain = under_way(tmp_path)
     asked, hear = [], station.StationCore.hear
     monkeypatch.setattr(station.StationCore, "hear", lambda *a: (asked.append(msg.decode(a[2])), hear(*a)))

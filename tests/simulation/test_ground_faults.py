@@ -6,8 +6,8 @@ import pytest
 
 from overfly.dtn.spare_storage import SpareStorage
 from overfly.ground.network.messages import Forward
+from overfly.ground.products.parts import output_of
 from overfly.ground.products.scrubber import ROUND_S
-from overfly.ground.products.shelf import output_of
 from overfly.ground.site import SiteCore
 from overfly.ground.station import FORWARD_AGAIN_S, StationCore
 from overfly.model.future import spawn

@@ -4,8 +4,10 @@ from pathlib import Path
 
 import pytest
 
+from overfly.ground.products.parts import put_product
 from overfly.model.future import spawn
 from overfly.model.ports import PRODUCTS
+from overfly.simulation.disk import MemoryDisk
 from overfly.workloads.faults import Kind
 from tests.simulation.stage import PATIENCE_S, Stage, chain
 from tests.simulation.test_ground_faults import holders_of
@@ -73,3 +75,56 @@ def test_an_erased_site_is_not_ready_while_the_other_holder_is_down(tmp_path: Pa
     assert stage.world.machines[erased].core.scrubber.progress().products_out_of_reach == 1
     until_ready(stage, erased)
     assert bool(stage.world.machines[erased].disk.get(PRODUCTS, "a")) == (kind == "reboot")
+
+
+def with_a_lost_product(folder: Path) -> tuple[Stage, list[str], str]:
+    """Return the fleet, the product's two sites, and a third that does not lead."""
+    stage, holders = delivered(folder)
+    for site in holders:
+        stage.strike("dropout", site, for_s=60)
+    stage.until("failure", kind="product_lost")
+    until_ready(stage, *stage.world.fleet.sites)
+    return stage, holders, next(s for s in stage.world.fleet.sites if s not in (*holders, stage.leader()))
+
+
+@pytest.mark.parametrize("meanwhile", [None, "reboot", "dropout"])
+def test_a_product_that_is_lost_for_good_keeps_no_site_unready_while_another_is_down(
+    tmp_path: Path, meanwhile: Kind | None
+) -> None:
+    stage, holders, down = with_a_lost_product(tmp_path)
+    stage.strike("reboot", down, for_s=12 * 3600)
+    stage.run(600)
+    for site in holders if meanwhile else ():
+        stage.strike(meanwhile, site, for_s=60)
+        stage.run(1800)
+    stage.run(2 * 3600)
+    assert [site for site in stage.world.fleet.sites if not is_ready(stage, site)] == [down]
+    assert not stage.all("failure", kind="product_out_of_reach")[1:]
+    assert "is lost" in stage.ask(holders[0], "product", "a").reason
+
+
+@pytest.mark.parametrize("is_copied", [False, True])
+def test_a_lost_product_that_comes_back_on_an_old_disk_is_waited_for_again(
+    tmp_path: Path, is_copied: bool
+) -> None:
+    """Its site goes down again, before or after the others have asked it. Then all that they have is lost again."""
+    stage, holders = delivered(tmp_path)
+    world, product = stage.world, stage.ask(holders[0], "product", "a")
+    for site in holders:
+        stage.strike("dropout", site, for_s=60)
+    stage.until("failure", kind="product_lost")
+    until_ready(stage, *world.fleet.sites)
+    finder = next(site for site in world.fleet.sites if site not in (*holders, stage.leader()))
+    put_product(disk := MemoryDisk(), "a", product.record.delivery, lambda _: product.body)
+    disk.sync()
+    world.machines[finder].kill()
+    world.restart(finder, disk)
+    world.cluster.settle()
+    stage.run(1800 if is_copied else 5)
+    assert (holders_of(stage, "a") >= set(holders)) == is_copied
+    stage.strike("reboot", finder, for_s=6 * 3600)
+    stage.strike("dropout", *holders, for_s=60)
+    stage.run(2 * 3600)
+    assert not any(is_ready(stage, site) for site in holders)
+    until_ready(stage, *holders)
+    assert holders_of(stage, "a") >= set(holders)

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.ground.network import messages as msg
+from overfly.ground.products.shelf import Shelf
 from overfly.model.future import Future, spawn
 from overfly.model.job import Answer, Delivery, Parts
 from overfly.model.messages import Command, Report, StepError, Telecommand, Telemetry
@@ -78,7 +79,9 @@ def test_a_site_copies_for_a_plain_station_only_a_product_that_is_on_record(
     delivery, machines = stage.record("a").delivery, stage.world.machines
     site = next(site for site in stage.world.fleet.sites if not machines[site].core.products.has("a"))
     shelf, counted = machines[site].core.products.shelf, []
-    monkeypatch.setattr(shelf, "parts_here", lambda key, _: counted.append(key) or [])
+    monkeypatch.setattr(
+        shelf, "fault", lambda key, *part: counted.append(key) or Shelf.fault(shelf, key, *part)
+    )
 
     say(stage, plain, site, msg.ReplicateProduct(plain, "1", "x", replace(PRODUCT, parts=Parts(1000, 1))))
     say(stage, plain, site, msg.ReplicateProduct(plain, "2", "a", replace(delivery, size_mb=1)))
@@ -183,7 +186,7 @@ def test_a_sum_does_not_vouch_for_a_piece_that_came_in_place_of_one_of_its_own(
     stage, plain = under_way(tmp_path)
     monkeypatch.setattr("overfly.ground.products.shelf.Shelf.accept", lambda *_: None)
     monkeypatch.setattr("overfly.dtn.store.Store.release_job", lambda *_: None)
-    monkeypatch.setattr("overfly.ground.products.store.ProductStore._secure_large", lambda *_: Future())
+    monkeypatch.setattr("overfly.ground.products.store.ProductStore._secure", lambda *_: Future())
     stage.until("delivered")
     delivery, cores = (
         stage.record("a").delivery,

@@ -1,4 +1,4 @@
-"""Sends a product over HTTP, whole or one range of it (RFC 9110, section 14). A large one is streamed part by part.
+"""Sends a product over HTTP, whole or one range of it (RFC 9110, section 14). It is streamed part by part.
 
 A product never changes, so its checksum is its ETag and a download can be resumed at any site.
 """
@@ -30,38 +30,34 @@ class _Stream(StreamingResponse):
             return  # The server then hangs up, and the client sees that the body is short.
 
 
-def send_whole(product: bytes, delivery: Delivery, asked: Mapping[str, str]) -> Response:
-    span, code, headers = _choose(len(product), delivery, asked)
-    return Response(product[span.start : span.stop], code, headers, product_type(product))
+async def send_product(read: ReadPart, delivery: Delivery, asked: Mapping[str, str]) -> Response:
+    """Send a product. Raises `Unavailable` if its first part, or the first that is asked for, cannot be read."""
 
+    async def part(index: int) -> bytes:
+        if (data := await read(index)) is None:
+            raise Unavailable
+        return data
 
-async def send_parts(read: ReadPart, delivery: Delivery, parts: Parts, asked: Mapping[str, str]) -> Response:
-    """Stream a large product. Raises `Unavailable` if its first part cannot be read."""
-    if not parts.size_bytes:
-        return send_whole(b"", delivery, asked)
+    head = await part(0)
+    parts = delivery.parts or Parts(1, len(head))
     span, code, headers = _choose(parts.size_bytes, delivery, asked)
 
-    async def chunks(span: range) -> AsyncIterator[bytes]:
+    async def chunks() -> AsyncIterator[bytes]:
         for index in range(parts.count):
             start, stop = parts.start_byte(index), parts.start_byte(index + 1)
-            if stop <= span.start or start >= span.stop:
-                continue
-            if (data := await read(index)) is None:
-                raise Unavailable
-            end = min(stop, span.stop) - start
-            for offset in range(max(0, span.start - start), end, _CHUNK_BYTES):
-                yield data[offset : min(offset + _CHUNK_BYTES, end)]
-                await asyncio.sleep(0)  # A fast client must not have the loop to itself.
+            if stop > span.start and start < span.stop:
+                data, end = await part(index) if index else head, min(stop, span.stop) - start
+                for offset in range(max(0, span.start - start), end, _CHUNK_BYTES):
+                    yield data[offset : min(offset + _CHUNK_BYTES, end)]
+                    await asyncio.sleep(0)  # A fast client must not have the loop to itself.
 
     async def all_of(first: bytes, rest: AsyncIterator[bytes]) -> AsyncIterator[bytes]:
         yield first
         async for chunk in rest:
             yield chunk
 
-    body = chunks(span)
-    first = await anext(body)
-    media_type = product_type(await anext(chunks(range(1))) if span.start else first)
-    return _Stream(all_of(first, body), code, headers | {"Content-Length": str(len(span))}, media_type)
+    body = all_of(await anext(rest := chunks(), b""), rest)
+    return _Stream(body, code, headers | {"Content-Length": str(len(span))}, product_type(head))
 
 
 def _choose(

@@ -4,7 +4,7 @@ from fastapi import APIRouter, Request, Response
 
 from overfly.aio.bridge import awaited
 from overfly.api.access import holder_of
-from overfly.api.downloads import send_parts, send_whole
+from overfly.api.downloads import send_product
 from overfly.api.replies import json_body, key_in, respond
 from overfly.api.tries import try_of
 from overfly.api.waiting import waiting_for
@@ -40,14 +40,9 @@ def job_routes(service: JobService) -> APIRouter:
         answer = await awaited(service.product(key_in(key), holder_of(request)))
         if answer.code != 200 or (record := answer.record) is None or (delivery := record.delivery) is None:
             return respond(answer)
-        if delivery.parts is None:
-            return send_whole(answer.body or b"", delivery, request.headers)
         try:
-            return await send_parts(
-                lambda index: awaited(spawn(service.part(record, index))),
-                delivery,
-                delivery.parts,
-                request.headers,
+            return await send_product(
+                lambda i: awaited(spawn(service.part(record, i))), delivery, request.headers
             )
         except Unavailable:
             return respond(await awaited(spawn(service.why_no_product(record))))

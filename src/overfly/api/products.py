@@ -46,16 +46,13 @@ def product_routes(service: JobService) -> APIRouter:
     routes = APIRouter(prefix="/v1/jobs/{key}", tags=["jobs"])
 
     async def head_of(request: Request, key: str) -> Answer:
-        """Fetch the product of job `key` from the job service. Of a large product, fetch only the first `HEAD_BYTES`.
-
-        The result is rounded up to a whole number of parts.
-        """
+        """Fetch the first parts of the product of job `key`, until they have `HEAD_BYTES`."""
         answer = await awaited(service.product(key_in(key), holder_of(request)))
         record = answer.record
-        if answer.code != 200 or record is None or record.delivery is None or record.delivery.parts is None:
+        if answer.code != 200 or record is None or record.delivery is None:
             return answer
         head = b""
-        for index in range(record.delivery.parts.count):
+        for index in range(record.delivery.part_count):
             if (part := await awaited(spawn(service.part(record, index)))) is None:
                 return await awaited(spawn(service.why_no_product(record)))
             head += part

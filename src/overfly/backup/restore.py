@@ -34,7 +34,7 @@ from overfly.backup.folder import Backup, DamagedBackup, new_private_folder, pro
 from overfly.backup.later_events import JobEvent, LaterEvents
 from overfly.ground.estimation.outages import key_of
 from overfly.ground.network.membership import product_sites_in_order
-from overfly.ground.products.store import put_product
+from overfly.ground.products.parts import put_product
 from overfly.ground.records.archive import ArchivedJob, Segment, append_segment
 from overfly.ground.records.archiver import SEGMENT_JOBS
 from overfly.ground.records.schema import BACKED_UP, HEAD, PAUSE, Head, digest_key, encode, pack

@@ -44,7 +44,7 @@ class SiteCore(StationCore):
             host, fleet, self.membership, self.calls, self.products, self.registry, catalogue
         )
         self.operators = OperatorService(host, fleet, self.calls)
-        self.scrubber = Scrubber(host, fleet, self.membership, self.products, self.archive, self._raise_alarm)
+        self.scrubber = Scrubber(host, self.membership, self.products, self.archive, self._raise_alarm)
         make_leader = partial(
             Leader, host, fleet, contacts, self.router, self.membership, self.registry, self.tell
         )

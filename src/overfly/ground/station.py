@@ -1,9 +1,7 @@
 """A ground station's logic: it relays control bundles, points for booked passes, and holds what is downlinked."""
 
-import hashlib
 import math
 from collections import deque
-from collections.abc import Sequence
 from functools import partial
 from itertools import groupby
 
@@ -15,10 +13,10 @@ from overfly.dtn.store import Held, is_intact
 from overfly.ground.network import messages as msg
 from overfly.ground.network.border import vetted
 from overfly.ground.network.calls import Calls
-from overfly.ground.network.membership import BEAT_WALL_S, SILENT_WALL_S, Membership
-from overfly.ground.products.large_transfer import LargeProductTransfer
-from overfly.ground.products.shelf import output_of
+from overfly.ground.network.membership import BEAT_WALL_S, SILENT_WALL_S, Membership, Places
+from overfly.ground.products.parts import output_of
 from overfly.ground.products.store import ProductStore
+from overfly.ground.products.transfer import PieceTransfer
 from overfly.ground.turns import InTurns
 from overfly.model import codec
 from overfly.model.fleet import Fleet
@@ -34,8 +32,8 @@ REPEATS_PER_WALL_S = 20
 """A station repeats no more reports than this. Otherwise a backlog would keep the leader too busy to clear it."""
 FORWARD_AGAIN_S = 1800
 """Any message may be lost, so a station forwards all that it holds again this often."""
-PUSH_AGAIN_BYTES = 64 * 1024
-"""More of an output than this is sent unasked only once, and then offered. Repeats would choke a slow network."""
+MAX_NAMED = 64
+"""A site that cannot keep more products than this gives up its place for all."""
 MAX_UNSENT = 5000
 FRESH_S = 5.0
 """A piece that was sent no longer ago than this can still be durable in time, wherever it has waited."""
@@ -50,15 +48,11 @@ class StationCore(Agent):
         super().__init__(host, fleet, contacts)
         self.membership = Membership(host, fleet)
         self.calls = Calls(host, self.membership, self.tell)
-        self._large = LargeProductTransfer(
-            host,
-            self.store,
-            self.calls,
-            lambda output: self.products.shelf.has_output(output),
-            self._take_fetched,
+        self.products = ProductStore(
+            host, fleet, self.store, self.membership, self.calls, self.report_damage, self._report_holdings
         )
-        self.products: ProductStore = ProductStore(
-            host, fleet, self.store, self.membership, self.calls, self.report_damage, self._large.has_summed
+        self._transfer = PieceTransfer(
+            host, fleet.settings, self.store, self.calls, self.products.shelf.has_output, self._take_fetched
         )
         self._schedule = msg.BookedPasses((0, 0), ())
         self._unsent: deque[bytes] = deque()
@@ -67,7 +61,7 @@ class StationCore(Agent):
         self._is_asking_for_budgets = False
         self._repeat_s: dict[str, float] = {}
         """When to report on each job again."""
-        self._live_sites: dict[str, float] = {}
+        self._places: Places | None = None
         self._forwarded_s = host.now()
         self._frozen_s, self._thawed_s = host.frozen_s, -math.inf
         self._to_forward = InTurns[str](host, lambda job: self._forward(self.store.of_job(job)))
@@ -131,11 +125,11 @@ class StationCore(Agent):
             case msg.Forward():
                 self._take_forwarded(message)
             case msg.Offer():
-                self._large.offered(message)
+                self._transfer.offered(message)
             case msg.Fetch() | msg.FetchPiece() if self.calls.has_seen(message):
                 pass  # The bytes have been sent, and may still be on their way.
             case msg.FetchPiece():
-                self._serve_piece(message)
+                self._send_data(message, self._transfer.answer(message))
             case msg.Resend():
                 self._forward([] if message.is_at_sites else self.store.of_job(message.job), message.sites)
                 self._report_holdings(message.job)
@@ -145,10 +139,13 @@ class StationCore(Agent):
                 self.send_product(message)
             case msg.ReplicateProduct():
                 spawn(self._replicate(message))
+            case msg.ProductLost():
+                self.products.census.note(message)
             case msg.Reply():
                 self.calls.replied(message)
 
     def heartbeat(self) -> msg.Heartbeat:
+        unkept = self.products.shelf.cannot_keep
         return msg.Heartbeat(
             self.host.name,
             self.boot_s,
@@ -158,6 +155,7 @@ class StationCore(Agent):
             unheard=self.membership.unheard(),
             sent_s=self.host.now(),
             is_past_founding=not self.membership.is_founding,
+            cannot_keep=tuple(unkept) if len(unkept) <= MAX_NAMED else "any",
         )
 
     def _is_booked(self, booked: BookedPass) -> bool:
@@ -180,7 +178,8 @@ class StationCore(Agent):
 
         If any belong to its product, first check that two product sites store the product.
 
-        A site may have lost its copy since the delivery. If the check fails, all the pieces stay.
+        A site may have lost its copy since the delivery. If the check fails, all the pieces stay. So they do at a
+        site that cannot read its own copy.
 
         A job may have failed only because this station was silent. So its product is put by for an operator.
         """
@@ -191,6 +190,8 @@ class StationCore(Agent):
                 if not await self.products.is_kept_twice(job, delivery):
                     return
                 self._accept_product(job, delivery)
+                if job in self.products.shelf.cannot_keep:
+                    return
         elif ended.has_failed:
             self.store.put_product_by(job)
         self._repeat_s.pop(job, None)
@@ -235,31 +236,7 @@ class StationCore(Agent):
         """Send pieces to their job's two product sites, and `also` to those."""
         for output, run in groupby(pieces, lambda held: held.piece.output):
             chosen = dict.fromkeys((*self.membership.product_sites(output.job)[:2], *also))
-            sites = [site for site in chosen if site != self.host.name]
-            for message in self._messages_for(list(run), is_new):
-                for site in sites:
-                    self.tell(site, message)
-
-    def _messages_for(self, pieces: list[Held], is_new: bool) -> Sequence[msg.Message]:
-        name, label = self.host.name, pieces[0].piece
-        offer = msg.Offer(name, label.output, tuple(held.piece.index for held in pieces))
-        if label.is_large(self.fleet.settings):
-            return [offer]
-        forwards = [
-            msg.Forward(name, h.piece, data, self.host.now())
-            for h in pieces
-            if (data := self.store.read(h)) is not None
-        ]
-        return forwards if is_new or sum(len(f.data) for f in forwards) <= PUSH_AGAIN_BYTES else [offer]
-
-    def _serve_piece(self, request: msg.FetchPiece) -> None:
-        self._send_data(request, self._answer_for_piece(request))
-
-    def _answer_for_piece(self, request: msg.FetchPiece) -> Answer:
-        held = self.store.pieces(request.output).get(request.index)
-        if held is None or (data := self.store.read(held)) is None:
-            return Answer(404)
-        return Answer(200, body=msg.encode(msg.Forward(self.host.name, held.piece, data, self.host.now())))
+            self._transfer.send(list(run), [site for site in chosen if site != self.host.name], is_new=is_new)
 
     def send_product(self, request: msg.Fetch) -> None:
         self._send_data(request, self.products.answer(request))
@@ -306,7 +283,7 @@ class StationCore(Agent):
         arrivals = []
         for output, pieces in list(products.items()):
             count = next(iter(pieces.values())).piece.planned_count
-            whole = self._whole(output)
+            whole = self.products.loose.whole(output) if self.host.name in self.fleet.sites else None
             arrivals.append(msg.Arrival(output, tuple(sorted(self.store.resting(output))), count, whole))
         name, now_s, seal = self.host.name, self.host.now(), self.store.seal(job)
         self.tell(
@@ -324,18 +301,6 @@ class StationCore(Agent):
         others = (output for output in self.store.jobs.get(job, ()) if output not in products)
         return tuple(Holding(output, tuple(sorted(self.store.resting(output)))) for output in others)
 
-    def _whole(self, output: Output) -> Delivery | None:
-        """Return the `Delivery` for `output` if this is a product site with all its pieces, or else None."""
-        label = self.store.label(output)
-        if label is None or self.host.name not in self.fleet.sites:
-            return None
-        if label.is_large(self.fleet.settings):
-            return self._large.whole(output, lambda: self._report_holdings(output.job))
-        if (data := self.store.read_whole(output)) is None:
-            return None
-        sha256 = hashlib.sha256(data).hexdigest()
-        return Delivery(output.step, label.lineage, sha256, label.output_mb, era=output.era)
-
     def _tick(self) -> None:
         now_s = self.host.now()
         self.host.at(now_s + BEAT_WALL_S * self.host.speed, self._tick)
@@ -344,13 +309,13 @@ class StationCore(Agent):
         self.send_heartbeat()
         self.calls.give_up_on_unreachable()
         self.forwarder.review()
-        live_sites = self.membership.live_product_sites()
-        if live_sites != self._live_sites or now_s > self._forwarded_s + FORWARD_AGAIN_S:
+        places = self.membership.places()
+        if places != self._places or now_s > self._forwarded_s + FORWARD_AGAIN_S:
             # A product site has joined or left, or a message may have been lost, so pieces may lack a second copy.
-            self._live_sites, self._forwarded_s = live_sites, now_s
+            self._places, self._forwarded_s = places, now_s
             self._to_forward.add(self.store.jobs)
         for job in self._repeat_s.keys() - self.store.jobs.keys():
-            del self._repeat_s[job]  # The product store has taken over a large product's pieces.
+            del self._repeat_s[job]  # The product store has taken over the product's pieces.
         self._notice_wait_for_leader()
         if not self._is_asking_for_budgets and self.store.rations.wants_budgets:
             spawn(self._ask_for_budgets())

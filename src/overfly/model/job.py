@@ -135,9 +135,13 @@ class Delivery(Extensible, frozen=True, omit_defaults=True):
     """The era in which the product's job was admitted."""
 
     @property
+    def part_count(self) -> int:
+        """How many parts it is stored and sent in. A small product has one."""
+        return self.parts.count if self.parts else 1
+
+    @property
     def part_mb(self) -> float:
-        """The size of one part, or of the whole product if it is not stored in parts."""
-        return self.size_mb / (self.parts.count if self.parts else 1)
+        return self.size_mb / self.part_count
 
 
 class JobRecord(Extensible, frozen=True, omit_defaults=True):

@@ -137,15 +137,16 @@ class World:
 def _whole_product(service: JobService, key: str, who: Principal) -> Future[Answer]:
     """Return a future for the answer to a download of job `key`'s product, with the whole product as its body.
 
-    The HTTP API streams a large product part by part. Here the parts are joined, and the answer is 503 if any of them
-    is unavailable.
+    The HTTP API streams a product part by part. Here the parts are joined.
     """
 
     async def gather() -> Answer:
         answer = await service.product(key, who)
-        if (record := answer.record) is None or record.delivery is None or record.delivery.parts is None:
+        if (record := answer.record) is None or record.delivery is None:
             return answer
-        parts = [await service.part(record, index) for index in range(record.delivery.parts.count)]
-        return Answer(503) if None in parts else Answer(200, record, body=b"".join(filter(None, parts)))
+        parts = [await service.part(record, index) for index in range(record.delivery.part_count)]
+        if None in parts:
+            return await service.why_no_product(record)
+        return Answer(200, record, body=b"".join(filter(None, parts)))
 
     return spawn(gather())

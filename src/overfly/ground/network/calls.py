@@ -50,7 +50,7 @@ class Calls:
     def __init__(
         self, host: StationHost, membership: Membership, tell: Callable[[str, Message], None]
     ) -> None:
-        self._host, self._membership, self._tell = host, membership, tell
+        self._host, self._membership, self.tell = host, membership, tell
         self._boot_s = host.now()
         self._serial = count()
         self.pending: dict[str, tuple[str, Future[Answer]]] = {}
@@ -77,7 +77,7 @@ class Calls:
         answer: Future[Answer] = Future()
         self.pending[call_id] = site, answer
         host.at(host.now() + wall_s * host.speed, lambda: self.replied(Reply(call_id, UNSURE)))
-        self._tell(site, request := kind(host.name, call_id, *args, **kwargs))
+        self.tell(site, request := kind(host.name, call_id, *args, **kwargs))
         if isinstance(request, Admit):
             host.at(
                 host.now() + min(wall_s / 2, _REPEAT_WALL_S) * host.speed, lambda: self._repeat(site, request)
@@ -89,8 +89,8 @@ class Calls:
     ) -> Future[Answer]:
         """Like `ask`, for a reply that may be long in coming. The request is repeated, so it must be safe to.
 
-        The answer is `UNSURE` at `by_s`, or once for `still_wall_s` no bytes have come from `site` and it has not
-        answered `QUEUED`.
+        The answer is `UNSURE` once for `still_wall_s` no bytes have come from `site` and it has not answered `QUEUED`.
+        If the data has had to queue, it is also `UNSURE` at `by_s`.
         """
         host, call_id = self._host, f"{self._boot_s}/{next(self._serial)}"
         answer: Future[Answer] = Future()
@@ -98,7 +98,7 @@ class Calls:
         request, now_s = kind(host.name, call_id, *args, **kwargs), host.now()
         watch = _Watch(site, request, still_wall_s, by_s, now_s, now_s, host.long_bytes_from(site))
         self._watches[call_id] = watch
-        self._tell(site, request)
+        self.tell(site, request)
         host.at(now_s + ASK_AGAIN_WALL_S * host.speed, lambda: self._watch(call_id))
         return answer
 
@@ -110,10 +110,12 @@ class Calls:
         is_flowing = watch.byte_count > count_before and now_s < watch.since_s + FLOW_WALL_S * host.speed
         if is_flowing:
             watch.moved_s = now_s
-        if now_s >= min(watch.by_s, watch.moved_s + watch.still_wall_s * host.speed):
+        if now_s >= watch.moved_s + watch.still_wall_s * host.speed or (
+            watch.is_queued and now_s >= watch.by_s
+        ):
             return self.replied(Reply(call_id, UNSURE))
         if watch.is_queued or not is_flowing:
-            self._tell(watch.site, watch.request)
+            self.tell(watch.site, watch.request)
         host.at(now_s + ASK_AGAIN_WALL_S * host.speed, lambda: self._watch(call_id))
 
     def _repeat(self, site: str, request: Admit) -> None:
@@ -122,7 +124,7 @@ class Calls:
         It may have been lost in a partition that was too short for any site to notice.
         """
         if request.call_id in self.pending and not self._membership.has_just_woken:
-            self._tell(site, request)
+            self.tell(site, request)
 
     async def ask_leader(self, wall_s: float, kind: _Kind[P], *args: P.args, **kwargs: P.kwargs) -> Answer:
         leader = self._membership.leader
@@ -161,12 +163,12 @@ class Calls:
         call_id, answer = self._send(leader, wall_s, kind, *args, **kwargs)
         if left is not None:
             left.when_done(
-                lambda: None if answer.done else self._tell(leader, HungUp(self._host.name, call_id))
+                lambda: None if answer.done else self.tell(leader, HungUp(self._host.name, call_id))
             )
         return await answer
 
     def reply(self, request: Request, answer: Answer) -> None:
-        self._tell(request.caller, Reply(request.call_id, answer))
+        self.tell(request.caller, Reply(request.call_id, answer))
 
     def awaits(self, call_id: str, station: str) -> bool:
         """Return whether `station` has been asked in that call, and has yet to answer."""

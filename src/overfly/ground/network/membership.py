@@ -40,6 +40,15 @@ class Unread(NamedTuple):
     telemetry_s: float = 0
 
 
+class Places(NamedTuple):
+    """All that decides where the products belong, as one station sees it. When it changes, some belong elsewhere."""
+
+    live_sites: dict[str, float]
+    cannot_keep: dict[str, tuple[str, ...] | str]
+    woke_s: float
+    """When this station last woke from a pause. Products that were delivered meanwhile went elsewhere."""
+
+
 class Membership:
     def __init__(self, host: Host, fleet: Fleet) -> None:
         self._host = host
@@ -48,6 +57,8 @@ class Membership:
         """When each station was last heard, oldest first."""
         self._boot_s: dict[str, float] = {}
         self._behind: set[str] = set()
+        self._cannot_keep: dict[str, tuple[str, ...] | str] = {}
+        """The products for which each site has given up its place, if it has for any."""
         self.lagging: set[str] = set()
         """The stations whose last heartbeats said that they lag."""
         self._arrived_s = dict.fromkeys(self._heard_s, -math.inf)
@@ -95,6 +106,9 @@ class Membership:
         self._heard_s[beat.station], self._boot_s[beat.station] = now_s, beat.boot_s
         (self.lagging.add if beat.lags else self.lagging.discard)(beat.station)
         (self._behind.add if beat.is_repair_behind else self._behind.discard)(beat.station)
+        self._cannot_keep.pop(beat.station, None)
+        if beat.cannot_keep and beat.station in self._sites:
+            self._cannot_keep[beat.station] = beat.cannot_keep
         if beat.term and (self.lead is None or beat.term >= self.lead.term or self.leader is None):
             if self.lead is None and self.is_founding and not self._host.frozen_s:
                 self.first_tries.opened()
@@ -205,6 +219,10 @@ class Membership:
     def heard_s(self, station: str) -> float:
         return self._heard_s[station]
 
+    def boot_s(self, station: str) -> float:
+        """Return when `station` last started, as far as this one has heard."""
+        return self._boot_s.get(station, -math.inf)
+
     def silent(self) -> set[str]:
         return set(takewhile(lambda station: not self.hears(station), self._heard_s))
 
@@ -219,9 +237,21 @@ class Membership:
     def product_sites(self, job: str, chosen: Sequence[str] = ()) -> list[str]:
         """Return the product sites that are up, in order of preference for `job`.
 
-        The first two should hold its product. The sites that its plan has `chosen` for that come first.
+        The first two should hold its product. The sites that its plan has `chosen` for that come first, and those
+        that cannot keep it last.
         """
-        return product_sites_in_order(job, self.live_product_sites(), self._sites, chosen)
+        return self._in_order(job, self.live_product_sites(), chosen)
+
+    def usual_sites(self, job: str, chosen: Sequence[str] = ()) -> list[str]:
+        """Return the two sites at which the product of `job` belongs while all are up."""
+        return self._in_order(job, self._sites, chosen)[:2]
+
+    def places(self) -> Places:
+        return Places(self.live_product_sites(), dict(self._cannot_keep), self.woke_s)
+
+    def _in_order(self, job: str, sites: Iterable[str], chosen: Sequence[str]) -> list[str]:
+        unable = {site for site, jobs in self._cannot_keep.items() if jobs == "any" or job in jobs}
+        return sorted(product_sites_in_order(job, sites, self._sites, chosen), key=unable.__contains__)
 
     def behind_with_repairs(self) -> list[str]:
         """Return the sites that are up, and need more of the lines for the products that they must fetch."""

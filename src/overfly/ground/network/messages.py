@@ -84,6 +84,8 @@ class Heartbeat(_Message, frozen=True):
     """Whether the sender has lately run so late that it may have lost slots on its line or its processors."""
     is_past_founding: bool = False
     """Whether the sender knows that this is no undisturbed first start of a new fleet: see `first_try.py`."""
+    cannot_keep: tuple[str, ...] | Literal["any"] = ()
+    """The jobs whose products the sender has stored and could not read back, or "any" if they are many."""
 
 
 class BookedPasses(_Message, frozen=True):
@@ -303,12 +305,11 @@ Purpose = Literal["client", "copy", "count"]
 
 
 class Fetch(Request, frozen=True):
-    """Asks for a product, which comes in the reply's `body`. For a count, that has a byte for each part, 0 or 1."""
+    """Asks for a product, which comes in the reply's `body`. So does a count."""
 
     key: str
     delivery: Delivery
     part: int = 0
-    """The part that is wanted, if the product is large."""
     purpose: Purpose = "client"
 
 
@@ -317,6 +318,16 @@ class ReplicateProduct(Request, frozen=True):
 
     key: str
     delivery: Delivery
+
+
+class ProductLost(_Message, frozen=True):
+    """Says that every site lacks one part of a product: see `census.py`."""
+
+    key: str
+    delivery: Delivery
+    part: int
+    boots_s: dict[str, float]
+    """For each site, when it had last started as it said so."""
 
 
 class AskRuns(Request, frozen=True):
@@ -427,6 +438,7 @@ Message = (
     | Cancel
     | Fetch
     | ReplicateProduct
+    | ProductLost
     | AskRuns
     | AskBudgets
     | FetchSegment

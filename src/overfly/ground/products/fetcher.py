@@ -3,8 +3,8 @@
 A copy that a site is to keep is never given up for being slow, only for standing still. Such copies wait for each
 other, so that they neither fill the holder's buffers nor share a limited line, where each is of use only when whole.
 
-Where lines are limited, copies get only their idle time. If that gives them less than their share, the repair is
-*behind*, and ground control admits no job until it has caught up.
+Copies get only the lines' idle time. If that gives them less than their share, the repair is *behind*, and new jobs
+may book only the rest of the lines' time until it has caught up.
 """
 
 import math
@@ -13,16 +13,14 @@ from typing import NamedTuple
 
 from overfly.ground.network.calls import Calls
 from overfly.ground.network.membership import Membership
-from overfly.ground.network.messages import Fetch, Purpose
-from overfly.ground.products.large_transfer import PIECE_WALL_S
-from overfly.ground.products.shelf import matches, parts_of
-from overfly.model.fleet import Fleet
+from overfly.ground.network.messages import TURN_S, Fetch, Purpose
+from overfly.ground.products.parts import may_be_part
+from overfly.model.fleet import LARGE_REAL_MB, Fleet
 from overfly.model.future import Future, spawn
 from overfly.model.job import Delivery
 from overfly.model.ports import Host, call_next_turn, sleep
+from overfly.model.timeouts import CALL_WALL_S, PATIENCE_WALL_S
 
-FETCH_WALL_S = 2.0
-"""How long a fetch of a small product may stand still."""
 COMING_MB = 32
 """The most real megabytes of copies that are on their way to one site, unless a single part is larger."""
 
@@ -32,30 +30,26 @@ class Fetched(NamedTuple):
     data: bytes
 
 
-class Absence(NamedTuple):
-    """The finding that the reachable product sites have all answered, and do not have all of a product between them."""
-
-    unreachable: tuple[str, ...]
-
-    @property
-    def kind(self) -> str:
-        return "product_out_of_reach" if self.unreachable else "product_lost"
-
-
 class Fetcher:
     def __init__(self, host: Host, fleet: Fleet, membership: Membership, calls: Calls) -> None:
         self._host, self._fleet, self._membership, self._calls = host, fleet, membership, calls
         self._waiting: deque[tuple[float, Future[None]]] = deque()
         self._coming_mb: list[float] = []
+        """The modelled size of each part that is on its way."""
         self._for_clients: dict[tuple[str, str, int], Future[Fetched | None]] = {}
         self._due_s = self._ended_s = -math.inf
         """When the latest copy would be here if all had had their share of the line, and when one last ended."""
 
     @property
     def is_behind(self) -> bool:
-        """Whether the copies that this site needs have had less than their share of a limited line."""
+        """Whether the copies that this site needs have had less than their share of its line."""
         patience_s = self._fleet.policy.stations.repair_patience_s
-        return bool(self._fleet.ground and self._coming_mb) and self._host.now() > self._due_s + patience_s
+        return bool(self._coming_mb) and self._host.now() > self._due_s + patience_s
+
+    @property
+    def is_full(self) -> bool:
+        """Whether a copy is waiting for those that are on their way."""
+        return bool(self._waiting)
 
     async def for_client(self, key: str, delivery: Delivery, part: int) -> Fetched | None:
         """Fetch a part that is not to be kept.
@@ -73,45 +67,35 @@ class Fetcher:
 
     async def to_keep(self, key: str, delivery: Delivery, part: int, first: str = "") -> Fetched | None:
         """Fetch a part for this site's own copy. The site `first` is asked before the others."""
-        size_mb = COMING_MB if self._fleet.ground else delivery.part_mb / self._fleet.settings.byte_scale
-        self._waiting.append((size_mb, turn := Future[None]()))
+        self._waiting.append((delivery.part_mb, turn := Future[None]()))
         self._let_in()
         await turn
         self._set_due(delivery)
         fetched = await self._ask_sites(key, delivery, part, "copy", first)
-        self._coming_mb.remove(size_mb)
+        self._coming_mb.remove(delivery.part_mb)
         self._ended_s = self._host.now()
         call_next_turn(self._host, self._let_in)
         return fetched
 
-    async def absence(self, key: str, delivery: Delivery) -> Absence | None:
-        """Check whether a product is really missing, by asking every reachable product site which parts it has.
-
-        Return None if they have all of it between them, or if any does not answer in time.
-        """
-        sites, lacking = self._membership.live_product_sites(), set(parts_of(delivery))
-        for asked in [
-            self._calls.ask(site, FETCH_WALL_S, Fetch, key, delivery, 0, "count") for site in sites
-        ]:
-            if (answer := await asked).code != 200:
-                return None
-            lacking -= {index for index, is_there in enumerate(answer.body or b"") if is_there}
-        return Absence(tuple(site for site in self._fleet.sites if site not in sites)) if lacking else None
-
     def _let_in(self) -> None:
         while self._waiting and (
-            not self._coming_mb or sum(self._coming_mb) + self._waiting[0][0] <= COMING_MB
+            not self._coming_mb or self._fits(sum(self._coming_mb) + self._waiting[0][0])
         ):
             size_mb, turn = self._waiting.popleft()
             self._coming_mb.append(size_mb)
             turn.resolve(None)
 
+    def _fits(self, size_mb: float) -> bool:
+        """Return whether copies of `size_mb` in all fit both the buffers and one turn on the line."""
+        return (
+            size_mb <= COMING_MB * self._fleet.settings.byte_scale and self._fleet.line_s(size_mb) <= TURN_S
+        )
+
     def _set_due(self, delivery: Delivery) -> None:
-        if self._fleet.ground:
-            policy, now_s = self._fleet.policy.stations, self._host.now()
-            is_new_repair = now_s > self._ended_s + policy.repair_patience_s
-            from_s = now_s if is_new_repair else min(now_s, max(self._due_s, now_s - policy.repair_arrears_s))
-            self._due_s = from_s + self._fleet.line_s(delivery.part_mb) / policy.repair_share
+        policy, now_s = self._fleet.policy.stations, self._host.now()
+        is_new_repair = now_s > self._ended_s + policy.repair_patience_s
+        from_s = now_s if is_new_repair else min(now_s, max(self._due_s, now_s - policy.repair_arrears_s))
+        self._due_s = from_s + self._fleet.line_s(delivery.part_mb) / policy.repair_share
 
     async def _fetch_shared(self, key: str, delivery: Delivery, part: int) -> None:
         """Answer all who wait for a part, also if the first of them has gone, or the fetch raises."""
@@ -128,22 +112,17 @@ class Fetcher:
     async def _ask_sites(
         self, key: str, delivery: Delivery, part: int, purpose: Purpose, first: str = ""
     ) -> Fetched | None:
-        still_wall_s, by_s = PIECE_WALL_S if delivery.parts else FETCH_WALL_S, math.inf
-        if purpose == "client" and self._fleet.ground:
-            wait_s = self._fleet.policy.stations.download_wait_s
-            by_s = (
-                self._host.now()
-                + wait_s
-                + self._fleet.line_s(delivery.part_mb)
-                + still_wall_s * self._host.speed
+        """Ask one site after the other. The larger the product, the longer may its fetch stand still."""
+        host, fleet = self._host, self._fleet
+        real_mb = delivery.size_mb / fleet.settings.byte_scale
+        still_wall_s = min(CALL_WALL_S * (1 + real_mb / LARGE_REAL_MB), PATIENCE_WALL_S)
+        wait_s = fleet.policy.stations.download_wait_s if purpose == "client" else math.inf
+        by_s = host.now() + wait_s + fleet.line_s(delivery.part_mb) + still_wall_s * host.speed
+        sites = self._membership.product_sites(key, delivery.sites)
+        for site in sorted((site for site in sites if site != host.name), key=lambda site: site != first):
+            answer = await self._calls.ask_for_data(
+                site, still_wall_s, by_s, Fetch, key, delivery, part, purpose
             )
-        for site in sorted(
-            self._membership.product_sites(key, delivery.sites), key=lambda site: site != first
-        ):
-            if site != self._host.name:
-                asked = self._calls.ask_for_data(
-                    site, still_wall_s, by_s, Fetch, key, delivery, part, purpose
-                )
-                if (data := (await asked).body) is not None and (delivery.parts or matches(data, delivery)):
-                    return Fetched(site, data)
+            if answer.body is not None and may_be_part(answer.body, delivery):
+                return Fetched(site, answer.body)
         return None

@@ -1,12 +1,12 @@
 """The scrubber: a control site's background check and repair of the products that belong at it.
 
-A product belongs at the first two product sites that are up, in an order that is hashed from its job's key.
-Where lines are limited, the sites to which it was delivered come first, so that it need not move. Each
-control site verifies the products that belong at it, and fetches those that it lacks. So a lost copy is replaced
-without any list of copies to maintain.
+A product belongs at the first two of its sites, in the order that `Membership.product_sites` gives. Each control site
+verifies the products that belong at it, and fetches those that it lacks. So a lost copy is replaced without any list of
+copies to maintain. A site that cannot read back what it is given says so, and the next site takes its place. It keeps
+trying all the same, and gets its place back when it succeeds.
 
 A round only looks for what is lacking. It reads the products of the jobs that are still in the records, and the
-archive's new segments. The whole archive is checked only when a product site joins or leaves, since products then
+archive's new segments. The whole archive is checked only when a site takes or leaves a place, since products then
 belong elsewhere, or when one is doubted. That check reads no product, which is left to `sweep.py`.
 
 What a round finds lacking is mended several products at a time, and each is tried again until it is here or missing. So
@@ -27,27 +27,23 @@ from dataclasses import dataclass, field
 
 from msgspec import Struct
 
-from overfly.ground.network.membership import SILENT_WALL_S, Membership, product_sites_in_order
+from overfly.ground.network.membership import Membership, Places
 from overfly.ground.network.messages import Alarm
-from overfly.ground.products.fetcher import Absence
-from overfly.ground.products.shelf import parts_of
+from overfly.ground.products.census import Absence
+from overfly.ground.products.parts import parts_of
 from overfly.ground.products.store import ProductStore
 from overfly.ground.records.archive import Archive
 from overfly.ground.records.schema import HEAD, JOB, decode_record, head_of, read_all
 from overfly.model import codec
 from overfly.model.errors import Unavailable
-from overfly.model.fleet import Fleet
 from overfly.model.future import spawn
 from overfly.model.job import Delivery, JobRecord
 from overfly.model.ports import SiteHost, next_turn, sleep
+from overfly.model.timeouts import FROZEN_WALL_S, REST_WALL_S, SILENT_WALL_S
 
 ROUND_S = 2 * 3600
-MIN_GAP_WALL_S = 10
-MENDERS, MENDERS_ON_A_LINE = 16, 2
-"""How many products are being mended at once. A limited line takes one at a time, so more would only wait."""
-RETRY_WALL_S = 1.0
-YIELD_WALL_S = 0.005
-"""The pause between two segments, which lets ground control use the event loop."""
+MENDERS = 16
+"""The most products that are being mended at once."""
 JOBS_PER_TURN = 100
 """A round checks this many of the jobs in the records before it lets other work run."""
 MAX_NAMED_JOBS = 200
@@ -73,7 +69,6 @@ class RepairProgress(Struct, frozen=True):
 @dataclass(eq=False)
 class Scrubber:
     _host: SiteHost
-    _fleet: Fleet
     _membership: Membership
     _products: ProductStore
     _archive: Archive
@@ -85,10 +80,8 @@ class Scrubber:
     """The segments that have yet to be checked."""
     _counted: int = 0
     """How many segments have been queued for checking since a product site last joined or left."""
-    _live_sites: dict[str, float] = field(default_factory=dict)
-    """The product sites that were up when the latest round began."""
-    _woke_s: float = -math.inf
-    """When this site had last woken from a pause, as of the latest round."""
+    _places: Places | None = None
+    """Where products belonged when the latest round began."""
     _reported: set[tuple[str, str]] = field(default_factory=set)
     _is_complete: bool = False
     """Whether a round has run to its end since products were last lost or came to belong elsewhere."""
@@ -102,17 +95,14 @@ class Scrubber:
     _to_mend: deque[str] = field(default_factory=deque)
     _menders: int = 0
     _given_up: dict[str, Delivery] = field(default_factory=dict)
-    """The products that are missing, which are asked for once in each round."""
+    """The products that are missing, which are asked for once in each round. Asking holds up nothing."""
 
     @property
     def has_share(self) -> bool:
         """Whether this site is known to hold the whole archive, and all the products that belong at it."""
-        is_lacking = self._products.has_lost_one or self._lacking or self._out_of_reach
-        return (
-            self._is_complete
-            and len(self._live_sites) >= 2
-            and not (self._sites_have_changed() or is_lacking)
-        )
+        is_lacking = self._out_of_reach or any(key not in self._given_up for key in self._lacking)
+        is_known = self._is_complete and not (self._products.has_lost_one or self._sites_have_changed())
+        return is_known and not is_lacking and len(self._membership.live_product_sites()) >= 2
 
     def progress(self) -> RepairProgress:
         return RepairProgress(
@@ -130,7 +120,8 @@ class Scrubber:
         while True:
             await sleep(host, SILENT_WALL_S * host.speed)
             changed |= self._sites_have_changed()
-            self._live_sites, self._woke_s = self._membership.live_product_sites(), self._membership.woke_s
+            self._places = self._membership.places()
+            self._start_mending()
             if changed or self._products.has_lost_one:
                 self._counted, self._products.has_lost_one, due_s = 0, False, -math.inf
                 self._is_complete = False
@@ -139,19 +130,14 @@ class Scrubber:
                 is_complete = await self._round()
                 self._is_complete |= is_complete
                 settled, changed = is_complete and not changed, False
-                gap_s = MIN_GAP_WALL_S * host.speed
+                gap_s = FROZEN_WALL_S * host.speed
                 due_s = host.now() + (max(gap_s, ROUND_S) if settled else gap_s)
             if not self._lacking or host.now() >= report_s:
-                report_s = host.now() + MIN_GAP_WALL_S * host.speed
+                report_s = host.now() + FROZEN_WALL_S * host.speed
                 self._report_missing()
 
     def _sites_have_changed(self) -> bool:
-        """Return whether a product site has joined or left since the latest round began.
-
-        This site counts as one if it was paused, since products that were delivered meanwhile went elsewhere.
-        """
-        membership = self._membership
-        return membership.live_product_sites() != self._live_sites or membership.woke_s != self._woke_s
+        return self._membership.places() != self._places
 
     async def _can_read_records(self) -> bool:
         """Return whether the replicated records can be read.
@@ -179,7 +165,10 @@ class Scrubber:
 
         The records are read before the archive, so that a job that is archived during the round is not missed.
         """
+        spawn(self._products.census.recount())
         for key, delivery in list(self._given_up.items()):
+            if not self._is_complete:
+                self._given_up.pop(key, None)
             self._mend_soon(key, delivery)
         try:
             entries = [entry async for entry in read_all(self._host.records, JOB)]
@@ -197,7 +186,7 @@ class Scrubber:
                 for filed in (await self._archive.segment(number)).jobs:
                     await self._check(filed.record, reading=False)
                 self.incomplete_segments.remove(number)
-                await sleep(self._host, YIELD_WALL_S * self._host.speed)
+                await sleep(self._host, REST_WALL_S * self._host.speed)
         except Unavailable:
             return False
         return True
@@ -210,7 +199,7 @@ class Scrubber:
         if self._belongs_here(key, delivery):
             for index in parts_of(delivery) if reading and shelf.has(key, delivery) else ():
                 shelf.read(key, delivery, index)
-                if delivery.parts:
+                if index:
                     await next_turn(self._host)
             if not shelf.has(key, delivery):
                 return self._mend_soon(key, delivery)
@@ -220,32 +209,37 @@ class Scrubber:
         if key not in self._lacking:
             self._lacking[key] = codec.encode(delivery)
             self._to_mend.append(key)
-            if self._menders < (MENDERS_ON_A_LINE if self._fleet.ground else MENDERS):
-                self._menders += 1
-                spawn(self._keep_mending())
+            self._start_mending()
 
-    async def _keep_mending(self) -> None:
-        while self._to_mend:
-            key = self._to_mend.popleft()
-            if await self._mend(key, codec.decode(self._lacking[key], Delivery)):
-                del self._lacking[key]
-                await next_turn(self._host)
-            else:
-                self.short_of_a_copy.add(key)
-                await sleep(self._host, RETRY_WALL_S * self._host.speed)
-                self._to_mend.append(key)
+    def _start_mending(self) -> None:
+        """Begin on more products, unless they would only wait for the line."""
+        while self._to_mend and self._menders < MENDERS and not self._products.fetcher.is_full:
+            self._menders += 1
+            spawn(self._try_to_mend(self._to_mend.popleft()))
+
+    async def _try_to_mend(self, key: str) -> None:
+        if await self._mend(key, codec.decode(self._lacking[key], Delivery)):
+            del self._lacking[key]
+            await next_turn(self._host)
+        else:
+            self.short_of_a_copy.add(key)
+            await sleep(self._host, SILENT_WALL_S * self._host.speed)
+            self._to_mend.append(key)
         self._menders -= 1
+        self._start_mending()
 
     async def _mend(self, key: str, delivery: Delivery) -> bool:
         """Try once to get a good copy of a product that belongs here. Return False to try again soon."""
-        absence, live_sites = None, self._membership.live_product_sites()
+        absence, places, census = None, self._membership.places(), self._products.census
+        if key in self._given_up and await census.absence(key, delivery) is None:
+            self._given_up.pop(key, None)
         if self._belongs_here(key, delivery):
             if await self._products.ensure_copy(key, delivery, is_on_record=True):
                 self._fetched += 1
             else:
-                absence = await self._products.fetcher.absence(key, delivery)
+                absence = await census.absence(key, delivery)
                 # Stop trying only if no site has come or gone meanwhile. One that comes later starts a new round.
-                if absence is None or self._sites_have_changed() or live_sites != self._live_sites:
+                if absence is None or self._sites_have_changed() or places != self._places:
                     return False
         self._note(key, delivery, absence)
         return True
@@ -264,12 +258,9 @@ class Scrubber:
             if sites[:1] == [name]:
                 self.missing[key] = absence
             # A site that only stands in for both of a product's usual sites has lost nothing, and need not wait.
-            if absence.unreachable and name in self._usual_sites(key, delivery):
+            if absence.unreachable and name in self._membership.usual_sites(key, delivery.sites):
                 self._out_of_reach.add(key)
 
     def _belongs_here(self, key: str, delivery: Delivery) -> bool:
-        return self._host.name in self._membership.product_sites(key, delivery.sites)[:2]
-
-    def _usual_sites(self, key: str, delivery: Delivery) -> list[str]:
-        """Return the two sites at which the product of job `key` belongs while all are up."""
-        return product_sites_in_order(key, self._fleet.sites, self._fleet.sites, delivery.sites)[:2]
+        sites = self._membership.product_sites(key, delivery.sites)
+        return self._host.name in sites[:2] or key in self._products.shelf.cannot_keep

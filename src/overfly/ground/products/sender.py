@@ -14,9 +14,7 @@ from overfly.ground.network.line_queue import Crossing
 from overfly.ground.network.messages import Fetch, Purpose
 from overfly.ground.products.store import ProductStore
 from overfly.model.ports import Clock
-
-ASKED_WALL_S = 3.0
-"""What has not been asked for in this time is not wanted any more."""
+from overfly.model.timeouts import SILENT_WALL_S
 
 
 class _Wanted(NamedTuple):
@@ -58,7 +56,7 @@ class ProductSender:
             self._line.carry(crossing)
 
     def _is_wanted(self, wanted: _Wanted, requests: _Requests) -> bool:
-        since_s = self._clock.now() - ASKED_WALL_S * self._clock.speed
+        since_s = self._clock.now() - 3 * SILENT_WALL_S * self._clock.speed
         for call_id in [call_id for call_id, (_, at_s) in requests.items() if at_s < since_s]:
             del requests[call_id]
         if not requests and self._queued.get(wanted) is requests:

@@ -13,35 +13,16 @@ from overfly.dtn.store import Store
 from overfly.ground.network.calls import Calls
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Fetch, ReplicateProduct
-from overfly.ground.products.fetcher import FETCH_WALL_S, Fetcher
-from overfly.ground.products.shelf import Shelf, matches, output_of, part_label, parts_of
-from overfly.model import codec
+from overfly.ground.products.census import Census
+from overfly.ground.products.fetcher import Fetcher
+from overfly.ground.products.loose import LoosePieces
+from overfly.ground.products.parts import Fault, parts_of
+from overfly.ground.products.shelf import Shelf
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future
 from overfly.model.job import Answer, Delivery
-from overfly.model.plan import Output
-from overfly.model.ports import PARTS, PRODUCTS, Disk, Host, next_turn
-
-VERIFIED_WALL_S = 60.0
-"""A large product that was verified this recently is assumed intact. Rereading it takes longer than callers wait."""
-REWRITE_WALL_S = 60.0
-"""A part that could not be read back is only read again for this long, since fetching it again may not help either."""
-
-
-def put_product(disk: Disk, key: str, delivery: Delivery, read: Callable[[int], bytes]) -> bool:
-    """Restore a product from a backup file to `disk`, and return whether it matched its checksum.
-
-    `read` is the open file's `read` method.
-    """
-    digest = hashlib.sha256(data := b"" if delivery.parts else read(-1))
-    if parts := delivery.parts:
-        for index in range(parts.count):
-            digest.update(part := read(parts.start_byte(index + 1) - parts.start_byte(index)))
-            disk.put(PARTS, f"{index}/{key}", part_label(part, delivery), part)
-    if digest.hexdigest() != delivery.sha256:
-        return False
-    disk.put(PRODUCTS, key, codec.encode(delivery), data)
-    return True
+from overfly.model.ports import Host, next_turn
+from overfly.model.timeouts import CALL_WALL_S, HUNG_WALL_S
 
 
 class ProductStore:
@@ -53,48 +34,46 @@ class ProductStore:
         membership: Membership,
         calls: Calls,
         on_damage: Callable[[str], None],
-        has_summed: Callable[[Output, Delivery], bool],
+        on_summed: Callable[[str], None],
     ) -> None:
-        """`has_summed` tells whether the loose pieces of a large output are known to make a product."""
-        self._host, self._store, self._membership, self._calls = host, store, membership, calls
-        self._on_damage, self._has_summed = on_damage, has_summed
-        self.shelf = Shelf(host, store, self._doubted, has_summed)
+        self._host, self._membership, self._calls, self._on_damage = host, membership, calls, on_damage
+        self.loose = LoosePieces(host, fleet.settings, store, on_summed)
+        self.shelf = Shelf(host, store, self.loose, self._doubted)
         self.fetcher = Fetcher(host, fleet, membership, calls)
+        self.census = Census(host.name, fleet.sites, membership, calls)
         self.has_lost_one = False
         """Set when a product fails a read, so that the scrubber starts a round."""
         self._securing: dict[tuple[str, str], Future[bool]] = {}
         self._verified_s: dict[str, float] = {}
+        """When each product was lately verified, if that took many turns. It may take longer than callers wait."""
         self._rewrite_s: dict[tuple[str, int], float] = {}
-        """When each part that could not be read back may be fetched again, by key and index."""
+        """When each part that could not be read back may be written again. Until then it is only read again."""
 
     def has(self, key: str) -> bool:
         return self.shelf.has(key)
 
     def read(self, key: str, delivery: Delivery, part: int = 0, *, is_to_keep: bool = False) -> bytes | None:
-        """Return a small product, or one part of a large one, or None if this station has no good bytes of it.
+        """Return one part of a product, or None if this station has no good bytes of it.
 
-        A part that another site `is_to_keep` may be unchecked, or any loose piece, since that site sums its copy.
+        A part that another site `is_to_keep` need not have been checked, since that site sums its copy.
         """
-        may_serve = is_to_keep or delivery.parts is None or self.shelf.is_checked(key, delivery, part)
+        may_serve = is_to_keep or self.shelf.is_checked(key, delivery, part)
         if may_serve and (data := self.shelf.read(key, delivery, part)) is not None:
             return data
-        output = output_of(key, delivery)
-        if delivery.parts is None:
-            data = self._store.read_whole(output)
-            return data if data is not None and matches(data, delivery) else None
-        held = self._store.pieces(output).get(part)
-        return self._store.read(held) if held and (is_to_keep or self._has_summed(output, delivery)) else None
+        return self.loose.read(key, delivery, part) if is_to_keep or self.loose.make(key, delivery) else None
 
     def answer(self, request: Fetch) -> Answer:
         """Answer another site. A count includes the parts that merely cannot be read just now."""
         key, delivery = request.key, request.delivery
-        if request.purpose != "count":
-            data = self.read(key, delivery, request.part, is_to_keep=request.purpose == "copy")
-            return Answer(404) if data is None else Answer(200, body=data)
-        here, output = set(self.shelf.parts_here(key, delivery)), output_of(key, delivery)
-        if delivery.parts or self._store.label(output):
-            here.update(self._store.pieces(output))
-        return Answer(200, body=bytes(index in here for index in parts_of(delivery)))
+        if request.purpose == "count":
+            is_here = [
+                self.shelf.fault(key, delivery, index) in (None, Fault.UNREADABLE)
+                or bool(self.loose.of_part(key, delivery, index))
+                for index in parts_of(delivery)
+            ]
+            return self.census.answer(key, is_here)
+        data = self.read(key, delivery, request.part, is_to_keep=request.purpose == "copy")
+        return Answer(404) if data is None else Answer(200, body=data)
 
     async def ensure_copy(self, key: str, delivery: Delivery, *, is_on_record: bool = False) -> bool:
         """Make sure that this station has an intact copy of the product, and return whether it does.
@@ -108,7 +87,7 @@ class ProductStore:
             return await securing
         self._securing[name] = Future()
         self.shelf.accept(key, delivery)
-        is_intact = await (self._secure_large if delivery.parts else self._secure_small)(key, delivery)
+        is_intact = await self._secure(key, delivery)
         self._securing.pop(name).resolve(is_intact)
         return is_intact
 
@@ -123,35 +102,28 @@ class ProductStore:
     async def _secure_at(self, site: str, key: str, delivery: Delivery) -> bool:
         if site == self._host.name:
             return await self.ensure_copy(key, delivery)
-        return (await self._calls.ask(site, FETCH_WALL_S, ReplicateProduct, key, delivery)).code == 200
+        return (await self._calls.ask(site, CALL_WALL_S, ReplicateProduct, key, delivery)).code == 200
 
-    async def _secure_small(self, key: str, delivery: Delivery) -> bool:
-        if self.shelf.read(key, delivery, 0) is None:
-            return await self._fetch(key, delivery, 0) is not None
-        if not self.has(key):
-            self.shelf.trust(key, delivery)
-        return True
-
-    async def _secure_large(self, key: str, delivery: Delivery) -> bool:
-        since_s = self._host.now() - VERIFIED_WALL_S * self._host.speed
-        if self._verified_s.get(key, -math.inf) >= since_s and self.shelf.has(key, delivery):
+    async def _secure(self, key: str, delivery: Delivery) -> bool:
+        since_s, shelf = self._host.now() - HUNG_WALL_S * self._host.speed, self.shelf
+        if self._verified_s.get(key, -math.inf) >= since_s and shelf.has(key, delivery):
             return True
         # What is known to be lacking comes first, so that a try which cannot succeed does not read all the rest.
-        here = set(self.shelf.parts_here(key, delivery))
-        lacking = [i for i in parts_of(delivery) if i not in here or self.shelf.is_unreadable(key, i)]
+        lacking = [index for index in parts_of(delivery) if shelf.fault(key, delivery, index)]
         if not all([await self._mended(key, delivery, index) is not None for index in lacking]):
             return False
         sha256 = await self._sum(key, delivery)
         if sha256 not in (None, delivery.sha256):
             # A part is wrong though it matches its label. No checked part gives way while an unchecked one may be it.
-            unchecked = [i for i in parts_of(delivery) if not self.shelf.is_checked(key, delivery, i)]
+            unchecked = [index for index in parts_of(delivery) if not shelf.is_checked(key, delivery, index)]
             sha256 = await self._replace(key, delivery, unchecked or parts_of(delivery))
         if sha256 != delivery.sha256:
             return False
-        if not self.shelf.has(key, delivery):
-            self.shelf.keep(key, delivery)
-        self._verified_s = {other: at_s for other, at_s in self._verified_s.items() if at_s >= since_s}
-        self._verified_s[key] = self._host.now()
+        if lacking or not shelf.has(key, delivery):
+            shelf.keep(key, delivery)
+        if delivery.part_count > 1:
+            self._verified_s = {other: at_s for other, at_s in self._verified_s.items() if at_s >= since_s}
+            self._verified_s[key] = self._host.now()
         return True
 
     async def _replace(self, key: str, delivery: Delivery, parts: Sequence[int]) -> str | None:
@@ -168,7 +140,7 @@ class ProductStore:
         return sha256
 
     async def _sum(self, key: str, delivery: Delivery) -> str | None:
-        """Read a large product, mending it on the way. Return its checksum, or None if a part cannot be had."""
+        """Read a product, mending it on the way. Return its checksum, or None if a part cannot be had."""
         digest, is_whole = hashlib.sha256(), True
         for index in parts_of(delivery):
             data = await self._mended(key, delivery, index)
@@ -177,26 +149,26 @@ class ProductStore:
         return digest.hexdigest() if is_whole else None
 
     async def _mended(self, key: str, delivery: Delivery, index: int) -> bytes | None:
-        await next_turn(self._host)
+        if index:
+            await next_turn(self._host)
         data = self.shelf.read(key, delivery, index)
         return await self._fetch(key, delivery, index) if data is None else data
 
     async def _fetch(self, key: str, delivery: Delivery, index: int, first: str = "") -> bytes | None:
-        """Put a good part on the shelf, from this station's loose pieces or from another site, and return it.
-
-        A fetched part is read back, since even a new disk may take what it cannot read.
-        """
+        """Put a good part on the shelf, from this station's loose pieces or from another site, and return it."""
         if self._host.now() < self._rewrite_s.get((key, index), -math.inf):
             return None
-        if delivery.parts and (data := self.shelf.adopt(key, delivery, index)) is not None:
+        if (
+            self.shelf.adopt(key, delivery, index)
+            and (data := self.shelf.read(key, delivery, index)) is not None
+        ):
             return data
         if (fetched := await self.fetcher.to_keep(key, delivery, index, first)) is None:
             return None
-        self.shelf.put(key, delivery, index, fetched.data, fetched.source)
-        if self.shelf.read_back(key, delivery, index) is None:
-            self._rewrite_s[key, index] = self._host.now() + REWRITE_WALL_S * self._host.speed
-            return None
-        return fetched.data
+        if self.shelf.put(key, delivery, index, fetched.data, fetched.source):
+            return fetched.data
+        self._rewrite_s[key, index] = self._host.now() + HUNG_WALL_S * self._host.speed
+        return None
 
     def _doubted(self, reason: str) -> None:
         self.has_lost_one = True

@@ -112,21 +112,14 @@ class JobService:
 
     @answered
     async def product(self, key: str, who: Principal) -> Answer:
-        """Answer with the job's record and its product's bytes.
-
-        For a large product, the caller reads the bytes with `part`.
-        """
+        """Answer with the job's record, if it has a product that `who` may have. The caller reads that with `part`."""
         if who.is_read_only:
             return Answer(403, reason="an observer's token gets no products")
         if (record := (status := await self.status(key, who)).record) is None:
             return status
         if record.delivery is None:
             return Answer(409, record, f"there is no product: the job is {record.status}")
-        if record.delivery.parts is not None:
-            return status
-        if (data := await self.part(record, 0)) is None:
-            return await self.why_no_product(record)
-        return Answer(200, record, body=data)
+        return status
 
     @answered
     async def cancel(self, key: str, who: Principal, is_waiting: IsWaiting = always_waiting) -> Answer:
@@ -171,7 +164,7 @@ class JobService:
         return replace(found, changes=tuple(change for change in found.changes if who.may_see(change.job)))
 
     async def part(self, record: JobRecord, index: int) -> bytes | None:
-        """Return one part of a product, from this site or another. A small product has only part 0."""
+        """Return one part of a product, from this site or another."""
         assert record.delivery is not None
         data = self._products.read(record.key, record.delivery, index)
         if data is None and (
@@ -186,7 +179,7 @@ class JobService:
         The code is 503 even for a lost product, since restoring a backup may bring it back.
         """
         assert record.delivery is not None
-        absence = await self._products.fetcher.absence(record.key, record.delivery)
+        absence = await self._products.census.absence(record.key, record.delivery)
         if absence is None:
             reason = (
                 "no site that holds this product could send it just now; ask again, here or at another site"

@@ -33,7 +33,7 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from overfly.model.backup import BackupTaken, SavedJob, Snapshot
-from overfly.model.confirming import HEADER, MAX_QUESTIONS, QUESTION, confirming
+from overfly.model.confirming import HEADER, MAX_QUESTIONS, QUESTION, WAITED, confirming
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.endpoints import ENDPOINTS, Endpoints, held_urls
 from overfly.model.errors import (
@@ -70,6 +70,7 @@ _PATIENCE_GROWTH = 4
 """How many times longer each round of tries waits for a product than the last."""
 _FIRST_PAUSE_S, _LAST_PAUSE_S = 0.05, 1.0
 """The pause between two rounds of tries doubles from the one to the other."""
+_QUEUE_PATIENCE = 20
 _LAST_TRY_S = 1
 """How long a site has to answer once the caller's own time is up."""
 _PASSING = (408, 429)
@@ -591,9 +592,10 @@ class Client:
 
         A 4xx response that finds fault with the request, other than 416, raises the matching error. `NoAnswer` is
         raised if no site answers within `retry_for_s`, or by the monotonic time `until_s`. A site that has taken the
-        request may be silent for `read_s`, or else for `timeout_s`.
+        request may be silent for `read_s`, or else for `timeout_s`. While the sites say that their queue is full, the
+        client goes on asking for `_QUEUE_PATIENCE` times as long.
         """
-        give_up_s = time.monotonic() + self._retry_for_s
+        give_up_s = (first_s := time.monotonic()) + self._retry_for_s
         headers = {**(headers or {}), **({"Content-Type": "application/json"} if body else {})}
         confirms = None if method == "GET" or "If-Match" in headers else confirms or _Confirming()
         pause_s = _FIRST_PAUSE_S
@@ -602,6 +604,8 @@ class Client:
             for _ in self._urls:
                 try_s = min(self._timeout_s, max(until_s - time.monotonic(), _LAST_TRY_S))
                 timeout = httpx.Timeout(try_s, read=read_s or try_s)
+                if (method, path) == ("POST", "/v1/jobs"):
+                    headers[WAITED] = f"{time.monotonic() - first_s:.3f}"
                 try:
                     self._require_held(self._urls[0])
                     request = self._http.build_request(
@@ -620,7 +624,13 @@ class Client:
                     code = response.status_code
                     if code < 500 and code not in _PASSING and not _is_question(response):
                         return _checked(response)
-                    troubles.append(_Trouble(f"{self._urls[0]}: {_complaint(response).reason}", None))
+                    complaint = _complaint(response)
+                    troubles.append(_Trouble(f"{self._urls[0]}: {complaint.reason}", None))
+                    if complaint.limit == "queue":
+                        last_s = first_s + _QUEUE_PATIENCE * self._retry_for_s
+                        give_up_s, pause_s = min(time.monotonic() + self._retry_for_s, last_s), _LAST_PAUSE_S
+                        self._move_on()
+                        break  # All sites share the leader's queue.
                 self._move_on()
             if (now_s := time.monotonic()) + pause_s > give_up_s or now_s >= until_s:
                 _give_up(troubles)

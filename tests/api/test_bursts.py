@@ -1,0 +1,102 @@
+"""What the API does with a burst of orders, a client that hangs up, and one that says how long it has waited."""
+
+import asyncio
+from collections import Counter
+
+import aiohttp
+import pytest
+
+from overfly.aio.bridge import awaited
+from overfly.api import pacing
+from overfly.client import Client
+from overfly.ground.network.calls import BUSY
+from overfly.ground.network.first_try import ThisTry
+from overfly.ground.network.tickets import IsWaiting
+from overfly.model.confirming import HEADER, WAITED, confirming
+from overfly.model.errors import NoAnswer
+from overfly.model.future import Future, spawn
+from overfly.model.job import Answer
+from tests.api.test_api import RECORD, EchoService, on_any_machine, with_api  # noqa: F401
+
+
+def submitting(service: EchoService, *answers: Answer) -> list[ThisTry]:
+    """Have the service give these answers in turn, and then none. Return its list of the tries whose clients waited."""
+    tries, to_give = list[ThisTry](), list(answers)
+
+    async def submit(_: object, __: object, is_waiting: IsWaiting, this_try: ThisTry) -> Answer:
+        assert await is_waiting()
+        tries.append(this_try)
+        return to_give.pop(0) if to_give else await Future[Answer]()
+
+    service.submit = lambda *asked: spawn(submit(*asked))
+    return tries
+
+
+def test_orders_beyond_the_pace_get_503_and_hold_up_no_cancellation(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(pacing, "REQUESTS_PER_S", 0.001)
+
+    async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
+        async def order(path: str) -> tuple[int, str | None]:
+            async with session.post(f"{url}/v1/{path}", json={}) as response:
+                return response.status, response.headers.get("Retry-After")
+
+        assert await order("jobs") == (200, None)
+        paths = ("jobs", "quotes", "stapi/products/mosaic/orders")
+        assert Counter(await asyncio.gather(*map(order, paths * 10))) == {(503, "1"): 30}
+        async with session.delete(f"{url}/v1/jobs/k") as response:
+            assert response.status == 200
+        assert [kind for kind, _ in service.asked] == ["submit", "cancel"]
+
+    with_api(scenario)
+
+
+@pytest.mark.parametrize("confirms", [False, True])
+def test_the_site_hears_when_a_client_hangs_up_and_not_before(confirms: bool) -> None:
+    async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
+        tries, headers = submitting(service), confirming() if confirms else {}
+        if confirms:
+            async with session.post(f"{url}/v1/jobs", json={}, headers=headers) as question:
+                headers = confirming([question.headers[HEADER]])
+
+        async def order() -> None:
+            async with session.post(f"{url}/v1/jobs", json={}, headers=headers) as response:
+                await response.read()
+
+        ordering = asyncio.create_task(order())
+        while not tries:
+            await asyncio.sleep(0.01)
+        await asyncio.sleep(0.2)
+        assert not tries[0].left.done
+        ordering.cancel()
+        await asyncio.wait_for(awaited(tries[0].left), 60)
+
+    with_api(scenario)
+
+
+@pytest.mark.parametrize("said", ["-1", "nan", "inf", "soon", ""])
+def test_a_wait_that_is_no_number_of_seconds_is_refused(said: str) -> None:
+    async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
+        async with session.post(f"{url}/v1/jobs", json={}, headers={WAITED: said}) as response:
+            assert response.status == 422 and WAITED in (await response.json())["reason"]
+        assert not service.asked
+
+    with_api(scenario)
+
+
+def test_the_client_outlasts_a_full_queue_and_says_how_long_it_has_waited(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr("overfly.client._LAST_PAUSE_S", 0.4)
+
+    async def scenario(service: EchoService, _: aiohttp.ClientSession, url: str) -> None:
+        with Client([url], "secret", retry_for_s=1) as client:
+            tries = submitting(service, *[BUSY] * 4, Answer(201, RECORD))
+            assert await asyncio.to_thread(client.submit, {}) == RECORD
+            waits_s = [this_try.waited_wall_s for this_try in tries]
+            assert waits_s == sorted(waits_s) and waits_s[-1] >= 4 * 0.4
+            monkeypatch.setattr("overfly.client._QUEUE_PATIENCE", 1)
+            submitting(service, *[BUSY] * 4, Answer(201, RECORD))
+            with pytest.raises(NoAnswer, match="more requests than it can take"):
+                await asyncio.to_thread(client.submit, {})
+
+    with_api(scenario)

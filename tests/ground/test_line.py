@@ -11,7 +11,6 @@ from overfly.ground.network import messages as msg
 from overfly.ground.network.border import vetted
 from overfly.ground.network.line import Line
 from overfly.ground.network.line_queue import Crossing
-from overfly.model.real_sizes import bundle_bytes
 from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.machine import Machine
 from overfly.simulation.timeline import Timeline
@@ -183,18 +182,13 @@ def test_a_plain_station_is_believed_that_its_line_is_busy_for_hours() -> None:
     assert vetted(fleet, plain, msg.encode(busy), 0).verdict == "busy"
 
 
-@pytest.mark.parametrize("is_grown", [False, True])
-def test_a_piece_that_no_radio_would_take_is_sent_ever_more_seldom_while_it_is_not_confirmed(
-    is_grown: bool,
-) -> None:
-    """Each try stalls the receiver, which may never store so much in time."""
+def test_a_piece_is_sent_again_while_it_is_not_confirmed() -> None:
     network, sent_s = Network(), list[float]()
-    bundle = data_bundle(data=bytes(bundle_bytes(small_ground(100).settings) + is_grown))
     network.lines[A].carry(
-        Crossing(B, 25, lambda: True, lambda: sent_s.append(network.timeline.now_s), bundle=bundle)
+        Crossing(B, 25, lambda: True, lambda: sent_s.append(network.timeline.now_s), bundle=data_bundle())
     )
     network.timeline.run_until(4 * 3600)
-    assert 5 < len(sent_s) < 15 if is_grown else len(sent_s) > 400
+    assert len(sent_s) > 400
 
 
 def calls_to_carry(pieces: int) -> int:

@@ -24,23 +24,22 @@ from itertools import count
 from overfly.dtn.hold_ups import log_hold_up
 from overfly.ground.network import messages as msg
 from overfly.ground.network.line_queue import Crossing, LineQueue, Queued
-from overfly.ground.network.membership import SILENT_WALL_S
 from overfly.ground.network.messages import TURN_S, Slot
 from overfly.model.bundles import DataBundle
 from overfly.model.fleet import Fleet
 from overfly.model.messages import ON_TIME_S
 from overfly.model.ports import Host
-from overfly.model.real_sizes import bundle_bytes
+from overfly.model.timeouts import BEAT_WALL_S, POLL_WALL_S, SAMPLE_WALL_S, SILENT_WALL_S
 from overfly.model.vetting import AHEAD_S
 
 IDLE_WAIT_S = 0.5
 """How long a turn in idle time may wait for the receiver's line. One in a reserved slot may wait for `ON_TIME_S`."""
-CATCH_UP_S, CATCH_UP_WALL_S = 2.0, 0.1
+CATCH_UP_S = 2.0
 """A turn counts from when it was due if it is asked for no later than this, so that late timers do not add up."""
-HOLD_S, HOLD_WALL_S = 1.0, 0.03
+HOLD_S = 1.0
 """After a turn, the line inwards is kept this long from anything less urgent, since the next may be asked for late."""
-ANSWER_S, ANSWER_WALL_S = 2.0, 0.25
-"""A peer that is this slow to answer is asked for no idle time. Here and above, the longer of the two times applies."""
+ANSWER_S = 2.0
+"""A peer that is this slow to answer is asked for no idle time. This and the two above are longer on a fast clock."""
 
 _BUSY_S = AHEAD_S / 2
 """A line is said to be busy for no longer than this, and is then asked again. A far later time is not believed."""
@@ -200,17 +199,8 @@ class Line:
                 self._host.at(self._host.now() + self._answer_s(), partial(self._send_again, crossing))
 
     def _send_again(self, crossing: Crossing) -> None:
-        """Queue a piece that has not been confirmed.
-
-        One that is larger than a radio takes may never be stored in time, and stalls its receiver at each try. So it
-        waits twice as long each time.
-        """
-        if not crossing.is_wanted():
-            return
-        if crossing.bundle and len(crossing.bundle.loaded().data) > bundle_bytes(self._fleet.settings):
-            crossing.retry_s = 2 * (crossing.retry_s or self._answer_s())
-            self._host.at(self._host.now() + crossing.retry_s, partial(self.carry, crossing))
-        else:
+        """Queue a piece again unless it has been confirmed."""
+        if crossing.is_wanted():
             self.carry(crossing)
 
     # Receiving
@@ -219,7 +209,7 @@ class Line:
         """Give another station a turn on this line inwards, if it is free soon enough."""
         earliest_s = max(asked.start_s, self._host.now() - self._catch_up_s())
         start_s = max(self._in_s, earliest_s)
-        hold_s = max(HOLD_S, HOLD_WALL_S * self._host.speed)
+        hold_s = max(HOLD_S, 1.5 * POLL_WALL_S * self._host.speed)
         # Idle time may follow a slot at once, unless that has run over. So it cannot make a row of slots ever later.
         kept_s = [
             until_s + (hold_s if not asked.slot and until_s > slot.end_s + IDLE_WAIT_S else 0)
@@ -241,7 +231,7 @@ class Line:
         return answer
 
     def _catch_up_s(self) -> float:
-        return max(CATCH_UP_S, CATCH_UP_WALL_S * self._host.speed)
+        return max(CATCH_UP_S, SAMPLE_WALL_S * self._host.speed)
 
     def _answer_s(self) -> float:
-        return max(ANSWER_S, ANSWER_WALL_S * self._host.speed)
+        return max(ANSWER_S, BEAT_WALL_S * self._host.speed)

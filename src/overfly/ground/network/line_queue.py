@@ -34,8 +34,6 @@ class Crossing:
     """The data, if it is a piece in custody. It is then sent again for as long as it is wanted."""
     is_for_client: bool = False
     """Whether it is a product that the peer only passes on to a client. It gives way to a copy that is to be kept."""
-    retry_s: float = 0.0
-    """How long the piece last waited to be sent again, if it is one that waits."""
 
 
 @dataclass(slots=True, eq=False)

@@ -196,9 +196,9 @@ class ComputingSite(SiteCore, ComputingStation):
 
 def site_core(host: SiteHost, fleet: Fleet, contacts: ContactPlan) -> SiteCore:
     """Return the core of a control site, of the kind that `fleet` has."""
-    return (ComputingSite if fleet.ground else SiteCore)(host, fleet, contacts)
+    return (ComputingSite if host.name in fleet.working_stations else SiteCore)(host, fleet, contacts)
 
 
 def station_core(host: StationHost, fleet: Fleet, contacts: ContactPlan) -> StationCore:
     """Return the core of any other station."""
-    return (ComputingStation if fleet.ground else StationCore)(host, fleet, contacts)
+    return (ComputingStation if host.name in fleet.working_stations else StationCore)(host, fleet, contacts)

@@ -501,9 +501,22 @@ class Fleet(Struct, frozen=True, dict=True):
         """How long before a booked pass its two ends should have word of it, and turn towards each other."""
         return max(self.ground_link.repoint_s, self.settings.command_guard_s, _LEAST_POINTING_S)
 
+    @cached_property
+    def line_mbps(self) -> float:
+        """The rate of each station's line. It is infinite unless the fleet file limits it."""
+        return self.capabilities[self.stations[0].name].line_mbps
+
+    @cached_property
+    def working_stations(self) -> frozenset[str]:
+        """The stations that take commands and hold data under their own names, as satellites do.
+
+        They are those whose lines a plan must reserve. Any other passes on by itself whatever comes down to it.
+        """
+        return frozenset(s.name for s in self.stations if self.capabilities[s.name].line_lanes)
+
     def line_s(self, size_mb: float) -> float:
-        """Return how long job data takes from one station to another. That is 0 where lines are not limited."""
-        return size_mb * 8 / self.ground.backhaul_mbps if self.ground else 0.0
+        """Return how long job data takes from one station to another."""
+        return size_mb * 8 / self.line_mbps
 
     def is_station(self, name: str) -> bool:
         return self.index.get(name, -1) >= len(self.satellites)
@@ -516,4 +529,4 @@ class Fleet(Struct, frozen=True, dict=True):
 
         That is its name. But where lines are not limited, one station is as good as another, and all are GROUND.
         """
-        return GROUND if self.ground is None and self.is_station(name) else name
+        return GROUND if self.is_station(name) and name not in self.working_stations else name

@@ -115,7 +115,7 @@ def _routes(log: JobLog, record: Record) -> Iterator[Route]:
     passed_on = set()
     for piece in log.all(Stored):
         name = (piece.step, piece.attempt, piece.offset_mb)
-        is_shown_on_ground = record.fleet.ground is not None and piece.t <= log.ended_s
+        is_shown_on_ground = piece.source in record.fleet.working_stations and piece.t <= log.ended_s
         if piece.source is None or (record.fleet.is_station(piece.source) and not is_shown_on_ground):
             continue
         before = ways.get((*name, piece.source))

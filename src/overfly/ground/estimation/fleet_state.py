@@ -62,7 +62,7 @@ class FleetState:
     def read_s(self) -> float:
         """Up to when the stations' reports have been read. That one is missing means something only until then."""
         unread = self.membership.unread()
-        return self.now_s - (max(unread) if self.fleet.ground else unread.reports_s)
+        return self.now_s - (max(unread) if self.fleet.working_stations else unread.reports_s)
 
     @property
     def frozen_s(self) -> float:

@@ -134,6 +134,13 @@ class Holders:
         """Return the stations whose latest reports have any of the product."""
         return {station for station, report in self.stations.items() if report.arrivals}
 
+    def unsummed(self) -> set[str]:
+        """Return the stations whose latest reports have every piece of an attempt at the product, and no checksum."""
+        reports = self.stations.items()
+        return {
+            name for name, r in reports if any(len(a.pieces) == a.count and not a.whole for a in r.arrivals)
+        }
+
     # Who counts
 
     def working(self) -> dict[str, float]:
@@ -144,7 +151,12 @@ class Holders:
 
     def down(self) -> dict[str, float]:
         """Return the nodes whose data is out of reach, and since when."""
-        return self._state.down() if self._state.fleet.ground else self._state.detector.down
+        return self.silent() | self._state.detector.down
+
+    def silent(self) -> dict[str, float]:
+        """Return the silent stations that may have steps and data of their own, and since when they are."""
+        working = self._state.fleet.working_stations
+        return {station: at_s for station, at_s in self._state.silent_since_s().items() if station in working}
 
     def who_has(self, output: Output, *, as_input: bool = False) -> dict[int, dict[str, float]]:
         """Return the holders of each piece of `output`, each with the time of its report.
@@ -165,10 +177,9 @@ class Holders:
         return min(len(holders.get(piece, ())) for piece in self._state.fleet.artifact(task.size_mb).pieces)
 
     def on_ground(self) -> dict[Output, set[int]]:
-        """Return the pieces of each output that `GROUND` holds. It has none where each station is a holder itself."""
-        if self._state.fleet.ground:
-            return {}
-        return _pieces_in(report for report in self._unexpired() if report.station not in self.stranded)
+        """Return the pieces of each output that `GROUND` holds. A working station is a holder itself."""
+        left_out = self._state.fleet.working_stations | self.stranded
+        return _pieces_in(report for report in self._unexpired() if report.station not in left_out)
 
     @property
     def is_product_on_ground(self) -> bool:

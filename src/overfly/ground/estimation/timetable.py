@@ -93,9 +93,8 @@ class Timetable:
         self._holders = telemetry.holders
         self._unreachable = state.unreachable_stations()
         leaving = outlook.leaving
-        if state.fleet.ground and self._unreachable:
-            # Stations then have steps and data of their own, which are out of reach while they are silent.
-            leaving = (leaving or {}) | state.silent_since_s()
+        if silent := self._holders.silent():
+            leaving = (leaving or {}) | silent
         self.detector = state.detector.supposing(leaving) if leaving else state.detector
         self._radios = self.detector
         """Tells which stations cannot take a pass."""

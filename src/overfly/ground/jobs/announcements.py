@@ -59,7 +59,7 @@ class Announcements:
         self._actions += act.Log(record.status, fields), act.AnswerCancellations()
         holders = {*self._commands.latest, *self._telemetry.satellites, *(copy.node for copy in plan.copies)}
         holders.update(transfer.destination for transfer in plan.transfers)
-        working = sorted(filter(state.fleet.is_station, holders)) if state.fleet.ground else ()
+        working = sorted(holders & state.fleet.working_stations)
         self._actions += (
             act.SendToStation(station, Ended(record.key, delivery, record.status == "failed"))
             for station in dict.fromkeys((*self._telemetry.holders.stations, *working))

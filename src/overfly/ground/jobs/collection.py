@@ -1,155 +1,164 @@
-"""Gets a product from the stations that received it onto two sites' disks, and decides when it is delivered."""
+"""Gets a product from the stations that received it onto two sites' disks, by the table in `TRANSITIONS`.
+
+The stations are asked again and again to send it on. The longer no site gains a piece of it, the fewer of them are
+trusted to. `confirmations.py` decides when it has arrived.
+"""
 
 import math
-from collections.abc import Iterable
-
-from msgspec.structs import replace
+from enum import Enum, auto
 
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs.actions import Action, SendToStation
+from overfly.ground.jobs.confirmations import Confirmations
 from overfly.ground.network.messages import Resend, StationReport
 from overfly.model.job import Delivery, Job
-from overfly.model.messages import ON_TIME_S, SKEW_S
+from overfly.model.messages import ON_TIME_S
 from overfly.model.plan import Plan
+from overfly.model.timeouts import BEAT_WALL_S, PATIENCE_WALL_S, ROUND_WALL_S, STUCK_WALL_S
 
-CONFIRMATION_WALL_S = 0.5
-"""A product counts as delivered only if two sites have confirmed, within this time, that it is on their disks."""
-STUCK_WALL_S = 5.0
-"""If no site has gained a piece of a product for so long, its two sites may not hear the station that has it."""
-STUCK_ON_LINES_S = 600
-"""Where lines are limited it must be this long too, since a piece takes time there and may wait for its slot."""
-MAX_HURRIES = 2
-"""How often a job may ask for confirmations between two of its turns."""
-UNREAD_WALL_S = 20.0
-"""After so long without a gain, a station that has every piece and gives no checksum may be unable to read them."""
+SLOT_WAIT_S = 600
+"""A piece that has a slot on the lines may wait so long for it and take so long there, and nothing be wrong."""
 STRANDED_S = 3600
-"""If it is this long too, a station that has a piece which no other has may be unable to send job data."""
+
+
+class Phase(Enum):
+    """How a product's way from the stations to its two sites is going."""
+
+    AWAY = auto()
+    """The stations do not have all of it."""
+    GAINING = auto()
+    """The sites have lately gained a piece of it."""
+    STUCK = auto()
+    """Its two sites may not hear the station that has it, so further sites are asked to take it."""
+    UNREAD = auto()
+    """A station that has every piece, and has neither summed them nor sent any, is taken to be unable to read them."""
+    STRANDED = auto()
+    """A station that has a piece which no other has may be unable to send job data, so no plan counts on it."""
+
+
+class Change(Enum):
+    LANDED = auto()
+    GAINED = auto()
+    WAITED = auto()
+    """No site has gained a piece for as long as the phase allows."""
+    LOST = auto()
+
+
+TRANSITIONS: dict[Phase, dict[Change, Phase]] = {
+    Phase.AWAY: {Change.LANDED: Phase.GAINING, Change.LOST: Phase.AWAY},
+    Phase.GAINING: {Change.GAINED: Phase.GAINING, Change.WAITED: Phase.STUCK, Change.LOST: Phase.AWAY},
+    Phase.STUCK: {Change.GAINED: Phase.GAINING, Change.WAITED: Phase.UNREAD, Change.LOST: Phase.AWAY},
+    Phase.UNREAD: {Change.GAINED: Phase.GAINING, Change.WAITED: Phase.STRANDED, Change.LOST: Phase.AWAY},
+    Phase.STRANDED: {Change.GAINED: Phase.GAINING, Change.LOST: Phase.AWAY},
+}
+"""For each phase, the changes that can happen in it, and where each leads. Any other is a bug, and raises."""
 
 
 class Collection:
     def __init__(self, job: Job, state: FleetState, telemetry: JobTelemetry, actions: list[Action]) -> None:
-        self._key = job.key
-        self._state, self._reports, self._actions = state, telemetry.holders.stations, actions
-        self.resend_s: float | None = None
-        """When to next ask the stations to forward the product to its sites. None while it is not on the ground."""
-        self._confirm_after_s = self._asked_s = -math.inf
-        self._hurried_s, self._hurries = -math.inf, 0
-        """The date up to which confirmations have been asked for again, and how often that was out of turn."""
+        self._key, self._state, self._actions = job.key, state, actions
+        self._holders, self._unable = telemetry.holders, telemetry.unable
+        self._confirmations = Confirmations(job.key, state, telemetry.holders, actions)
+        self.phase = Phase.AWAY
+        self.resend_s = math.inf
+        """When to next ask the stations to forward the product to its sites."""
         self._pieces_at_sites, self._gained_s = 0, -math.inf
-        self._unable, self._stranded = telemetry.unable, telemetry.holders.stranded
-        self._holders = telemetry.holders
 
     def add(self, report: StationReport) -> bool:
         """Take in a station's report. Return False, and ignore it, if a later one has overtaken it."""
-        if report.station not in self._reports and report.at_s < self._confirm_after_s:
-            self._actions.append(SendToStation(report.station, Resend(self._key)))
+        self._confirmations.expect(report)
         return self._holders.add_station(report)
+
+    def delivery(self) -> Delivery | None:
+        """Return the `Delivery` of a product that two sites have just confirmed holding, or else None."""
+        return self._confirmations.fresh()
 
     def confirm_again(self) -> None:
         """Disregard the sites' confirmations of the product so far, and make a request for new ones due at once."""
-        self._confirm_after_s = self.resend_s = self._state.now_s
+        self._confirmations.void()
+        self.resend_s = self._state.now_s
 
-    def delivery(self) -> Delivery | None:
-        """Return the `Delivery` of a product that two sites have just confirmed holding, or else None.
-
-        A site does not count if it may have lost its disk since it confirmed. A report is dated by its site's clock,
-        which may be behind this one, so at least half of the time allowed comes on top of that.
-        """
-        state = self._state
-        window_s = max(state.wall(CONFIRMATION_WALL_S), state.wall(CONFIRMATION_WALL_S / 2) + SKEW_S)
-        since_s = max(state.now_s - window_s, self._confirm_after_s)
-        fresh = (
-            r for r in self._reports.values() if r.at_s >= since_s and not state.doubts(r.station, r.at_s)
-        )
-        return self._confirmed_by(fresh)
-
-    def _confirmed_by(self, reports: Iterable[StationReport]) -> Delivery | None:
-        """Return the `Delivery` of a product that two sites have whole according to `reports`, or else None."""
-        state = self._state
-        confirmed = [(r.station, a.whole) for r in reports for a in r.arrivals if a.whole]
-        for _, delivery in confirmed:
-            sites = tuple(site for site, other in confirmed if other == delivery)
-            if len(sites) >= 2:
-                return replace(delivery, sites=sites) if state.fleet.ground else delivery
-        return None
+    def leave_off(self) -> None:
+        """Note that the product is not on the ground, or is no longer to be collected."""
+        self._undergo(Change.LOST)
+        self.resend_s = math.inf
 
     def pursue(self, plan: Plan) -> None:
         """Ask the stations to forward the product to its two sites again, if those have not confirmed it in time.
 
         Nothing is asked while the answers would be stale by the time that they are read. They would only keep it so.
         """
-        state, now_s = self._state, self._state.now_s
-        at_sites = (report for report in self._reports.values() if report.station in state.fleet.sites)
-        pieces = sum(len(arrival.pieces) for report in at_sites for arrival in report.arrivals)
-        is_behind = state.membership.unread().reports_s > state.wall(CONFIRMATION_WALL_S / 2)
-        is_first = self.resend_s is None or self._gained_s == -math.inf
-        if is_first or pieces != self._pieces_at_sites or is_behind:
-            self._pieces_at_sites, self._gained_s = pieces, now_s
-        if now_s > self._gained_s + state.wall(UNREAD_WALL_S):
-            # A plain station gives no checksum anyway, so it is judged by whether any piece reaches a site.
-            is_stranded = not pieces and (not state.fleet.ground or now_s > self._gained_s + STUCK_ON_LINES_S)
-            self._unable.update(
-                report.station
-                for report in self._reports.values()
-                if (report.station in state.fleet.sites or is_stranded)
-                and any(len(a.pieces) == a.count and not a.whole for a in report.arrivals)
-            )
-            # Where lines are limited, a first plan may well wait that long for its slots.
-            if (not state.fleet.ground or plan.is_repaired) and now_s > self._gained_s + STRANDED_S:
-                self._stranded.update(self._sole_holders())
-        is_due = self.resend_s is not None and now_s >= self.resend_s
-        if is_due and not is_behind:
-            is_at_sites = bool(
-                self._confirmed_by(r for r in self._reports.values() if r.at_s >= self._asked_s - SKEW_S)
-            )
-            resend, self._asked_s = Resend(self._key, self._sites_to_send_to(plan), is_at_sites), now_s
-            self._actions += (SendToStation(station, resend) for station in self._reports)
-            self._hurried_s, self._hurries = now_s, 0
-        elif not is_behind:
-            self._hurry_if_doubted()
-        if self.resend_s is None or is_due:
-            self.resend_s = state.book_resend(now_s + state.wall(CONFIRMATION_WALL_S))
-
-    def _sole_holders(self) -> set[str]:
-        """Return the stations that have a piece of the product which no other station has."""
-        return {stations[0] for stations in self._holders.product_pieces().values() if len(stations) == 1}
-
-    def _hurry_if_doubted(self) -> None:
-        """Ask the sites that have the product to say so again, if only a doubt holds the delivery up.
-
-        A site that is well just answers again. The job keeps its turn to ask, since a new one would delay other jobs'.
-        A delivery that is held up blames its sites, which casts doubt on the answers for all other jobs. So there is
-        one such request at a time, and only a few between two turns.
-        """
         state = self._state
-        reports = [r for r in self._reports.values() if any(arrival.whole for arrival in r.arrivals)]
-        doubted_s = max((r.at_s for r in reports if state.doubts(r.station, r.at_s)), default=-math.inf)
-        if doubted_s > self._hurried_s and self._hurries < MAX_HURRIES and self._confirmed_by(reports):
-            self._hurried_s, self._hurries = max(doubted_s, state.now_s), self._hurries + 1
-            self._actions += (SendToStation(r.station, Resend(self._key, is_at_sites=True)) for r in reports)
+        now_s, is_behind = state.now_s, state.membership.unread().reports_s > state.wall(BEAT_WALL_S)
+        self._advance(plan, is_behind=is_behind)
+        is_due = now_s >= self.resend_s
+        if is_due and not is_behind:
+            resend = Resend(self._key, self._sites_to_send_to(plan), self._confirmations.begin_round())
+            self._actions += (SendToStation(station, resend) for station in self._holders.stations)
+        elif not is_behind:
+            self._confirmations.hurry_if_doubted()
+        if is_due or self.resend_s == math.inf:
+            self.resend_s = state.book_resend(now_s + state.wall(ROUND_WALL_S))
+
+    def _undergo(self, change: Change) -> None:
+        self.phase = TRANSITIONS[self.phase][change]
+        if self.phase is Phase.GAINING:
+            self._gained_s = self._state.now_s
+
+    def _advance(self, plan: Plan, *, is_behind: bool) -> None:
+        """Bring the phase up to date. Time in which the leader is behind with the reports does not count."""
+        holders, sites = self._holders, self._state.fleet.sites
+        pieces = sum(
+            station in sites for stations in holders.product_pieces().values() for station in stations
+        )
+        if self.phase is Phase.AWAY:
+            self._undergo(Change.LANDED)
+        elif pieces != self._pieces_at_sites or is_behind:
+            self._undergo(Change.GAINED)
+        self._pieces_at_sites = pieces
+        while self._state.now_s > self._gained_s + self._patience_s(self.phase, plan):
+            self._undergo(Change.WAITED)
+        if self.phase in (Phase.UNREAD, Phase.STRANDED):
+            # A plain station gives no checksum anyway, so it is judged by whether any piece reaches a site.
+            self._unable.update(station for station in holders.unsummed() if station in sites or not pieces)
+        if self.phase is Phase.STRANDED:
+            holders.stranded.update(sole[0] for sole in holders.product_pieces().values() if len(sole) == 1)
+
+    def _patience_s(self, phase: Phase, plan: Plan) -> float:
+        """Return for how long after the last gain `phase` may last."""
+        match phase:
+            case Phase.GAINING:
+                return max(self._state.wall(STUCK_WALL_S), SLOT_WAIT_S if plan.sites else 0)
+            case Phase.STUCK:
+                return self._state.wall(PATIENCE_WALL_S)
+            case Phase.UNREAD if not _has_first_slots(plan):
+                return STRANDED_S
+        return math.inf
 
     def _sites_to_send_to(self, plan: Plan) -> tuple[str, ...]:
         """Return where the product should go in the lines' idle time. That is nowhere while it keeps to its slots.
 
-        Where lines are not limited, the stations choose the sites. If either way gets nowhere, this site is named too,
-        since it does hear them, and can pass the product on. If that gets nowhere either, one of the two may be unable
-        to take job data. So each other site is named in turn: only one at a time, since the cause may be overload.
+        If it is stuck, this site is named too, since it does hear the stations, and can pass the product on. If that
+        gets nowhere either, one of the two may be unable to take job data. So each other site is named in turn: only
+        one at a time, since the cause may be overload.
         """
         state = self._state
         preferred = state.membership.product_sites(self._key, plan.sites)
         sites = tuple(sorted(preferred, key=lambda site: site in self._unable)[:2])
-        patience_s = max(state.wall(STUCK_WALL_S), STUCK_ON_LINES_S if state.fleet.ground else 0)
-        is_stuck = state.now_s > self._gained_s + patience_s
-        helpers = [state.site] if is_stuck else []
+        if self.phase is Phase.GAINING or (_has_first_slots(plan) and state.now_s <= plan.delivery_s):
+            attempts = {output for output, _ in self._holders.product_pieces()}
+            is_on_plan = set(sites) == set(plan.sites) and attempts == {plan.tasks[-1].output}
+            return () if is_on_plan and state.now_s <= plan.delivery_s + ON_TIME_S else sites
         others = [site for site in preferred if site not in (*sites, state.site)]
-        if others and (beyond_s := state.now_s - self._gained_s - 2 * patience_s) > 0:
-            helpers.append(others[int(beyond_s / patience_s) % len(others)])
-        if not state.fleet.ground:
-            return (*(sites if self._unable else ()), *helpers)
-        # A repair may book the same way again, and so never be late.
-        if is_stuck and (plan.is_repaired or state.now_s > plan.delivery_s):
-            return tuple(dict.fromkeys((*sites, *helpers)))
-        attempts = {arrival.output for report in self._reports.values() for arrival in report.arrivals}
-        is_on_plan = set(sites) == set(plan.sites) and attempts == {plan.tasks[-1].output}
-        return () if is_on_plan and state.now_s <= plan.delivery_s + ON_TIME_S else sites
+        turn = int((state.now_s - self._gained_s) / self._patience_s(Phase.GAINING, plan)) - 2
+        in_turn = [others[turn % len(others)]] if others and turn >= 0 else []
+        return tuple(dict.fromkeys((*sites, state.site, *in_turn)))
+
+
+def _has_first_slots(plan: Plan) -> bool:
+    """Return whether the product has a first plan's slots on the lines, which may be long in coming.
+
+    A repair's are not waited for, since it may book the same way again, and so never be late.
+    """
+    return bool(plan.sites) and not plan.is_repaired

@@ -22,7 +22,7 @@ from overfly.ground.jobs import actions as act
 from overfly.ground.jobs import events, failures
 from overfly.ground.jobs.announcements import Announcements, drained_s
 from overfly.ground.jobs.attempts import Attempts
-from overfly.ground.jobs.collection import Collection
+from overfly.ground.jobs.collection import Collection, Phase
 from overfly.ground.jobs.commands import Commands
 from overfly.ground.jobs.copies import Copies
 from overfly.ground.jobs.credence import Credence
@@ -338,7 +338,7 @@ class JobController:
             self._setbacks.log("plug_in_failed", [node], self.live)
             self._fail(failures.reason(failures.StepFailed(error)))
         else:
-            self._collection.resend_s = None
+            self._collection.leave_off()
             if state.now_s > self.record.due_s + state.fleet.policy.repair.grace_s:
                 return self._decide(self._replanner.review_overdue(self.record, self.live))
             is_due = state.now_s >= self._reviews.next_s(plan)
@@ -388,7 +388,7 @@ class JobController:
             return self._decide(self._replanner.tried(fits=isinstance(plan, Plan)))
         if not isinstance(plan, Plan):
             decision = self._replanner.refused(asked, plan, self.record, live) if asked else None
-            if self._collection.resend_s is not None:
+            if self._collection.phase is not Phase.AWAY:
                 return self._wait()  # The product is on the ground, and gets to its sites in idle time.
             is_waiting = self._replanner.is_stalled and not isinstance(decision, GiveUp)
             if is_waiting and plan and plan.retry_after_s is not None:
@@ -447,7 +447,7 @@ class JobController:
         state = self._fleet_state
         if self._has_unreviewed_change:
             self._evaluate()
-        elif self._collection.resend_s is not None:
+        elif self._collection.phase is not Phase.AWAY:
             self._enter(State.COLLECTING, act.SetTimer(self._collection.resend_s, self._timer))
         else:
             give_up_s = self.record.due_s + state.fleet.policy.repair.grace_s + 1

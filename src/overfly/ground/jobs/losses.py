@@ -72,12 +72,8 @@ class Losses:
                 since_s[transfer.output] = min(opens_s, since_s.get(transfer.output, opens_s))
 
     def _ends(self, transfer: Transfer) -> Iterator[str]:
-        fleet = self._state.fleet
-        return (
-            end
-            for end in (transfer.source, transfer.destination)
-            if fleet.ground or not fleet.is_station(end)
-        )
+        address = self._state.fleet.address
+        return (end for end in (transfer.source, transfer.destination) if address(end) == end)
 
     def _losses(self, down: dict[str, float]) -> dict[Output, dict[str, float]]:
         """Return the holders that each output has lately lost, and by when."""

@@ -464,7 +464,7 @@ class Leader:
                 self._host.log("failure", kind="station_silent", about=[station], jobs=[])
                 self.incidents.node_failure("station_silent", station, state.site, state.now_s)
                 self._node_changed(station)
-            for station in sorted(before - unreachable) if state.fleet.ground else ():
+            for station in sorted((before - unreachable) & state.fleet.working_stations):
                 self._node_changed(station)  # It may be back with data, or owed a command.
             for station in unreachable:
                 state.membership.missed(station, state.membership.heard_s(station))

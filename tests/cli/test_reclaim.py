@@ -5,11 +5,11 @@ import sqlite3
 from contextlib import closing
 from pathlib import Path
 
-from msgspec import msgpack
 from typer.testing import CliRunner
 
 from overfly.cli.app import app
 from overfly.dtn.store import Held
+from overfly.model import codec
 from overfly.model.bundles import Piece
 from overfly.model.messages import EXPIRY_S
 from overfly.model.plan import REVISIONS_PER_JOB, Output
@@ -25,7 +25,7 @@ FIRST, SECOND = cut(Output("a", "merge", 1), PRODUCT, 2, 200, {"merge": 1}, 9e4,
 def station(folder: Path, *pieces: tuple[Piece, bytes]) -> str:
     disk = SqliteDisk(folder)
     for number, (piece, data) in enumerate(pieces):
-        disk.put(UNCLAIMED, str(number), msgpack.encode(piece), data)
+        disk.put(UNCLAIMED, str(number), codec.encode(piece), data)
     disk.sync()
     disk.close()
     return str(folder)
@@ -101,7 +101,7 @@ def test_a_station_that_never_heard_of_the_failure_gives_the_product_while_its_d
     spare = cut(Output("a", "cap", 2), b"raw", 1, 200, {"cap": 2}, 9e4)
     with closing(SqliteDisk(tmp_path / "one")) as disk:
         for number, (piece, data) in enumerate((FIRST, SECOND, *spare)):
-            disk.put(PIECES, str(number), msgpack.encode(Held(str(number), piece, True, [])), data)
+            disk.put(PIECES, str(number), codec.encode(Held(str(number), piece, True, [])), data)
         disk.sync()
         disk.put(PIECES, "unsynced", b"", b"")
         assert reclaims(tmp_path / "out", str(tmp_path / "one"))

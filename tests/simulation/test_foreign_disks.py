@@ -4,12 +4,12 @@ import re
 from pathlib import Path
 
 import pytest
-from msgspec import msgpack
 from msgspec.structs import replace
 
 from overfly.ground.records.archive import ArchivedJob, Segment, append_segment
 from overfly.ground.records.loss import Remains, dispute, found_again, records_after_loss, remains_in
 from overfly.ground.records.schema import HEAD, JOB, SEGMENT, Head, digest_key, encode
+from overfly.model import codec
 from overfly.model.listing import Query
 from overfly.model.ports import SEGMENTS
 from overfly.simulation.disk import MemoryDisk
@@ -45,7 +45,7 @@ def without_digests(disk: MemoryDisk) -> MemoryDisk:
     """Return the disk as an earlier version would have left it."""
     for bucket in (SEGMENTS, "archived by key"):
         for key, label in list(disk.labels(bucket)):
-            disk.relabel(bucket, key, msgpack.encode(msgpack.decode(label)[:3]))
+            disk.relabel(bucket, key, codec.encode(codec.decode(label, list)[:3]))
     disk.sync()
     return disk
 
@@ -105,7 +105,7 @@ def test_at_an_accepted_loss_the_records_outvote_older_disks_of_another_fleet(le
         old[SEGMENT + "1"] = own.encoded()
     disks = without_digests(foreign_disk()), without_digests(foreign_disk()), disk
     records = records_after_loss(old, [remains_in(disk.labels) for disk in disks], small(), 90.0)
-    head = msgpack.decode(records[HEAD], type=Head)
+    head = codec.decode(records[HEAD], Head)
     assert (head.count, head.given_up, records[digest_key(1, 0.0)]) == (1, (), own.digest())
 
 

@@ -4,15 +4,16 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from msgspec import msgpack
 from msgspec.structs import replace
 
 from overfly.ground.leader.learning import Learning
 from overfly.ground.records.schema import LEARNED
+from overfly.model import codec
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
 from overfly.model.performance import Comparison
 from overfly.model.variation import Variation
+from overfly.runtime.migrations.values import upgraded_records
 from tests.simulation.stage import SUBMITTED_S, Stage, chain
 
 SLOW = Variation(1, step_time=(1.5, 1.5), output_size=(1.2, 1.2), link_rate=(0.75, 0.75))
@@ -88,10 +89,10 @@ def test_what_an_earlier_version_learned_is_not_applied_to_figures_that_it_did_n
     stage.until("delivered")
     stage.run(stage.ground_control.state.fleet.policy.learning.save_gap_s + 5)
     leader, entry = stage.ground_control, stage.world.cluster.get(LEARNED)
-    saved = msgpack.decode(entry.value)
+    saved = codec.decode(entry.value, dict)
     del saved["declared"]
     successor = Learning(stage.world.machines[stage.leader()], leader.state, leader.writer)
-    successor.recover(replace(entry, value=msgpack.encode(saved)))
+    successor.recover(replace(entry, value=upgraded_records({LEARNED: codec.encode_bare(saved)})[LEARNED]))
     assert leader.state.performance.step_time["cloud_mask"].booked == 1
 
 

@@ -3,8 +3,8 @@
 from pathlib import Path
 
 import pytest
-from msgspec import msgpack
 
+from overfly.model import codec
 from overfly.model.bundles import ControlBundle, DataBundle, SourceRoute
 from overfly.model.messages import BELIEVE_S, Holding
 from overfly.model.plan import Hop, Output
@@ -49,7 +49,7 @@ def test_copies_do_not_multiply_and_a_lost_one_is_made_again(tmp_path: Path) -> 
 
 def hear(stage: Stage, node: str, sender: str, age_s: float = 0) -> None:
     word = Word(stage.now_s - age_s, (Holding(X, (0, 1, 2, 3)),))
-    stage.world.machines[node].core.receive(sender, ControlBundle(sender, node, 9e4, msgpack.encode(word)))
+    stage.world.machines[node].core.receive(sender, ControlBundle(sender, node, 9e4, codec.encode(word)))
 
 
 @pytest.mark.parametrize(("sender", "holders"), [("s-013", 1), ("s-012", 2)])
@@ -96,7 +96,7 @@ def test_a_spare_gives_way_only_for_three_sound_keepers_that_come_before_its_hol
 
 
 @pytest.mark.parametrize(
-    "body", [b"", b"\xc1", msgpack.encode(Word(1e8, ())), msgpack.encode(Word(float("nan"), ()))]
+    "body", [b"", b"\xc1", codec.encode(Word(1e8, ())), codec.encode(Word(float("nan"), ()))]
 )
 def test_word_that_makes_no_sense_is_rejected(tmp_path: Path, body: bytes) -> None:
     stage = Stage(tmp_path, chain(), shape="tight")

@@ -3,11 +3,11 @@
 import zlib
 from pathlib import Path
 
-from msgspec import msgpack
 from msgspec.structs import replace
 
 from overfly.ground.estimation.outages import key_of
 from overfly.ground.records.schema import LIVE, VACATING, decode_live, encode
+from overfly.model import codec
 from overfly.model.bundles import SourceRoute
 from overfly.model.outage import PlannedOutage
 from overfly.model.plan import Hop
@@ -19,9 +19,9 @@ GONE = "z-999"
 
 def with_one_gone(packed: bytes) -> bytes:
     """Return packed reservations in which the first resource's node has been retired."""
-    ids, columns = msgpack.decode(zlib.decompress(packed))
+    ids, columns = codec.decode_bare(zlib.decompress(packed), list)
     node = ids[0].partition("/")[0]
-    return zlib.compress(msgpack.encode(([name.replace(node, GONE) for name in ids], columns)))
+    return zlib.compress(codec.encode_bare(([name.replace(node, GONE) for name in ids], columns)))
 
 
 def restart_with(stage: Stage, records: dict[str, bytes]) -> None:
@@ -38,7 +38,7 @@ def test_a_leader_drops_what_an_ended_job_and_an_outage_say_of_a_retired_satelli
     stage.ask(stage.leader(), "cancel", "a")
     stage.run(10)
     packed, outage = stage.world.cluster.get(VACATING + "a").value, PlannedOutage(GONE, 0, 90_000)
-    restart_with(stage, {VACATING + "a": with_one_gone(packed), key_of(outage): msgpack.encode(outage)})
+    restart_with(stage, {VACATING + "a": with_one_gone(packed), key_of(outage): codec.encode(outage)})
     stage.until("elected")
     assert stage.ask(stage.leader(), "submit", "b", chain("b")).code == 201
     stage.until("delivered", job="b")

@@ -24,7 +24,8 @@ from overfly.model.errors import InputError, NotFound, Unavailable
 from overfly.model.messages import EXPIRY_S
 from overfly.model.plan import loss_before_s
 from overfly.model.ports import PIECES, UNCLAIMED
-from overfly.runtime.node.disk import read_data, read_labels
+from overfly.runtime.migrations.disks import read_labels
+from overfly.runtime.node.disk import read_data
 
 _SAME_DEADLINE_S = 1.0
 

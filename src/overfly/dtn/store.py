@@ -87,11 +87,6 @@ _USUAL = Settings()
 _NO_PIECES: dict[int, Held] = {}
 
 
-def is_of_product(label: bytes) -> bool:
-    """Return whether the piece that has `label` on a disk says that it belongs to a product."""
-    return _decode(label).piece.is_product
-
-
 def size_mb_of(label: bytes) -> float:
     """Return how much of its store the piece takes that has `label` on a disk."""
     return _decode(label).piece.size_mb

@@ -91,7 +91,7 @@ encode_sorted = msgpack.Encoder(order="sorted").encode
 
 def encode(value: object, history: int = NO_HISTORY) -> bytes:
     """Encode a value for another node or for a disk."""
-    return encode_bare(value)
+    return encode_bare((FORMAT, history, value))
 
 
 @overload
@@ -100,7 +100,10 @@ def decode(data: bytes | memoryview, kind: type[T]) -> T: ...
 def decode(data: bytes | memoryview, kind: object) -> Any: ...
 def decode(data: bytes | memoryview, kind: object) -> Any:
     """Decode what `encode` wrote, in this release or a later one. Raise one of `UNDECODABLE` if it is no `kind`."""
-    return decode_bare(data, kind)
+    try:
+        return _stamped_decoder(kind)(data)[2]
+    except ValidationError:
+        return _read(msgpack.decode(data), _stamped(kind), _convert)[2]
 
 
 @overload

@@ -24,9 +24,8 @@ import secrets
 import time
 from collections.abc import Awaitable, Callable, Iterable
 
-from msgspec import msgpack
-
 from overfly.aio.bridge import awaited
+from overfly.model import codec
 from overfly.model.backup import TokenHash
 from overfly.model.errors import InputError, NotFound, Refused, Unavailable
 from overfly.model.ports import Records
@@ -43,7 +42,7 @@ _NAME = re.compile(r"[A-Za-z0-9][\w.@-]{0,63}", re.ASCII)
 
 _Table = dict[bytes, Principal]
 _IsWaiting = Callable[[], Awaitable[bool]]
-_decode = msgpack.Decoder(_Table).decode
+_decode = codec.decoder(_Table)
 
 
 def new_token() -> str:
@@ -52,7 +51,7 @@ def new_token() -> str:
 
 def initial_records(tokens: Iterable[TokenHash]) -> dict[str, bytes]:
     """Return the entries to put in a restored fleet's job records so that it accepts `tokens`."""
-    return {KEY: msgpack.encode({bytes.fromhex(token.sha256): token.holder for token in tokens})}
+    return {KEY: codec.encode({bytes.fromhex(token.sha256): token.holder for token in tokens})}
 
 
 def _rights_of(holder: Principal) -> str:
@@ -202,13 +201,13 @@ class Tokens:
                 NotFound,
                 Refused,
             ):  # The same table gets a new version, which ends the client's earlier tries.
-                if await self._swap({KEY: self._revision}, {KEY: msgpack.encode(self._table)}):
+                if await self._swap({KEY: self._revision}, {KEY: codec.encode(self._table)}):
                     raise
                 continue
             act = Act(self._now(), by.signature, action, name, detail)
             entry = act.numbered(latest + 1)
             expect = {KEY: self._revision, _COUNT: count.revision if count else 0}
-            put = {KEY: msgpack.encode(table), **records_of([entry])}
+            put = {KEY: codec.encode(table), **records_of([entry])}
             is_settled = noted is not None and await self._only_others_changed({name, by.name}, noted, latest)
             if is_waiting and not is_settled and not await is_waiting():
                 raise Unavailable("the client has given up")
@@ -227,7 +226,7 @@ class Tokens:
         if not 0 < len(numbers) <= _MOST_LOOKED_BACK:
             return False
         found = await awaited(self._records.get_many([entry_key("tokens", number) for number in numbers]))
-        entries = [msgpack.decode(entry.value, type=TrailEntry) for entry in found if entry]
+        entries = [codec.decode(entry.value, TrailEntry) for entry in found if entry]
         return [entry.number for entry in entries if entry.subject not in names] == list(numbers)
 
     async def _read(self, max_age_wall_s: float = 0.0) -> None:

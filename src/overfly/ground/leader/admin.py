@@ -5,7 +5,7 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from functools import partial
 
-from msgspec import json, msgpack
+from msgspec import json
 
 from overfly.contacts.plan import ContactPlan
 from overfly.ground.admission.admissions import Admissions
@@ -28,6 +28,7 @@ from overfly.ground.network.messages import (
 from overfly.ground.network.tickets import Decisions
 from overfly.ground.records.schema import BACKED_UP, PAUSE, pause_of
 from overfly.ground.records.writer import FencedWriter
+from overfly.model import codec
 from overfly.model.errors import Outdated
 from overfly.model.future import Future
 from overfly.model.job import Answer
@@ -71,7 +72,7 @@ class Admin:
     def recover(self, pause: Entry | None, backed_up: Entry | None) -> None:
         """Begin with what earlier leaders were told."""
         self._admissions.pause = pause_of(pause)
-        self.backed_up_s = msgpack.decode(backed_up.value, type=float) if backed_up else 0.0
+        self.backed_up_s = codec.decode(backed_up.value, float) if backed_up else 0.0
 
     async def answer(self, message: OperatorMessage) -> Answer:
         match message:
@@ -161,7 +162,7 @@ class Admin:
         else:
             pause = Pause(by, pause.since_s if pause else now_s, reason)
             act = Act(now_s, by, "admission_paused", detail=reason)
-            await self._writer.enact(act, version | {PAUSE: msgpack.encode(pause)})
+            await self._writer.enact(act, version | {PAUSE: codec.encode(pause)})
             admissions.pause = pause
             self._host.log("admission_paused", by=by, reason=reason)
         return pause
@@ -171,7 +172,7 @@ class Admin:
         now_s = self._host.now()
         if (mission_s := min(mission_s, now_s)) > self.backed_up_s:
             act = Act(now_s, by, "backup_taken", detail=f"it shows the fleet at {mission_s:.0f} s")
-            await self._writer.enact(act, {BACKED_UP: msgpack.encode(mission_s)})
+            await self._writer.enact(act, {BACKED_UP: codec.encode(mission_s)})
             self.backed_up_s = mission_s
         return Answer(200)
 
@@ -184,7 +185,7 @@ class Admin:
             await self._writer.write(version)
             return Answer(409, reason=f"{MAX_OUTAGES} outages are planned already; remove some")
         act = Act(self._host.now(), by, "outage_planned", outage.node, _span_of(outage))
-        await self._writer.enact(act, version | {key_of(outage): msgpack.encode(outage)})
+        await self._writer.enact(act, version | {key_of(outage): codec.encode(outage)})
         outages.add(outage)
         self._host.log("outage_planned", about=[outage.node], from_s=outage.from_s, for_s=outage.for_s)
         self._jobs.tell_dependents(outage.node, OutageAnnounced())

@@ -8,7 +8,7 @@ import math
 from collections.abc import Iterator
 
 from overfly.ground.estimation.fleet_state import FleetState
-from overfly.ground.estimation.performance import MOST_FACTOR, PerformanceEstimator
+from overfly.ground.estimation.performance import PerformanceEstimator
 from overfly.ground.estimation.slips import Slips
 from overfly.ground.records.schema import LEARNED, encode
 from overfly.ground.records.writer import FencedWriter
@@ -26,8 +26,8 @@ class _Saved(Extensible):
     estimator: PerformanceEstimator
     slips: Slips
     drifted: list[str]
-    declared: dict[str, float] = {}
-    """The figures of the fleet file to which the estimator's factors apply. An earlier version noted none."""
+    declared: dict[str, float]
+    """The figures of the fleet file to which the estimator's factors apply."""
 
 
 class Learning:
@@ -47,12 +47,8 @@ class Learning:
             saved = codec.decode(entry.value, _Saved)
             self._estimator, self._state.slips, self._drifted = saved.estimator, saved.slips, saved.drifted
             figures = self._declared().items()
-            if not saved.declared or any(
-                saved.declared.get(key, figure) != figure for key, figure in figures
-            ):
+            if any(saved.declared.get(key, figure) != figure for key, figure in figures):
                 self._estimator = PerformanceEstimator()
-        if not self._estimator.is_within(2 * MOST_FACTOR):  # An earlier version took any number.
-            self._estimator = PerformanceEstimator()
         self._state.performance = self._estimator.performance(self._state.fleet)
 
     def heard(self, telemetry: Telemetry) -> None:

@@ -18,8 +18,8 @@ An operator's client can take the note itself, which needs no sign of life: see 
 from collections.abc import Callable, Coroutine
 from typing import Any
 
-from msgspec import Struct, msgpack
-
+from overfly.model import codec
+from overfly.model.codec import Extensible
 from overfly.model.job import Answer
 
 IsWaiting = Callable[[], Coroutine[Any, Any, bool]]
@@ -36,7 +36,7 @@ async def always_waiting() -> bool:
     return True
 
 
-class Ticket(Struct, frozen=True, array_like=True):
+class Ticket(Extensible, frozen=True, array_like=True):
     """A moment in one leader's term, given as the number of decisions until then."""
 
     term: int
@@ -47,11 +47,11 @@ class Overtaken(Exception):
     """Something about a request's subject has been decided since its ticket."""
 
     def __init__(self, latest: Ticket) -> None:
-        self.answer = Answer(OVERTAKEN, body=msgpack.encode(latest))
+        self.answer = Answer(OVERTAKEN, body=codec.encode(latest))
 
 
 def ticket_in(answer: Answer) -> Ticket:
-    return msgpack.decode(answer.body or b"", type=Ticket)
+    return codec.decode(answer.body or b"", Ticket)
 
 
 class Decisions:

@@ -29,7 +29,6 @@ from overfly.runs.events import EventLog
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.cluster.credentials import EARLIER, HostBundle
 from overfly.runtime.cluster.file import Cluster
-from overfly.runtime.data_format import FORMAT_FILE, check_format, mark_format, take_over
 from overfly.runtime.durable import mend_from_spare, write_with_spare
 from overfly.runtime.etcd.copies import RECORDS_FOLDER, mark_new, unmark_new
 from overfly.runtime.etcd.owner import (
@@ -43,6 +42,7 @@ from overfly.runtime.host.usage import Usage, live_cpu_s
 from overfly.runtime.launch.local import claim, planner_workers, prepare_machine, until_signalled
 from overfly.runtime.launch.up import STATE
 from overfly.runtime.layout import Deployment, Folders
+from overfly.runtime.migrations.folders import FORMAT_FILE, check_format, mark_format, take_over
 from overfly.runtime.node.database import DATABASE
 from overfly.runtime.node.site_folder import adopt_site, check_site, name_site
 from overfly.runtime.same_world import WorldDescription, describe_world, difference
@@ -119,7 +119,7 @@ def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callab
             with suppress(OSError):  # A disk that is full must not keep the host from starting.
                 name_site(folders.node(site), bundle.owner)
         deployment = replace(_deploy(bundle, folders, names), variation=read_variation(options.faults_path))
-        take_over(data)
+        take_over(data, deployment, names)
         supervisor = Supervisor(deployment, names, bundle.cluster.speed, start_s)
         for site in set(left.busy if left else ()) & set(bundle.fleet.sites):
             supervisor.stats[site, Stat.JOBS] = 1

@@ -15,6 +15,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from overfly.model import codec
+from overfly.model.decoding import UNDECODABLE
 from overfly.model.ports import Entry
 from overfly.runtime.durable import sync_folder, write_durably
 from overfly.runtime.etcd.checksums import (
@@ -79,7 +80,10 @@ class Copy:
         except Damaged as error:
             return Position(), Snapshot(), error
         size = int.from_bytes(body[:2])
-        start = codec.decode(body[2 : 2 + size], Bookmark)
+        try:
+            start = self._bookmark(bytes(body[2 : 2 + size]))
+        except UNDECODABLE:
+            return Position(), Snapshot(), ReadError("the checkpoint of the job records is in another format")
         state = State(Snapshot.decode(body[2 + size :]))
         entries: list[tuple[Bookmark, bytes | None]] = []
         damage = None if start.file else Damaged("etcd's log was given up as damaged")
@@ -96,11 +100,24 @@ class Copy:
             damage = damage_from(error, "etcd's log")
         for _, commit in entries:
             if commit is not None:
-                state.apply(commit)
+                self._apply(state, commit)
         if damage is None and state.progress.applied < self._noted_applied():
             damage = Damaged("the latest commits are missing from etcd's log")
         end = entries[-1][0] if entries else start
         return Position(state.progress.generation, end.term, end.entry), state.snapshot(), damage
+
+    def _bookmark(self, encoded: bytes) -> Bookmark:
+        return codec.decode(encoded, Bookmark)
+
+    def _apply(self, state: State, commit: bytes) -> None:
+        state.apply(commit)
+
+    @property
+    def is_outdated(self) -> bool:
+        return (self.folder / _OUTDATED).exists()
+
+    def mark_outdated(self) -> None:
+        write_durably(self.folder / _OUTDATED, b"")
 
     def note_applied(self, applied: int) -> None:
         """Note that the log has reached etcd's revision `applied`.
@@ -210,7 +227,7 @@ class Copies:
                 self._read_to[label] = position
             if isinstance(damage, ReadError):
                 unreadable.add(label)
-            if damage is not None or (self[label].folder / _OUTDATED).exists():
+            if damage is not None or self[label].is_outdated:
                 damaged.add(label)
         self.is_whole = not damaged
         if not found:
@@ -218,7 +235,7 @@ class Copies:
         newest = max(found, key=lambda label: (found[label][0], self[label].folder in self._damaged))
         with suppress(OSError):  # On a full disk all copies stay, and show their damage again.
             if damaged - unreadable - {newest}:
-                write_durably(self[newest].folder / _OUTDATED, b"")
+                self[newest].mark_outdated()
             self.keep_only(newest, *unreadable)
         return found[newest]
 

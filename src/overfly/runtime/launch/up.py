@@ -28,7 +28,6 @@ from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import copy_fleet, load_fleet, plan_copy, with_files_copied
 from overfly.model.own_files import refuse_taken
-from overfly.runtime.data_format import check_format, mark_format, take_over
 from overfly.runtime.durable import (
     mend_from_spare,
     read_if_readable,
@@ -40,6 +39,7 @@ from overfly.runtime.host.rotation import rotate_for_ever
 from overfly.runtime.host.supervisor import Supervisor
 from overfly.runtime.launch.local import claim, deploy_locally, renew_credentials, until_signalled
 from overfly.runtime.layout import ARCHIVE, Deployment, Folders, Layout, lay_out_locally
+from overfly.runtime.migrations.folders import check_format, mark_format, take_over
 from overfly.runtime.node.operator_log import OPERATOR_LOG
 from overfly.runtime.overrun import FASTEST
 from overfly.runtime.same_world import WorldDescription, describe_world, difference
@@ -112,7 +112,7 @@ def up(
                 deployment = replace(deployment, token=new_token(), founding_token=deployment.secret.decode())
             start_s = _resume_s(data, folders, fleet)
             _save_state(data, deployment, world)
-        take_over(data)
+        take_over(data, deployment, fleet.names)
         # The nodes read copies of the scenes and the weather, so what becomes of the user's files harms no job.
         if (data / _USERS_FLEET).exists():
             deployment = replace(deployment, fleet=with_files_copied(fleet, folders.work))

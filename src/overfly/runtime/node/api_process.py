@@ -17,13 +17,12 @@ from functools import partial
 from pathlib import Path
 from typing import NoReturn
 
-from msgspec import msgpack
-
 from overfly.api import make_front, relay_to, serve
 from overfly.api.loss import explaining_loss, with_acceptance, witnessed
 from overfly.ground.records.archive import record_in
 from overfly.ground.records.loss import Remains, dispute, records_after_loss, remains_in
 from overfly.ground.records.schema import HEAD, Head, digest_key, head_of
+from overfly.model import codec
 from overfly.model.job import JobRecord
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.etcd.copies import RECORDS_FOLDER
@@ -114,15 +113,15 @@ def _witnesses(
 
 def _after_loss(deployment: Deployment, name: str, folder: Path) -> AfterLoss:
     def mend(old: Mapping[str, bytes], sent: Mapping[str, bytes]) -> Mended:
-        remains = {site: msgpack.decode(encoded, type=Remains) for site, encoded in sent.items()}
+        remains = {site: codec.decode(encoded, Remains) for site, encoded in sent.items()}
         if reason := dispute(old, name, remains):
             raise Disputed(reason)
         now_s = MissionClock.open(deployment.folders.clock).now()
         records = records_after_loss(old, list(remains.values()), deployment.fleet, now_s)
         records.pop(TOKENS, None)  # Any of them may have been revoked since.
-        return Mended(records, msgpack.decode(records[HEAD], type=Head).cursor_base)
+        return Mended(records, codec.decode(records[HEAD], Head).cursor_base)
 
-    return AfterLoss(lambda: msgpack.encode(remains_in(partial(read_labels, folder))), mend)
+    return AfterLoss(lambda: codec.encode(remains_in(partial(read_labels, folder))), mend)
 
 
 def _crash(name: str, error: BaseException) -> NoReturn:

@@ -167,6 +167,9 @@ class SqliteDisk:
             if self._forget(bucket, key):
                 self._db.execute(f"DELETE {_ONE}", (bucket, key))
 
+    def buckets(self) -> list[str]:
+        return [bucket for bucket, start in self._inventory.starts() if not start]
+
     def labels(self, bucket: str, after: str = "") -> Iterator[tuple[str, bytes]]:
         # Read one whole key range at a time. A half-read cursor would keep SQLite from reusing its log.
         start: str | None = after

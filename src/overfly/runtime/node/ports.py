@@ -25,6 +25,7 @@ from overfly.model.real_sizes import message_bytes
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.etcd.witnesses import SatelliteWitness, Witness
 from overfly.runtime.layout import Deployment
+from overfly.runtime.migrations.disks import upgrade_disk
 from overfly.runtime.node.disk import SqliteDisk
 from overfly.runtime.node.disk_errors import end_if_disk_error, ending_for_disk_errors
 from overfly.runtime.node.gauge import FileGauge
@@ -69,6 +70,7 @@ class ProcessHost:
             print(f"{name} restarts, since it cannot open its disk: {error}.", file=sys.stderr, flush=True)
             os._exit(1)
         self.disk.on_error = partial(end_if_disk_error, name)
+        upgrade_disk(self.disk, deployment)
         self._events = folders.open_events(name)
         self._held_back: list[tuple[float, str, str, Mapping[str, object]]] | None = None
         self.listeners: list[Callable[[str, Mapping[str, Any]], None]] = []

@@ -34,6 +34,7 @@ from overfly.runtime.clock import hold_sigcont
 from overfly.runtime.etcd.copies import RECORDS_FOLDER, note_first_start
 from overfly.runtime.etcd.links import make_socket_folder, watch_sockets
 from overfly.runtime.layout import Deployment
+from overfly.runtime.migrations.folders import upgrade_files
 from overfly.runtime.node.disk_errors import DISK_ERROR, ending_for_disk_errors
 from overfly.runtime.node.inbox import Inbox
 from overfly.runtime.node.lending import Borrower, Lender, lenders
@@ -83,6 +84,7 @@ class NodeProcess:
         if owner and self._name in self._fleet.sites:  # The folder may have changed since its host started.
             check_site(folder, owner)
             name_site(folder, owner)
+        upgrade_files(self._deployment.folders, self._name)
         if self._fleet.is_station(self._name):
             self._step_connections = fork_step_processes(self._fleet, self._name)
         if self._name in self._fleet.sites:

@@ -1,0 +1,13 @@
+"""The one door for old data. No other code knows of an earlier format.
+
+Formats 1 and 2 stored each value as bare MessagePack. Format 3 stamps it, and later formats only add to format 3, so
+they need no migration: see `model/codec.py`.
+
+    values.py    what becomes of each old label and each old entry of the job records
+    disks.py     brings a node's disk up to date
+    records.py   brings a site's copies of the job records up to date
+    folders.py   decides whether a data folder can be opened, and upgrades all its nodes
+
+Every step tells by a value itself whether that is old, and replaces it atomically. So a migration may be cut short at
+any point and run again, and a disk that comes back from before the upgrade is brought up to date when its node starts.
+"""

@@ -1,0 +1,58 @@
+"""Brings a node's disk up to date, and reads the labels of one that is to stay as it is."""
+
+from collections.abc import Iterator
+from itertools import islice
+from pathlib import Path
+
+from overfly.model import codec
+from overfly.model.errors import Unreadable
+from overfly.model.ports import DAMAGE, SEGMENTS
+from overfly.runtime.layout import Deployment
+from overfly.runtime.migrations.values import upgraded_label, upgraded_segment
+from overfly.runtime.node import disk as disks
+from overfly.runtime.node.disk import DiskReader, SqliteDisk
+
+_FORMAT = "format"
+"""The bucket and the key of a row that shows that all other rows of its disk are stamped."""
+_ROWS_PER_COMMIT = 1000
+
+
+def upgrade_disk(disk: SqliteDisk, deployment: Deployment) -> None:
+    """Rewrite whatever is old on a disk that no core uses yet. No piece's or product's bytes are read or copied.
+
+    A salvage may have brought old rows back from sectors that could not be read before, so it voids the mark.
+    """
+    if disk.label(_FORMAT, _FORMAT) and disk.label(DAMAGE, DAMAGE) is None:
+        return
+    disk.delete(_FORMAT, _FORMAT)
+    is_whole = True
+    for bucket, key, old in _rows(disk):
+        if (label := upgraded_label(bucket, key, old, disk.label)) != old:
+            disk.relabel(bucket, key, label)
+        if bucket == SEGMENTS:
+            try:
+                data = disk.get(bucket, key) or b""
+            except Unreadable:
+                is_whole = False
+                continue
+            if (segment := upgraded_segment(data)) != data:
+                disk.put(bucket, key, label, segment)
+    if is_whole:
+        disk.put(_FORMAT, _FORMAT, b"%d" % codec.FORMAT, b"")
+    disk.sync()
+
+
+def _rows(disk: SqliteDisk) -> Iterator[tuple[str, str, bytes]]:
+    """Yield each blob's bucket, key and label. The caller may write meanwhile, and that is committed now and then."""
+    for bucket in disk.buckets():
+        after = ""
+        while page := list(islice(disk.labels(bucket, after), _ROWS_PER_COMMIT)):
+            yield from ((bucket, key, label) for key, label in page)
+            disk.sync()
+            after = page[-1][0]
+
+
+def read_labels(folder: Path, bucket: str, *, may_skip: bool = False) -> list[tuple[str, bytes]]:
+    """Return the labels in a bucket as they would be after an upgrade, without changing the disk in `folder`."""
+    label_of, found = DiskReader(folder).label, disks.read_labels(folder, bucket, may_skip=may_skip)
+    return [(key, upgraded_label(bucket, key, label, label_of)) for key, label in found]

@@ -1,0 +1,98 @@
+"""What becomes of each value that format 1 or 2 stored. No I/O.
+
+A step takes an old value as plain lists and dicts, and returns the new one likewise. The names of keys and buckets are
+those of the old formats, and must not follow the rest of the code.
+"""
+
+import hashlib
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+from typing import Any
+
+from overfly.model import codec
+from overfly.model.decoding import UNDECODABLE
+
+Step = Callable[[Any], object]
+
+_CRC_BYTES, _SHA256_BYTES = 4, 32
+_NOT_ENCODED = ("leader", "history/", "vacating/", "digest/")
+"""The keys of the job records whose values are text, digests or packed bytes. Those stay as they are."""
+
+
+def is_current(data: bytes) -> bool:
+    with suppress(*UNDECODABLE):
+        return bool(codec.stamp_of(data))
+    return False
+
+
+def _same(old: Any) -> object:
+    return old
+
+
+def upgraded(data: bytes, step: Step = _same) -> bytes:
+    """Return an encoded value in the current format. What is no old value either is left for its reader to refuse."""
+    if is_current(data):
+        return data
+    try:
+        old = codec.decode_bare(data, Any)
+    except UNDECODABLE:
+        return data
+    return codec.encode(step(old))
+
+
+# A node's disk
+
+_LABELS: dict[str, Step] = {
+    "pieces": _same,
+    "unclaimed": _same,
+    "bytes put by": _same,
+    "products": _same,
+    "products taken in": _same,
+    "segments": _same,
+    "segments set aside": _same,
+    "archived by key": _same,
+    "archived by place": _same,
+}
+"""The buckets whose labels are encoded values. An owner's bucket, "NAME for OWNER", goes by its name."""
+
+
+def upgraded_label(
+    bucket: str, key: str, label: bytes, label_of: Callable[[str, str], bytes | None]
+) -> bytes:
+    """Return a blob's label in the current format. `label_of` reads another label of its disk, old or new."""
+    if bucket == "parts":
+        # Format 1 did not name the product after the checksum of a part.
+        product = label[_CRC_BYTES:] or label_of("products", key.partition("/")[2]) or b""
+        return label[:_CRC_BYTES] + upgraded(product, _LABELS["products"])
+    step = _LABELS.get(bucket.partition(" for ")[0])
+    return upgraded(label, step) if step else label
+
+
+def upgraded_segment(data: bytes) -> bytes:
+    """Return a segment of the archive in the current format. One that fails its checksum must go on failing it."""
+    checksum, body = data[:_SHA256_BYTES], data[_SHA256_BYTES:]
+    if hashlib.sha256(body).digest() != checksum:
+        return data
+    body = upgraded(body)
+    return hashlib.sha256(body).digest() + body
+
+
+# The job records
+
+
+def upgraded_records(records: Mapping[str, bytes]) -> dict[str, bytes]:
+    """Return all the job records in the current format."""
+    return {key: _upgraded_entry(key, value) for key, value in records.items()}
+
+
+def _upgraded_entry(key: str, value: bytes) -> bytes:
+    if key.startswith(_NOT_ENCODED):
+        return value
+    if key.startswith("segment/"):
+        return upgraded_segment(value)
+    return upgraded(value, _learned if key == "learned" else _same)
+
+
+def _learned(old: Any) -> object:
+    """Format 1 did not note the fleet's figures to which its factors apply, so those are learned again."""
+    return old if old.get("declared") else old | {"estimator": {}, "declared": {}}

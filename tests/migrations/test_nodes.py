@@ -1,0 +1,195 @@
+"""The nodes of the stored examples are upgraded whole, whatever interrupts that."""
+
+import os
+from contextlib import ExitStack, closing
+from itertools import count
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from overfly.dtn.store import Held, is_intact
+from overfly.ground.records.schema import JOB, LIVE, decode_live, decode_record
+from overfly.model import codec
+from overfly.model.errors import Unreadable
+from overfly.model.fleet_file import load_fleet
+from overfly.model.inventory import damage_row
+from overfly.model.job import Delivery
+from overfly.model.ports import DAMAGE, PARTS, PIECES, PRODUCTS, SEGMENTS, GaugeReading
+from overfly.runtime.etcd.checksums import ReadError
+from overfly.runtime.etcd.copies import Copies
+from overfly.runtime.etcd.rules import Position
+from overfly.runtime.launch.local import deploy_locally
+from overfly.runtime.layout import Deployment
+from overfly.runtime.migrations import disks
+from overfly.runtime.migrations.disks import read_labels, upgrade_disk
+from overfly.runtime.migrations.folders import upgrade_files
+from overfly.runtime.migrations.values import is_current
+from overfly.runtime.node.disk import SqliteDisk, read_data
+from overfly.runtime.node.gauge import FileGauge
+from tests.migrations.stored import FORMATS, SITES, folders_of, open_folder, unpack
+
+SITE = "oregon"
+
+
+class Killed(BaseException):
+    pass
+
+
+def deployment_of(data: Path) -> Deployment:
+    with ExitStack() as held:
+        return deploy_locally(load_fleet(data / "fleet.toml"), folders_of(data), held)
+
+
+def start_node(data: Path, name: str) -> None:
+    """Upgrade a node as its own process does."""
+    upgrade_files(folders_of(data), name)
+    with closing(SqliteDisk(folders_of(data).node(name))) as disk:
+        upgrade_disk(disk, deployment_of(data))
+
+
+def copies_of(data: Path, site: str) -> Copies:
+    return Copies(folders_of(data).node(site) / "etcd", alarm=lambda _: None)
+
+
+def all_of(data: Path, site: str) -> object:
+    with closing(SqliteDisk(folders_of(data).node(site))) as disk:
+        rows = {b: [(key, label, disk.get(b, key)) for key, label in disk.labels(b)] for b in disk.buckets()}
+    copies = copies_of(data, site)
+    return rows, copies.keep_newest(), copies.is_whole
+
+
+@pytest.mark.parametrize("number", FORMATS)
+def test_every_site_has_the_records_and_every_piece_is_intact(tmp_path: Path, number: int) -> None:
+    expected, data = unpack(number, "up", tmp_path), tmp_path / "data"
+    open_folder(data)
+    position, snapshot = max(
+        (copies_of(data, site).keep_newest() for site in SITES), key=lambda found: found[0]
+    )
+    records = {entry.key: entry.value for entry in snapshot.entries}
+    assert position > Position(0, 1, 1)
+    for old in (old for old in expected["jobs"] if old["key"] in ("under-way", "accepted")):
+        assert decode_record(records[JOB + old["key"]]).fingerprint == old["fingerprint"]
+        assert decode_live(records[LIVE + old["key"]]).job.key == old["key"]
+    pieces = []
+    for node in folders_of(data).nodes.iterdir():
+        with closing(SqliteDisk(node)) as disk:
+            pieces += [
+                (codec.decode(label, Held).piece, disk.get(PIECES, key)) for key, label in disk.labels(PIECES)
+            ]
+    assert pieces and all(is_intact(piece, content) for piece, content in pieces)
+
+
+@pytest.mark.parametrize("number", FORMATS)
+def test_an_upgrade_that_is_killed_at_any_write_ends_as_one_that_is_not(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, number: int
+) -> None:
+    unpack(number, "up", tmp_path / "undisturbed")
+    start_node(tmp_path / "undisturbed/data", SITE)
+    unpack(number, "up", tmp_path)
+    left = 0
+
+    def killing(write: Any) -> Any:
+        def write_or_die(*arguments: Any) -> Any:
+            nonlocal left
+            if (left := left - 1) < 0:
+                raise Killed
+            return write(*arguments)
+
+        return write_or_die
+
+    with monkeypatch.context() as patch:
+        patch.setattr(disks, "_ROWS_PER_COMMIT", 1)
+        for owner, name in ((os, "fsync"), (Path, "rename"), (Path, "replace"), (SqliteDisk, "sync")):
+            patch.setattr(owner, name, killing(getattr(owner, name)))
+        for kills in count():
+            left = kills
+            try:
+                start_node(tmp_path / "data", SITE)
+            except Killed:
+                continue
+            break
+    assert kills > 10
+    assert all_of(tmp_path / "data", SITE) == all_of(tmp_path / "undisturbed/data", SITE)
+
+
+def test_a_damaged_copy_of_the_records_still_counts_as_damaged_and_is_kept(tmp_path: Path) -> None:
+    unpack(2, "up", tmp_path)
+    data = tmp_path / "data"
+    (log,) = folders_of(data).node(SITE).rglob("*.wal")
+    os.truncate(log, 8000)
+    start_node(data, SITE)
+    copies = copies_of(data, SITE)
+    assert copies.keep_newest()[0] > Position() and not copies.is_whole
+    assert list(folders_of(data).node(SITE).glob("etcd/damaged/member/wal/*.wal"))
+
+
+def test_a_copy_that_cannot_be_read_for_now_is_left_for_a_later_start(tmp_path: Path) -> None:
+    unpack(2, "up", tmp_path)
+    data = tmp_path / "data"
+    (log,) = folders_of(data).node(SITE).rglob("*.wal")
+    aside = log.rename(tmp_path / "log")
+    log.mkdir()
+    start_node(data, SITE)
+    copies = copies_of(data, SITE)
+    assert isinstance(copies[copies.labels()[0]].read()[2], ReadError)
+    assert copies.keep_newest()[0] == Position() and not copies.is_whole
+    log.rmdir()
+    aside.rename(log)
+    start_node(data, SITE)
+    assert copies.keep_newest()[0] > Position() and copies.is_whole
+
+
+def test_a_segment_that_cannot_be_read_for_now_is_left_for_a_later_start(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def fail(*_: object) -> bytes:
+        raise Unreadable("Input/output error")
+
+    unpack(2, "up", tmp_path)
+    node = folders_of(tmp_path / "data").node(SITE)
+    with monkeypatch.context() as patch:
+        patch.setattr(SqliteDisk, "get", fail)
+        start_node(tmp_path / "data", SITE)
+    start_node(tmp_path / "data", SITE)
+    segments = [read_data(node, SEGMENTS, key) for key, _ in read_labels(node, SEGMENTS)]
+    assert segments and all(is_current(segment[32:]) for segment in segments)
+
+
+def test_an_old_row_that_a_salvage_brings_back_is_upgraded(tmp_path: Path) -> None:
+    unpack(2, "up", tmp_path)
+    start_node(tmp_path / "data", SITE)
+    product = Delivery("mosaic", {"mosaic": 1}, "", 1)
+    with closing(SqliteDisk(folders_of(tmp_path / "data").node(SITE))) as disk:
+        disk.put(PRODUCTS, "old", codec.encode_bare(product), b"")
+        disk.put(DAMAGE, DAMAGE, damage_row("a sector can be read again", 1).label, b"")
+        upgrade_disk(disk, deployment_of(tmp_path / "data"))
+        assert codec.decode(disk.label(PRODUCTS, "old"), Delivery) == product
+
+
+def test_a_part_whose_label_is_only_a_checksum_is_given_its_product_s_name(tmp_path: Path) -> None:
+    unpack(1, "up", tmp_path)
+    node = folders_of(tmp_path / "data").node(SITE)
+    product = {
+        "step": "m",
+        "attempts": {"m": 1},
+        "sha256": "",
+        "size_mb": 1.0,
+        "parts": {"count": 1, "size_bytes": 1},
+    }
+    with closing(SqliteDisk(node)) as disk:
+        disk.put(PARTS, "0/large", b"1234", b"x")
+        disk.put(PRODUCTS, "large", codec.encode_bare(product), b"")
+        disk.sync()
+    foreseen = read_labels(node, PARTS)
+    start_node(tmp_path / "data", SITE)
+    with closing(SqliteDisk(node)) as disk:
+        assert list(disk.labels(PARTS)) == foreseen == [("0/large", b"1234" + disk.label(PRODUCTS, "large"))]
+
+
+def test_a_gauge_keeps_its_reading(tmp_path: Path) -> None:
+    folders, reading = folders_of(tmp_path), GaugeReading(5.0, 80.0, ())
+    folders.gauges.mkdir(parents=True)
+    (folders.gauges / "a-000").write_bytes(codec.encode_bare(reading))
+    upgrade_files(folders, "a-000")
+    assert FileGauge(folders.gauges / "a-000").read() == reading

@@ -53,10 +53,15 @@ def test_lost_products_come_before_new_jobs_on_a_full_line(tmp_path: Path) -> No
     while len(keys := products_at(stage, erased)) < 6:
         stage.until("delivered")
     stage.strike("dropout", erased, for_s=300)
-    stage.run(2 * HOUR_S)
+    membership = stage.world.machines[next(s for s in stage.world.fleet.sites if s != erased)].core.membership
+    admitted_while_behind = 0
+    for _ in range(24):
+        was_behind, before = membership.behind_with_repairs(), len(stage.all("booked", revision=1))
+        stage.run(300)
+        if was_behind and membership.behind_with_repairs():
+            admitted_while_behind += len(stage.all("booked", revision=1)) - before
     assert all(sum(key in products_at(stage, site) for site in stage.world.fleet.sites) >= 2 for key in keys)
-    assert any("kept for repairs" in refused["reason"] for refused in stage.all("refused"))
-    stage.until("booked", revision=1)
+    assert admitted_while_behind and not stage.all("refused")
 
 
 def test_a_copy_is_waited_for_as_long_as_its_bytes_keep_coming(

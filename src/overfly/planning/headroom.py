@@ -79,7 +79,7 @@ def refusal_for_reserve(fleet: Fleet, request: PlanRequest, refusal: Refusal) ->
     Such a job is late because it queues. So if a longer deadline would do, it may as well come back that much later.
     """
     fits_s = refusal.earliest_deadline_s
-    reason = refusals.RESERVED_WITH_LINES if fleet.ground else refusals.RESERVED
+    reason = refusals.RESERVED_WITH_LINES if fleet.working_stations else refusals.RESERVED
     retry_after_s = None if fits_s is None else fits_s - request.job.deadline_s
     return Refusal(reason, fits_s, retry_after_s, "room", refusal.searched_s)
 

@@ -315,19 +315,14 @@ class Admissions:
     ) -> PlanChange | Refusal:
         if refusal := await refusal_unplanned(job, self._state.fleet, start_s, self._host):
             return refusal
-        if behind := self._state.membership.behind_with_repairs():
-            return Refusal(
-                f"the lines between stations are kept for repairs: {' and '.join(behind)} must fetch products that "
-                "are on one disk only",
-                retry_after_s=self._state.fleet.policy.stations.repair_patience_s,
-            )
         others = self._jobs.movable if job.priority == "urgent" else None
         return await self._planners.plan(priority, job, request, others=others, is_wanted=is_wanted)
 
     def _request(self, job: Job, start_s: float, due_s: float, from_s: float) -> PlanRequest:
         state = self._state
         request = PlanRequest(job, from_s, start_s, due_s, state.to_avoid(), performance=state.performance)
-        return replace(request, first_revision=self._registry.first_revision)
+        share = state.fleet.policy.stations.repair_share if state.membership.behind_with_repairs() else 0
+        return replace(request, first_revision=self._registry.first_revision, repair_share=share)
 
     def _first_revision(self, plan: Plan) -> Revision:
         return Revision(plan.revision, self._host.now(), plan.delivery_s, "admitted")

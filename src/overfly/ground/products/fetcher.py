@@ -44,7 +44,7 @@ class Fetcher:
     def is_behind(self) -> bool:
         """Whether the copies that this site needs have had less than their share of its line."""
         patience_s = self._fleet.policy.stations.repair_patience_s
-        return bool(self._coming_mb) and self._host.now() > self._due_s + patience_s
+        return self._fleet.line_s(sum(self._coming_mb)) > 0 and self._host.now() > self._due_s + patience_s
 
     @property
     def is_full(self) -> bool:

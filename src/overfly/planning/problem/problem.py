@@ -55,7 +55,10 @@ class Problem:
         self.hop_guard_s = math.ceil(fleet.settings.hop_guard_s)
         self.usable = np.ones(len(fleet.names), np.bool_)
         self.usable[[fleet.index[name] for name in request.avoid if name in fleet.index]] = False
-        self.stations = stations_for(fleet, ledger, self.usable, self.has_priority)
+        kept_share = max(
+            request.repair_share, 0 if self.has_priority else self.policy.stations.kept_line_share
+        )
+        self.stations = stations_for(fleet, ledger, self.usable, kept_share)
         self.greatest_speedup = float(self.stations.speedup[self.stations.processors > 0].max(initial=0)) or 1
         """That of the quickest node that the plan may run steps on."""
         arrival_s = np.concatenate(

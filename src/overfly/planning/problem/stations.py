@@ -47,17 +47,15 @@ class Stations(NamedTuple):
     """Which stations a route may end at, if its goal is the ground."""
 
 
-def stations_for(fleet: Fleet, ledger: Ledger, usable: NDArray[np.bool_], has_priority: bool) -> Stations:
-    """Return the stations as a plan finds them that may use only the `usable` nodes."""
+def stations_for(fleet: Fleet, ledger: Ledger, usable: NDArray[np.bool_], kept_share: float) -> Stations:
+    """Return the stations as a plan finds them that may use only the `usable` nodes, and not `kept_share` of a line."""
     resources, is_site = ledger.resources, np.zeros_like(usable)
     processors = resources.count[PROCESSOR] * usable
-    if fleet.ground is None:
-        return Stations(0, 0.0, 1, 0, False, resources.speedup, processors, is_site)
-    is_site[[fleet.index[site] for site in fleet.sites]] = True
+    is_site[[fleet.index[site] for site in fleet.working_stations.intersection(fleet.sites)]] = True
     lanes, can_process = int(resources.count[LINE_IN, -1]), bool(processors[len(fleet.satellites) :].any())
-    lane_mb_per_s = fleet.ground.backhaul_mbps / 8 / lanes
-    batch_s = math.ceil(fleet.batch_mb / lane_mb_per_s)
-    kept = 0 if has_priority else round(_PERIOD_BATCHES * fleet.policy.stations.kept_line_share)
+    lane_mb_per_s = fleet.line_mbps / 8 / max(lanes, 1)
+    batch_s = max(math.ceil(fleet.batch_mb / lane_mb_per_s), 1)
+    kept = round(_PERIOD_BATCHES * kept_share)
     period_s, kept_s = min(_PERIOD_BATCHES * batch_s, NEVER), min(kept * batch_s, NEVER // 2)
     return Stations(
         lanes, lane_mb_per_s, period_s, kept_s, can_process, resources.speedup, processors, is_site & usable
@@ -70,7 +68,7 @@ def station_prices(fleet: Fleet, contacts: ContactPlan, ledger: Ledger, from_s: 
     The prices are in the units of the objective, and indexed by use and node. A pass also pays the price of link time.
     """
     prices = np.zeros((PROCESSING + 1, len(fleet.names)))
-    if fleet.ground is None:
+    if not fleet.working_stations:
         return prices
     policy, resources, satellites = fleet.policy.stations, ledger.resources, len(fleet.satellites)
     count, until_s = resources.count[:, satellites:], from_s + policy.span_s

@@ -4,7 +4,8 @@ A hop over a line takes the same slot on the sender's line out and on the receiv
 only other reservations hold it up. A fast line is reserved as several slower lanes: see `Capabilities`.
 
 First plans book the lines tens of minutes ahead, and a repair needs them at once. So the last part of every period is
-kept for repairs and urgent jobs. It is the same part on all lines, so that they find both ends free together.
+kept for repairs and urgent jobs. It is the same part on all lines, so that they find both ends free together. While
+lost products need the lines, most of each period is kept from all new jobs in the same way.
 """
 
 from __future__ import annotations

@@ -533,9 +533,10 @@ class Client:
         """Make an operator's change at `read_at` + `rest`, on the version that a read of `read_at` has just given.
 
         If another change comes between the two, which may be this call's own earlier try, both are done again.
+        That uses up none of `retry_for_s` while the version moves on, since the fleet is then answering others.
         """
         content = None if body is None else json.dumps(msgspec.to_builtins(body)).encode()
-        give_up_s, pause_s = time.monotonic() + self._retry_for_s, _FIRST_PAUSE_S
+        outdated, pause_s = None, _FIRST_PAUSE_S
         while True:
             on_read(read := self._call("GET", read_at))
             # A proxy that compresses the answer marks its ETag as weak.
@@ -543,10 +544,11 @@ class Client:
             try:
                 return self._call(method, read_at + rest, content, headers=version)
             except Outdated:
-                if time.monotonic() > give_up_s + _LAST_TRY_S:
+                if version == outdated:
                     raise NoAnswer(
-                        f"{read_at} kept changing while this change was tried; try again"
+                        f"{read.url} keeps giving an old ETag; have the proxy cache nothing"
                     ) from None
+                outdated = version
             time.sleep(random.uniform(0, pause_s))
             pause_s = min(2 * pause_s, _LAST_PAUSE_S)
 

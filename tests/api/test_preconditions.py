@@ -8,6 +8,7 @@ import httpx
 import pytest
 
 from overfly.client import Client
+from overfly.model.errors import NoAnswer
 from overfly.model.principal import Principal, QuotaChange
 from tests.api.test_api import EchoService, on_any_machine, with_api
 
@@ -68,7 +69,7 @@ def test_our_own_clients_all_get_their_changes_through_a_proxy_at_once(
 
     def operate(url: str) -> None:
         def manage(name: str) -> None:
-            with Client([url], "secret", retry_for_s=3600, timeout_s=3600) as operator:
+            with Client([url], "secret", retry_for_s=0, timeout_s=3600) as operator:
                 operator.add_token(Principal(name, "analyst"))
                 assert operator.change_quota(name, QuotaChange(jobs=7)).quota.jobs == 7
                 operator.revoke_token(name)
@@ -78,4 +79,21 @@ def test_our_own_clients_all_get_their_changes_through_a_proxy_at_once(
         assert httpx.get(f"{url}/v1/tokens", headers=PROXIED).json() == []
 
     monkeypatch.setattr(httpx.Client, "send", through_proxy)
+    with_api(lambda service, session, url: asyncio.to_thread(operate, url))
+
+
+def test_a_client_gives_up_on_a_proxy_that_serves_an_old_version(monkeypatch: pytest.MonkeyPatch) -> None:
+    send, cache = httpx.Client.send, {}
+
+    def through_cache(self: httpx.Client, request: httpx.Request, **more: object) -> httpx.Response:
+        response = send(self, request, **more)
+        return cache.setdefault(request.url, response) if request.method == "GET" else response
+
+    def operate(url: str) -> None:
+        with Client([url], "secret", timeout_s=3600) as operator:
+            operator.add_token(Principal("ada", "analyst"))
+            with pytest.raises(NoAnswer, match="old ETag"):
+                operator.revoke_token("ada")
+
+    monkeypatch.setattr(httpx.Client, "send", through_cache)
     with_api(lambda service, session, url: asyncio.to_thread(operate, url))

@@ -148,7 +148,7 @@ def test_element_files_give_the_orbit_that_sgp4_reads_from_them(tmp_path, conten
         (TLE.replace("34.2682", "34.2683"), "line 2: the checksum"),
         (TLE[:-9], "line 2: 61 characters"),
         (TLE.replace(".50000000", ".5000x000"), "lines 1 and 2: not in TLE columns"),
-        (TLE + TLE, "satellite 5 is listed 2 times"),
+        (json.dumps([OMM, OMM | {"INCLINATION": 35}]), "satellite 5 is listed twice for one epoch"),
         ("[{", "not valid JSON"),
         (json.dumps([OMM | {"ECCENTRICITY": 1.5}]), "entry 1: `ECCENTRICITY` must .*, not 1.5"),
         (json.dumps([OMM | {"EPOCH": "soon"}]), "entry 1: `EPOCH`"),

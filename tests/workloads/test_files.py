@@ -30,7 +30,7 @@ def test_nan_in_a_job_blank_lines_and_annotations_break_no_line(tmp_path):
     ("line", "complaint"),
     [
         (b'{"at": 9, "job": {', "not JSON"),
-        (b"\xff\xfe\xfa", "not JSON"),
+        (b"\xff\xfe\xfa", "not text in UTF-8"),
         (b"[" * 100_000, "not JSON"),
         (b"[9]", "must be a JSON object"),
         (b'{"job": {}}', "`at` is missing"),

@@ -1,31 +1,47 @@
-"""Reads mean elements from a TLE file (with or without name lines) or from OMM JSON.
+"""Reads mean elements for SGP4 from TLEs (with or without name lines), or from OMMs in JSON, CSV, XML or KVN.
 
 A satellite's name is its catalogue number, without leading zeros, and its title is the name that the file gives it.
-Elements that SGP4 cannot propagate are not an error here: such a satellite just has no access windows and no
-contacts.
+Elements of another theory or frame are refused. Those of a satellite that has decayed are not: see `orbits/doubts.py`.
 """
 
-from collections import Counter
+import re
+import unicodedata
+from collections.abc import Iterator
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Annotated
+from xml.etree import ElementTree
 
 from msgspec import Meta, Struct, field, structs
+from sgp4.alpha5 import from_alpha5
+from sgp4.io import compute_checksum
 
-from overfly.model.decoding import decode_json
+from overfly.model.decoding import decode_json, table_rows
 from overfly.model.errors import InputError
 from overfly.model.fields import Positive, convert, shown
 from overfly.model.fleet import Elements
 
-_ALPHA_5 = "0123456789ABCDEFGHJKLMNPQRSTUVWXYZ"
-"""The Alpha-5 alphabet. The index of a catalogue number's first character gives its ten thousands."""
 _TITLE_CHARS = 64
 _Angle = Annotated[float, Meta(ge=-360, le=360)]
+_Entry = tuple[str, object]
+"""Where one satellite is in the file, and its fields under the names that an OMM gives them."""
+_FOR_SGP4 = {
+    "EPHEMERIS_TYPE": ("0", "2", "3", "SGP4", "SDP4"),
+    "MEAN_ELEMENT_THEORY": ("SGP4", "SGP/SGP4", "SDP4", "SGP4/SDP4", "TLE"),
+    "REF_FRAME": ("TEME", "TEME OF DATE"),
+    "CENTER_NAME": ("EARTH",),
+    "TIME_SYSTEM": ("UTC",),
+}
+"""What each of these fields must say, if it is given. In SGP4-XP, which is type 4, the columns mean other things."""
+_TLE_NUMBERS = re.compile(r"\d{5}\.\d{8}|\d\.\d{4}\s+\d+\.\d{4}|^[12]\s+\w?\d{4}")
+"""What only the lines of a TLE have, and no name."""
+_TLE_COLUMNS = re.compile(r"1 .{21}\..{8} .\..{8} .{8} .{8} . .{4}|2 .{9}\..{8}\..{16}\..{8}\..{7}\..{13}")
+_KVN_LINE = re.compile(r"(?m)^[ \t]*([A-Z_0-9]+)[ \t]*=(.*)$")
 
 
 class _Omm(Struct):
-    """`Elements` as an Orbit Mean-Elements Message (CCSDS 502.0-B) gives them. Its other fields are ignored."""
+    """`Elements` as an Orbit Mean-Elements Message (CCSDS 502.0-B) gives them."""
 
     name: Annotated[int, Meta(ge=0, le=999_999_999)] = field(name="NORAD_CAT_ID")
     epoch: str = field(name="EPOCH")
@@ -39,60 +55,84 @@ class _Omm(Struct):
     title: str = field(name="OBJECT_NAME", default="")
 
 
-def parse_elements(text: str, path: Path) -> tuple[Elements, ...]:
-    """Parse TLE or OMM JSON text into each satellite's elements. `path` is used only in error messages."""
-    is_json = text.lstrip().startswith(("[", "{"))
-    satellites = _parse_omm(text, path) if is_json else _parse_tle(text, path)
-    if not satellites:
-        raise InputError(f"{path}: no satellites in it; give two-line element sets, or a JSON list of OMMs")
-    name, count = Counter(s.name for s in satellites).most_common(1)[0]
-    if count > 1:
-        raise InputError(f"{path}: satellite {name} is listed {count} times; keep only its newest elements")
-    return tuple(satellites)
+def parse_elements(text: str, path: Path, epoch: datetime) -> tuple[Elements, ...]:
+    """Return each satellite's elements: of several sets, those nearest to `epoch`. `path` is for error messages."""
+    listed: dict[str, list[Elements]] = {}
+    for where, raw in _entries(text, path):
+        elements = _elements(raw, f"{path}, {where}")
+        listed.setdefault(elements.name, []).append(elements)
+    if not listed:
+        raise InputError(f"{path}: no satellites in it; give two-line element sets, or OMMs")
+    return tuple(_nearest(sets, epoch, path) for sets in listed.values())
 
 
-def _parse_tle(text: str, path: Path) -> list[Elements]:
-    lines = [(number, line.rstrip()) for number, line in enumerate(text.splitlines(), 1) if line.strip()]
-    satellites = []
-    rest, title = iter(lines), ""
+def _nearest(sets: list[Elements], epoch: datetime, path: Path) -> Elements:
+    best = min(sets, key=lambda one: abs(one.epoch - epoch))
+    if any(one.epoch == best.epoch and structs.replace(one, title=best.title) != best for one in sets):
+        raise InputError(
+            f"{path}: satellite {best.name} is listed twice for one epoch, with different elements; keep the right ones"
+        )
+    return best
+
+
+def _entries(text: str, path: Path) -> Iterator[_Entry]:
+    if text.lstrip().startswith(("[", "{")):
+        return _from_json(text, path)
+    if text.lstrip().startswith("<") and "MEAN_" in text:
+        return _from_xml(text, path)
+    if re.search(r"(?m)^\s*EPOCH\s*=", text):
+        return _from_kvn(text)
+    if "MEAN_MOTION" in text.upper():
+        return ((f"line {line}", row) for line, row in table_rows(text, ("epoch", "mean_motion"), str(path)))
+    return _from_tles(text, path)
+
+
+def _from_tles(text: str, path: Path) -> Iterator[_Entry]:
+    # Text that was pasted from a page or a message may be indented, and have other kinds of space.
+    lines = enumerate((unicodedata.normalize("NFKC", line).strip() for line in text.splitlines()), 1)
+    rest, title = ((number, line) for number, line in lines if line and line[0] != "#"), ""
     for number, first in rest:
+        place = f"{path}, line {number}"
         if first.startswith("2 "):
-            raise InputError(f"{path}, line {number}: a TLE's second line without its first; add the first")
+            raise InputError(f"{place}: a TLE's second line without its first; add the first")
         if not first.startswith("1 "):
+            if _TLE_NUMBERS.search(first):
+                raise InputError(
+                    f"{place}: not in TLE columns, which begin with `1 ` or `2 `; copy the line again"
+                )
             title = first.removeprefix("0 ")
             continue
         second_number, second = next(rest, (number, ""))
         if not second.startswith("2 ") or second[2:7] != first[2:7]:
-            raise InputError(
-                f"{path}, line {number}: the second line of satellite {first[2:7]} is missing; add it below"
-            )
-        _check_line(first, f"{path}, line {number}")
-        _check_line(second, f"{path}, line {second_number}")
-        place = f"{path}, lines {number} and {second_number}"
+            raise InputError(f"{place}: the second line of satellite {first[2:7]} is missing; add it below")
+        # One line of 68 characters has lost one. Two were written without checksums, if their columns are right.
+        if not (_TLE_COLUMNS.fullmatch(first) and _TLE_COLUMNS.fullmatch(second)):
+            _check_sum(first, place)
+            _check_sum(second, f"{path}, line {second_number}")
+        where = f"lines {number} and {second_number}"
         try:
-            raw = _tle_as_omm(first, second)
+            yield where, _tle_as_omm(first, second) | {"OBJECT_NAME": title}
         except (ValueError, OverflowError) as error:
-            raise InputError(f"{place}: not in TLE columns ({error}); copy the lines again") from None
-        satellites.append(_elements(raw | {"OBJECT_NAME": title}, place))
+            raise InputError(f"{path}, {where}: not in TLE columns ({error}); copy the lines again") from None
         title = ""
-    return satellites
 
 
-def _check_line(line: str, place: str) -> None:
-    if len(line) < 69:
-        raise InputError(f"{place}: {len(line)} characters, where a TLE line has 69; copy the line again")
-    checksum = (sum(int(c) for c in line[:68] if "0" <= c <= "9") + line[:68].count("-")) % 10
-    if line[68] != str(checksum):
+def _check_sum(line: str, place: str) -> None:
+    if len(line) < 69 or not line[:69].isascii():
+        raise InputError(
+            f"{place}: {len(line)} characters, where a TLE line has 69 plain ones; copy the line again"
+        )
+    if line[68] != str(checksum := compute_checksum(line)):
         raise InputError(f"{place}: the checksum is {line[68]} but should be {checksum}; copy the line again")
 
 
 def _tle_as_omm(first: str, second: str) -> dict[str, object]:
     year = (int(first[18:20]) - 57) % 100 + 1957
-    number = first[2:7].replace(" ", "0")
     return {
-        "NORAD_CAT_ID": _ALPHA_5.index(number[0]) * 10_000 + int(number[1:]),
+        "NORAD_CAT_ID": from_alpha5(first[2:7].replace(" ", "0")),
         "EPOCH": (datetime(year, 1, 1) + timedelta(days=float(first[20:32]) - 1)).isoformat(),
         "BSTAR": int(first[53:59]) * 1e-5 * 10.0 ** int(first[59:61]),
+        "EPHEMERIS_TYPE": first[62],
         "INCLINATION": float(second[8:16]),
         "RA_OF_ASC_NODE": float(second[17:25]),
         "ECCENTRICITY": int(second[26:33]) * 1e-7,
@@ -102,31 +142,71 @@ def _tle_as_omm(first: str, second: str) -> dict[str, object]:
     }
 
 
-def _parse_omm(text: str, path: Path) -> list[Elements]:
+def _from_json(text: str, path: Path) -> Iterator[_Entry]:
     try:
         raw = decode_json(text)
     except ValueError as error:
         raise InputError(f"{path}: not valid JSON: {error}") from None
-    satellites = []
     for number, entry in enumerate(raw if isinstance(raw, list) else [raw], 1):
-        # Space-Track writes its numbers in quotes; CelesTrak does not.
-        for key, value in entry.items() if isinstance(entry, dict) else ():
-            if isinstance(value, str) and key not in ("EPOCH", "OBJECT_NAME"):
-                with suppress(ValueError):
-                    entry[key] = int(value) if value.isdigit() else float(value)
-        satellites.append(_elements(entry, f"{path}, entry {number}"))
-    return satellites
+        yield f"entry {number}", entry
+
+
+def _from_xml(text: str, path: Path) -> Iterator[_Entry]:
+    try:
+        segments = ElementTree.fromstring(text.lstrip()).iterfind(".//{*}segment")
+    except (ElementTree.ParseError, ValueError) as error:
+        raise InputError(f"{path}: not valid XML: {error}") from None
+    for number, segment in enumerate(segments, 1):
+        yield f"segment {number}", {leaf.tag.rpartition("}")[2]: leaf.text for leaf in segment.iter()}
+
+
+def _from_kvn(text: str) -> Iterator[_Entry]:
+    """A message ends where one of its keys comes again. A number may have its unit after it, in brackets."""
+    messages: list[dict[str, str]] = [{}]
+    for key, value in _KVN_LINE.findall(text):
+        if key in messages[-1] and key != "COMMENT":
+            messages.append({})
+        messages[-1][key] = value if key == "OBJECT_NAME" else value.partition("[")[0]
+    return ((f"message {number}", message) for number, message in enumerate(messages, 1))
 
 
 def _elements(raw: object, place: str) -> Elements:
+    if isinstance(raw, dict):
+        raw = {key.upper(): _value(key.upper(), value) for key, value in raw.items()}
+        for key, allowed in _FOR_SGP4.items():
+            if raw.get(key) is not None and str(raw[key]).upper() not in allowed:
+                raise InputError(
+                    f"{place}: `{key}` is {shown(raw[key])}, and must be {allowed[0]}; Overfly propagates by plain "
+                    "SGP4, and not by SGP4-XP or in another frame, so get the usual GP elements"
+                )
     omm = convert(raw, _Omm, place)
-    try:
-        epoch = datetime.fromisoformat(omm.epoch)
-    except ValueError:
-        raise InputError(f"{place}: `EPOCH` is {shown(omm.epoch)}; write it as 2027-01-04T00:00:00") from None
-    if not 1957 <= epoch.year <= 2200:
-        raise InputError(f"{place}: `EPOCH` is in the year {epoch.year}; give a time from 1957 to 2200")
     fields = structs.asdict(omm)
     fields["title"] = "".join(filter(str.isprintable, omm.title)).strip()[:_TITLE_CHARS]
-    fields.update(name=str(omm.name), epoch=epoch if epoch.tzinfo else epoch.replace(tzinfo=UTC))
+    fields.update(name=str(omm.name), epoch=_epoch(omm.epoch, place))
     return Elements(**fields)
+
+
+def _value(key: str, value: object) -> object:
+    """Only CelesTrak's JSON has numbers as such. All else has them as text."""
+    if not isinstance(value, str):
+        return value
+    if (text := value.strip()) and key not in ("EPOCH", "OBJECT_NAME"):
+        with suppress(ValueError):
+            is_number = key == "NORAD_CAT_ID" and re.fullmatch(r"[A-HJ-NP-Z]\d{4}", text)
+            return from_alpha5(text) if is_number else int(text) if text.isdigit() else float(text)
+    return text or None
+
+
+def _epoch(text: str, place: str) -> datetime:
+    try:
+        day = (
+            f"{datetime.strptime(text[:8], '%Y-%j'):%Y-%m-%d}"
+            if re.match(r"\d{4}-\d{3}(?!\d)", text)
+            else text[:8]
+        )
+        epoch = datetime.fromisoformat(day + text[8:])
+    except ValueError:
+        raise InputError(f"{place}: `EPOCH` is {shown(text)}; write it as 2027-01-04T00:00:00") from None
+    if not 1957 <= epoch.year <= 2200:
+        raise InputError(f"{place}: `EPOCH` is in the year {epoch.year}; give a time from 1957 to 2200")
+    return epoch if epoch.tzinfo else epoch.replace(tzinfo=UTC)

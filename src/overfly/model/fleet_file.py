@@ -235,7 +235,7 @@ def _parse(text: str, folder: Path, place: str) -> Fleet:
 
 def _satellites(file: _FleetFile, folder: Path) -> tuple[Elements, ...]:
     if file.elements:
-        given = parse_elements(read_text(folder / file.elements), folder / file.elements)
+        given = parse_elements(read_text(folder / file.elements), folder / file.elements, file.epoch)
     else:
         given = tuple(one for shell in file.shell or () for one in _walker_delta(shell, file.epoch))
     return tuple(replace(one, epoch=one.epoch - timedelta(seconds=file.orbits_ahead_s)) for one in given)

@@ -9,7 +9,7 @@ from typing import Annotated, Any
 
 from msgspec import Meta, Struct
 
-from overfly.model.decoding import decode_json
+from overfly.model.decoding import decode_json, text_of
 from overfly.model.errors import InputError
 from overfly.model.fields import check_typos, convert
 
@@ -44,7 +44,7 @@ def write_plain(path: Path, data: bytes) -> None:
 
 def read_json_lines(path: Path) -> Iterator[tuple[Any, str]]:
     """Yield the decoded JSON of each non-blank line, with a "file, line N" string for use in error messages."""
-    for number, line in enumerate(read_plain(path).splitlines(), start=1):
+    for number, line in enumerate(text_of(read_plain(path), path).split("\n"), start=1):
         if not line.strip():
             continue
         place = f"{path}, line {number}"

@@ -30,8 +30,8 @@ a span 2 32 32 1400 10000 1 'udplso localhost:1113'
 
 @pytest.fixture
 def route(tmp_path):
-    def ask(text, *arguments):
-        (tmp_path / "plan").write_text(text)
+    def ask(text, *arguments, encoding="utf-8"):
+        (tmp_path / "plan").write_text(text, encoding)
         command = ["route", str(tmp_path / "plan"), *map(str, arguments), "--json"]
         result = CliRunner().invoke(app, command, catch_exceptions=False)
         return {"exit": result.exit_code, "stderr": result.stderr, **json.loads(result.stdout)}
@@ -82,6 +82,27 @@ def test_hdtn_with_quoted_numbers_old_rates_and_unix_times(route):
     assert answer["arrival"] == "2030-01-01T00:00:16+00:00"
 
 
+def test_an_hdtn_contact_of_no_length_carries_nothing(route):
+    spans = (10, 10), (20, 5), (30, 90)
+    contacts = [{"source": 1, "dest": 2, "startTime": start, "endTime": end} for start, end in spans]
+    answer = route(json.dumps({"contacts": contacts}), 1, 2, "--at", 0)
+    assert answer["arrival_s"] == 30 and "2 contact(s) do not end after they start" in answer["stderr"]
+
+
+def test_a_node_with_an_allocator_is_the_same_in_both_spellings(route):
+    plan = f"a contact +10 +600 977.5 977.6 1\na range +10 +600 {977 * 2**32 + 5} 977.6 2\n"
+    assert (
+        route(plan, "977.5", "977.6")["arrival_s"] == route(plan, 977 * 2**32 + 5, "977.6")["arrival_s"] == 12
+    )
+
+
+@pytest.mark.parametrize("mark", [",", ";", "\t"])
+@pytest.mark.parametrize("encoding", ["utf-8-sig", "utf-16"])
+def test_a_plan_that_a_spreadsheet_has_saved(route, mark, encoding):
+    plan = "My plan,,,,\r\n,,,,\r\nA,B,Start_s,End_s,Mbps\r\nx,y,10,99,8\r\n,,,,\r\n".replace(",", mark)
+    assert route(plan, "x", "y", "--size-mb", 2, encoding=encoding)["arrival_s"] == 12
+
+
 def test_a_csv_row_goes_both_ways_unless_told_otherwise(route):
     plan = "# mine\na, b, start_s, end_s, mbps, back_mbps, light_s\nx,y,10,99,8,,1\ny,z,0,99,8,0\n"
     assert route(plan, "y", "x", "--size-mb", 2)["arrival_s"] == 13
@@ -105,6 +126,7 @@ def test_a_csv_row_goes_both_ways_unless_told_otherwise(route):
         ("[]", "an HDTN plan is"),
         ("a,b,start_s,end_s,mbps\n1,2,0,soon,1", "line 2: `end_s` must be a number"),
         ("a,b,start_s,end_s,mbps\n1,2,0,nan,1", "line 2: a contact must start before"),
+        ("a,b,start_s,end_s,mbps\n1,2,0,1,200,8", "line 2: has more cells than the header"),
         ("from,to\n", "line 1: the header must name"),
         ("", "has no contacts"),
         ("a contact +0 +5 1 3 1", "has no node '2'"),

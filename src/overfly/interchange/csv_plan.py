@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from datetime import datetime
 
 from overfly.interchange.schedule import OneWay, Schedule
+from overfly.model.decoding import table_rows
 from overfly.model.errors import InputError
 
 _COLUMNS = ("a", "b", "start_s", "end_s", "mbps")
@@ -26,19 +27,12 @@ def write(schedule: Schedule) -> Iterator[str]:
 
 
 def read(text: str, place: str, epoch: datetime | None) -> Schedule:
-    rows = csv.reader(text.splitlines(), skipinitialspace=True)
-    header: list[str] = []
     contacts = []
-    try:
-        for row in rows:
-            if not any(row) or row[0].startswith("#"):
-                continue
-            if header:
-                contacts += _directions(dict(zip(header, map(str.strip, row), strict=False)))
-            elif not set(_COLUMNS) <= set(header := [name.strip() for name in row]):
-                raise ValueError(f"the header must name the columns {','.join(_COLUMNS)}")
-    except (ValueError, csv.Error) as error:
-        raise InputError(f"{place}, line {rows.line_num}: {error}") from None
+    for line, row in table_rows(text, _COLUMNS, place):
+        try:
+            contacts += _directions(row)
+        except ValueError as error:
+            raise InputError(f"{place}, line {line}: {error}") from None
     return Schedule(contacts, {}, epoch)
 
 

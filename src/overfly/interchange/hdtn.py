@@ -68,7 +68,8 @@ def read(text: str, place: str, epoch: datetime | None) -> Schedule:
             mbps = given.rate if given.rate_bits_per_sec is None else given.rate_bits_per_sec / 1e6
             source, to = (names.get(number, str(number)) for number in (given.source, given.dest))
             contact = OneWay(source, to, given.start_time, given.end_time, mbps or math.inf, given.owlt)
-            contacts.append(contact.checked())
+            if not contact.end_s <= contact.start_s:
+                contacts.append(contact.checked())
         except (ValueError, *UNDECODABLE) as error:
             line = text.count("\n", 0, text.find(bytes(raw).decode())) + 1
             raise InputError(f"{place}, line {line}: {error}") from None
@@ -79,7 +80,9 @@ def read(text: str, place: str, epoch: datetime | None) -> Schedule:
         except (ValueError, OverflowError):
             raise InputError(f"{place}: {first_s:.0f} is too late for a Unix time; give seconds") from None
         contacts = [c._replace(start_s=c.start_s - first_s, end_s=c.end_s - first_s) for c in contacts]
-    return Schedule(contacts, file.nodes, epoch)
+    empty = len(file.contacts) - len(contacts)
+    warning = f"{empty:,} contact(s) do not end after they start. They carry nothing, in HDTN or here."
+    return Schedule(contacts, file.nodes, epoch, [warning] if empty else [])
 
 
 def _decode(text: str, place: str) -> _File:

@@ -18,6 +18,7 @@ from overfly.model.errors import InputError
 
 _DATE = "%Y/%m/%d-%H:%M:%S"
 _BYTES_PER_MEGABIT = 125_000
+_PER_ALLOCATOR = 2**32
 _NAME = re.compile(r"# node (\d{1,20}) is (.+)")
 _SECTION = re.compile(r"##\s*(begin|end)\s+(\w+)")
 _OTHER_COMMANDS = frozenset("1?^ehilmqrstvx")
@@ -71,6 +72,7 @@ class _Admin:
 
     def __init__(self, epoch: datetime | None) -> None:
         self._epoch, self._reference_s = epoch, 0.0
+        self._dotted: dict[int, str] = {}
         self._undated = False
         """Whether a relative time has been read while no date was known for it to count from."""
         self._contacts: defaultdict[tuple[int, int], dict[float, OneWay]] = defaultdict(dict)
@@ -86,6 +88,7 @@ class _Admin:
                 span_s = self._time_s(start), self._time_s(stop)
                 contact = OneWay(source, to, *span_s, _mbps(rate)).checked()
                 self._contacts[_pair(source, to)][contact.start_s] = contact
+                self._dotted |= {_number(node): node for node in (source, to) if "." in node}
             case ["c", "contact", start, source, to, rate, *confidence] if len(confidence) < 2:
                 contacts, start_s = self._contacts[_pair(source, to)], self._time_s(start)
                 if start_s not in contacts:
@@ -109,6 +112,7 @@ class _Admin:
 
     def schedule(self, names: dict[int, str]) -> Schedule:
         contacts, unranged = [], 0
+        names = self._dotted | names
         for (source, to), between in self._contacts.items():
             ranges = [*self._ranges[source, to].values()]
             if source > to:
@@ -140,9 +144,17 @@ class _Admin:
 
 
 def _pair(source: str, to: str) -> tuple[int, int]:
-    if not (source.isdecimal() and to.isdecimal()):
-        raise ValueError(f"nodes must be whole numbers, not {source!r} and {to!r}")
-    return int(source), int(to)
+    return _number(source), _number(to)
+
+
+def _number(node: str) -> int:
+    """A node may have an allocator, as in 977.5, which is the upper half of its number (RFC 9758)."""
+    if node.isdecimal():
+        return int(node)
+    allocator, _, own = node.partition(".")
+    if not (allocator.isdecimal() and own.isdecimal() and max(int(allocator), int(own)) < _PER_ALLOCATOR):
+        raise ValueError(f"nodes must be whole numbers, or two such as 977.5, not {node!r}")
+    return int(allocator) * _PER_ALLOCATOR + int(own)
 
 
 def _mbps(bytes_per_s: str) -> float:

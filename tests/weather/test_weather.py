@@ -150,3 +150,13 @@ def test_change_has_no_data_where_it_was_too_dark_to_tell(dark_h: float) -> None
         has_data = decode(imager.compute("change", inputs, 6000, product=False)).has_data
         north, south = np.array_split(has_data, 2)
         assert north.any() and not south.any()
+
+
+def test_a_grib_file_on_a_reduced_grid_is_refused_for_that(tmp_path: Path) -> None:
+    """Such a grid has all bits set in its number of columns."""
+    data = write_grib(tmp_path / "w.grib2", {0: 50, 6: 50}).read_bytes()
+    columns_and_rows = (8).to_bytes(4) + (4).to_bytes(4)
+    assert data.count(columns_and_rows) == 2
+    (tmp_path / "w.grib2").write_bytes(data.replace(columns_and_rows, b"\xff" * 4 + columns_and_rows[4:]))
+    with pytest.raises(InputError, match="not on a regular grid"):
+        cloud_cover(with_weather(grib=str(tmp_path / "w.grib2")))

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from overfly.cli.fleet import Faults, Out, Workload, suggest_check
+from overfly.cli.inputs import tell_inputs
 from overfly.cli.options import AsJson, FleetFile, Speed, positive
 from overfly.cli.output import print_json, show
 
@@ -40,14 +41,13 @@ def init(
 ) -> None:
     """Place a fleet's nodes on hosts, and write each host's bundle: the cluster file, keys and certificates."""
     from overfly.model.errors import InputError
-    from overfly.model.fleet_file import load_fleet
     from overfly.runtime.cluster import credentials
     from overfly.runtime.cluster.file import Cluster
     from overfly.runtime.cluster.placement import place
 
     if start_in is None and speed != 1:
         raise InputError("--speed: only at speed 1 can mission time be real time; give --start-in too")
-    loaded = load_fleet(fleet)
+    loaded = tell_inputs(fleet)
     starts = loaded.epoch if start_in is None else datetime.now(UTC) + timedelta(seconds=start_in)
     hosts = place(loaded, _hosts(host, first_port), _hosts(ground or [], first_port))
     _announce(credentials.create(folder, fleet, Cluster(speed, starts, hosts)), as_json)

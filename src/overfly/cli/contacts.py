@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
+from overfly.cli.inputs import tell_orbits
 from overfly.cli.options import AsJson, FleetFile, positive
 from overfly.cli.output import print_json, show
 from overfly.model.errors import InputError, NotFound
@@ -47,6 +48,7 @@ def contacts(
     start_s = _seconds("--start", start, loaded.epoch)
     if not 0 <= start_s < _LATEST_START_S:
         raise InputError(f"--start must be in the ten years after the epoch, {loaded.epoch.isoformat()}")
+    tell_orbits(loaded, start_s)
     schedule = fleet_schedule(loaded, start_s, start_s + 3600 * hours)
     if out is None:
         sys.stdout.writelines(WRITERS[form](schedule))

@@ -1,13 +1,14 @@
 """Commands that run or simulate a fleet, and the command that checks a run's record."""
 
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from overfly.cli.exits import Exit
+from overfly.cli.inputs import tell_inputs
 from overfly.cli.options import AsJson, FleetFile, Seed, Speed
 from overfly.cli.output import print_json, show
 
@@ -42,7 +43,7 @@ def run(
     from overfly.runtime.launch.run import run as drive
     from overfly.workloads.scenario import Scenario
 
-    _warn_of_stand_ins(fleet)
+    _warn_of_stand_ins(fleet, tell_inputs(fleet).ops)
     _check_products(products, workload)
     scenario = Scenario(fleet, workload, faults, out, products)
     play(lambda on_status: drive(scenario, speed, on_status, tls=tls), as_json=as_json)
@@ -66,7 +67,7 @@ def simulate(
     from overfly.simulation.run import simulate as drive
     from overfly.workloads.scenario import Scenario
 
-    _warn_of_stand_ins(fleet)
+    _warn_of_stand_ins(fleet, tell_inputs(fleet).ops)
     _check_products(products, workload)
     scenario = Scenario(fleet, workload, faults, out, products)
     play(lambda on_status: drive(scenario, seed, on_status, cores), as_json=as_json)
@@ -116,6 +117,7 @@ def up(
         print(f"The token is in {data / ENDPOINTS}. Ctrl-C stops the fleet. To order from it:")
         print(f"  overfly order mosaic --aoi examples/port.geojson --data {data} --download out", flush=True)
 
+    tell_inputs(fleet)
     drive(fleet, data, speed, announce, tls=tls, replaces_token=new_token)
 
 
@@ -139,11 +141,10 @@ def _check_products(products: Path | None, workload: Path) -> None:
         )
 
 
-def _warn_of_stand_ins(fleet: Path) -> None:
+def _warn_of_stand_ins(fleet: Path, ops: Iterable[str]) -> None:
     from overfly.imaging.registry import not_installed
-    from overfly.model.fleet_file import load_fleet
 
-    if names := not_installed(load_fleet(fleet).ops):
+    if names := not_installed(ops):
         print(
             f"overfly: warning: {fleet}: no plug-in is installed for {', '.join(names)}, so a mosaic stands in. "
             "Times and sizes follow [op]; the pictures do not.",

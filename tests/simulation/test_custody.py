@@ -241,7 +241,6 @@ def test_scarce_room_goes_first_to_a_piece_that_has_lost_a_holder(tmp_path: Path
     assert stage.until("stored", **{"from": "s-000"})["job"] == "x"
 
 
-@pytest.mark.xfail(reason="a spare may use only a share of a store", raises=AssertionError, strict=True)
 def test_a_lone_piece_gets_a_spare_though_other_spares_fill_the_share_of_every_neighbour(
     tmp_path: Path,
 ) -> None:

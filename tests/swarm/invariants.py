@@ -15,8 +15,11 @@ from overfly.ground.records.schema import (
     JOB,
     LEADER,
     LIVE,
+    LOAN,
+    LOAN_OWNER,
     SEGMENT,
     VACATING,
+    decode_lent,
     decode_live,
     decode_record,
     head_of,
@@ -130,8 +133,12 @@ class Invariants:
             elif key.startswith(VACATING):
                 self._changes += 1
                 self._ledger.apply([Reservations(key.removeprefix(VACATING), value)])
+            elif key.startswith(LOAN):
+                self._reserve(decode_lent(value).reservations)
         for key in delete if revision else ():
-            if key.startswith((LIVE, VACATING)):
+            if key.startswith(LOAN):
+                self._reserve(Reservations(LOAN_OWNER + key.removeprefix(LOAN)))
+            elif key.startswith((LIVE, VACATING)):
                 if VACATING + (job := key.partition("/")[2]) not in put:
                     self._reserve(Reservations(job))
             elif key.startswith(JOB) and not self.records[key.removeprefix(JOB)].ended:
@@ -186,7 +193,7 @@ def has_intact_segments(archive: Archive) -> bool:
 
 def leftovers(world: World) -> Iterator[str]:
     """Yield all state about jobs outside the archives and products. None may remain after the last fault."""
-    for prefix in (LIVE, VACATING, JOB, HISTORY, SEGMENT):
+    for prefix in (LIVE, VACATING, LOAN, JOB, HISTORY, SEGMENT):
         for entry in world.cluster.scan(prefix, "", 3):
             yield f"the records have {entry.key}"
     for site in world.fleet.sites:

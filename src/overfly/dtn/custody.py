@@ -59,6 +59,10 @@ class CustodyOwner(Protocol):
         """Release one spare that is known to have enough other holders, and return whether there was one."""
         return False
 
+    def borrow_room(self, piece: Piece) -> bool:
+        """Return whether a lone piece may be stored although spare storage is full."""
+        return False
+
     @abstractmethod
     def arrived(self, held: Held) -> None:
         """Handle a piece that now stays at this node, because its route ends here or this node must keep a copy."""
@@ -365,7 +369,7 @@ class Custody:
         """Return whether the store has room for the bundle's piece, evicting data if the piece is on its planned route.
 
         Spare copies, and pieces that a detour brings to a relay, have no storage reserved. So together they may use
-        only `spare_storage_share` of the store, however long they stay.
+        only `spare_storage_share` of the store, however long they stay. Only a lone piece may borrow more.
         """
         piece = data_bundle.piece
         if self._on_ground or piece.index in self._store.pieces(piece.output):
@@ -374,7 +378,7 @@ class Custody:
             while not (has_room := self.spare_storage.make_room(piece.size_mb)):
                 if not self._owner.give_up_surplus_spare():
                     break
-            return has_room
+            return has_room or (data_bundle.source_route.is_lone and self._owner.borrow_room(piece))
         self.spare_storage.give_way(piece.size_mb)
         if self._store.used_mb + piece.size_mb <= self._storage_mb:
             return True

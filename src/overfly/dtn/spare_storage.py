@@ -3,6 +3,8 @@
 Those are spare copies, pieces that a detour has brought to a relay, and the relay's *trail*: the pieces that it has
 passed on and could release, but keeps for `trail_s`. If a route breaks further on, a repair can then send them from
 here, and not from their origin. The trail gives way to anything else that needs the room.
+
+Only a piece that may have no other holder can take more than the share: see `satellite/borrowing.py`.
 """
 
 from collections import defaultdict
@@ -13,6 +15,8 @@ from overfly.dtn.store import Held, Store
 from overfly.model.bundles import SourceRoute
 from overfly.model.fleet import Fleet
 from overfly.model.ports import Host
+
+_MB_DIGITS = 6
 
 
 class _Passed(NamedTuple):
@@ -71,6 +75,13 @@ class SpareStorage:
         self._pieces = {key: held for key, held in self._pieces.items() if self._store.holds(held)}
         spare_mb = self._capacity_mb - sum(held.piece.size_mb for held in self._pieces.values())
         return self._shed(size_mb - min(spare_mb, self._storage_mb - self._store.used_mb)) <= 0
+
+    def excess_mb(self) -> float:
+        """Return by how much the pieces that do not give way exceed the share. It is negative while they leave room."""
+        firm = (
+            held for key, held in self._pieces.items() if key not in self._trail and self._store.holds(held)
+        )
+        return round(sum(held.piece.size_mb for held in firm) - self._capacity_mb, _MB_DIGITS)
 
     def give_way(self, size_mb: float) -> None:
         """Shed the trail until the store as a whole has `size_mb` free."""

@@ -76,6 +76,8 @@ class SourceRoute(Extensible, frozen=True, array_like=True):
     """Whether the piece is a spare copy. Spares are not planned, so their destination has no storage reserved."""
     is_held_up: bool = False
     """Whether the piece is behind its slots for a cause, and not merely by the jitter of its hosts."""
+    is_lone: bool = False
+    """Whether this is a spare of a piece that has long found none, so that its destination borrows room if need be."""
 
 
 class DataBundle(Struct, frozen=True):

@@ -95,6 +95,13 @@ class Sighting(Extensible, frozen=True, array_like=True):
     holdings: tuple[Holding, ...]
 
 
+class Loan(Extensible, frozen=True, array_like=True):
+    """Leave for a satellite to hold lone pieces beyond its spare storage, if it takes them in before `until_s`."""
+
+    size_mb: float
+    until_s: float
+
+
 class Telecommand(Extensible, frozen=True, array_like=True):
     """A message from ground control. The satellite answers an empty one, and one that ends jobs, with telemetry."""
 
@@ -112,6 +119,7 @@ class Telecommand(Extensible, frozen=True, array_like=True):
     """Whether the `command` goes by a route that its plan has not reserved, as a second copy does."""
     charges: tuple[tuple[float, float], ...] = ()
     """The satellite's own last reports of its charge, as (`at_s`, `charge_wh`), in case it has lost its gauge since."""
+    loan: Loan | None = None
 
 
 DetourKey = tuple[Output, int, str, float]
@@ -218,6 +226,17 @@ class MissedContact(Extensible, frozen=True, array_like=True):
     """Whether the witness had no other contact up."""
 
 
+class LonePieces(Extensible, frozen=True, array_like=True):
+    """What a satellite has and needs for the sake of pieces that may have only one holder."""
+
+    borrowed_mb: float
+    """How much it holds beyond its spare storage."""
+    wanted_mb: float
+    """How much it would hold beyond that with the lone pieces that it has refused, or 0 if there are none."""
+    is_crowded_out: bool
+    """Whether its contacts have had no time for lone pieces of its own."""
+
+
 class Telemetry(Extensible, frozen=True, array_like=True):
     """A message from a satellite to ground control."""
 
@@ -241,6 +260,7 @@ class Telemetry(Extensible, frozen=True, array_like=True):
     """The latest steps and contacts that the satellite has measured. Each is sent once, since any sample will do."""
     charge_wh: float | None = None
     """The least charge that the satellite's battery has, if it has one: see `satellite/battery.py`."""
+    lone: LonePieces | None = None
 
 
 COMPRESS_FROM_BYTES = 8000
@@ -255,9 +275,9 @@ decode_telemetry = codec.decoder(Telemetry)
 
 def encode(message: Telecommand | Telemetry) -> bytes:
     is_short = isinstance(message, Telecommand) and not (
-        message.cancelled or message.lost or message.is_unbooked or message.charges
+        message.cancelled or message.lost or message.is_unbooked or message.charges or message.loan
     )
-    plain = codec.encode(structs.astuple(message)[:-4] if is_short else message)
+    plain = codec.encode(structs.astuple(message)[:-5] if is_short else message)
     is_large = isinstance(message, Telecommand) and len(plain) >= COMPRESS_FROM_BYTES
     return codec.encode(zlib.compress(plain, 1)) if is_large else plain
 

@@ -127,6 +127,8 @@ def check_telemetry(fleet: Fleet, telemetry: Telemetry, now_s: float) -> None:
         _check_report(fleet, report, now_s)
     require(all(map(is_name, telemetry.stored_mb | telemetry.found_mb)), "a job has no valid name")
     _check_amounts(*telemetry.stored_mb.values(), *telemetry.found_mb.values())
+    if telemetry.lone:
+        _check_amounts(telemetry.lone.borrowed_mb, telemetry.lone.wanted_mb)
     require(abs(telemetry.charge_wh or 0) <= MAX_SIZE_MB, "a charge is out of range")
     require(all(step.op in fleet.ops for step in telemetry.steps), "it has measured an unknown operation")
     _check_amounts(*(link.rate for link in telemetry.links))

@@ -23,14 +23,22 @@ link time, into a station or the share of a satellite's store that plans leave f
 goes first to the pieces that are known to have lost their other holder, then to those that are known never to have had
 one, and then to the rest, by how long there has been no word. Last come the outputs that show no sign of having left
 the satellite that made them. Most of those want a spare only since a restart has made it unsure of that.
+
+A piece that has found no spare for `LONE_S` is *lone*, and comes before new bookings. A peer borrows room for it (see
+`borrowing.py`), so it is offered again to one that has refused it. If contacts end before they have had time for it,
+this satellite says that it is *crowded out*, and gets no new jobs until the piece has left: see `ground/jobs/loans.py`.
 """
 
+import math
 from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+
+from msgspec.structs import replace
 
 from overfly.dtn.custody import MAX_DETOURS, Custody
 from overfly.dtn.links import Links
 from overfly.dtn.store import Held, Store
-from overfly.model.bundles import SourceRoute
+from overfly.model.bundles import ControlBundle, DataBundle, SourceRoute
 from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND, Fleet
 from overfly.model.messages import BELIEVE_S, Holding, Release
@@ -42,6 +50,16 @@ NEAR_GROUND_S = 600
 """The telemetry delay up to which a satellite waits for ground control to replace a lost copy."""
 LONG_WAIT_S = 3600
 """A piece whose detour leaves no sooner than this gets a spare, and may be deleted if it is a surplus copy."""
+LONE_S = 600
+"""A piece that has wanted a spare for this long is lone. It is also the time between two offers on one contact."""
+CROWDED_CONTACTS = 2
+"""A satellite is crowded out once so many contacts have ended without time for one of its lone pieces."""
+
+
+@dataclass(slots=True)
+class _Want:
+    since_s: float
+    crowded_contacts: int = 0
 
 
 class CopyKeeper:
@@ -65,12 +83,12 @@ class CopyKeeper:
         self._host, self._fleet, self._has_never_left = host, fleet, has_never_left
         self._links, self._store, self._custody = links, store, custody
         self._stations = {GROUND, *(station.name for station in fleet.stations)}
-        self._offered: dict[Contact, set[Held]] = {}
-        """The pieces of which a spare has been offered, on each contact that is up."""
+        self._offered: dict[Contact, dict[Held, float]] = {}
+        """When a spare of each piece was last offered, on each contact that is up."""
+        self._wants: dict[Held, _Want] = {}
+        """The pieces that wanted a spare at the last review."""
         self._never_copied: set[Held] = set()
         """Those of the pieces that are known to be alone which have had no other holder to lose."""
-        self._is_short = False
-        """Whether any piece wanted a spare at the last review."""
         self._crosslinked_s = 0.0
         """When a crosslink last came up."""
 
@@ -113,15 +131,27 @@ class CopyKeeper:
     def link_up(self, contact: Contact) -> None:
         if contact.peer not in self._stations:
             self._crosslinked_s = self._host.now()
-        if self._is_short or self._has_lost_touch():
+        if self._wants or self._has_lost_touch():
             self.review()
+
+    def note_unsent(self, unsent: Iterable[ControlBundle | DataBundle]) -> bool:
+        """Take in what a contact that worked has had no time for. Return whether that leaves this node crowded out."""
+        pieces = [b.piece for b in unsent if isinstance(b, DataBundle) and b.source_route.is_lone]
+        for piece in pieces:
+            if (held := self._store.pieces(piece.output).get(piece.index)) and held in self._wants:
+                self._wants[held].crowded_contacts += 1
+        return bool(pieces) and self.is_crowded_out
+
+    @property
+    def is_crowded_out(self) -> bool:
+        return any(want.crowded_contacts >= CROWDED_CONTACTS for want in self._wants.values())
 
     def review(self) -> None:
         """Offer a spare of each piece that wants one on the contacts that are up, the most in want first."""
         self._never_copied = {h for h in self._never_copied if not h.other_holder and self._store.holds(h)}
         wanting = self._in_order(self._wanting())
-        self._is_short = bool(wanting)
-        self._offered = {c: self._offered.get(c, set()) for c in self._links.up.values()} if wanting else {}
+        self._wants = {held: self._wants.get(held) or _Want(self._host.now()) for held in wanting}
+        self._offered = {c: self._offered.get(c, {}) for c in self._links.up.values()} if wanting else {}
         for contact in self._offered:
             self._offer(contact, wanting)
 
@@ -184,11 +214,11 @@ class CopyKeeper:
             waits_for = [other.route[0].to for other in held.source_routes if other.spare]
             if peer in waits_for:
                 room_mb -= held.piece.size_mb
-            elif held in offered or (
+            elif now_s < offered.get(held, -math.inf) + LONE_S or (
                 self._lacks_copy_in_orbit(held) if peer in self._stations else waits_for
             ):
                 continue
             elif held.piece.size_mb <= room_mb and self._store.holds(held):
                 room_mb -= held.piece.size_mb
-                offered.add(held)
-                self._custody.send([(held, spare)])
+                offered[held], is_lone = now_s, now_s >= self._wants[held].since_s + LONE_S
+                self._custody.send([(held, replace(spare, is_lone=is_lone))])

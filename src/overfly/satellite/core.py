@@ -1,17 +1,20 @@
 """The satellite's core: a `Worker` with a camera and a battery, which reaches the ground only through contacts."""
 
+from collections.abc import Sequence
+
 from msgspec.structs import replace
 
 from overfly.contacts.plan import ContactPlan
 from overfly.dtn.signatures import Signer
 from overfly.dtn.store import Held
 from overfly.imaging.imager import Imager
-from overfly.model.bundles import Bundle, ControlBundle, Piece
+from overfly.model.bundles import Bundle, ControlBundle, DataBundle, Piece
 from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND, Fleet
 from overfly.model.messages import (
     Command,
     Holding,
+    LonePieces,
     MissedContact,
     Release,
     Run,
@@ -22,6 +25,7 @@ from overfly.model.plan import Output, Task
 from overfly.model.ports import SatelliteHost
 from overfly.satellite.assignment import Assignment
 from overfly.satellite.battery import Battery
+from overfly.satellite.borrowing import Borrowing
 from overfly.satellite.copies import CopyKeeper
 from overfly.satellite.other_holders import OtherHolders
 from overfly.satellite.payload import Camera, TaskOutput
@@ -42,6 +46,14 @@ class SatelliteCore(Worker):
         super().__init__(host, fleet, contacts, battery)
         self._copies = CopyKeeper(
             host, fleet, self.links, self.store, self.custody, self._has_never_left, self._is_look
+        )
+        self._borrowing = Borrowing(
+            host,
+            fleet.capabilities[host.name].storage_mb,
+            self.store,
+            self.custody.spare_storage,
+            lambda: sum(self._stored_mb().values()),
+            self._send_telemetry_soon,
         )
         self._others = OtherHolders(host, fleet, self.store, self.custody, self.forwarder.send)
         self._signer = Signer(host, on_ground=False)
@@ -91,6 +103,8 @@ class SatelliteCore(Worker):
             self._cancel_link(
                 Contact(link.b if link.a == self.host.name else link.a, link.start_s, link.end_s, 0)
             )
+        if telecommand.loan:
+            self._borrowing.lent(telecommand.loan)
         if not telecommand.cancelled:
             self.obey(telecommand)
 
@@ -128,6 +142,7 @@ class SatelliteCore(Worker):
     def send_spares_unasked(self) -> None:
         self._others.ask()
         self._copies.review()
+        self._borrowing.review()
 
     def give_up_surplus_spare(self) -> bool:
         for held in self.custody.spare_storage.spares():
@@ -136,6 +151,20 @@ class SatelliteCore(Worker):
                 self._report_soon(held.job)
                 return True
         return False
+
+    def borrow_room(self, piece: Piece) -> bool:
+        return self._borrowing.admit(piece)
+
+    def _lone_pieces(self) -> LonePieces | None:
+        figures = self._borrowing.borrowed_mb, self._borrowing.wanted_mb, self._copies.is_crowded_out
+        return LonePieces(*figures) if any(figures) else None
+
+    def link_down(
+        self, contact: Contact, unsent: Sequence[ControlBundle | DataBundle], *, broken: bool
+    ) -> None:
+        if not broken and self._copies.note_unsent(unsent):
+            self._send_telemetry_soon()
+        super().link_down(contact, unsent, broken=broken)
 
     def link_up(self, contact: Contact) -> None:
         super().link_up(contact)

@@ -27,6 +27,7 @@ from overfly.model.messages import (
     Command,
     Detour,
     Holding,
+    LonePieces,
     MissedContact,
     Release,
     Report,
@@ -495,6 +496,10 @@ class Worker(Agent):
     def send_to_ground(self, telemetry: Telemetry) -> None:
         """Send telemetry on its way to ground control."""
 
+    def _lone_pieces(self) -> LonePieces | None:
+        """Return what ground control must know of lone pieces here. A station has room and time for all."""
+        return None
+
     def measured(self, step: StepMeasurement) -> None:
         self._steps.append(step)
 
@@ -530,6 +535,7 @@ class Worker(Agent):
             steps=tuple(self._steps),
             links=tuple(self._contacts),
             charge_wh=self._battery.charge_wh() if self._battery else None,
+            lone=self._lone_pieces(),
         )
         self._steps.clear()
         self._contacts.clear()

@@ -1,9 +1,10 @@
 """How much of each satellite's store each job takes, by the satellite's own latest word."""
 
+import math
 from typing import NamedTuple
 
 from overfly.ground.records.schema import LiveJob
-from overfly.model.messages import Telemetry
+from overfly.model.messages import LonePieces, Telemetry
 
 
 class _StoreReport(NamedTuple):
@@ -18,6 +19,8 @@ class StoreReports:
         self._latest: dict[str, _StoreReport] = {}
         self.overfull: set[str] = set()
         """The satellites that hold much data for which nothing is reserved: see `jobs/vacating.py`."""
+        self.lone: dict[str, LonePieces] = {}
+        """The satellites that have or need something for lone pieces: see `jobs/loans.py`."""
 
     def add(self, telemetry: Telemetry) -> bool:
         """Take in a report. Return False, and ignore it, if a later one has overtaken it."""
@@ -25,7 +28,18 @@ class StoreReports:
         if last is not None and last.at_s >= telemetry.at_s:
             return False
         self._latest[telemetry.node] = _StoreReport(telemetry.at_s, telemetry.stored_mb)
+        if telemetry.lone:
+            self.lone[telemetry.node] = telemetry.lone
+        else:
+            self.lone.pop(telemetry.node, None)
         return True
+
+    def reported_s(self, satellite: str) -> float:
+        return self._latest[satellite].at_s if satellite in self._latest else -math.inf
+
+    def crowded_out(self) -> frozenset[str]:
+        """Return the satellites whose links are kept from new jobs, since lone pieces wait for them."""
+        return frozenset(node for node, lone in self.lone.items() if lone.is_crowded_out)
 
     def since(self, satellite: str, job: str, time_s: float) -> float | None:
         """Return how many MB the job takes on the satellite, or None if that has not reported since `time_s`."""

@@ -12,6 +12,8 @@ data, and after a restart it cannot evict anything that it finds on its disk. Wh
 reservations and its spare storage hold, it is kept out of new plans.
 
 The job's booked passes stay reserved in the same way until they are over, since their ends may have pointed for them.
+
+Lone pieces have the first claim on the room that is freed here: see `loans.py`.
 """
 
 import math
@@ -22,6 +24,7 @@ import numpy as np
 
 from overfly.ground.committer import Committer
 from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.jobs.loans import Loans
 from overfly.ground.records.schema import VACATING, LiveJob, read_all
 from overfly.ground.records.writer import FencedWriter
 from overfly.ground.uplink import Uplinks
@@ -60,12 +63,14 @@ class Vacating:
         self._writer, self._ledger = writer, committer.ledger
         self._jobs: dict[str, _Unvacated] = {}
         self._answers_due_s: dict[str, float] = {}
+        self._loans = Loans(state, writer, committer, uplinks)
 
     async def recover(self, log_error: Callable[[str, Exception], None]) -> None:
         """Reserve the storage that the records say was not yet vacated under the last leader.
 
         An entry that raises counts as empty, and so is deleted.
         """
+        await self._loans.recover(self._host.records)
         async for entry in read_all(self._host.records, VACATING, JOBS_PER_READ):
             key = entry.key.removeprefix(VACATING)
             try:
@@ -125,6 +130,7 @@ class Vacating:
             self._ask(lefts.items())
             for first in range(0, len(changed), JOBS_PER_WRITE):
                 await self._free({key: lefts[key] for key in changed[first : first + JOBS_PER_WRITE]})
+            await self._loans.review()
 
     def _unvacated(self, reservations: Reservations, last_uses_s: dict[str, float]) -> _Unvacated:
         """Return the part of a job's `reservations` that can outlast its plan."""

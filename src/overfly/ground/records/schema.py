@@ -31,9 +31,9 @@ from overfly.model.codec import Extensible
 from overfly.model.fleet import Fleet
 from overfly.model.history import JobHistory, PlacedStep, Revision, placed_steps, planned_transfers
 from overfly.model.job import Job, JobRecord
-from overfly.model.messages import CloudLimit, Run, StepError
+from overfly.model.messages import CloudLimit, Loan, Run, StepError
 from overfly.model.pause import Pause
-from overfly.model.plan import REVISIONS_PER_JOB, Plan, Refusal, Task
+from overfly.model.plan import REVISIONS_PER_JOB, Plan, Refusal, Reservations, Task
 from overfly.model.ports import PAGE_BYTES, Entry, Records
 
 LEADER = "leader"
@@ -42,6 +42,7 @@ LIVE = "live/"
 HISTORY = "history/"
 UNLOGGED = "unlogged/"
 VACATING = "vacating/"
+LOAN = "loan/"
 LEARNED = "learned"
 FLIGHT = "flight"
 HEARINGS = "hearings"
@@ -84,6 +85,18 @@ class Look(Extensible, frozen=True):
     """How many cloudy looks its tile had had with this one."""
     holders: int = 1
     """How many satellites had all of it when the job was last written. It is 1 if that was not known."""
+
+
+class Lent(Extensible, frozen=True):
+    """The storage that a satellite has been lent for lone pieces."""
+
+    loan: Loan
+    reservations: Reservations
+
+
+decode_lent = codec.decoder(Lent)
+LOAN_OWNER = "loan\t"
+"""With its satellite's name, this is a loan's owner in the ledger. No job's key has a tab."""
 
 
 class LiveJob(Extensible, frozen=True):

@@ -1,0 +1,106 @@
+"""Puts the pieces that may have only one holder before new bookings, in stores and on links.
+
+A satellite whose spare storage is full asks for more room for such *lone* pieces: see `satellite/borrowing.py`. It is
+lent what no plan has booked, so no admitted job loses anything. If that is too little, it gets what ended jobs vacate
+before any new plan can. A *loan* is reserved in the ledger, and is in the records before the satellite hears of it.
+
+The satellite may draw on a loan only until its `until_s`. So a later report shows all that it has taken, and the rest
+is freed. What it has taken stays reserved until it reports that free.
+
+A holder whose contacts leave no time for its lone pieces is *crowded out*. No new job is planned on it until they have
+left, so its links empty as the jobs that have booked them end.
+"""
+
+import math
+
+from overfly.ground.committer import Committer
+from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.records.schema import LOAN, LOAN_OWNER, Lent, decode_lent, read_all
+from overfly.ground.records.writer import FencedWriter
+from overfly.ground.uplink import Uplinks
+from overfly.model import codec
+from overfly.model.messages import SKEW_S, Loan, Telecommand
+from overfly.model.plan import Reservations
+from overfly.model.ports import Records
+from overfly.resources import timelines as tl
+from overfly.resources.kinds import STORE, parts_of
+
+LEASE_S = 2 * 3600
+"""For how long a loan can be drawn on. Two satellites that have met mostly meet again within this time."""
+_LOANS_PER_WRITE = 100
+_NO_LOAN = Loan(0, 0)
+
+
+class Loans:
+    """The storage that satellites have been lent for lone pieces."""
+
+    def __init__(
+        self, state: FleetState, writer: FencedWriter, committer: Committer, uplinks: Uplinks
+    ) -> None:
+        self._state, self._writer, self._committer, self._uplinks = state, writer, committer, uplinks
+        self._lent: dict[str, Lent] = {}
+        self._answers_due_s: dict[str, float] = {}
+
+    async def recover(self, records: Records) -> None:
+        """Reserve what earlier leaders have lent, to satellites that the fleet still has."""
+        async for entry in read_all(records, LOAN, _LOANS_PER_WRITE):
+            if (node := entry.key.removeprefix(LOAN)) in self._state.fleet.index:
+                self._lent[node] = decode_lent(entry.value)
+                self._committer.release([self._committer.ledger.known_part(self._lent[node].reservations)])
+
+    async def review(self) -> None:
+        """Bring each loan into line with its satellite's latest report, and answer those that wait or owe a report."""
+        state = self._state
+        concerned = sorted(self._lent.keys() | state.stores.lone.keys())
+        revised = {node: self._revised(node) for node in concerned}
+        changed = [node for node, loan in revised.items() if loan != self._loan(node)]
+        for node in changed:
+            self._reserve(node, revised[node])
+        for first in range(0, len(changed), _LOANS_PER_WRITE):
+            nodes = changed[first : first + _LOANS_PER_WRITE]
+            put = {LOAN + node: codec.encode(self._lent[node]) for node in nodes if node in self._lent}
+            await self._writer.write(put, tuple(LOAN + node for node in nodes if node not in self._lent))
+        for node in concerned:
+            is_due = self._answers_due_s.get(node, 0) <= state.now_s
+            if is_due and state.term.is_open and node not in state.detector.down:
+                way = self._uplinks.send(node, Telecommand(loan=self._offer(node)))
+                self._answers_due_s[node] = self._uplinks.router.awaited(node, way).answer_due_s
+
+    def _loan(self, node: str) -> Loan:
+        return self._lent[node].loan if node in self._lent else _NO_LOAN
+
+    def _revised(self, node: str) -> Loan:
+        state, old = self._state, self._loan(node)
+        if node in state.detector.down:
+            # No plan uses it, and it may never answer. If it comes back, its report says what it has taken.
+            return old if state.now_s <= old.until_s else _NO_LOAN
+        lone = state.stores.lone.get(node)
+        is_open = state.stores.reported_s(node) <= old.until_s + SKEW_S
+        size_mb = max(old.size_mb if is_open else 0, lone.borrowed_mb if lone else 0)
+        until_s = old.until_s
+        if lone and lone.wanted_mb and node not in state.stores.overfull:
+            free_mb = self._committer.ledger.free_mb(node, state.now_s)
+            size_mb = max(size_mb, min(math.ceil(lone.wanted_mb), math.floor(old.size_mb + free_mb)))
+            if size_mb != old.size_mb or until_s < state.now_s + LEASE_S / 2:
+                until_s = state.now_s + LEASE_S
+        return Loan(size_mb, until_s) if size_mb else _NO_LOAN
+
+    def _offer(self, node: str) -> Loan:
+        """Return what `node` is told. One that is overfull may have borrowed before a restart, and forgotten it."""
+        return _NO_LOAN if node in self._state.stores.overfull else self._loan(node)
+
+    def _reserve(self, node: str, loan: Loan) -> None:
+        """Replace the satellite's loan in the ledger. It has no end, since nobody knows how long its pieces stay."""
+        ledger, number = self._committer.ledger, self._state.fleet.index[node]
+        reservations = Reservations(LOAN_OWNER + node)
+        if loan.size_mb:
+            store, parts = (
+                ledger.resources.first[STORE, number],
+                parts_of(loan.size_mb, ledger.resources.parts_per_mb[number]),
+            )
+            row = tl.Row(store, int(self._state.now_s), tl.NEVER, parts, tl.BACKUP, -1, tl.SUNK)
+            reservations = ledger.pack(LOAN_OWNER + node, tl.to_array([row]))
+            self._lent[node] = Lent(loan, reservations)
+        else:
+            del self._lent[node]
+        self._committer.release([reservations])

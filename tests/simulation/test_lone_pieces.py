@@ -1,0 +1,134 @@
+"""A piece that has one holder comes before new bookings, and takes nothing from the bookings that there are."""
+
+from pathlib import Path
+
+import pytest
+
+from overfly.dtn.pacing import Pacer
+from overfly.ground.jobs.loans import LEASE_S
+from overfly.ground.records.schema import LOAN_OWNER
+from overfly.ground.station import StationCore
+from overfly.model.bundles import DataBundle
+from overfly.model.plan import Reservations
+from overfly.resources import timelines as tl
+from overfly.resources.kinds import STORE
+from overfly.satellite.borrowing import UNANSWERED_S
+from tests.pieces import cut
+from tests.simulation.stage import Stage, chain
+from tests.swarm.fleets import text_of
+
+HOLDER, SIZE_MB = "s-000", 100
+
+
+@pytest.fixture(autouse=True)
+def no_spare_storage(monkeypatch: pytest.MonkeyPatch) -> None:
+    """It is as if other spares filled the share of every store."""
+    table = "[overfly]\nspare_storage_share = 0"
+    monkeypatch.setattr("tests.swarm.trial.text_of", lambda shape: text_of(shape).replace("[overfly]", table))
+
+
+def with_a_lone_piece(folder: Path, *, count: int = 1) -> Stage:
+    """Job a begins only in a day, and `HOLDER` has pieces of it whose other holder has never existed."""
+    stage = Stage(folder, chain(not_before_s=86_400), shape="tight")
+    stage.until("booked")
+    core, output = stage.world.machines[HOLDER].core, stage.plan("a").tasks[0].output
+    for piece, data in cut(output, bytes(count), count, count * SIZE_MB, {"cap": 1}, 2e5):
+        core.store.take(piece, data, "elsewhere")
+    core.send_spares(core.store.holdings("a"))
+    return stage
+
+
+@pytest.fixture
+def full_passes(monkeypatch: pytest.MonkeyPatch) -> None:
+    """No spare gets to a station, so only a satellite can take one."""
+    monkeypatch.setattr(StationCore, "wants", lambda *_: False)
+
+
+def lent_mb(stage: Stage) -> dict[str, float]:
+    ledger, fleet = stage.ground_control.committer.ledger, stage.world.fleet
+    loans = (
+        row
+        for owner, held in ledger.held.items()
+        if owner.startswith(LOAN_OWNER)
+        for row in ledger.describe(held)
+    )
+    nodes = {row.resource.split("/")[0]: row.share for row in loans}
+    return {node: share * fleet.plannable_storage_mb(node) for node, share in nodes.items()}
+
+
+def book_all_but(stage: Stage, free_mb: float) -> None:
+    """Book what is left of every store, as jobs would whose data is still to come."""
+    committer, fleet = stage.ground_control.committer, stage.world.fleet
+    ledger, rows = committer.ledger, []
+    for satellite in fleet.satellites:
+        node = fleet.index[satellite.name]
+        parts = (ledger.free_mb(satellite.name, stage.now_s) - free_mb) * ledger.resources.parts_per_mb[node]
+        rows.append(
+            tl.Row(ledger.resources.first[STORE, node], int(stage.now_s), 200_000, int(parts), tl.HOLD, 0)
+        )
+    committer.release([ledger.pack("others", tl.to_array(rows))])
+
+
+@pytest.mark.usefixtures("full_passes")
+def test_room_is_reserved_before_a_lone_piece_takes_it_and_until_the_piece_has_gone(tmp_path: Path) -> None:
+    stage = with_a_lone_piece(tmp_path)
+    taker = stage.until("stored", **{"from": HOLDER})["node"]
+    assert lent_mb(stage)[taker] >= SIZE_MB
+    stage.run(3 * LEASE_S)
+    assert lent_mb(stage) == {taker: pytest.approx(SIZE_MB, abs=1)}
+    assert stage.ask(stage.leader(), "cancel", "a").code == 200
+    stage.run(2 * LEASE_S)
+    assert not lent_mb(stage) and not stage.holders("a", "cap")
+
+
+@pytest.mark.usefixtures("full_passes")
+def test_the_next_leader_keeps_what_was_lent_from_new_plans(tmp_path: Path) -> None:
+    stage = with_a_lone_piece(tmp_path)
+    taker = stage.until("stored", **{"from": HOLDER})["node"]
+    stage.strike("reboot", stage.leader(), for_s=3000)
+    stage.until("elected")
+    assert lent_mb(stage)[taker] >= SIZE_MB
+
+
+@pytest.mark.usefixtures("full_passes")
+def test_booked_room_is_not_lent_and_what_comes_free_goes_to_the_lone_piece(tmp_path: Path) -> None:
+    stage = with_a_lone_piece(tmp_path)
+    book_all_but(stage, SIZE_MB / 2)
+    stage.run(8 * UNANSWERED_S)
+    ledger = stage.ground_control.committer.ledger
+    assert stage.holders("a", "cap") == {HOLDER}
+    assert lent_mb(stage) and all(ledger.free_mb(node, stage.now_s) < 2 for node in lent_mb(stage))
+    stage.ground_control.committer.release([Reservations("others")])
+    stage.until("stored", **{"from": HOLDER})
+
+
+def test_a_satellite_that_gets_no_answer_keeps_half_of_its_store_free(tmp_path: Path) -> None:
+    stage = with_a_lone_piece(tmp_path, count=39)
+    fleet = stage.world.fleet
+    stage.strike("reboot", *(station.name for station in fleet.stations), for_s=9 * 3600)
+    stage.run(6 * 3600)
+    others = [stage.world.machines[s.name].core.store for s in fleet.satellites if s.name != HOLDER]
+    assert max(store.used_mb for store in others) == fleet.satellite.storage_mb / 2
+    assert min(map(len, stage.holders_by_piece(stage.plan("a").tasks[0].output, 39))) >= 2
+
+
+def test_a_holder_whose_contacts_are_full_gets_no_new_job_until_its_lone_piece_has_left(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    offer, unsent, crowded_out = Pacer.offer_data_bundle, Pacer.unsent, dict[Pacer, list[DataBundle]]()
+
+    def without_idle_time(pacer: Pacer, bundle: DataBundle, now_s: float) -> None:
+        if bundle.source_route.spare:
+            crowded_out.setdefault(pacer, []).append(bundle)
+        else:
+            offer(pacer, bundle, now_s)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Pacer, "offer_data_bundle", without_idle_time)
+        patch.setattr(Pacer, "unsent", lambda pacer: unsent(pacer) + crowded_out.get(pacer, []))
+        stage = with_a_lone_piece(tmp_path)
+        stage.run(2 * 3600)
+        assert stage.ground_control.state.stores.crowded_out() == {HOLDER}
+    stage.until("stored", **{"from": HOLDER})
+    stage.run(3600)
+    assert not stage.ground_control.state.stores.crowded_out()

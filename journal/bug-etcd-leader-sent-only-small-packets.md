@@ -16,5 +16,13 @@ so a lone founder or the leader of a bare majority stays: without it the quorum 
 **Cost.** Submissions still got 503 for about 28 s. A cluster without any write adds an empty entry to its log every 6 s.
 A leader whose lines are so slow that one entry takes over 20 s to reach a majority is replaced too.
 
-**Still open.** The wait is long on purpose, and outlasts the 20 s that `test_the_records_take_a_write_though_one_site_can_send_no_large_packet` allows, so that test is still expected to fail.
-A leader that the others cannot do without stays, and no site can rejoin meanwhile, since that takes a commit. The site logs `etcd_standing_down`, but raises no alarm.
+**What that left.** The wait outlasted the 20 s that `test_the_records_take_a_write_though_one_site_can_send_no_large_packet` allows, and nothing told an operator why.
+
+## Later: probe the path
+
+The watch mended the case, a leader, and not the rule: a path that cannot carry the log is no path. The sites already ask each other for their status, and close Raft's tunnels to
+one that does not answer. Now 9,000 bytes cross each of those connections both ways, at first and then once a second (`runtime/etcd/exchange.py`). A site behind such a path is then simply cut off, whether it leads
+or not, and the others elect a leader as they do for any cut. After two lost probes in a row, each just after a small answer, they log `narrow_path`.
+
+`stall.py`, `rules.can_be_spared` and their two tests went, and the test above passes. The probes cost 72 kB a second in each direction at each of five sites.
+A filter that blocked large packets on Raft's port alone would not be seen.

@@ -65,3 +65,17 @@ Four minutes of erased, old and damaged disks within the limits, on real process
 **Cost.** One more connection from each site to each station, with four to eight small messages a second. A small file at each node, which is
 not synced. 34 bytes more in a telecommand, and up to 66 in telemetry. A start of all sites takes up to 3 s longer if a plain station is down. Checkpoints and the sites' statuses have a new field, and
 older checkpoints are read as before.
+
+## Later: the sites wait after all
+
+The argument above was overruled, since a 404 for an acknowledged job is a wrong answer and a 503 is none. What made the wait bearable is that it is needed less often than it
+seemed. A site whose process has served since it started is itself a witness, as good as a station that was cut off for a while. So the sites wait only if *all* have restarted
+*and* none reaches a plain station. Three sites that restart while the plain stations are cut off recover as before.
+
+After 20 s they raise `records_lost`. `overfly accept-loss` then begins an ordinary recovery, which keeps tokens and jobs, and a witness that is heard later can still stop the sites.
+
+Two stricter rules were considered and not built. To count only a station that still has a mark would stop a fleet whose one plain station has lost its disk at a full restart, and
+every restored fleet. To wait in a fleet without plain stations would need an operator at each start, since satellites are heard only once the records serve.
+
+`test_old_disks_deny_no_job_while_every_witness_is_silent` now passes. `test_sound_disks_serve_while_every_witness_is_silent` asserted the opposite of the new rule, and became
+`test_sound_disks_serve_again_with_all_that_they_have`.

@@ -66,7 +66,7 @@ class Replica:
         It does not wait for the barrier before, which a change of leader may have lost.
         """
         loop = asyncio.get_running_loop()
-        await asyncio.sleep(self._proposed_s + REST_WALL_S - loop.time())
+        await asyncio.sleep(self._proposed_s + 2 * REST_WALL_S - loop.time())
         self._next_barrier, self._proposed_s = None, loop.time()
         try:
             async with _within(RECORDS_WALL_S):

@@ -6,9 +6,12 @@ from itertools import count
 from pathlib import Path
 from typing import Any
 
+import google_crc32c
+import msgspec
 import pytest
 
 from overfly.dtn.store import Held, is_intact
+from overfly.ground.products.parts import label_of, products_in, read_part
 from overfly.ground.records.schema import JOB, LIVE, decode_live, decode_record
 from overfly.model import codec
 from overfly.model.errors import Unreadable
@@ -167,24 +170,35 @@ def test_an_old_row_that_a_salvage_brings_back_is_upgraded(tmp_path: Path) -> No
         assert codec.decode(disk.label(PRODUCTS, "old"), Delivery) == product
 
 
-def test_a_part_whose_label_is_only_a_checksum_is_given_its_product_s_name(tmp_path: Path) -> None:
+def test_the_parts_of_large_products_are_read_in_each_form_that_their_labels_have_had(tmp_path: Path) -> None:
+    """The stored examples have no product that is large enough to have parts."""
     unpack(1, "up", tmp_path)
     node = folders_of(tmp_path / "data").node(SITE)
-    product = {
+    old = {
         "step": "m",
         "attempts": {"m": 1},
         "sha256": "",
         "size_mb": 1.0,
-        "parts": {"count": 1, "size_bytes": 1},
+        "parts": {"count": 3, "size_bytes": 3},
     }
+    crc, product = google_crc32c.value(b"x").to_bytes(4), msgspec.convert(old, Delivery)
     with closing(SqliteDisk(node)) as disk:
-        disk.put(PARTS, "0/large", b"1234", b"x")
-        disk.put(PRODUCTS, "large", codec.encode_bare(product), b"")
+        disk.put(PARTS, "0/large", crc, b"x")
+        disk.put(PARTS, "1/large", crc + codec.encode_bare(old), b"x")
+        disk.put(PARTS, "2/large", crc + codec.encode_bare(old | {"is_unchecked": True}), b"x")
+        disk.put(PARTS, "0/without an entry", crc, b"x")
+        disk.put(PRODUCTS, "large", codec.encode_bare(old), b"")
         disk.sync()
     foreseen = read_labels(node, PARTS)
     start_node(tmp_path / "data", SITE)
     with closing(SqliteDisk(node)) as disk:
-        assert list(disk.labels(PARTS)) == foreseen == [("0/large", b"1234" + disk.label(PRODUCTS, "large"))]
+        assert list(disk.labels(PARTS)) == foreseen and products_in(disk.labels)["large"] == product
+        assert [read_part(disk, "large", product, index) for index in range(3)] == [b"x"] * 3
+        assert [label_of(disk, "large", product, index).is_unchecked for index in range(3)] == [
+            False,
+            False,
+            True,
+        ]
 
 
 def test_a_gauge_keeps_its_reading(tmp_path: Path) -> None:

@@ -85,9 +85,13 @@ class StationCore(Agent):
             self.handle(message)
 
     def read(self, sender: str, encoded: bytes) -> msg.Message | None:
-        """Decode a message from the station `sender`. Return None if it is rejected, or is an answer to nothing."""
+        """Decode a message from the station `sender`. Return None if it is rejected, unknown or unawaited."""
         try:
             message = vetted(self.fleet, sender, encoded, self.host.now())
+        except codec.UnknownKind as unknown:
+            if reply := msg.declined(unknown):
+                self.tell(sender, reply)
+            return None
         except Implausible as error:
             self.host.reject("terrestrial", sender, str(error))
             return None

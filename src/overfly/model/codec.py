@@ -139,7 +139,7 @@ def to_builtins(value: object, history: int = NO_HISTORY) -> object:
 
 def from_builtins(raw: object, kind: type[T]) -> T:
     """Return the value that `to_builtins` was given."""
-    value: T = _read(raw, _stamped(kind), _convert)[2]
+    value: T = _read(_convert(raw, _stamped(Any))[2], kind, _convert)
     return value
 
 
@@ -181,25 +181,26 @@ def _read(raw: Any, kind: Any, convert: _Convert) -> Any:
         return Raw(encode_bare(raw))
     try:
         return convert(raw, kind)
-    except ValidationError:
-        shapes = [shape for shape in _alternatives(kind) if _is_written_as(shape, raw)]
-        if not shapes:
+    except ValidationError as refusal:
+        try:
+            if shapes := [shape for shape in _alternatives(kind) if _is_written_as(shape, raw)]:
+                return _read_parts(raw, shapes, convert)
+        except UnknownKind:
             raise
-    if isinstance(shapes[0], type) and issubclass(shapes[0], Struct):
-        return _read_struct(raw, shapes, convert)
+        except (ValidationError, TypeError, ValueError, OverflowError):
+            pass
+        raise refusal from None  # It says where in the whole value the fault is.
+
+
+def _read_parts(raw: Any, shapes: Sequence[Any], convert: _Convert) -> object:
     container, inner = get_origin(shapes[0]), get_args(shapes[0])
-    try:
-        if container is dict:
-            return {
-                _read(key, inner[0], convert): _read(item, inner[1], convert) for key, item in raw.items()
-            }
-        if container is tuple and inner[-1] is not Ellipsis:
-            return tuple(_read(item, its_kind, convert) for item, its_kind in zip(raw, inner, strict=True))
-        return container(_read(item, inner[0], convert) for item in raw)
-    except ValidationError:
-        raise
-    except (TypeError, ValueError) as error:
-        raise ValidationError(f"Expected `{shapes[0]}`: {error}") from None
+    if container is None:
+        return _read_struct(raw, shapes, convert)
+    if container is dict:
+        return {_read(key, inner[0], convert): _read(item, inner[1], convert) for key, item in raw.items()}
+    if container is tuple and inner[-1] is not Ellipsis:
+        return tuple(_read(item, its_kind, convert) for item, its_kind in zip(raw, inner, strict=True))
+    return container(_read(item, inner[0], convert) for item in raw)
 
 
 def _alternatives(kind: Any) -> Iterator[Any]:
@@ -239,17 +240,14 @@ def _read_struct(raw: Any, kinds: Sequence[type[Struct]], convert: _Convert) -> 
         for place, field in _fields(kind).items()
         if place in given
     }
-    try:
-        if not given:
-            return kind(**values)
-        # What cannot be written again, here or on the radio, would fail far from the node that sent it.
-        encode_bare(to_builtins(given))
-        widened = _widened(kind, tuple(given))
-        return widened(
-            **values, **dict(zip(widened.__struct_fields__[-len(given) :], given.values(), strict=True))
-        )
-    except (TypeError, ValueError, OverflowError) as error:
-        raise ValidationError(f"Expected a `{kind.__name__}`: {error}") from None
+    if not given:
+        return kind(**values)
+    # What cannot be written again, here or on the radio, would fail far from the node that sent it.
+    encode_bare(to_builtins(given))
+    widened = _widened(kind, tuple(given))
+    return widened(
+        **values, **dict(zip(widened.__struct_fields__[-len(given) :], given.values(), strict=True))
+    )
 
 
 @cache

@@ -7,7 +7,7 @@ read every job's record, but gets no product and changes nothing.
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
-from msgspec.structs import force_setattr
+from msgspec.structs import force_setattr, replace
 
 from overfly.model.codec import Extensible
 from overfly.model.job import JobRecord
@@ -37,9 +37,10 @@ class QuotaChange(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
     capture_gb: _Amount | None = None
 
     def applied_to(self, quota: Quota) -> Quota:
-        return Quota(
-            quota.jobs if self.jobs is None else self.jobs,
-            quota.capture_gb if self.capture_gb is None else self.capture_gb,
+        return replace(
+            quota,
+            jobs=quota.jobs if self.jobs is None else self.jobs,
+            capture_gb=quota.capture_gb if self.capture_gb is None else self.capture_gb,
         )
 
 

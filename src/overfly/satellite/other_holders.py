@@ -19,7 +19,6 @@ from dataclasses import dataclass, field
 from overfly.dtn.custody import Custody
 from overfly.dtn.store import Held, Store
 from overfly.model import codec
-from overfly.model.codec import Extensible
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.fleet import Fleet
 from overfly.model.messages import BELIEVE_S, Holding
@@ -33,7 +32,7 @@ ASK_AGAIN_S = 450
 _FEWEST_KEEPERS = 3
 
 
-class Word(Extensible, frozen=True):
+class Word(codec.Message, frozen=True, tag=0):
     """A question from one holder to another, or the answer.
 
     It names pieces by their `index`, and not as plans do. Otherwise stray fragments would multiply.
@@ -100,6 +99,8 @@ class OtherHolders:
             require((body := self._host.seals.open(sender, sealed)) is not None, "the signature is invalid")
             word = _decode(body or b"")
             check_past(now_s, word.at_s)
+        except codec.UnknownKind:
+            return
         except (Implausible, *UNDECODABLE) as error:
             self._host.reject("control_bundle", "a relay", str(error))
             return

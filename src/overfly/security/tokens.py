@@ -24,6 +24,8 @@ import secrets
 import time
 from collections.abc import Awaitable, Callable, Iterable
 
+from msgspec.structs import replace
+
 from overfly.aio.bridge import awaited
 from overfly.model import codec
 from overfly.model.backup import TokenHash
@@ -149,7 +151,7 @@ class Tokens:
                 if holder.name == name:
                     if holder.quota is None:
                         raise Refused(f"{name!r} is an {holder.role}, whose token has no quota")
-                    changed[digest] = Principal(name, holder.role, change.applied_to(holder.quota))
+                    changed[digest] = replace(holder, quota=change.applied_to(holder.quota))
                     return table | changed, f"from {holder.quota} to {changed[digest].quota}"
             raise NotFound(f"nobody called {name!r} has a token")
 

@@ -13,6 +13,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from overfly.dtn.wire.errors import WireError
+from overfly.model import codec
 
 T = TypeVar("T")
 
@@ -31,6 +32,7 @@ ESSENTIAL = 0x04
 
 _OPEN, _CLOSE = b"\x9f", b"\xff"
 _BLANK_CRC = bytes(4)
+_MAX_DEPTH = 12
 
 
 class Primary(Struct, array_like=True, forbid_unknown_fields=True, gc=False, kw_only=True):
@@ -96,11 +98,27 @@ def write(value: object) -> bytes:
 
 def read(data: bytes, shape: type[T], place: str) -> T:
     """Decode CBOR from a peer as a value of type `shape`, or raise a `WireError` that starts with `place`."""
+    return _convert(_load(data, place), shape, place)
+
+
+def write_own(value: object) -> bytes:
+    """Encode the content of one of Overfly's own blocks, with the codec's stamp."""
+    return cbor2.dumps(codec.to_builtins(value))
+
+
+def read_own(data: bytes, shape: type[T], place: str) -> T:
+    """Decode what `write_own` wrote. A later release's fields are kept, so that a relay passes them on."""
     try:
-        value = cbor2.loads(data, semantic_decoders=_NO_TAGS, max_depth=8, allow_duplicate_keys=False)
+        return codec.from_builtins(_load(data, place), shape)
+    except msgspec.ValidationError as error:
+        raise WireError(f"{place}: {error}") from error
+
+
+def _load(data: bytes, place: str) -> object:
+    try:
+        return cbor2.loads(data, semantic_decoders=_NO_TAGS, max_depth=_MAX_DEPTH, allow_duplicate_keys=False)
     except cbor2.CBORDecodeError as error:
         raise WireError(f"{place}: bad CBOR: {error}") from error
-    return _convert(value, shape, place)
 
 
 def _convert(value: object, shape: type[T], place: str) -> T:

@@ -15,13 +15,13 @@ from datetime import UTC, datetime
 from functools import lru_cache
 from urllib.parse import quote
 
-from msgspec import Struct
 from msgspec.structs import replace
 
 from overfly.dtn.wire import blocks, custody
 from overfly.dtn.wire.blocks import ESSENTIAL, PAYLOAD, Block, Endpoint, Primary
 from overfly.dtn.wire.errors import WireError as WireError
 from overfly.model.bundles import Bundle, ControlBundle, CustodySignal, DataBundle, Piece, SourceRoute
+from overfly.model.codec import Extensible
 from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
 from overfly.model.vetting import (
@@ -42,7 +42,7 @@ _SIGNAL_LIFETIME_S = 3600
 _MAX_LIFETIME_S = 365 * 86400
 
 
-class _Label(Struct, array_like=True, forbid_unknown_fields=True):
+class _Label(Extensible, array_like=True):
     piece: Piece
     source_route: SourceRoute
 
@@ -64,16 +64,16 @@ class Codec:
 
     def encode(self, bundle: Bundle, peer: str, now_s: float) -> bytes:
         flags, service = blocks.MUST_NOT_FRAGMENT, _SERVICE
-        extensions: dict[int, object] = {}
+        extensions: dict[int, bytes] = {}
         if isinstance(bundle, DataBundle):
             request = custody.CustodyRequest(bundle.sequence, custody.SEQUENCE_ID, self._source)
             extensions = {
-                self._custody_block: request,
-                LABEL_BLOCK: _Label(bundle.piece, bundle.source_route),
+                self._custody_block: blocks.write(request),
+                LABEL_BLOCK: blocks.write_own(_Label(bundle.piece, bundle.source_route)),
             }
             payload, lifetime_s = bundle.data, bundle.piece.expires_s - now_s
         elif isinstance(bundle, ControlBundle):
-            extensions = {ENVELOPE_BLOCK: replace(bundle, body=b"")}
+            extensions = {ENVELOPE_BLOCK: blocks.write_own(replace(bundle, body=b""))}
             payload, lifetime_s = bundle.body, bundle.expires_s - now_s
         else:
             flags, service = flags | blocks.IS_ADMINISTRATIVE, ""
@@ -86,7 +86,7 @@ class Codec:
             lifetime_ms=int(min(max(lifetime_s, 0), _MAX_LIFETIME_S) * 1000),
         )
         parts = [
-            Block(type=kind, number=number, flags=ESSENTIAL, data=blocks.write(content))
+            Block(type=kind, number=number, flags=ESSENTIAL, data=content)
             for number, (kind, content) in enumerate(extensions.items(), start=PAYLOAD + 1)
         ]
         return blocks.frame(primary, [*parts, Block(type=PAYLOAD, number=PAYLOAD, data=payload)])
@@ -112,7 +112,7 @@ class Codec:
         raise WireError(f"bundle: blocks {sorted(found)} make neither a data bundle nor a control bundle")
 
     def _control_bundle(self, envelope: bytes, body: bytes) -> ControlBundle:
-        bundle = blocks.read(envelope, ControlBundle, "envelope")
+        bundle = blocks.read_own(envelope, ControlBundle, "envelope")
         try:
             check_nodes(self._fleet, (bundle.source, bundle.destination, *bundle.avoid), or_ground=True)
             check_route(self._fleet, bundle.route, bundle.avoid)
@@ -123,7 +123,7 @@ class Codec:
 
     def _data_bundle(self, label: bytes, request: bytes, data: bytes) -> DataBundle:
         sequence = blocks.read(request, custody.CustodyRequest, "custody block").sequence
-        content = blocks.read(label, _Label, "label")
+        content = blocks.read_own(label, _Label, "label")
         try:
             check_piece(content.piece)
             check_source_route(self._fleet, content.source_route)
@@ -138,12 +138,12 @@ def overhead_bytes(bundle: Bundle) -> int:
     The constants assume short node names.
     """
     if isinstance(bundle, ControlBundle):
-        return 115 + len(bundle.body) + 35 * len(bundle.route) + 6 * len(bundle.avoid)
+        return 118 + len(bundle.body) + 35 * len(bundle.route) + 6 * len(bundle.avoid)
     if isinstance(bundle, CustodySignal):
         return 72 + 6 * (len(bundle.accepted) + len(bundle.refused))
     piece, source_route = bundle.piece, bundle.source_route
     names = len(piece.output.job) + len(piece.output.step) + sum(map(len, piece.lineage))
-    return 174 + names + 2 * len(piece.lineage) + 35 * len(source_route.route) + 6 * len(source_route.avoid)
+    return 177 + names + 2 * len(piece.lineage) + 35 * len(source_route.route) + 6 * len(source_route.avoid)
 
 
 @lru_cache(maxsize=1024)

@@ -10,6 +10,7 @@ The sender is whom its certificate names, and what it may send follows from its 
 
 from overfly.ground.network import messages as msg
 from overfly.model import vetting
+from overfly.model.codec import UnknownKind
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.fields import is_name
 from overfly.model.fleet import Fleet
@@ -36,9 +37,14 @@ _FROM_ANY_STATION = (
 
 
 def vetted(fleet: Fleet, sender: str, encoded: bytes, now_s: float) -> msg.Message:
-    """Decode a message from `sender`. Raise `Implausible` if it may not send that, or if it cannot be true."""
+    """Decode a message from `sender`. Raise `Implausible` if it may not send that, or if it cannot be true.
+
+    A message of a later release's kind raises `UnknownKind`.
+    """
     try:
         message: msg.Message = msg.decode(encoded)
+    except UnknownKind:
+        raise
     except UNDECODABLE:
         raise Implausible("its message cannot be read") from None
     require(_stated_sender(message, sender) == sender, "it writes in another's name")

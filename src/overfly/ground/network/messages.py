@@ -6,10 +6,10 @@
 import math
 from typing import Literal
 
-from msgspec import Struct, msgpack
-
 from overfly.ground.network.tickets import Ticket
+from overfly.model import codec
 from overfly.model.bundles import ControlBundle, CustodySignal, Piece, SourceRoute
+from overfly.model.codec import Extensible
 from overfly.model.job import Answer, Delivery, Job
 from overfly.model.messages import Holding, MissedContact, Telecommand, Telemetry
 from overfly.model.outage import PlannedOutage
@@ -17,19 +17,20 @@ from overfly.model.plan import BookedPass, Output
 from overfly.model.preconditions import Precondition
 from overfly.model.principal import Principal
 
-
-class _Message(Struct, frozen=True, tag=True, array_like=True):
-    pass
+_ASKS = "?"
 
 
-class Request(_Message, frozen=True):
-    """A message that is answered with a `Reply` to the caller, under the same call id."""
+class Request(codec.Message, frozen=True, tag=lambda name: name + _ASKS):
+    """A message that is answered with a `Reply` to the caller, under the same call id.
+
+    Its tag shows that it is one, so that a release which lacks its kind can still decline it.
+    """
 
     caller: str
     call_id: str
 
 
-class Miss(Struct, frozen=True, array_like=True):
+class Miss(Extensible, frozen=True, array_like=True):
     """A missed contact that counts against a node."""
 
     witness: str
@@ -38,7 +39,7 @@ class Miss(Struct, frozen=True, array_like=True):
     """If the witness had no other contact to show that its own radio worked: when one had last come up there."""
 
 
-class HeardClaim(Struct, frozen=True, array_like=True):
+class HeardClaim(Extensible, frozen=True, array_like=True):
     """The latest claim to a term that a site has had from the claimant itself."""
 
     site: str
@@ -47,7 +48,7 @@ class HeardClaim(Struct, frozen=True, array_like=True):
     age_s: float
 
 
-class Heartbeat(_Message, frozen=True):
+class Heartbeat(codec.Message, frozen=True):
     """A sign of life. A product site sends it to every station, and any other station to the leader."""
 
     station: str
@@ -88,7 +89,7 @@ class Heartbeat(_Message, frozen=True):
     """The jobs whose products the sender has stored and could not read back, or "any" if they are many."""
 
 
-class BookedPasses(_Message, frozen=True):
+class BookedPasses(codec.Message, frozen=True):
     """All the coming passes that are booked at the receiving station."""
 
     version: tuple[int, int]
@@ -96,31 +97,31 @@ class BookedPasses(_Message, frozen=True):
     passes: tuple[BookedPass, ...]
 
 
-class Uplink(_Message, frozen=True):
+class Uplink(codec.Message, frozen=True):
     """A control bundle that the receiving station is to uplink to a satellite."""
 
     control_bundle: ControlBundle
 
 
-class Downlinked(_Message, frozen=True):
+class Downlinked(codec.Message, frozen=True):
     """A satellite's telemetry, on its way to the leader."""
 
     body: bytes
 
 
-class Order(_Message, frozen=True):
+class Order(codec.Message, frozen=True):
     """A telecommand for the receiving station itself."""
 
     telecommand: Telecommand
 
 
-class StationTelemetry(_Message, frozen=True):
+class StationTelemetry(codec.Message, frozen=True):
     """The telemetry of a station that takes commands, for the leader."""
 
     telemetry: Telemetry
 
 
-class Slot(Struct, frozen=True, array_like=True):
+class Slot(Extensible, frozen=True, array_like=True):
     """The time that a plan has reserved for a piece on the lines of two stations."""
 
     start_s: float
@@ -138,7 +139,7 @@ TURN_S = 2.0
 """The longest turn on a line."""
 
 
-class AskTurn(_Message, frozen=True):
+class AskTurn(codec.Message, frozen=True):
     """Asks for time on the receiver's line, in which to send it job data: see `line.py`."""
 
     station: str
@@ -154,7 +155,7 @@ class AskTurn(_Message, frozen=True):
     """The piece that is to come, if there is no need to send it to a station that has it."""
 
 
-class TurnAnswer(_Message, frozen=True):
+class TurnAnswer(codec.Message, frozen=True):
     """Says that a turn is granted, that the line is busy, or that the piece is held already."""
 
     turn_id: str
@@ -163,7 +164,7 @@ class TurnAnswer(_Message, frozen=True):
     """When the turn that is granted ends, or when to ask for the busy line again."""
 
 
-class LinePiece(_Message, frozen=True):
+class LinePiece(codec.Message, frozen=True):
     """A data bundle that has had its time on the line."""
 
     station: str
@@ -174,19 +175,19 @@ class LinePiece(_Message, frozen=True):
     sent_s: float = math.inf
 
 
-class LineSignal(_Message, frozen=True):
+class LineSignal(codec.Message, frozen=True):
     """The custody signal for a `LinePiece`."""
 
     station: str
     signal: CustodySignal
 
 
-class MissedPass(_Message, frozen=True):
+class MissedPass(codec.Message, frozen=True):
     station: str
     missed_contact: MissedContact
 
 
-class Alarm(_Message, frozen=True):
+class Alarm(codec.Message, frozen=True):
     """Word for the leader of an incident on the ground: data that is damaged or missing."""
 
     station: str
@@ -196,7 +197,7 @@ class Alarm(_Message, frozen=True):
     at_s: float
 
 
-class Forward(_Message, frozen=True):
+class Forward(codec.Message, frozen=True):
     """A piece of a product, for one of the two sites that collect it."""
 
     station: str
@@ -205,7 +206,7 @@ class Forward(_Message, frozen=True):
     sent_s: float = math.inf
 
 
-class Offer(_Message, frozen=True):
+class Offer(codec.Message, frozen=True):
     """A list of pieces of a product, which its product sites may fetch from the sender."""
 
     station: str
@@ -220,7 +221,7 @@ class FetchPiece(Request, frozen=True):
     index: int
 
 
-class Arrival(Struct, frozen=True, array_like=True):
+class Arrival(Extensible, frozen=True, array_like=True):
     """The pieces of one attempt at a product that a station holds."""
 
     output: Output
@@ -234,7 +235,7 @@ REPEAT_REPORT_WALL_S = 2.0
 """How often a station repeats its report on a job, if it has few."""
 
 
-class StationReport(_Message, frozen=True):
+class StationReport(codec.Message, frozen=True):
     """A station's report of the pieces that it holds for one job.
 
     It is repeated until the station hears that the job has ended.
@@ -252,7 +253,7 @@ class StationReport(_Message, frozen=True):
     """As in `Command.seal`."""
 
 
-class Resend(_Message, frozen=True):
+class Resend(codec.Message, frozen=True):
     """Asks a station to forward a job's pieces again, because the product is not yet at two sites."""
 
     job: str
@@ -265,7 +266,7 @@ class Resend(_Message, frozen=True):
     """Whether two sites have the product already, so that only a fresh report is wanted."""
 
 
-class Ended(_Message, frozen=True):
+class Ended(codec.Message, frozen=True):
     job: str
     delivery: Delivery | None
     has_failed: bool = False
@@ -320,7 +321,7 @@ class ReplicateProduct(Request, frozen=True):
     delivery: Delivery
 
 
-class ProductLost(_Message, frozen=True):
+class ProductLost(codec.Message, frozen=True):
     """Says that every site lacks one part of a product: see `census.py`."""
 
     key: str
@@ -408,7 +409,7 @@ class GiveUpArchive(Request, frozen=True):
 OperatorMessage = AskOverview | AskIncidents | Announce | Withdraw | SetPause | NoteBackup
 
 
-class Reply(_Message, frozen=True):
+class Reply(codec.Message, frozen=True):
     call_id: str
     answer: Answer
 
@@ -448,5 +449,16 @@ Message = (
     | Reply
 )
 
-encode = msgpack.Encoder().encode
-decode = msgpack.Decoder(Message).decode
+encode = codec.encode
+decode = codec.decoder(Message)
+
+
+def declined(unknown: codec.UnknownKind) -> Reply | None:
+    """Return the reply to a message of a later release, or None if it is no request."""
+    match unknown.tag, unknown.values:
+        case str(tag), [_, str(call_id), *_] if tag.endswith(_ASKS):
+            reason = (
+                "the site that must answer this runs a release that does not know it yet; upgrade all sites"
+            )
+            return Reply(call_id, Answer(501, reason=reason))
+    return None

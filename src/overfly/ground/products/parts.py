@@ -52,16 +52,11 @@ class Label(NamedTuple):
     is_unchecked: bool
 
 
-class _Owner(Delivery, frozen=True, omit_defaults=True):
+class _Owner(codec.Extensible, frozen=True, array_like=True):
     """What the label of a part has after its CRC."""
 
-    is_unchecked: bool = False
-
-
-def _decode(label: bytes) -> Delivery:
-    fields = codec.known_fields(codec.decode(label, _Owner))
-    del fields["is_unchecked"]
-    return Delivery(**fields)
+    product: Delivery
+    is_unchecked: bool
 
 
 def output_of(key: str, delivery: Delivery) -> Output:
@@ -93,23 +88,25 @@ def entry_of(disk: Rows, key: str) -> Delivery | None:
 
 def products_in(labels: Callable[[str], Iterable[tuple[str, bytes]]]) -> dict[str, Delivery]:
     """Return the product of each key of which a disk has the entry or any part. `labels` lists a bucket."""
-    products = dict(labels(PRODUCTS))
+    products = {key: codec.decode(label, Delivery) for key, label in labels(PRODUCTS)}
     for name, label in labels(PARTS):
-        if owner := label[_CRC_BYTES:]:
-            products.setdefault(name.partition("/")[2], owner)
-    return {key: _decode(label) for key, label in products.items()}
+        if (key := name.partition("/")[2]) not in products:
+            products[key] = codec.decode(label[_CRC_BYTES:], _Owner).product
+    return products
 
 
 def label_of(disk: Rows, key: str, delivery: Delivery, index: int) -> Label | None:
     """Return what the label of a part says, or None if the part is absent."""
     if (label := disk.label(*place_of(key, delivery, index))) is None or index not in parts_of(delivery):
         return None
-    crc_bytes = _CRC_BYTES if delivery.parts else 0
-    # Earlier releases did not name the product in the labels of its parts.
-    if not (named := label[crc_bytes:] or disk.label(PRODUCTS, key)):
-        return None
-    owner = codec.decode(named, _Owner)
-    return Label(int.from_bytes(label[:crc_bytes]), owner.is_unchecked) if is_same(owner, delivery) else None
+    if delivery.parts is None:
+        return Label(0, is_unchecked=False) if is_same(codec.decode(label, Delivery), delivery) else None
+    owner = codec.decode(label[_CRC_BYTES:], _Owner)
+    return (
+        Label(int.from_bytes(label[:_CRC_BYTES]), owner.is_unchecked)
+        if is_same(owner.product, delivery)
+        else None
+    )
 
 
 def read_part(disk: Rows, key: str, delivery: Delivery, index: int) -> bytes | Fault:
@@ -128,8 +125,7 @@ def encoded(label: Label, delivery: Delivery) -> bytes:
     """Return a label as it is stored with a part of `delivery`."""
     if delivery.parts is None:
         return codec.encode(delivery)
-    owner = _Owner(**codec.known_fields(delivery), is_unchecked=label.is_unchecked)
-    return label.crc32c.to_bytes(_CRC_BYTES) + codec.encode(owner)
+    return label.crc32c.to_bytes(_CRC_BYTES) + codec.encode(_Owner(delivery, label.is_unchecked))
 
 
 def write_part(disk: Disk, key: str, delivery: Delivery, index: int, data: bytes) -> None:

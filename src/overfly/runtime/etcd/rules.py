@@ -64,6 +64,7 @@ from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
+from overfly.model.codec import Extensible
 from overfly.runtime.etcd.lineage import Mark
 
 
@@ -87,7 +88,7 @@ class Phase(Enum):
     VOTING = "voting"
 
 
-class MemberEntry(Struct, frozen=True):
+class MemberEntry(Extensible, frozen=True):
     """One entry in etcd's membership."""
 
     label: str
@@ -96,7 +97,7 @@ class MemberEntry(Struct, frozen=True):
     learner: bool = False
 
 
-class MemberStatus(Struct, frozen=True):
+class MemberStatus(Extensible, frozen=True):
     """What a site reports about its own etcd member."""
 
     phase: Phase
@@ -175,7 +176,7 @@ def _newest_lacks_a_mark(statuses: Statuses) -> bool:
 def with_foreign_copy(statuses: Statuses, sites: int) -> list[str]:
     """Return the idle sites whose copy is later than a generation of most sites, and not descended from it.
 
-    A copy tells nothing of what came before the oldest generation that it lists, since earlier versions listed none.
+    A copy tells nothing of what came before the oldest generation that it lists.
     """
     holders = Counter(generation for status in statuses.values() for generation in status.history)
     common = max((generation for generation, count in holders.items() if count > sites // 2), default=-1)

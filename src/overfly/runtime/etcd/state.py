@@ -11,6 +11,7 @@ from collections.abc import Mapping, Sequence
 from itertools import takewhile
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from overfly.model import codec
 from overfly.model.codec import Extensible
@@ -99,7 +100,7 @@ class State:
         holds = all(self._revision_of(key) == revision for key, revision in commit.expect.items())
         was = self.progress
         revision = was.revision + bool(holds and (commit.put or commit.delete))
-        self.progress = Progress(was.generation, was.applied + 1, checksum_of(encoded), revision, was.lineage)
+        self.progress = replace(was, applied=was.applied + 1, last=checksum_of(encoded), revision=revision)
         if not holds:
             return None
         for key, value in commit.put.items():

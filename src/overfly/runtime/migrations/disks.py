@@ -14,6 +14,7 @@ from overfly.runtime.node.disk import DiskReader, SqliteDisk
 
 _FORMAT = "format"
 """The bucket and the key of a row that shows that all other rows of its disk are stamped."""
+_SET_ASIDE = "set aside by an upgrade"
 _ROWS_PER_COMMIT = 1000
 
 
@@ -27,7 +28,10 @@ def upgrade_disk(disk: SqliteDisk, deployment: Deployment) -> None:
     disk.delete(_FORMAT, _FORMAT)
     is_whole = True
     for bucket, key, old in _rows(disk):
-        if (label := upgraded_label(bucket, key, old, disk.label)) != old:
+        if (label := upgraded_label(bucket, key, old, disk.label)) is None:
+            disk.move(bucket, key, _SET_ASIDE, f"{bucket}/{key}", old)
+            continue
+        if label != old:
             disk.relabel(bucket, key, label)
         if bucket == SEGMENTS:
             try:
@@ -55,4 +59,6 @@ def _rows(disk: SqliteDisk) -> Iterator[tuple[str, str, bytes]]:
 def read_labels(folder: Path, bucket: str, *, may_skip: bool = False) -> list[tuple[str, bytes]]:
     """Return the labels in a bucket as they would be after an upgrade, without changing the disk in `folder`."""
     label_of, found = DiskReader(folder).label, disks.read_labels(folder, bucket, may_skip=may_skip)
-    return [(key, upgraded_label(bucket, key, label, label_of)) for key, label in found]
+    return [
+        (key, new) for key, old in found if (new := upgraded_label(bucket, key, old, label_of)) is not None
+    ]

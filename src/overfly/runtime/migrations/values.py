@@ -58,14 +58,27 @@ _LABELS: dict[str, Step] = {
 
 def upgraded_label(
     bucket: str, key: str, label: bytes, label_of: Callable[[str, str], bytes | None]
-) -> bytes:
-    """Return a blob's label in the current format. `label_of` reads another label of its disk, old or new."""
+) -> bytes | None:
+    """Return a blob's label in the current format, or None if the blob is of no use.
+
+    `label_of` reads another label of its disk, old or new.
+    """
     if bucket == "parts":
-        # Format 1 did not name the product after the checksum of a part.
-        product = label[_CRC_BYTES:] or label_of("products", key.partition("/")[2]) or b""
-        return label[:_CRC_BYTES] + upgraded(product, _LABELS["products"])
+        checksum, owner = label[:_CRC_BYTES], label[_CRC_BYTES:]
+        if owner:
+            return checksum + upgraded(owner, _owner)
+        # In format 1, only a product's entry said what its parts belong to.
+        if (entry := label_of("products", key.partition("/")[2])) is None:
+            return None
+        return checksum + codec.encode((codec.decode(upgraded(entry, _LABELS["products"]), Any), False))
     step = _LABELS.get(bucket.partition(" for ")[0])
     return upgraded(label, step) if step else label
+
+
+def _owner(old: Any) -> object:
+    """What follows a part's checksum was its product, with a further field."""
+    is_unchecked = old.pop("is_unchecked", False)
+    return _LABELS["products"](old), is_unchecked
 
 
 def upgraded_segment(data: bytes) -> bytes:

@@ -10,7 +10,6 @@ import shutil
 import sqlite3
 import time
 from collections.abc import Callable, Iterator
-from contextlib import nullcontext
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -18,12 +17,12 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.backup.folder import Backup, DamagedBackup, write_manifest
-from overfly.backup.later_events import LaterEvents, read_later_events
+from overfly.backup.later_events import mentions_in_logs
+from overfly.backup.lost_folders import Leftovers, find_leftovers
 from overfly.backup.restore import restore_cluster, restore_fleet
 from overfly.backup.take import take_backup
 from overfly.client import Client
-from overfly.ground.records.archive import record_in, summaries_in
-from overfly.ground.records.schema import Head
+from overfly.ground.records.archive import summaries_in
 from overfly.model.backup import SavedJob, Snapshot, TokenHash
 from overfly.model.errors import InputError, NoAnswer, OverflyError, Refused
 from overfly.model.history import JobHistory
@@ -53,6 +52,7 @@ class Api(Client):
     def __init__(self) -> None:
         self.records: dict[str, JobRecord] = {}
         self.lost: set[str] = set()
+        self.era = 0
         self.while_fetching: Callable[[], None] = lambda: None
         self.deliver("archived")
         self.deliver("recent")
@@ -65,7 +65,7 @@ class Api(Client):
     def snapshot(self) -> Snapshot:
         jobs = tuple(Change(cursor, record) for cursor, record in enumerate(self.records.values()))[1:]
         tokens = (TokenHash("00" * 32, Principal("ada", "analyst")),)
-        return Snapshot("small", small().epoch, 10, 1, jobs, (), tokens)
+        return Snapshot("small", small().epoch, 10, 1, jobs, (), tokens, era=self.era)
 
     def trail(self, query: object = None) -> Iterator[TrailEntry]:
         yield TrailEntry(1, "(first token)", "token_added", "ada", number=1)
@@ -155,135 +155,22 @@ def test_a_product_that_cannot_be_read_in_the_earlier_backup_is_fetched(tmp_path
 def test_a_restore_puts_a_large_product_at_two_sites_in_its_parts(tmp_path: Path) -> None:
     api, product = Api(), product_of("recent")
     api.deliver("recent", Parts(3, len(product)))
-    restored = restore_fleet(
-        take_backup(api, tmp_path / "backup"), SMALL, tmp_path / "data", (), LaterEvents()
-    )
+    restored = restore_fleet(take_backup(api, tmp_path / "backup"), SMALL, tmp_path / "data", (), Leftovers())
     assert (restored.under_way, restored.tokens_dropped) == (("under way",), ("ada",))
     disks = [SqliteDisk(tmp_path / "data/disks/nodes" / site) for site in small().sites]
     copies = [[disk.get(PARTS, f"{index}/recent") for index in range(3)] for disk in disks]
     assert copies.count([product[:7], product[7:14], product[14:]]) == 2
 
 
-def test_a_restore_tells_of_a_key_s_latest_job_alone(tmp_path: Path) -> None:
-    logs = {
-        "first": [(30, "admitted", "twice", "bob", ""), (40, "booked", "booked again", "bob", "")],
-        "second": [(11, "admitted", key, "ada", "") for key in ("twice", "booked again")]
-        + [(20, "delivered", key, "ada", "earlier") for key in ("twice", "booked again")]
-        + [(2, "delivered", "under way", "ada", "earlier"), (50, "delivered", "once", "ada", "latest")],
-    }
-    (tmp_path / "events").mkdir()
-    for site, events in logs.items():
-        lines = (dict(zip(("t", "event", "job", "owner", "sha256"), e, strict=True)) for e in events)
-        (tmp_path / "events" / f"{site}.jsonl").write_text("\n".join(map(json.dumps, lines)))
-    api = Api()
-    api.records["under way"] = replace(api.records["under way"], submitted_s=5)
-    restore_fleet(
-        take_backup(api, tmp_path / "backup"), SMALL, tmp_path / "data", (), read_later_events([tmp_path])
-    )
-    disk = SqliteDisk(tmp_path / "data/disks/nodes" / small().sites[0])
-    *reused, once = (
-        record_in(disk.label, key, Head()) for key in ("twice", "booked again", "under way", "once")
-    )
-    assert [record.owner for record in reused[:2]] == ["bob", "bob"] and "SHA-256 latest" in once.reason
-    assert not any("earlier" in record.reason for record in reused)
-
-
-@pytest.mark.parametrize("kind", ["stored", "ordered", "captured", "replanned", "cancelled", "failed"])
-def test_a_key_stays_taken_though_the_log_of_the_leader_that_admitted_it_is_lost(
-    tmp_path: Path, kind: str
-) -> None:
-    events = [{"t": 30, "event": kind, "job": key} for key in ("later", "archived", "recent", "under way")]
-    for other in ("planned", "planner_hung", "planner_died", "refused"):
-        events.append({"t": 31, "event": other, "job": "never admitted"})
-    (tmp_path / "lost/events").mkdir(parents=True)
-    (tmp_path / "lost/events/other.jsonl").write_text("\n".join(map(json.dumps, events)))
-    backup, later = take_backup(Api(), tmp_path / "backup"), read_later_events([tmp_path / "lost"])
-    restored = restore_fleet(backup, SMALL, tmp_path / "data", (), later)
-    assert (restored.admitted_later, restored.products, restored.mission_s) == (("later",), 2, 30)
-    disk = SqliteDisk(tmp_path / "data/disks/nodes" / small().sites[0])
-    assert record_in(disk.label, "later", Head()).status == "failed"
-
-
-def log_admission(data: Path, key: str, at_s: float, logged_s: float = 0) -> None:
+def log_admission(data: Path, key: str, at_s: float) -> None:
     (data / "events").mkdir(parents=True)
-    event = {"t": max(at_s, logged_s), "event": "admitted", "job": key, "submitted_s": at_s}
+    event = {"t": at_s, "event": "admitted", "job": key, "submitted_s": at_s}
     (data / "events/site.jsonl").write_text(json.dumps(event))
 
 
-@pytest.mark.parametrize("key", ["archived", "recent", "under way"])
-@pytest.mark.parametrize("has_own_log", [True, False])
-def test_a_restore_drops_no_job_of_the_backup_for_one_that_may_be_an_earlier_fleet_s(
-    tmp_path: Path, key: str, has_own_log: bool
-) -> None:
-    """Mission time went back when the backup's fleet was itself restored."""
-    lost, data = tmp_path / "lost", tmp_path / "data"
-    log_admission(lost / "first", key, 29)
-    log_admission(lost / "second", key if has_own_log else "another", 0)
-    backup = take_backup(Api(), tmp_path / "backup")
-    with pytest.raises(InputError, match=f"'{key}' in .*first.*leave"):
-        restore_fleet(backup, SMALL, data, (), read_later_events([lost]))
-    assert restore_fleet(backup, SMALL, data, (), read_later_events([lost / "second"])).products == 2
-
-
-def test_a_restore_does_not_guess_the_later_job_of_a_key_that_the_backup_lacks(tmp_path: Path) -> None:
-    lost, data = tmp_path / "lost", tmp_path / "data"
-    log_admission(lost / "first", "new", 29)
-    log_admission(lost / "second", "new", 7)
-    backup = take_backup(Api(), tmp_path / "backup")
-    with pytest.raises(InputError, match=r"'new' in .*first and .*second.*leave"):
-        restore_fleet(backup, SMALL, data, (), read_later_events([lost]))
-    assert restore_fleet(backup, SMALL, data, (), read_later_events([lost / "second"])).admitted_later == (
-        "new",
-    )
-
-
-def test_a_restore_does_not_guess_that_a_job_which_was_found_again_is_the_later(tmp_path: Path) -> None:
-    """After an accepted loss, such a job has its product, but neither its steps nor its own `submitted_s`."""
-    api, lost, data = Api(), tmp_path / "lost", tmp_path / "data"
-    api.records["recent"] = replace(api.records["recent"], fingerprint="", submitted_s=9)
-    log_admission(lost / "first", "recent", 4)
-    log_admission(lost / "second", "recent", 2)
-    backup = take_backup(api, tmp_path / "backup")
-    with pytest.raises(InputError, match=r"'recent' in .*first and .*second"):
-        restore_fleet(backup, SMALL, data, (), read_later_events([lost]))
-    with pytest.raises(InputError, match=r"'recent' in .*second"):
-        restore_fleet(backup, SMALL, data, (), read_later_events([lost / "second"]))
-    event = {"t": 3, "event": "delivered", "job": "recent", "sha256": "another", "submitted_s": 2}
-    (lost / "second/events/other.jsonl").write_text(json.dumps(event))
-    with pytest.raises(InputError, match=r"'recent' in .*second"):
-        restore_fleet(backup, SMALL, data, (), read_later_events([lost / "second"]))
-    delivery = api.records["recent"].delivery
-    assert delivery
-    event |= {"t": 5, "sha256": delivery.sha256, "submitted_s": 4}
-    (lost / "first/events/other.jsonl").write_text(json.dumps(event))
-    assert restore_fleet(backup, SMALL, data, (), read_later_events([lost / "first"])).products == 2
-
-
-def test_a_job_that_an_earlier_restore_knew_only_from_the_logs_is_told_from_another(tmp_path: Path) -> None:
-    api, lost = Api(), tmp_path / "lost"
-    log_admission(lost / "first", "new", 8, logged_s=9)
-    log_admission(lost / "second", "new", 2)
-    first = read_later_events([lost / "first"])
-    restore_fleet(take_backup(api, tmp_path / "earlier"), SMALL, tmp_path / "between", (), first)
-    disk = SqliteDisk(tmp_path / "between/disks/nodes" / small().sites[0])
-    api.records["new"] = record_in(disk.label, "new", Head())
-    backup = take_backup(api, tmp_path / "backup")
-    with pytest.raises(InputError, match=r"'new' in .*second"):
-        restore_fleet(backup, SMALL, tmp_path / "data", (), read_later_events([lost / "second"]))
-    assert restore_fleet(backup, SMALL, tmp_path / "data", (), first).admitted_later == ()
-
-
-def test_a_job_that_an_earlier_release_restored_from_the_logs_is_known_by_its_event(tmp_path: Path) -> None:
-    """That release gave its record the time of the event as `submitted_s`."""
-    api, lost = Api(), tmp_path / "lost"
-    api.records["recent"] = record = replace(api.records["recent"], fingerprint="", submitted_s=9.0)
-    log_admission(lost / "own", record.key, 8, logged_s=9)
-    log_admission(lost / "other", record.key, 8, logged_s=10)
-    backup = take_backup(api, tmp_path / "backup")
-    with pytest.raises(InputError, match=r"'recent' in .*other"):
-        restore_fleet(backup, SMALL, tmp_path / "data", (), read_later_events([lost / "other"]))
-    own = read_later_events([lost / "own"])
-    assert restore_fleet(backup, SMALL, tmp_path / "data", (), own).admitted_later == ()
+def logged_keys(folder: Path) -> set[str]:
+    mentions, _ = mentions_in_logs(find_leftovers(events=[folder]).logs)
+    return {mention.record.key for mention in mentions}
 
 
 @pytest.mark.parametrize("given", ["data/events", "data/archive", "data/archive/events", "links"])
@@ -293,7 +180,7 @@ def test_a_restore_reads_all_logs_of_a_data_folder_however_that_is_named(tmp_pat
     log_admission(tmp_path / "links", "current", 2)
     (tmp_path / "links/data").symlink_to(tmp_path / "data")
     (tmp_path / "links/loop").symlink_to(tmp_path / "links")
-    assert read_later_events([tmp_path / given]).admitted.keys() == {"current", "rotated"}
+    assert logged_keys(tmp_path / given) == {"current", "rotated"}
 
 
 def test_a_restore_stops_at_a_folder_of_logs_that_it_cannot_list(
@@ -308,7 +195,7 @@ def test_a_restore_stops_at_a_folder_of_logs_that_it_cannot_list(
     log_admission(tmp_path / ARCHIVE, "rotated", 1)
     monkeypatch.setattr(os, "scandir", scandir)
     with pytest.raises(InputError, match="archive: cannot be listed"):
-        read_later_events([tmp_path])
+        logged_keys(tmp_path)
 
 
 @pytest.mark.parametrize("link", ["data", "data/archive", "data/archive/events", "data/events"])
@@ -318,14 +205,14 @@ def test_a_restore_stops_at_a_link_to_logs_that_leads_nowhere(tmp_path: Path, li
     (tmp_path / link).parent.mkdir(parents=True, exist_ok=True)
     (tmp_path / link).symlink_to(tmp_path / "unmounted")
     with pytest.raises(InputError, match=f"{link}: is a link"):
-        read_later_events([tmp_path])
+        logged_keys(tmp_path)
 
 
 def test_a_restore_stops_at_an_archive_that_leads_nowhere_beside_the_logs_it_is_given(tmp_path: Path) -> None:
     log_admission(tmp_path, "current", 2)
     (tmp_path / ARCHIVE).symlink_to(tmp_path / "unmounted")
     with pytest.raises(InputError, match="archive: is a link"):
-        read_later_events([tmp_path / "events"])
+        logged_keys(tmp_path / "events")
 
 
 @pytest.mark.parametrize(
@@ -342,9 +229,9 @@ def test_a_restore_stops_at_an_empty_folder_where_a_volume_of_logs_may_belong(
         (lost / place).parent.mkdir(exist_ok=True)
         (lost / place).symlink_to(mount)
     with pytest.raises(InputError, match=f"{place}: is empty"):
-        read_later_events([lost])
+        logged_keys(lost)
     (mount / "lost+found").mkdir()
-    assert read_later_events([lost]).admitted.keys() == read_later_events([lost / "own"]).admitted.keys()
+    assert logged_keys(lost) == logged_keys(lost / "own")
 
 
 @pytest.mark.parametrize("place", ["record", "record/events"])
@@ -354,9 +241,9 @@ def test_a_restore_stops_at_a_host_s_own_folder_of_logs_if_that_is_empty(tmp_pat
     (tmp_path / "g0/record" / ARCHIVE / "events").mkdir(parents=True)
     (mount := tmp_path / "g1" / place).mkdir(parents=True)
     with pytest.raises(InputError, match=f"g1/{place}: is empty"):
-        read_later_events([tmp_path])
+        logged_keys(tmp_path)
     (mount / "note").touch()
-    assert read_later_events([tmp_path]).admitted.keys() == {"current"}
+    assert logged_keys(tmp_path) == {"current"}
 
 
 def test_a_restore_reads_a_compressed_log_to_its_end_or_stops(tmp_path: Path) -> None:
@@ -367,78 +254,11 @@ def test_a_restore_reads_a_compressed_log_to_its_end_or_stops(tmp_path: Path) ->
     for damaged in (first[:20], first[:1], b"", bytes(20) + first[20:]):
         log.write_bytes(damaged)
         with pytest.raises(InputError, match=r"@1\.gz: is damaged"):
-            read_later_events([tmp_path])
+            logged_keys(tmp_path)
     log.write_bytes(gzip.decompress(first))  # As the error advises.
-    assert read_later_events([tmp_path]).admitted.keys() == {"a"}
+    assert logged_keys(tmp_path) == {"a"}
     log.write_bytes(first + second)
-    assert read_later_events([tmp_path]).admitted.keys() == {"a", "b"}
-
-
-@pytest.mark.parametrize("is_reused", [True, False])
-@pytest.mark.parametrize(("kind", "field"), [("admitted", "owner"), ("delivered", "sha256")])
-def test_older_logs_show_a_reused_key_by_another_owner_or_product(
-    tmp_path: Path, kind: str, field: str, is_reused: bool
-) -> None:
-    """They have no `submitted_s`."""
-    own = {"owner": "", "sha256": hashlib.sha256(product_of("recent")).hexdigest()}[field]
-    event = {"t": 30, "event": kind, "job": "recent", field: "another" if is_reused else own}
-    (tmp_path / "lost/events").mkdir(parents=True)
-    (tmp_path / "lost/events/site.jsonl").write_text(json.dumps(event))
-    backup = take_backup(Api(), tmp_path / "backup")
-    with pytest.raises(InputError, match=r"'recent' in .*lost") if is_reused else nullcontext():
-        restore_fleet(backup, SMALL, tmp_path / "data", (), read_later_events([tmp_path / "lost"]))
-
-
-def test_a_job_in_the_logs_changes_nothing_only_once_they_show_that_it_is_earlier(tmp_path: Path) -> None:
-    """An older backup may have been restored meanwhile, so that the key's later job has the smaller mission time."""
-    api = Api()
-    api.records["recent"] = replace(api.records["recent"], submitted_s=4)
-    log_admission(tmp_path / "lost", "recent", 2)
-    backup = take_backup(api, tmp_path / "backup")
-    with pytest.raises(InputError, match=r"'recent' in .*lost"):
-        restore_fleet(backup, SMALL, tmp_path / "data", (), read_later_events([tmp_path / "lost"]))
-    log_admission(tmp_path / "lost" / ARCHIVE, "recent", 4)
-    restored = restore_fleet(backup, SMALL, tmp_path / "data", (), read_later_events([tmp_path / "lost"]))
-    assert (restored.products, restored.admitted_later) == (2, ())
-
-
-@pytest.mark.parametrize("key", ["archived", "recent", "under way"])
-@pytest.mark.parametrize("is_reused", [True, False])
-@pytest.mark.parametrize("kind", ["admitted", "delivered"])
-def test_a_job_of_the_backup_is_not_restored_under_a_key_that_a_later_job_has_taken(
-    tmp_path: Path, key: str, is_reused: bool, kind: str
-) -> None:
-    """Otherwise the event is of the backup's own job, and was logged late by a leader that had been paused."""
-    event = {"t": 30, "event": kind, "job": key, "owner": "bob", "submitted_s": 29 * is_reused}
-    log_admission(tmp_path / ARCHIVE, key, 0)
-    (tmp_path / "events").mkdir()
-    (tmp_path / "events/site.jsonl").write_text(json.dumps(event))
-    backup = take_backup(Api(), tmp_path / "backup")
-    restored = restore_fleet(backup, SMALL, tmp_path / "data", (), read_later_events([tmp_path]))
-    record = record_in(SqliteDisk(tmp_path / "data/disks/nodes" / small().sites[0]).label, key, Head())
-    assert restored.admitted_later == (key,) * is_reused
-    assert (record.owner == "bob") == is_reused
-    assert (record.delivery is None) == (is_reused or key == "under way")
-
-
-@pytest.mark.parametrize(
-    ("fields", "is_told"), [({"submitted_s": 5.1}, True), ({"submitted_s": 2}, False), ({}, False)]
-)
-def test_a_job_of_the_backup_is_told_of_no_delivery_but_its_own(
-    tmp_path: Path, fields: dict[str, float], is_told: bool
-) -> None:
-    """Its key has had another job, and the log that would show that job's admission is gone."""
-    (tmp_path / "events").mkdir()
-    event = {"t": 50, "event": "delivered", "job": "under way", "sha256": "abc", **fields}
-    log_admission(tmp_path / ARCHIVE, "under way", 5.1)
-    (tmp_path / "events" / "site.jsonl").write_text(json.dumps(event))
-    api = Api()
-    api.records["under way"] = replace(api.records["under way"], submitted_s=5.1)
-    restore_fleet(
-        take_backup(api, tmp_path / "backup"), SMALL, tmp_path / "data", (), read_later_events([tmp_path])
-    )
-    disk = SqliteDisk(tmp_path / "data/disks/nodes" / small().sites[0])
-    assert ("SHA-256 abc" in record_in(disk.label, "under way", Head()).reason) == is_told
+    assert logged_keys(tmp_path) == {"a", "b"}
 
 
 def test_the_cursors_of_a_restored_archive_never_go_back(tmp_path: Path) -> None:
@@ -448,7 +268,7 @@ def test_the_cursors_of_a_restored_archive_never_go_back(tmp_path: Path) -> None
         def segment(self, number: int) -> list[SavedJob]:
             return [replace(job, cursor=7) for job in super().segment(number)]
 
-    restore_fleet(take_backup(AfterLoss(), tmp_path / "backup"), SMALL, tmp_path / "data", (), LaterEvents())
+    restore_fleet(take_backup(AfterLoss(), tmp_path / "backup"), SMALL, tmp_path / "data", (), Leftovers())
     disk = SqliteDisk(tmp_path / "data/disks/nodes" / small().sites[0])
     cursors = [summary.last_revision for summary in summaries_in(disk.labels).values()]
     assert cursors == sorted(cursors)
@@ -457,14 +277,14 @@ def test_the_cursors_of_a_restored_archive_never_go_back(tmp_path: Path) -> None
 def test_a_restore_with_bad_input_says_what_is_wrong_and_writes_nothing(tmp_path: Path) -> None:
     backup, data = take_backup(Api(), tmp_path / "backup"), tmp_path / "data"
     with pytest.raises(InputError, match="no token of 'adda'"):
-        restore_fleet(backup, SMALL, data, ["adda"], LaterEvents())
+        restore_fleet(backup, SMALL, data, ["adda"], Leftovers())
     other = replace(backup, manifest=replace(backup.manifest, epoch=small().epoch + timedelta(days=1)))
     with pytest.raises(InputError, match="epoch"):
-        restore_fleet(other, SMALL, data, (), LaterEvents())
+        restore_fleet(other, SMALL, data, (), Leftovers())
     with pytest.raises(InputError, match="is not empty"):
-        restore_fleet(backup, SMALL, backup.folder, (), LaterEvents())
+        restore_fleet(backup, SMALL, backup.folder, (), Leftovers())
     with pytest.raises(InputError, match="no event logs"):
-        read_later_events([backup.folder])
+        logged_keys(backup.folder)
     assert list(tmp_path.iterdir()) == [Backup.verified(backup.folder).folder]
 
 
@@ -474,10 +294,10 @@ def test_a_cluster_whose_bundles_were_lost_is_restored_as_the_refusal_says(tmp_p
     hosts = place(small(), [Host(f"h{i}", f"192.0.2.{i + 1}") for i in range(5)])
     credentials.create(bundles, SMALL, Cluster(2, datetime.now(UTC) + timedelta(hours=1), hosts))
     with pytest.raises(InputError, match="mission time would go back") as refusal:
-        restore_cluster(backup, bundles, data, (), LaterEvents())
+        restore_cluster(backup, bundles, data, (), Leftovers())
     [advice], file = re.findall(r"`(starts = .*)`", str(refusal.value)), bundles / "cluster.toml"
     file.write_text(re.sub(r"starts = .*", advice, file.read_text()))
-    assert restore_cluster(backup, bundles, data, (), LaterEvents()).products == 2
+    assert restore_cluster(backup, bundles, data, (), Leftovers()).products == 2
     assert credentials.HostBundle.open(bundles / "hosts/h0").cluster.mission_s(time.time()) >= 10
 
 
@@ -495,7 +315,7 @@ def test_a_job_that_has_no_history_since_a_loss_is_backed_up_and_restored(tmp_pa
     api.records["recent"] = replace(api.records["recent"], fingerprint="")
     backup = take_backup(api, tmp_path / "backup")
     assert products_in(backup) == {"recent": product_of("recent")}
-    assert restore_fleet(backup, SMALL, tmp_path / "data", (), read_later_events(())).products == 1
+    assert restore_fleet(backup, SMALL, tmp_path / "data", (), Leftovers()).products == 1
 
 
 def test_a_restore_onto_a_full_disk_says_so_and_leaves_nothing(
@@ -512,5 +332,5 @@ def test_a_restore_onto_a_full_disk_says_so_and_leaves_nothing(
     backup = take_backup(api, tmp_path / "backup")
     monkeypatch.setattr("overfly.runtime.node.disk.connect", with_no_room)
     with pytest.raises(OverflyError, match=r"disk is full.*make room"):
-        restore_fleet(backup, SMALL, tmp_path / "data", (), read_later_events(()))
+        restore_fleet(backup, SMALL, tmp_path / "data", (), Leftovers())
     assert [path.name for path in tmp_path.iterdir()] == ["backup"]

@@ -159,7 +159,7 @@ def loss(tmp_path_factory: pytest.TempPathFactory) -> Loss:
         loss.histories = {key: client.history(key) for key in loss.products}
         loss.records = {job.key: job for job in client.jobs()}
         loss.cursor = client.page().cursor
-    shutil.rmtree(data / "disks")
+    (data / "disks").rename(folder / "disks")
     return loss
 
 
@@ -189,6 +189,22 @@ def test_every_job_that_the_backup_calls_delivered_comes_back_whole(loss: Loss, 
         assert restored.client.product(key) == loss.products[key]
         assert restored.client.history(key) == loss.histories[key]
     assert restored.client.outages().outages == (OUTAGE,)
+
+
+def test_with_the_disks_and_no_log_a_restore_has_every_job_and_every_product(
+    loss: Loss, tmp_path: Path
+) -> None:
+    data, left = tmp_path / "restored", shutil.copytree(loss.folder / "disks/nodes", tmp_path / "left")
+    shutil.rmtree(left / "oregon")
+    said = run("restore", loss.backup, "--fleet", loss.fleet, "--data", data, "--disks", left)
+    assert "are as the surviving disks have them" in said and "could not be read" not in said
+    with up(loss.fleet, data) as client:
+        assert {job.key for job in client.jobs()} == loss.records.keys()
+        for key, product in loss.products.items():
+            assert (client.status(key), client.product(key)) == (loss.records[key], product)
+            assert client.history(key) == loss.histories[key]
+        assert client.submit(JOB | {"key": "after the backup"}).status == "delivered"
+        assert deliver(client, "new") and client.status("new").era > client.status("after the backup").era
 
 
 def test_a_token_comes_back_only_if_the_operator_names_it(loss: Loss, restored: Restored) -> None:

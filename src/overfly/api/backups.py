@@ -73,7 +73,7 @@ async def _snapshot(site: SiteCore, tokens: tuple[TokenHash, ...]) -> Snapshot:
         if entry.key != HEAD
     )
     return Snapshot(
-        site.fleet.name, site.fleet.epoch, site.host.now(), head.count, jobs, outages, tokens, pause
+        site.fleet.name, site.fleet.epoch, site.host.now(), head.count, jobs, outages, tokens, pause, head.era
     )
 
 

@@ -31,7 +31,8 @@ from overfly.model import codec
 from overfly.model.backup import SavedJob, TokenHash
 from overfly.model.codec import Extensible
 from overfly.model.errors import InputError, OverflyError
-from overfly.model.job import Delivery
+from overfly.model.identity import FIRST_ERA, Era
+from overfly.model.job import Delivery, JobRecord
 from overfly.model.outage import PlannedOutage
 from overfly.model.pause import Pause
 from overfly.model.trail import TrailEntry
@@ -73,6 +74,8 @@ class Manifest(Extensible, frozen=True):
     files: dict[str, str]
     pause: Pause | None = None
     """The pause in admission, if there was one."""
+    era: Era = FIRST_ERA
+    """The era of the job records that the backup shows."""
 
 
 def segment_name(number: int) -> str:
@@ -141,6 +144,9 @@ class Backup(Struct, frozen=True):
         """Return the jobs that were not archived yet, ordered by their cursors in the stream of job changes."""
         return self._jobs_in(JOBS)
 
+    def records(self) -> Iterator[JobRecord]:
+        return (job.history.record for jobs in chain(self.segments(), [self.recent_jobs()]) for job in jobs)
+
     def outages(self) -> list[PlannedOutage]:
         return codec.decode_json(self._read(OUTAGES), list[PlannedOutage])
 
@@ -173,12 +179,11 @@ class Backup(Struct, frozen=True):
         return None if is_intact else f"{name} does not match its checksum"
 
     def _missing_products(self) -> Iterator[str]:
-        for jobs in chain([self.recent_jobs()], self.segments()):
-            for record in (job.history.record for job in jobs):
-                if record.delivery is not None and record.key not in self.manifest.without_product:
-                    name = product_name(record.delivery)
-                    if self.manifest.files.get(name) != record.delivery.sha256:
-                        yield f"{name}, the product of {record.key!r}, is not in the manifest"
+        for record in self.records():
+            if record.delivery is not None and record.key not in self.manifest.without_product:
+                name = product_name(record.delivery)
+                if self.manifest.files.get(name) != record.delivery.sha256:
+                    yield f"{name}, the product of {record.key!r}, is not in the manifest"
 
 
 class _Versioned(Struct):

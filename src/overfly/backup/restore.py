@@ -1,11 +1,11 @@
 """Makes a new fleet's folders from a backup.
 
-Nobody knows what the lost fleet did after the backup, so a restore assumes the worst:
+A restore begins a new era. Beyond the backup, it knows only what the lost fleet's surviving disks and logs tell it, and
+for the rest it assumes the worst:
 
-- **Any job that was under way may have been delivered and fetched.** Running it again would give other bytes, so it is
-  marked as failed, and its key stays taken. The same goes for any job that the surviving event logs show was admitted
-  after the backup. If such a job has the key of one in the backup, whose loss was accepted, it takes that one's place.
-  If the logs do not show that it is the later of the two, the restore is refused.
+- **Any job that was under way may have been delivered and fetched.** It is carried over as after an accepted loss: see
+  `ground/records/carrying_over.py`. So is any job that was admitted after the backup. If such a job is of a later era
+  than the backup, and has the key of one in it, it takes that one's place.
 - **Any token may have been revoked.** None is restored unless the operator names it, and the fleet's first token is
   replaced. So no client can resubmit a job that the backup lacks until the operator has told it what happened and given
   it a token.
@@ -15,10 +15,10 @@ Nobody knows what the lost fleet did after the backup, so a restore assumes the 
   start from the Unix time in microseconds, which exceeds every old cursor, since no fleet makes a million writes a
   second. Leader terms start again from the beginning, which is safe because no node remembers an old term.
 
-So every restored job has ended, and all of them go straight into the archive.
+So every restored job has ended, and all of them go straight into the archive. Every good product comes along: to two
+sites if its job is restored as delivered, and otherwise as a file for the operator.
 """
 
-import math
 import sqlite3
 import time
 from collections.abc import Collection, Iterator, Mapping, Sequence
@@ -30,8 +30,9 @@ from pathlib import Path
 from msgspec import Struct
 from msgspec.structs import replace
 
-from overfly.backup.folder import Backup, DamagedBackup, new_private_folder, product_name
-from overfly.backup.later_events import JobEvent, LaterEvents
+from overfly.backup.folder import Backup, new_private_folder
+from overfly.backup.lost_folders import Leftovers
+from overfly.backup.since import Since
 from overfly.ground.estimation.outages import key_of
 from overfly.ground.network.membership import product_sites_in_order
 from overfly.ground.products.parts import put_product
@@ -45,13 +46,14 @@ from overfly.model.errors import InputError, OverflyError
 from overfly.model.fields import suggestion
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
-from overfly.model.history import JobHistory
+from overfly.model.identity import next_era
 from overfly.model.inventory import Damaged
-from overfly.model.job import Job, JobRecord
+from overfly.model.job import JobRecord
 from overfly.model.trail import Act, appending, records_of
 from overfly.runtime.cluster import credentials
 from overfly.runtime.cluster.host import host_folders, prepare_restored_host
 from overfly.runtime.etcd.copies import RECORDS_FOLDER, write_first_copy
+from overfly.runtime.etcd.owner import OWNER, of_another_cluster, read_owner
 from overfly.runtime.launch.up import prepare_restored
 from overfly.runtime.node.disk import SqliteDisk
 from overfly.security.tokens import initial_records
@@ -64,9 +66,15 @@ class Restored(Struct, frozen=True):
     """The earliest mission time at which the restored fleet's clock may start."""
     products: int
     under_way: tuple[str, ...]
-    """The keys of the jobs that were under way when the backup was taken. The restore marked them as failed."""
+    """The keys of the jobs that were under way when the backup was taken, and that the restore marked as failed."""
     admitted_later: tuple[str, ...]
-    """The keys of the jobs that are in the event logs but not in the backup. The restore marked them as failed."""
+    """The keys of the jobs that were admitted after the backup, and that the restore marked as failed."""
+    ended_later: tuple[str, ...]
+    """The keys of the jobs that ended after the backup, and are restored as the surviving disks have them."""
+    set_aside: dict[str, str]
+    """The good products that no restored job has: the key of each, by its file within the new folder."""
+    damaged: tuple[str, ...]
+    """The surviving folders of which something could not be read."""
     tokens_kept: tuple[str, ...]
     tokens_dropped: tuple[str, ...]
     hosts: tuple[str, ...] = ()
@@ -74,20 +82,20 @@ class Restored(Struct, frozen=True):
 
 
 def restore_fleet(
-    backup: Backup, fleet_path: Path, data: Path, keep_tokens: Collection[str], later: LaterEvents
+    backup: Backup, fleet_path: Path, data: Path, keep_tokens: Collection[str], left: Leftovers
 ) -> Restored:
     """Restore `backup` into the new folder `data`, from which `overfly up` can then start the fleet."""
     fleet = load_fleet(fleet_path)
     _check_fleet(backup, fleet, fleet_path)
-    now_s = max(backup.manifest.mission_s, later.last_s)
     with _new_data_folder(data) as draft:
-        folders = prepare_restored(fleet_path, draft, now_s)
+        since = Since(backup, left, fleet, draft)
+        folders = prepare_restored(fleet_path, draft, since.last_s)
         sites = {site: folders.node(site) for site in fleet.sites}
-        return _fill(backup, fleet, sites, now_s, keep_tokens, later)
+        return _fill(backup, fleet, sites, since.last_s, keep_tokens, since)
 
 
 def restore_cluster(
-    backup: Backup, bundles_folder: Path, data: Path, keep_tokens: Collection[str], later: LaterEvents
+    backup: Backup, bundles_folder: Path, data: Path, keep_tokens: Collection[str], left: Leftovers
 ) -> Restored:
     """Restore `backup` for a cluster, into one folder under `data` for each host that runs a control site.
 
@@ -108,12 +116,17 @@ def restore_cluster(
             f"{backup.manifest.mission_s:.0f} s to {now_s:.0f} s; check this machine's clock. If this cluster was "
             f"made anew, write `starts = {starts.isoformat(timespec='seconds')}` in that file, and restore again"
         )
+    for folder in left.nodes:
+        if (cluster := read_owner(folder / OWNER)) and cluster != bundle.id:
+            raise of_another_cluster(folder, cluster)
     hosts = {
         node: host.name for host in bundle.cluster.hosts for node in host.nodes if node in bundle.fleet.sites
     }
     with _new_data_folder(data) as draft:
         sites = {site: host_folders(draft / host).node(site) for site, host in hosts.items()}
-        restored = _fill(backup, bundle.fleet, sites, now_s, keep_tokens, later)
+        restored = _fill(
+            backup, bundle.fleet, sites, now_s, keep_tokens, Since(backup, left, bundle.fleet, draft)
+        )
         renewed = credentials.renew_for_restore(bundles_folder)
         for host in set(hosts.values()):
             prepare_restored_host(draft / host, renewed, now_s)
@@ -147,54 +160,42 @@ def _fill(
     folders: Mapping[str, Path],
     now_s: float,
     keep_tokens: Collection[str],
-    later: LaterEvents,
+    since: Since,
 ) -> Restored:
     """Write the backup's job archive, initial records and products into the control sites' `folders`.
 
     Every site gets the whole archive and the records. Each product goes to two sites.
     """
     kept, dropped = _choose_tokens(backup.tokens(), keep_tokens)
-    saved = chain(backup.recent_jobs(), chain.from_iterable(backup.segments()))
-    later.check_order(job.history.record for job in saved)
-
-    def current(jobs: list[SavedJob]) -> list[SavedJob]:
-        return [job for job in jobs if not later.has_reused_key_of(job.history.record)]
-
-    recent = current(backup.recent_jobs())
-    under_way = [job.history for job in recent if not job.history.record.ended]
-    unknown = later.traces | later.admitted
-    sites = _Sites(backup, fleet, {site: SqliteDisk(folder) for site, folder in folders.items()})
-    for jobs in chain(
-        map(current, backup.segments()), _in_segments([job for job in recent if job.history.record.ended])
-    ):
-        sites.archive(jobs)
-        for job in jobs:
-            unknown.pop(job.history.record.key, None)
-    for history in under_way:
-        unknown.pop(history.record.key, None)
-
-    given_up = [*under_way, *map(_history_from_log, unknown.values())]
+    sites = _Sites(fleet, {site: SqliteDisk(folder) for site, folder in folders.items()}, since)
+    for jobs in chain(backup.segments(), _in_segments(backup.recent_jobs())):
+        sites.archive([job for job in jobs if job.history.record.key not in since.keys])
     first_cursor = max(time.time_ns() // 1000, sites.last_cursor + 1)
-    failed = [SavedJob(first_cursor + i, _fail(history, now_s, later)) for i, history in enumerate(given_up)]
-    for jobs in _in_segments(failed):
+    later = [SavedJob(first_cursor + i, history) for i, history in enumerate(since.jobs(now_s))]
+    for jobs in _in_segments(later):
         sites.archive(jobs)
 
-    head = Head(sites.segments, cursor_base=first_cursor + len(failed))
+    head = Head(sites.segments, cursor_base=first_cursor + len(later), era=next_era(since.eras, time.time()))
     outages = {key_of(outage): codec.encode(outage) for outage in backup.outages()}
     records = {HEAD: encode(head), **outages, **initial_records(kept), **records_of(backup.trail())}
     records |= sites.digests
     records[BACKED_UP] = encode(backup.manifest.mission_s)
     if backup.manifest.pause is not None:
         records[PAUSE] = encode(backup.manifest.pause)
-    records = appending(_restoring(backup, now_s, kept, len(failed)), records)
+    records = appending(
+        _restoring(backup, now_s, kept, len(since.under_way) + len(since.admitted_later)), records
+    )
     sites.close()
     for folder in folders.values():
         write_first_copy(folder / RECORDS_FOLDER, records)
     return Restored(
         now_s,
         sites.products,
-        tuple(history.record.key for history in under_way),
-        tuple(unknown),
+        tuple(since.under_way),
+        tuple(since.admitted_later),
+        tuple(since.ended_later),
+        since.set_aside(),
+        tuple(map(str, since.damaged)),
         tuple(token.holder.name for token in kept),
         tuple(token.holder.name for token in dropped),
     )
@@ -219,41 +220,6 @@ def _choose_tokens(tokens: list[TokenHash], keep: Collection[str]) -> tuple[list
     return [t for t in tokens if t.holder.name in keep], [t for t in tokens if t.holder.name not in keep]
 
 
-def _history_from_log(event: JobEvent) -> JobHistory:
-    """Return a placeholder history for a job that is in the event logs but not in the backup.
-
-    The logs do not have the job's steps, so its fingerprint is left empty. No submitted job has an empty fingerprint,
-    so any later submission under the same key is refused.
-    """
-    at_s = event.t
-    submitted_s = event.submitted_s if math.isfinite(event.submitted_s) else at_s
-    record = JobRecord(
-        event.job,
-        "accepted",
-        "",
-        event.priority,
-        at_s,
-        at_s,
-        at_s,
-        owner=event.owner,
-        submitted_s=submitted_s,
-    )
-    return JobHistory(record, Job(event.job, ()), (), (), ())
-
-
-def _fail(history: JobHistory, now_s: float, later: LaterEvents) -> JobHistory:
-    record, delivered = history.record, later.delivered.get(history.record.key)
-    # The logs tell of the key's latest job. A placeholder stands for that one, but a job of the backup may be another.
-    is_its_own = delivered and (not record.fingerprint or delivered.submitted_s == record.submitted_s)
-    sha256 = delivered.sha256 if delivered and is_its_own else None
-    since = f"It was delivered later, with SHA-256 {sha256}" if sha256 else "It may have been delivered later"
-    reason = (
-        f"the fleet was restored from a backup that was taken before this job ended. {since}, and a product that "
-        "you fetched then is still good. It will not run again; submit it under a new key"
-    )
-    return replace(history, record=replace(record, status="failed", reason=reason, ended_s=now_s))
-
-
 def _in_segments(jobs: Sequence[SavedJob]) -> Iterator[list[SavedJob]]:
     """Yield `jobs` in groups, one for each segment of the archive."""
     return (list(jobs[first : first + SEGMENT_JOBS]) for first in range(0, len(jobs), SEGMENT_JOBS))
@@ -262,13 +228,13 @@ def _in_segments(jobs: Sequence[SavedJob]) -> Iterator[list[SavedJob]]:
 class _Sites:
     """Writes the restored archive and products to the control sites' new disks."""
 
-    def __init__(self, backup: Backup, fleet: Fleet, disks: Mapping[str, SqliteDisk]) -> None:
-        self._backup, self._fleet, self._disks = backup, fleet, disks
+    def __init__(self, fleet: Fleet, disks: Mapping[str, SqliteDisk], since: Since) -> None:
+        self._fleet, self._disks, self._since = fleet, disks, since
         self.segments = self.products = self.last_cursor = 0
         self.digests: dict[str, bytes] = {}
 
     def archive(self, jobs: list[SavedJob]) -> None:
-        if not jobs:  # The loss of this segment's jobs was accepted.
+        if not jobs:
             return
         for job in jobs:
             self._put_product(job.history.record)
@@ -288,13 +254,14 @@ class _Sites:
             disk.close()
 
     def _put_product(self, record: JobRecord) -> None:
-        if record.delivery is None or (path := self._backup.product(record.delivery)) is None:
+        if record.delivery is None or (path := self._since.take_product(record.delivery)) is None:
             return
         for site in product_sites_in_order(
             record.key, self._fleet.sites, self._fleet.sites, record.delivery.sites
         )[:2]:
             with path.open("rb") as file:
                 if not put_product(self._disks[site], record.key, record.delivery, file.read):
-                    name = product_name(record.delivery)
-                    raise DamagedBackup(self._backup.folder, [f"{name} changed while it was being restored"])
+                    raise OverflyError(
+                        f"{path}: changed while it was being restored, so nothing was restored"
+                    )
         self.products += 1

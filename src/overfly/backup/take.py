@@ -22,10 +22,11 @@ from msgspec.structs import replace
 from overfly.backup import folder as files
 from overfly.backup.folder import Backup, Manifest, encode_jobs, product_name, segment_name, sha256_of
 from overfly.client import Client
+from overfly.ground.records.carrying_over import bare_history
 from overfly.model.backup import SavedJob, Snapshot
 from overfly.model.errors import InputError, NoAnswer
 from overfly.model.history import JobHistory
-from overfly.model.job import Delivery, Job, JobRecord
+from overfly.model.job import Delivery, JobRecord
 from overfly.runtime.durable import write_durably
 
 MAX_ROUNDS = 5
@@ -101,6 +102,7 @@ class _Copier:
             tuple(key for key, is_delivered in self._without_product.items() if is_delivered),
             self._checksums,
             snapshot.pause,
+            snapshot.era,
         )
         files.write_manifest(self._folder, manifest)
 
@@ -110,7 +112,7 @@ class _Copier:
         The history is fetched after the snapshot, so the record that comes with it may be too new for the backup.
         """
         if not record.fingerprint:  # The job was found again after a loss, and has nothing but this record.
-            return JobHistory(record, Job(record.key, ()), (), (), ())
+            return bare_history(record)
         known = self._histories.get(record.key)
         if known is None or (record.ended and not known.record.ended):
             known = self._histories[record.key] = self._client.history(record.key)

@@ -52,7 +52,7 @@ class Maker(NamedTuple):
         return f"submitted {self.submitted}, delivered with `--sha256 {self.sha256}` and forgotten"
 
 
-class _Copy(NamedTuple):
+class PieceCopy(NamedTuple):
     folder: Path
     bucket: str
     key: str
@@ -81,17 +81,17 @@ def reclaim_product(
     It is that of the job with the deadline `due_s`, or the forgotten one with the checksum `sha256`, or else that of
     the latest job of which they have a piece. Return that job, and the others of which they have a piece.
     """
-    copies = [copy for folder in folders for copy in _copies_in(folder) if copy.piece.output.job == job]
+    copies = [copy for folder in folders for copy in copies_in(folder) if copy.piece.output.job == job]
     makers = sorted({copy.maker for copy in copies})
     fitting = [m for m in makers if due_s is None or math.isclose(m.due_s, due_s, abs_tol=_SAME_DEADLINE_S)]
     fitting = [m for m in fitting if sha256 in (None, m.sha256)]
     others = [m for m in makers if m not in fitting[-1:]]
-    attempts: dict[tuple[int, int], list[_Copy]] = defaultdict(list)
+    attempts: dict[tuple[int, int], list[PieceCopy]] = defaultdict(list)
     for copy in (copy for copy in copies if copy.maker in fitting[-1:]):
         attempts[copy.piece.output.attempt, copy.piece.count].append(copy)
     for _, attempt in sorted(attempts.items(), reverse=True):
-        if all(part is not None for part in _parts(attempt)):
-            _write(_parts(attempt), path)
+        if all(part is not None for part in parts_among(attempt)):
+            _write(parts_among(attempt), path)
             return fitting[-1], others
     found = (
         f"only part of the product of {job}, {fitting[-1]}"
@@ -102,7 +102,7 @@ def reclaim_product(
     raise NotFound(f"These folders have {found}.{besides} Name other stations' folders too.")
 
 
-def _copies_in(folder: Path) -> Iterator[_Copy]:
+def copies_in(folder: Path) -> Iterator[PieceCopy]:
     """Yield the pieces of products. One whose label is damaged is left out, as its bytes could not be checked."""
     for bucket in (PIECES, UNCLAIMED):  # A running station moves pieces from the first to the second.
         try:
@@ -114,10 +114,10 @@ def _copies_in(folder: Path) -> Iterator[_Copy]:
                 is_held = bucket == PIECES
                 piece = codec.decode(label, Held).piece if is_held else codec.decode(label, Piece)
                 if piece.is_product and 0 <= piece.index < piece.count:
-                    yield _Copy(folder, bucket, key, piece)
+                    yield PieceCopy(folder, bucket, key, piece)
 
 
-def _parts(copies: list[_Copy]) -> Iterator[bytes | None]:
+def parts_among(copies: list[PieceCopy]) -> Iterator[bytes | None]:
     """Yield the bytes of each piece in turn, or None for one of which no copy is intact."""
     for index in range(copies[0].piece.count):
         read = (copy.read() for copy in copies if copy.piece.index == index)

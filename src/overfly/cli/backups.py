@@ -51,10 +51,14 @@ def restore(
         Path | None,
         typer.Option(help="The operator's bundle, to restore a cluster. All bundles are issued again."),
     ] = None,
+    disks: Annotated[
+        list[Path] | None,
+        typer.Option(help="A lost --data folder, whose later jobs and products are restored too. Repeat it."),
+    ] = None,
     events: Annotated[
         list[Path] | None,
         typer.Option(
-            help="A lost --data folder, whose event logs name the jobs since the backup. Repeat it."
+            help="A lost --data or record folder, whose later jobs fail and keep their keys. Repeat it."
         ),
     ] = None,
     keep_token: Annotated[
@@ -66,7 +70,7 @@ def restore(
 ) -> None:
     """Make a new fleet from a backup, and list what could not be restored. A damaged backup is refused."""
     from overfly.backup.folder import Backup
-    from overfly.backup.later_events import read_later_events
+    from overfly.backup.lost_folders import find_leftovers
     from overfly.backup.restore import restore_cluster, restore_fleet
 
     if verify:
@@ -76,16 +80,18 @@ def restore(
             "give --data a new folder, and either --fleet (for `overfly up`) or --bundles (for a cluster); "
             "or give --verify to check the backup only"
         )
-    source, later = Backup.verified(folder), read_later_events(events or ())
+    source, left = Backup.verified(folder), find_leftovers(disks=disks or (), events=events or ())
     if bundles is not None:
-        restored = restore_cluster(source, bundles, data, keep_token or (), later)
+        restored = restore_cluster(source, bundles, data, keep_token or (), left)
     else:
         assert fleet is not None
-        restored = restore_fleet(source, fleet, data, keep_token or (), later)
+        restored = restore_fleet(source, fleet, data, keep_token or (), left)
     if as_json:
         return print_json(restored)
-    _print_section("Restored:", [*_contents(source), *_what_was_done(restored)])
-    _print_section("\nWhat a restore cannot undo:", _what_is_lost(restored, had_logs=bool(events)))
+    _print_section("Restored:", [*_contents(source), *_what_was_done(restored, data)])
+    _print_section(
+        "\nWhat a restore cannot undo:", _what_is_lost(restored, had_folders=bool(disks or events))
+    )
     _print_section("\nNext:", _next_steps(restored, data, fleet, bundles))
 
 
@@ -169,7 +175,12 @@ def _contents(source: "Backup") -> Iterator[str]:
         yield "Every delivered job has its product in it."
 
 
-def _what_was_done(restored: "Restored") -> Iterator[str]:
+def _what_was_done(restored: "Restored", data: Path) -> Iterator[str]:
+    if restored.ended_later:
+        yield (
+            "Jobs that ended after the backup are as the surviving disks have them, with their products: "
+            f"{_named(restored.ended_later)}."
+        )
     if restored.under_way:
         yield (
             "Jobs that were under way are now failed, and will not run again, because a client may have fetched "
@@ -177,8 +188,19 @@ def _what_was_done(restored: "Restored") -> Iterator[str]:
         )
     if restored.admitted_later:
         yield (
-            "Jobs that the event logs show were admitted after the backup are now failed, and their keys stay "
-            f"taken: {_named(restored.admitted_later)}."
+            "Jobs that were admitted after the backup are now failed, and their keys stay taken: "
+            f"{_named(restored.admitted_later)}."
+        )
+    if restored.set_aside:
+        yield (
+            f"Good products that no restored job has are in {data / 'products'}, each under its SHA-256: those of "
+            f"{_named(list(restored.set_aside.values()))}. If you gave --events, restore again with --disks in its "
+            "place, and their jobs are delivered."
+        )
+    if restored.damaged:
+        yield (
+            "Some of these surviving folders could not be read, and what only they had is left out: "
+            f"{_named(restored.damaged)}."
         )
     yield "The founding token is new, and the old one no longer works."
     if restored.tokens_dropped:
@@ -190,16 +212,16 @@ def _what_was_done(restored: "Restored") -> Iterator[str]:
         yield f"These tokens work again, even if they were revoked since: {_named(restored.tokens_kept)}."
 
 
-def _what_is_lost(restored: "Restored", *, had_logs: bool) -> Iterator[str]:
+def _what_is_lost(restored: "Restored", *, had_folders: bool) -> Iterator[str]:
     yield (
-        "Products that were delivered after the backup are gone, except for the copies that clients fetched. "
-        "A client that saw such a job delivered or cancelled will not see that status again."
+        "Products that are neither in the backup nor on a surviving disk are gone, except for the copies that clients "
+        "fetched. A client that saw a job delivered or cancelled, which is now failed, will not see that status again."
     )
-    unknown = " and is missing from those logs" if had_logs else ""
+    unknown = " and is missing from those folders" if had_folders else ""
     hint = (
         ""
-        if had_logs
-        else " If any event logs survived, restore again with --events to keep such keys taken."
+        if had_folders
+        else " If any disks survived, restore again with --disks, or with --events if only logs did."
     )
     yield (
         f"A job that was admitted after the backup{unknown} is forgotten. Its key answers 404, and submitting it "

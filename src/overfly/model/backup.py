@@ -7,6 +7,7 @@ from msgspec import Meta, Struct
 
 from overfly.model.codec import Extensible
 from overfly.model.history import JobHistory
+from overfly.model.identity import FIRST_ERA, Era
 from overfly.model.listing import Change
 from overfly.model.outage import PlannedOutage
 from overfly.model.pause import Pause
@@ -32,6 +33,7 @@ class Snapshot(Struct, frozen=True):
     outages: tuple[PlannedOutage, ...]
     tokens: tuple[TokenHash, ...]
     pause: Pause | None = None
+    era: Era = FIRST_ERA
 
 
 class BackupTaken(Struct, frozen=True, forbid_unknown_fields=True):

@@ -322,7 +322,9 @@ class Admissions:
         state = self._state
         request = PlanRequest(job, from_s, start_s, due_s, state.to_avoid(), performance=state.performance)
         share = state.fleet.policy.stations.repair_share if state.membership.behind_with_repairs() else 0
-        return replace(request, first_revision=self._registry.first_revision, repair_share=share)
+        return replace(
+            request, first_revision=self._registry.first_revision, era=self._registry.era, repair_share=share
+        )
 
     def _first_revision(self, plan: Plan) -> Revision:
         return Revision(plan.revision, self._host.now(), plan.delivery_s, "admitted")

@@ -23,6 +23,8 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from overfly.ground.network.calls import Calls
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import FetchSegment
@@ -75,6 +77,13 @@ class Segment(Extensible, frozen=True, array_like=True):
         """Return the segment's bytes, preceded by their SHA-256."""
         body = encode(self)
         return hashlib.sha256(body).digest() + body
+
+    @staticmethod
+    def verified(encoded: bytes | None) -> "Segment | None":
+        """Return the segment that `encoded` made these bytes of, or None if they are missing or damaged."""
+        if encoded is None or hashlib.sha256(encoded[_DIGEST_BYTES:]).digest() != encoded[:_DIGEST_BYTES]:
+            return None
+        return _decode_segment(encoded[_DIGEST_BYTES:])
 
     def digest(self) -> bytes:
         """Return what tells this segment from any other. It is the same in whichever version encodes the records."""
@@ -130,6 +139,8 @@ class Archive:
             count = await self._vouched_count()
             if not self._has_counted:
                 self.count, self._has_counted = count, True
+        if head.era > self.head.era:
+            self.head = replace(self.head, era=head.era)
         if (head.lost_s or 0) > (self.head.lost_s or 0):
             self.head = head
             self._remove_others()
@@ -328,9 +339,8 @@ class Archive:
         return segment
 
     def _verified(self, encoded: bytes | None, number: int) -> Segment | None:
-        if encoded is None or hashlib.sha256(encoded[_DIGEST_BYTES:]).digest() != encoded[:_DIGEST_BYTES]:
+        if (segment := Segment.verified(encoded)) is None:
             return None
-        segment = _decode_segment(encoded[_DIGEST_BYTES:])
         belongs = _belongs(self.head, number, segment.era, is_empty=not segment.jobs)
         return segment if segment.number == number and belongs else None
 
@@ -394,6 +404,11 @@ def record_in(
 def summaries_in(labels: Callable[[str], Iterable[tuple[str, bytes]]]) -> dict[int, Summary]:
     """Return the summary of each segment on a disk, by number. `labels` lists a bucket, as `Disk.labels` does."""
     return {int(name): _decode_summary(label) for name, label in labels(SEGMENTS)}
+
+
+def segment_in(get: Callable[[str, str], bytes | None], number: int) -> Segment | None:
+    """Return a disk's copy of a segment, if it is intact. `get` reads a blob, as `Disk.get` does."""
+    return Segment.verified(get(SEGMENTS, _name(number)))
 
 
 def loss_in(labels: Callable[[str], Iterable[tuple[str, bytes]]]) -> float:

@@ -17,6 +17,7 @@ from overfly.ground.records.schema import HEAD, HISTORY, JOB, LIVE, UNLOGGED, Li
 from overfly.model import codec
 from overfly.model.errors import Unavailable
 from overfly.model.history import JobHistory
+from overfly.model.identity import Era
 from overfly.model.job import JobRecord
 from overfly.model.ports import Entry, SiteHost
 
@@ -32,6 +33,11 @@ class Registry:
     def first_revision(self) -> int:
         """As in `Head.first_revision`, as of the latest lookup that found no job."""
         return self.archive.head.first_revision
+
+    @property
+    def era(self) -> Era:
+        """The era of the records, as of the latest lookup that found no job."""
+        return self.archive.head.era
 
     async def record(self, key: str) -> JobRecord | None:
         """Return the job's record, or None if it was never admitted.

@@ -215,6 +215,7 @@ class Head(Extensible, frozen=True):
     """After a loss, segments are numbered on from those that were left. A disk that comes back may have others."""
     given_up: tuple[tuple[int, int], ...] = ()
     """The first and the last number of each run of segments whose loss was accepted. They count as empty."""
+    era: int = 0
 
     def cursor(self, revision: int) -> int:
         return self.cursor_base + revision
@@ -244,7 +245,7 @@ class Head(Extensible, frozen=True):
             else:
                 runs.append((first, last))
         eras = (*(era for era in self.eras if era.first <= self.count), Era(self.count + 1, now_s))
-        return replace(self, lost_s=now_s, eras=eras, given_up=tuple(runs))
+        return replace(self, era=max(self.era + 1, int(now_s)), lost_s=now_s, eras=eras, given_up=tuple(runs))
 
 
 encode = codec.encode

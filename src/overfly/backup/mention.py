@@ -1,0 +1,66 @@
+"""What one surviving disk or log says of one job, and which of several such sources to believe."""
+
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+
+from msgspec import Struct
+
+from overfly.ground.records.carrying_over import bare_history
+from overfly.ground.records.schema import unpack
+from overfly.model.errors import InputError
+from overfly.model.history import JobHistory
+from overfly.model.identity import Era
+from overfly.model.job import JobRecord
+
+
+class Mention(Struct, frozen=True):
+    source: Path
+    record: JobRecord
+    packed: bytes = b""
+    """The job's history, if the source has it."""
+    submitted_s: float | None = None
+    """When the job was really submitted, if the source knows."""
+    sha256: str = ""
+    """The checksum of the job's product, if the source shows that it was delivered."""
+
+    @classmethod
+    def of_record(cls, source: Path, record: JobRecord, packed: bytes) -> "Mention":
+        submitted_s = record.submitted_s if record.fingerprint else None
+        return cls(source, record, packed, submitted_s, record.delivery.sha256 if record.delivery else "")
+
+    @property
+    def history(self) -> JobHistory:
+        return unpack(self.packed) if self.packed else bare_history(self.record)
+
+    def contradicts(self, saved: JobRecord) -> bool:
+        """Return whether this is another job than `saved`, although it has the same id."""
+        is_other_product = saved.delivery is not None and self.sha256 not in ("", saved.delivery.sha256)
+        is_other_time = bool(saved.fingerprint) and self.submitted_s not in (None, saved.submitted_s)
+        return self.record.job_id == saved.job_id and (is_other_product or is_other_time)
+
+
+def news_in(
+    mentions: Iterable[Mention], saved: Mapping[str, JobRecord], era: Era
+) -> dict[str, list[Mention]]:
+    """Return, by key, the mentions of each job that the backup does not show ended, with the fullest first.
+
+    `saved` has the jobs of a backup that was taken in `era`. Only a job of a later era takes a key from one of those.
+    Of two mentions that say as much, the earlier comes first.
+    """
+    news: dict[str, list[Mention]] = {}
+    for mention in mentions:
+        record, own = mention.record, saved.get(mention.record.key)
+        if own is not None and mention.contradicts(own):
+            raise InputError(
+                f"{mention.source}: has another job under the key {record.key!r} than the backup, so it seems to be "
+                "another fleet's, and nothing was restored; leave it out"
+            )
+        if own is None or record.era > max(era, own.era) or (record.era == own.era and not own.ended):
+            news.setdefault(record.key, []).append(mention)
+    for key, some in news.items():
+        latest = max(mention.record.era for mention in some)
+        news[key] = sorted(
+            (mention for mention in some if mention.record.era == latest),
+            key=lambda mention: (not mention.record.fingerprint, not mention.record.ended),
+        )
+    return news

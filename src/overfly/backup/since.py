@@ -1,0 +1,95 @@
+"""What became of the jobs after a backup, as far as the lost fleet's disks and logs show it."""
+
+from collections.abc import Iterator
+from contextlib import suppress
+from itertools import chain
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from overfly.backup.folder import PRODUCTS, Backup, product_name
+from overfly.backup.later_events import mentions_in_logs
+from overfly.backup.lost_folders import Leftovers
+from overfly.backup.mention import Mention, news_in
+from overfly.backup.survivors import Survivors
+from overfly.ground.records.carrying_over import bare_record, carried_over
+from overfly.ground.records.schema import pack
+from overfly.model.fleet import Fleet
+from overfly.model.history import JobHistory
+from overfly.model.identity import JobId
+from overfly.model.job import Delivery
+
+
+class Since:
+    def __init__(self, backup: Backup, left: Leftovers, fleet: Fleet, data: Path) -> None:
+        """Read all that is `left`. Each good product that the backup lacks is copied into the new folder `data`."""
+        self._backup, self._data, self._restores_endings = backup, data, left.restores_endings
+        self._saved = {record.key: record for record in backup.records()}
+        recent = (job.history for job in backup.recent_jobs() if not job.history.record.ended)
+        under_way = [Mention.of_record(backup.folder, history.record, pack(history)) for history in recent]
+        logged, logged_s = mentions_in_logs(left.logs)
+        taken_s = backup.manifest.mission_s
+        disks = Survivors(left.nodes)
+        shelved = [(at, key, its) for at, products in disks.shelved.items() for key, its in products.items()]
+        only_products = (Mention(at, bare_record(JobId(key, its.era), taken_s)) for at, key, its in shelved)
+        mentions = chain(disks.mentions(fleet), under_way, logged, only_products)
+        self._news = news_in(mentions, self._saved, backup.manifest.era)
+        records = [mention.record for mentions in self._news.values() for mention in mentions]
+        self._products: dict[JobId, Delivery] = {}
+        self._files: dict[str, str] = {}
+        """The key of each product that was copied, by its file's name."""
+        delivered = ((job.key, job.delivery) for job in (*records, *self._saved.values()) if job.delivery)
+        for key, delivery in chain(delivered, ((key, its) for _, key, its in shelved)):
+            if self._has(delivery) or self._copy(disks, key, delivery):
+                self._products.setdefault(JobId(key, delivery.era), delivery)
+        self.keys = self._news.keys()
+        """The keys whose jobs are to come from `jobs`, and not from the backup."""
+        self.last_s = max(taken_s, logged_s, *(job.ended_s or job.submitted_s for job in records))
+        """The latest mission time that the lost fleet is known to have reached."""
+        self.eras = {backup.manifest.era, *disks.eras, *(job.era for job in records)}
+        self.damaged = sorted(disks.damaged)
+        self.under_way, self.admitted_later, self.ended_later = list[str](), list[str](), list[str]()
+        self._taken: set[str] = set()
+
+    def jobs(self, now_s: float) -> Iterator[JobHistory]:
+        """Yield each job that the backup does not show ended, as the new era has it, and note its key."""
+        for key, mentions in self._news.items():
+            history, saved = mentions[0].history, self._saved.get(key)
+            record, product = history.record, self._products.get(history.record.job_id)
+            is_whole = self._has(record.delivery) if record.delivery else record.ended or product is not None
+            if is_whole and self._restores_endings:
+                self.ended_later.append(key)
+                yield carried_over(history, product, now_s)
+                continue
+            (self.under_way if saved and saved.era == record.era else self.admitted_later).append(key)
+            sha256 = product.sha256 if product else max(mention.sha256 for mention in mentions)
+            fate = (
+                f"It was delivered later, with SHA-256 {sha256}"
+                if sha256
+                else "It may have been delivered later"
+            )
+            cause = f"the fleet was restored from a backup that was taken before this job ended. {fate}"
+            reopened = replace(history, record=replace(record, status="accepted", delivery=None))
+            yield carried_over(reopened, None, now_s, cause)
+
+    def take_product(self, delivery: Delivery) -> Path | None:
+        """Return the file of a restored job's product, if the backup or a disk has it."""
+        self._taken.add(name := product_name(delivery))
+        return self._data / name if name in self._files else self._backup.product(delivery)
+
+    def set_aside(self) -> dict[str, str]:
+        """Delete the copies of the products that were taken. Return the key of each other one, by its file's name."""
+        for name in self._taken & self._files.keys():
+            (self._data / name).unlink()
+        with suppress(OSError):
+            (self._data / PRODUCTS).rmdir()
+        return {name: key for name, key in self._files.items() if name not in self._taken}
+
+    def _has(self, delivery: Delivery) -> bool:
+        return product_name(delivery) in self._files or self._backup.product(delivery) is not None
+
+    def _copy(self, disks: Survivors, key: str, delivery: Delivery) -> bool:
+        (self._data / PRODUCTS).mkdir(mode=0o700, exist_ok=True)
+        if is_good := disks.save_product(key, delivery, self._data / product_name(delivery)):
+            self._files[product_name(delivery)] = key
+        return is_good

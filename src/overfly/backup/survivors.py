@@ -1,0 +1,136 @@
+"""Reads the jobs and the products on a lost fleet's surviving disks, and changes nothing there.
+
+A job is synced to most control sites' records before it is acknowledged, so their disks know of every job that a client
+does. Whatever is damaged is passed over, since another disk may have it.
+"""
+
+import hashlib
+import os
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
+from functools import cached_property, partial
+from pathlib import Path
+
+from overfly.backup.mention import Mention
+from overfly.backup.unclaimed import PieceCopy, copies_in, parts_among
+from overfly.ground.products.parts import output_of, parts_of, products_in, read_part
+from overfly.ground.records.archive import Segment, segment_in, summaries_in
+from overfly.ground.records.carrying_over import jobs_in
+from overfly.ground.records.schema import HEAD, SEGMENT, head_of, pack
+from overfly.model.errors import InputError, Unavailable
+from overfly.model.fleet import Fleet
+from overfly.model.identity import Era
+from overfly.model.job import Delivery
+from overfly.model.plan import Output
+from overfly.model.ports import Entry
+from overfly.runtime.etcd.copies import RECORDS_FOLDER, Copy
+from overfly.runtime.node.disk import DiskReader, read_data, read_labels
+
+
+class _StoppedDisk:
+    """Reads the rows of a node's disk. One that cannot be read counts as absent."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder, self._reader = folder, DiskReader(folder)
+
+    def label(self, bucket: str, key: str) -> bytes | None:
+        return self._reader.label(bucket, key)
+
+    def get(self, bucket: str, key: str) -> bytes | None:
+        return read_data(self._folder, bucket, key)
+
+
+class Survivors:
+    def __init__(self, nodes: Sequence[Path]) -> None:
+        self._disks = {folder: _StoppedDisk(folder) for folder in nodes}
+        self.damaged: set[Path] = set()
+        """The folders of which something could not be read."""
+        self.eras: set[Era] = set()
+        """The eras of the copies of the records that have been read."""
+        self.shelved = {folder: products_in(partial(self._labels, folder)) for folder in nodes}
+        """The products of which each folder has anything, by key."""
+
+    def mentions(self, fleet: Fleet) -> Iterator[Mention]:
+        """Yield what the archives say of each job, and then the copies of the records, the newest first."""
+        seen: set[bytes] = set()
+        for folder, disk in self._disks.items():
+            for number, summary in summaries_in(partial(self._labels, folder)).items():
+                if summary.digest in seen:
+                    continue
+                if (segment := segment_in(disk.get, number)) is None:
+                    self.damaged.add(folder)
+                else:
+                    seen.add(summary.digest)
+                    yield from _mentions_in(folder, segment)
+        for folder, entries in self._copies_of_records():
+            self.eras.add(head_of(entries.get(HEAD)).era)
+            for name, entry in entries.items():
+                if name.startswith(SEGMENT) and (segment := Segment.verified(entry.value)):
+                    yield from _mentions_in(folder, segment)
+            for history in jobs_in({name: entry.value for name, entry in entries.items()}, fleet):
+                yield Mention.of_record(folder, history.record, pack(history))
+
+    def save_product(self, key: str, delivery: Delivery, path: Path) -> bool:
+        """Write a product to the file `path`, and return True, if the disks have all of it intact."""
+        for parts in self._assemblies(key, delivery):
+            digest = hashlib.sha256()
+            with open(path, "wb", opener=partial(os.open, mode=0o600)) as file:
+                for part in parts:
+                    digest.update(part or b"")
+                    file.write(part or b"")
+                file.flush()
+                os.fsync(file.fileno())
+            if digest.hexdigest() == delivery.sha256:
+                return True
+        path.unlink(missing_ok=True)
+        return False
+
+    def _assemblies(self, key: str, delivery: Delivery) -> Iterator[Iterable[bytes | None]]:
+        """Yield each way to put a product together, as its parts.
+
+        A part comes from the first disk that has it intact. One that was never checked may still be wrong, so each
+        disk gets its turn at being the first. A product that had just been delivered may still be in pieces.
+        """
+        disks = [self._disks[folder] for folder, products in self.shelved.items() if key in products]
+        for first in range(len(disks)):
+            in_turn = disks[first:] + disks[:first]
+            yield (_part_among(in_turn, key, delivery, index) for index in parts_of(delivery))
+        if pieces := self._pieces.get(output_of(key, delivery)):
+            yield parts_among(pieces)
+
+    @cached_property
+    def _pieces(self) -> dict[Output, list[PieceCopy]]:
+        pieces = defaultdict[Output, list[PieceCopy]](list)
+        for folder in self._disks:
+            with suppress(InputError):  # The folder is among the damaged already.
+                for copy in copies_in(folder):
+                    pieces[copy.piece.output].append(copy)
+        return pieces
+
+    def _copies_of_records(self) -> Iterator[tuple[Path, dict[str, Entry]]]:
+        copies = []
+        for folder in self._disks:
+            for place in sorted((folder / RECORDS_FOLDER).glob("member-*")):
+                position, snapshot, damage = Copy(place).read()
+                copies.append((position, folder, snapshot))
+                if damage is not None:
+                    self.damaged.add(folder)
+        for _, folder, snapshot in sorted(copies, key=lambda copy: copy[0], reverse=True):
+            yield folder, {entry.key: entry for entry in snapshot.entries}
+
+    def _labels(self, folder: Path, bucket: str) -> list[tuple[str, bytes]]:
+        for may_skip in (False, True):
+            with suppress(Unavailable):
+                return read_labels(folder, bucket, may_skip=may_skip)
+            self.damaged.add(folder)
+        return []
+
+
+def _mentions_in(folder: Path, segment: Segment) -> Iterator[Mention]:
+    return (Mention.of_record(folder, job.record, job.history) for job in segment.jobs)
+
+
+def _part_among(disks: Iterable[_StoppedDisk], key: str, delivery: Delivery, index: int) -> bytes | None:
+    parts = (read_part(disk, key, delivery, index) for disk in disks)
+    return next((part for part in parts if isinstance(part, bytes)), None)

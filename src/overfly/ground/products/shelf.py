@@ -163,9 +163,10 @@ class Shelf:
         return parts.label_of(self._host.disk, key, delivery, index)
 
     def _mark(self, key: str) -> None:
-        self._doubted.add(key)
-        self._host.disk.put(_DOUBTED, key, b"", b"")
-        self._host.disk.sync()
+        if key not in self._doubted:
+            self._doubted.add(key)
+            self._host.disk.put(_DOUBTED, key, b"", b"")
+            self._host.disk.sync()
 
     def _make_way(self, key: str, delivery: Delivery, index: int) -> None:
         """Prepare for a new part: doubt the copy that it goes into, or put by another product of the same key.
@@ -173,9 +174,11 @@ class Shelf:
         An old disk can have another product, from before the job records were lost.
         """
         self._faults.pop((key, index), None)
-        if self.has(key, delivery):
+        if (entry := self.entry(key)) is None:
+            return
+        if is_same(entry, delivery):
             self._mark(key)
-        elif (entry := self.entry(key)) is not None and not is_same(entry, delivery):
+        else:
             self._log("released", key, entry, parts_of(entry))
             for old in parts_of(entry):
                 self._put_by(key, entry, old)

@@ -214,7 +214,7 @@ class NodeProcess:
 
         host.clock.notice_freezes(BEAT_WALL_S)
         count, on_ground = partial(self._count, Stat.LAGS), self._fleet.is_station(name)
-        settings, has_slots = self._fleet.settings, on_ground and self._fleet.ground is not None
+        settings, has_slots = self._fleet.settings, name in self._fleet.working_stations
         OverrunWatch(host.clock, settings, core.jobs, report, count, on_ground=on_ground, has_slots=has_slots)
         if isinstance(host, StationProcessHost) and isinstance(core, StationCore):
             self._inbox = Inbox(core.read, core.handle, host.now)

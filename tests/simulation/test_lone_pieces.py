@@ -128,7 +128,12 @@ def test_a_holder_whose_contacts_are_full_gets_no_new_job_until_its_lone_piece_h
         patch.setattr(Pacer, "unsent", lambda pacer: unsent(pacer) + crowded_out.get(pacer, []))
         stage = with_a_lone_piece(tmp_path)
         stage.run(2 * 3600)
-        assert stage.ground_control.state.stores.crowded_out() == {HOLDER}
-    stage.until("stored", **{"from": HOLDER})
+        keys = [f"j{lon}" for lon in range(-180, 180, 15)]
+        for key in keys:
+            assert stage.ask(stage.leader(), "submit", key, chain(key, lon=int(key[1:]))).code == 201
+            assert HOLDER not in stage.plan(key).nodes()
+        refused = stage.ask(stage.leader(), "submit", "rushed", chain("rushed", deadline_s=200))
+        assert "1 satellite is kept for repairs" in refused.reason and refused.retry_after_s
+    stage.until("stored", job="a", **{"from": HOLDER})
     stage.run(3600)
     assert not stage.ground_control.state.stores.crowded_out()

@@ -23,6 +23,7 @@ from overfly.ground.admission.submissions import Submission, Submissions
 from overfly.ground.admission.unservable import refusal_unplanned
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.usage import Usage
+from overfly.ground.jobs.loans import for_lone_pieces
 from overfly.ground.jobs.runner import FRAMES_LOGGED, JobRunner
 from overfly.ground.planner_queue import MakeRequest, PlannerQueue, Priority
 from overfly.ground.records.registry import Registry
@@ -316,11 +317,13 @@ class Admissions:
         if refusal := await refusal_unplanned(job, self._state.fleet, start_s, self._host):
             return refusal
         others = self._jobs.movable if job.priority == "urgent" else None
-        return await self._planners.plan(priority, job, request, others=others, is_wanted=is_wanted)
+        outcome = await self._planners.plan(priority, job, request, others=others, is_wanted=is_wanted)
+        return for_lone_pieces(outcome, self._state) if isinstance(outcome, Refusal) else outcome
 
     def _request(self, job: Job, start_s: float, due_s: float, from_s: float) -> PlanRequest:
         state = self._state
-        request = PlanRequest(job, from_s, start_s, due_s, state.to_avoid(), performance=state.performance)
+        avoid = state.to_avoid() | state.stores.crowded_out()
+        request = PlanRequest(job, from_s, start_s, due_s, avoid, performance=state.performance)
         share = state.fleet.policy.stations.repair_share if state.membership.behind_with_repairs() else 0
         return replace(
             request, first_revision=self._registry.first_revision, era=self._registry.era, repair_share=share

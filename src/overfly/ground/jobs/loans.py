@@ -13,6 +13,8 @@ left, so its links empty as the jobs that have booked them end.
 
 import math
 
+from msgspec.structs import replace
+
 from overfly.ground.committer import Committer
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.records.schema import LOAN, LOAN_OWNER, Lent, decode_lent, read_all
@@ -20,7 +22,7 @@ from overfly.ground.records.writer import FencedWriter
 from overfly.ground.uplink import Uplinks
 from overfly.model import codec
 from overfly.model.messages import SKEW_S, Loan, Telecommand
-from overfly.model.plan import Reservations
+from overfly.model.plan import Refusal, Reservations
 from overfly.model.ports import Records
 from overfly.resources import timelines as tl
 from overfly.resources.kinds import STORE, parts_of
@@ -29,6 +31,18 @@ LEASE_S = 2 * 3600
 """For how long a loan can be drawn on. Two satellites that have met mostly meet again within this time."""
 _LOANS_PER_WRITE = 100
 _NO_LOAN = Loan(0, 0)
+
+
+def for_lone_pieces(refusal: Refusal, state: FleetState) -> Refusal:
+    """Return a planner's refusal of a new job, with word of any working satellites that were kept from it."""
+    if not (count := len(state.stores.crowded_out().difference(state.detector.down))):
+        return refusal
+    kept = "1 satellite is" if count == 1 else f"{count} satellites are"
+    return replace(
+        refusal,
+        reason=f"{refusal.reason}, while {kept} kept for repairs, to send data that has no second copy",
+        retry_after_s=refusal.retry_after_s or state.fleet.policy.repair.spare_retry_s,
+    )
 
 
 class Loans:

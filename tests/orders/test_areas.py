@@ -1,7 +1,9 @@
 import json
 from contextlib import suppress
+from types import SimpleNamespace
 
 import numpy as np
+import pyproj
 import pytest
 import shapely
 from hypothesis import given
@@ -78,6 +80,57 @@ def test_a_hole_is_not_captured():
     assert len(tiles_of(mapping(ring))) == 25 - 9
 
 
+def named(crs: str) -> dict[str, object]:
+    return {"type": "name", "properties": {"name": crs}}
+
+
+def captured(area) -> shapely.Geometry:
+    return shape(footprint(tiles_of(area)))
+
+
+@pytest.mark.parametrize(
+    ("crs", "corner", "in_degrees"),
+    [
+        ("urn:ogc:def:crs:OGC:1.3:CRS84", (139.7, 35.6), (139.7, 35.6)),
+        ("urn:ogc:def:crs:EPSG::4326", (139.7, 35.6), (139.7, 35.6)),
+        ("urn:ogc:def:crs:EPSG::4301", (139.7, 35.6), (139.6968, 35.6032)),
+        ("http://www.opengis.net/def/crs/EPSG/0/32631", (500_000, 0), (3, 0)),
+        ("EPSG:3857", (1_113_194.9, 0), (10, 0)),
+    ],
+)
+@pytest.mark.parametrize("level", ["geometry", "feature", "collection"])
+def test_an_area_lies_where_its_crs_says(crs, corner, in_degrees, level):
+    side, stated = 0.02 if corner[0] < 180 else 2000, {level: {"crs": named(crs)}}
+    geometry = box(*corner, corner[0] + side, corner[1] + side) | stated.get("geometry", {})
+    feature = {"type": "Feature", "geometry": geometry, **stated.get("feature", {})}
+    area = {"type": "FeatureCollection", "features": [feature], **stated.get("collection", {})}
+    assert captured(area).bounds[:2] == pytest.approx(in_degrees, abs=0.0002)
+
+
+def test_a_data_frame_keeps_its_crs():
+    frame = SimpleNamespace(__geo_interface__=box(139.7, 35.6, 139.72, 35.62), crs=pyproj.CRS(4301))
+    assert captured(as_geojson(frame)).bounds[:2] == pytest.approx((139.6968, 35.6032), abs=0.0002)
+
+
+@pytest.mark.parametrize("turns", [-2, -1, 1])
+def test_an_area_may_be_drawn_on_another_copy_of_the_map(turns):
+    drawn = box(13.25 + 360 * turns, 52.4, 13.5 + 360 * turns, 52.45)
+    assert tiles_of(drawn) == tiles_of(box(13.25, 52.4, 13.5, 52.45))
+
+
+@pytest.mark.parametrize(("west", "east"), [(179.75, -179.875), (179.75, 180.125), (-180.25, -179.875)])
+def test_one_ring_may_cross_the_antimeridian(west, east):
+    halves = shapely.box(179.75, -17, 180, -16.9) | shapely.box(-180, -17, -179.875, -16.9)
+    ground = captured(box(west, -17, east, -16.9))
+    assert ground.covers(halves) and ground.area < 1.01 * halves.area
+
+
+@pytest.mark.parametrize("detour", [[(2, 2), (4, 2)], [(3, 2)]], ids=["round a hole", "along a spike"])
+def test_a_ring_may_touch_itself(detour):
+    drawn = shapely.Polygon(np.divide([(0, 0), (3, 0), *detour, (3, 0), (6, 0), (6, 5), (0, 5)], 100))
+    assert not drawn.is_valid and captured(mapping(drawn)).area == pytest.approx(drawn.area, rel=0.01)
+
+
 def test_an_area_across_the_antimeridian_is_one_area():
     halves = shapely.MultiPolygon(
         [shapely.box(179.95, -17, 180, -16.9), shapely.box(-180, -17, -179.9, -16.9)]
@@ -105,7 +158,10 @@ def test_the_tiles_cover_the_area(lon, lat, offsets, filled):
     [
         (box(0, 0, 2, 2), "144 tiles"),
         (box(0, 0, 20, 1), "2,224 km across"),
-        (box(-179.9, 0, 179.9, 0.1), "antimeridian"),
+        (box(-180, 0, 180, 0.1), "too large"),
+        (box(0, 0, 0.1, 0.1) | {"crs": named("EPSG:999999")}, "`crs` is EPSG:999999"),
+        (box(0, 0, 0.1, 0.1) | {"crs": {"type": "link", "properties": {"href": "a.prj"}}}, "`crs` is"),
+        (box(500_000, 10, 501_000, 20), "name its coordinate system in `crs`"),
         ({"type": "Point", "coordinates": [37.9, 123.6]}, "longitude, latitude"),
         ({"type": "Polygon", "coordinates": [[[0, 0], [1, 1], [1, 0], [0, 1], [0, 0]]]}, "Self-intersection"),
         ({"type": "Polygon", "coordinates": [[[0, 0], [1, 1], [1, 0], [0, 1]]]}, "ends where it starts"),

@@ -2,7 +2,6 @@
 
 - Any GeoJSON will do: a geometry, a feature or a collection. A point needs one tile, and a line needs the tiles that
   it touches.
-- As RFC 7946 recommends, an area that crosses the antimeridian must be given in two parts, one on each side.
 - Tiles are centred on the area and not on a world grid, so an area no larger than a tile needs only one.
 - A tile that polygons cover in part has their outline, and only that is captured. Points and lines take whole tiles.
 """
@@ -13,7 +12,6 @@ from os import PathLike
 from pathlib import Path
 from typing import NamedTuple
 
-import msgspec
 import numpy as np
 import shapely
 from shapely.affinity import translate
@@ -23,9 +21,9 @@ from overfly.imaging.camera import TILE_DEG, tile_bounds, window_of
 from overfly.imaging.grid import KM_PER_DEG, MAX_ACROSS_KM, lon_stretch, wrap_lon
 from overfly.model.decoding import decode_json
 from overfly.model.errors import InputError
-from overfly.model.fields import suggestion
 from overfly.model.job import Outline, beside
 from overfly.model.job_format import MAX_OUTLINE_POSITIONS, MIN_OUTLINE_DEG
+from overfly.orders.geojson import parts_of
 
 PITCH_DEG = 0.18
 """The distance between tile centres, in degrees of latitude. It is 20 km, a little less than a tile's side."""
@@ -35,16 +33,7 @@ _MAX_POSITIONS = 4096
 """The most positions in all the outlines of an order, so that its job fits in one request."""
 _MARGIN_DEG = 1e-5
 """An outline is widened by at least this, about a metre, so that rounding its positions loses nothing."""
-_MAX_NESTING = 8
 _SPLIT = "split it into several orders"
-_FORMS = {
-    "Point": "a position",
-    "MultiPoint": "a list of positions",
-    "LineString": "a list of two or more positions",
-    "MultiLineString": "a list of lists of two or more positions",
-    "Polygon": "a list of rings, each a list of positions that ends where it starts",
-    "MultiPolygon": "a list of lists of rings, each a list of positions that ends where it starts",
-}
 
 
 class Tile(NamedTuple):
@@ -62,7 +51,7 @@ class Tile(NamedTuple):
 
 def tiles_of(geojson: object) -> list[Tile]:
     """Return the tiles that cover an area, south to north and west to east. `geojson` may be any decoded JSON."""
-    parts = _on_one_side([_checked(part) for part in _parts(geojson) if not part.is_empty])
+    parts = _on_one_side(parts_of(geojson))
     # Keep the parts separate. Their union could be huge, as it has a vertex wherever two lines cross.
     west, south, east, north = map(float, shapely.total_bounds(parts))
     nearest_equator = min(max(south, 0), north)
@@ -75,7 +64,6 @@ def tiles_of(geojson: object) -> list[Tile]:
     if across_km > MAX_ACROSS_KM:
         raise InputError(
             f"area: is too large, at {across_km:,.0f} km across when the most is {MAX_ACROSS_KM}; {_SPLIT}"
-            + (", or in two at the antimeridian if it crosses there" if east - west > 180 else "")
         )
     tiles = [tile for lat in _centres(south, north, PITCH_DEG) for tile in _row(parts, lat)]
     if len(tiles) > MAX_TILES:
@@ -89,7 +77,9 @@ def tiles_of(geojson: object) -> list[Tile]:
 def as_geojson(area: object) -> object:
     """Return an area as decoded GeoJSON. It may be the path of a file, or have a `__geo_interface__` as in Shapely."""
     if not isinstance(area, str | PathLike):
-        return getattr(area, "__geo_interface__", area)
+        geojson, crs = getattr(area, "__geo_interface__", area), getattr(area, "crs", None)
+        # GeoPandas leaves the coordinate system out of that interface.
+        return geojson | {"crs": str(crs)} if crs and isinstance(geojson, dict) else geojson
     try:
         return decode_json(Path(area).read_bytes())
     except (OSError, ValueError) as error:
@@ -126,50 +116,6 @@ def _simplified(area: BaseGeometry, tolerance_deg: float) -> BaseGeometry:
     """Return a valid area with fewer positions. Beside a sliver GEOS may make a ring cross itself, and none then go."""
     simpler = area.simplify(tolerance_deg)
     return simpler if simpler.is_valid else shapely.make_valid(area)
-
-
-def _parts(geojson: object, depth: int = 0) -> Iterator[BaseGeometry]:
-    match geojson:
-        case {"type": "FeatureCollection", "features": list(members)} | {
-            "type": "GeometryCollection",
-            "geometries": list(members),
-        } if depth < _MAX_NESTING:
-            for member in members:
-                yield from _parts(member, depth + 1)
-        case {"type": "Feature", "geometry": geometry} if depth < _MAX_NESTING:
-            if geometry is not None:
-                yield from _parts(geometry, depth + 1)
-        case {"type": str(kind), "coordinates": list() | tuple() as coordinates}:
-            if kind not in _FORMS:
-                raise InputError(f"area: its `type` cannot be {kind[:30]!r}; {suggestion(kind, _FORMS)}")
-            try:
-                text = msgspec.json.encode({"type": kind, "coordinates": coordinates})
-                yield from shapely.get_parts(shapely.force_2d(shapely.from_geojson(text)))
-            except (shapely.errors.GEOSException, ValueError, RecursionError) as error:
-                if "bad_alloc" in str(error):
-                    raise MemoryError from error
-                raise InputError(
-                    f"area: its {kind} cannot be read; `coordinates` must be {_FORMS[kind]}, "
-                    "and a position is two numbers: [longitude, latitude]"
-                ) from None
-        case _:
-            raise InputError(
-                "area: is not a GeoJSON geometry, Feature or FeatureCollection; "
-                "examples/port.geojson shows the form"
-            )
-
-
-def _checked(part: BaseGeometry) -> BaseGeometry:
-    if not (np.abs(shapely.get_coordinates(part)) <= (180, 90)).all():
-        raise InputError(
-            "area: has a position that is not on Earth; give [longitude, latitude], in that order, "
-            "in degrees (WGS 84)"
-        )
-    if not part.is_valid:
-        raise InputError(
-            f"area: its {part.geom_type} is not valid ({shapely.is_valid_reason(part)}); redraw it there"
-        )
-    return part
 
 
 def _on_one_side(parts: list[BaseGeometry]) -> list[BaseGeometry]:

@@ -9,20 +9,19 @@ from typing import Any
 import httpx
 import pytest
 import uvloop
+from fastapi import HTTPException
 from msgspec.structs import replace
 from starlette.types import Receive, Scope, Send
 
 from overfly.api.replies import segment_of
 from overfly.api.stapi.app import make_stapi
+from overfly.api.stapi.filters import limits_in
 from overfly.api.waiting import IS_WAITING
 from overfly.ground.records.loss import found_again
 from overfly.model.future import Future
 from overfly.model.history import JobHistory, PlacedStep
 from overfly.model.job import Answer, Delivery, Job, Step
-from overfly.model.job_format import job_to_json
 from overfly.model.principal import FIRST_OPERATOR, Principal, Quota
-from overfly.orders.areas import tiles_of
-from overfly.orders.recipes import Terms, job_over
 from overfly.simulation import planners
 from tests.simulation.stage import STEP_S, Stage, chain
 
@@ -100,19 +99,75 @@ def test_a_key_with_other_dates_is_another_order(site: Site) -> None:
     assert uvloop.run(codes()) == [201, 201, 409, 409, 409]
 
 
-def test_an_order_of_the_first_release_is_known_when_it_comes_again(site: Site) -> None:
-    """That release took whole tiles, by night too, and kept no dates."""
-    area = {"type": "Polygon", "coordinates": [[[23.6, 37.9], [23.7, 37.9], [23.6, 38.0], [23.6, 37.9]]]}
-    terms = Terms(key="k", start="now", deadline_s=72 * 3600 - site.now(), min_sun_elevation_deg=None)
-    job = job_over([tile._replace(outline=()) for tile in tiles_of(area)], "mosaic", terms)
-    assert site.submit(job_to_json(job), site.holder).result().code == 201
-    by_day = {"op": ">=", "args": [{"property": "view:sun_elevation"}, 10]}
+@pytest.mark.parametrize(
+    "dates", ["2027-01-05T00:00:00Z/..", "2027-01-05T00:00:00Z/", "../2027-01-07T00:00:00Z"]
+)
+def test_an_interval_may_have_one_open_end(site: Site, dates: str) -> None:
+    async def ask() -> None:
+        [found] = (await site.post("opportunities", 0, 0, datetime=dates, limit=1)).json()["features"]
+        assert found["properties"]["first_capture"][:10] == (
+            "2027-01-04" if dates[0] == "." else "2027-01-05"
+        )
+        assert [await site.order("k", 0, 0, datetime=dates) for _ in range(2)] == [201, 201]
+        assert (await site.get("orders/k")).status_code == 200
+        assert await site.order("other", 0, 0, datetime="../..") == 422
 
-    async def codes() -> list[int]:
-        others = ({"geometry": area}, {"geometry": area, "filter": by_day}, {})
-        return [await site.order("k", 0, 72, **more) for more in others]
+    uvloop.run(ask())
 
-    assert uvloop.run(codes()) == [201, 409, 409]
+
+def test_an_opportunity_has_the_fields_that_stapi_requires(site: Site) -> None:
+    line = {"type": "LineString", "coordinates": [[179.99, -17], [-179.99, -16.99]]}
+    [found] = uvloop.run(site.post("opportunities", 24, 72, geometry=line, limit=1)).json()["features"]
+    assert (found["stapi_type"], found["stapi_version"]) == ("Opportunity", "0.1.0")
+    assert found["bbox"] == pytest.approx([179.99, -17, -179.99, -16.99])
+    assert found["properties"]["satellites"] and found["links"][0]["rel"] == "create-order"
+
+
+def test_a_geometry_in_another_crs_is_not_taken_for_wgs_84(site: Site) -> None:
+    tokyo = PLACE | {"crs": {"type": "name", "properties": {"name": "EPSG:4301"}}}
+    for geometry in (tokyo, {"type": "GeometryCollection", "geometries": [tokyo]}):
+        answer = uvloop.run(site.post("opportunities", 24, 72, geometry=geometry))
+        assert answer.status_code == 422 and "`crs` is EPSG:4301" in answer.text
+
+
+CLOUD, SUN = {"property": "eo:cloud_cover"}, {"property": "view:sun_elevation"}
+
+
+def cql2(op: str, *args: object) -> dict[str, object]:
+    return {"op": op, "args": list(args)}
+
+
+@pytest.mark.parametrize(
+    ("given", "limits"),
+    [
+        (cql2("<", CLOUD, 20), {"max_cloud_percent": 19.999999}),
+        (cql2(">=", 20, CLOUD), {"max_cloud_percent": 20}),
+        (cql2("between", CLOUD, 0, 20), {"max_cloud_percent": 20}),
+        (cql2("between", {"property": "view:off_nadir"}, [0, 30]), {"max_off_nadir_deg": 30}),
+        (cql2("between", SUN, 25, 90), {"min_sun_elevation_deg": 25}),
+        (
+            cql2("and", cql2(">", SUN, 20), cql2("and", cql2(">=", SUN, 5))),
+            {"min_sun_elevation_deg": 20.000001},
+        ),
+    ],
+)
+def test_a_filter_may_say_a_limit_in_any_usual_way(given: object, limits: dict[str, float]) -> None:
+    assert limits_in(given) == limits
+
+
+@pytest.mark.parametrize(
+    "given",
+    [
+        cql2("between", CLOUD, 5, 20),
+        cql2(">", CLOUD, 0),
+        cql2("<", CLOUD, 0),
+        cql2("<=", SUN, 60),
+        cql2("or", {}),
+    ],
+)
+def test_a_filter_that_no_capture_can_be_held_to_is_refused(given: object) -> None:
+    with pytest.raises(HTTPException, match="422"):
+        limits_in(given)
 
 
 def test_a_repeat_that_came_before_its_order_was_in_the_records_is_not_refused(site: Site) -> None:

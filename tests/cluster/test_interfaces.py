@@ -91,7 +91,7 @@ def test_a_stapi_client_searches_orders_and_follows_its_order(site: httpx.Client
 
     for wrong, said in (
         ({"datetime": "2020-01-01T00:00:00Z/2020-01-02T00:00:00Z"}, "by this fleet's clock it is 2027-01-0"),
-        ({"filter": {"op": "<", "args": [{"property": "eo:cloud_cover"}, 10]}}, "view:sun_elevation"),
+        ({"filter": {"op": ">", "args": [{"property": "eo:cloud_cover"}, 10]}}, "view:sun_elevation"),
         ({"geometry": {"type": "LineString", "coordinates": [[0, 0], [90, 0]]}}, "too large"),
     ):
         response = ask(site, "POST", f"{MOSAIC}/opportunities", ASKED | wrong)

@@ -13,6 +13,7 @@ from stapi_fastapi.models.product import Product
 from stapi_fastapi.routers.product_router import ProductRouter
 from stapi_fastapi.routers.root_router import RootRouter
 from stapi_pydantic import Link, OpportunityPayload, OrderPayload
+from stapi_pydantic.constants import STAPI_VERSION
 from starlette.datastructures import URL
 from starlette.exceptions import HTTPException
 from starlette.responses import RedirectResponse
@@ -20,13 +21,15 @@ from starlette.types import ASGIApp, Receive, Scope, Send
 
 from overfly.api.description import MEANINGS, offline_app, with_token
 from overfly.api.limits import replaying
-from overfly.api.replies import as_json, json_body, refuse_other_parameters, segment_of
+from overfly.api.replies import as_http_errors, as_json, json_body, refuse_other_parameters, segment_of
+from overfly.api.stapi.filters import Constraints
 from overfly.api.stapi.geometry import GeometryWorker
 from overfly.api.stapi.opportunities import Opportunities, PlanSummary
 from overfly.api.stapi.orders import Orders
-from overfly.api.stapi.requests import FILTER, Constraints, Failure, Parameters
+from overfly.api.stapi.requests import FILTER, Failure, Parameters, closed
 from overfly.ground.service.jobs import JobService
 from overfly.model.fields import suggestion
+from overfly.orders.geojson import WGS_84, bbox_of, crs_of
 from overfly.orders.recipes import RECIPES
 
 MAX_POSITIONS = 2000
@@ -48,6 +51,14 @@ class _Product(ProductRouter):
         link = super().order_link(request, opp_req)
         link.body["order_parameters"] = {}
         return link
+
+    async def search_opportunities_sync(self, search: OpportunityPayload, *args: Any, **kwargs: Any) -> Any:
+        """Give each opportunity the three fields that STAPI requires and the library's model lacks."""
+        page = (await super().search_opportunities_sync(search, *args, **kwargs)).model_dump(mode="json")
+        required = {"stapi_type": "Opportunity", "stapi_version": STAPI_VERSION}
+        for found in page["features"]:
+            found |= required | {"bbox": bbox_of(search.geometry.model_dump_json())}
+        return as_json(200, page)
 
 
 class _Root(RootRouter):
@@ -152,6 +163,10 @@ async def _vet(request: Request) -> bytes:
                 f"geometry: has {count:,} positions when the most is {MAX_POSITIONS:,}; simplify it, "
                 "or give the polygon that encloses it",
             )
+        with as_http_errors():
+            _refuse_other_crs(body.get("geometry"))
+        if "datetime" in body:
+            body["datetime"] = closed(body["datetime"])
     return msgspec.json.encode(body)
 
 
@@ -159,6 +174,16 @@ def _refuse_other_fields(body: dict[str, object], payload: type[BaseModel]) -> N
     """Raise a 422 for an unknown field. The library would ignore it, and with it a misspelt `filter`."""
     if (name := next((name for name in body if name not in payload.model_fields), None)) is not None:
         raise HTTPException(422, f"there is no field {name[:64]!r}; {suggestion(name, payload.model_fields)}")
+
+
+def _refuse_other_crs(geometry: object) -> None:
+    """STAPI's geometries are on WGS 84. The library would drop a `crs`, and so move the area."""
+    if (crs := crs_of(geometry)) != WGS_84:
+        raise HTTPException(422, f"geometry: its `crs` is {crs}, but STAPI takes only WGS 84; convert it")
+    match geometry:
+        case {"geometries": list(members)}:
+            for member in members:
+                _refuse_other_crs(member)
 
 
 def _positions_in(value: object) -> int:

@@ -20,6 +20,7 @@ from stapi_pydantic import OrderStatusCode as Code
 from overfly.aio.bridge import awaited
 from overfly.api.access import holder_of
 from overfly.api.replies import as_http_errors, key_in, segment_of
+from overfly.api.stapi.filters import filter_of
 from overfly.api.stapi.geometry import GeometryWorker
 from overfly.api.stapi.requests import (
     Failure,
@@ -27,9 +28,7 @@ from overfly.api.stapi.requests import (
     check_dates,
     date_of,
     did_not_fit,
-    filter_of,
     job_for,
-    limits_light,
     seconds_of,
     starts_s,
     timed,
@@ -38,12 +37,12 @@ from overfly.api.tries import try_of
 from overfly.api.waiting import waiting_for
 from overfly.ground.service.jobs import DATED_WALL_S, JobService
 from overfly.model.history import JobHistory, PlacedStep
-from overfly.model.job import CAPTURE, UNDER_WAY, Answer, Job, Quote, Step
+from overfly.model.job import CAPTURE, UNDER_WAY, Answer, Job, Quote
 from overfly.model.job_format import GEOJSON, fingerprint, planned_type
 from overfly.model.listing import PLACE_PATTERN, Query, place_of
 from overfly.model.principal import Principal
 from overfly.orders.areas import Tile
-from overfly.orders.recipes import TILE_MB, recipe_of
+from overfly.orders.recipes import recipe_of
 from overfly.orders.stac import COG_TYPE
 
 MAX_PER_PAGE = 50
@@ -75,7 +74,7 @@ class Orders:
         history = (
             await self._history(job.key, request, failing=(503,)) if asked.order_parameters.key else None
         )
-        if history is None or not _is_repeat(job, history, request, from_s, until_s):
+        if history is None or not _is_repeat(job, history, from_s, until_s):
             answer = await self._submit(job, request, from_s, until_s)
             if answer.code == 503:
                 raise HTTPException(503, f"it may have been admitted; send it again with the key {job.key!r}")
@@ -237,21 +236,12 @@ def _end_s(task: PlacedStep) -> float:
     return task.end_s if task.reported_end_s is None else task.reported_end_s
 
 
-def _is_repeat(job: Job, history: JobHistory, request: Request, from_s: float, until_s: float) -> bool:
+def _is_repeat(job: Job, history: JobHistory, from_s: float, until_s: float) -> bool:
     """Return whether `job`, which is ordered for the time between two others, is the one that `history` has."""
     record, earlier = history.record, history.job
     if earlier.dates_s:
         return fingerprint(job) == record.fingerprint
-    # The job was submitted natively, or before orders kept their dates.
+    # The job was submitted natively.
     is_in_time = from_s - _SAME_TIME_S <= record.start_s and abs(record.due_s - until_s) <= _SAME_TIME_S
     is_alike = (earlier.priority, earlier.if_cloudy) == (job.priority, job.if_cloudy)
-    return is_in_time and is_alike and earlier.steps in (job.steps, _as_in_first_release(job, request))
-
-
-def _as_in_first_release(job: Job, request: Request) -> tuple[Step, ...]:
-    """Return the steps that version 0.1.0 made of the same order: whole tiles, and by default in any light."""
-    light: dict[str, None] = {} if limits_light(request) else {"min_sun_elevation_deg": None}
-    return tuple(
-        replace(step, outline=(), size_mb=TILE_MB, **light) if step.op == CAPTURE else step
-        for step in job.steps
-    )
+    return is_in_time and is_alike and earlier.steps == job.steps

@@ -1,27 +1,28 @@
 """Converts a STAPI request to a job, and converts between dates and mission seconds."""
 
-import json
 from collections.abc import Iterator
 from datetime import datetime, timedelta
 from operator import attrgetter
-from typing import Any, Literal, NamedTuple
+from typing import Literal
 
 from fastapi import HTTPException, Request
 from msgspec.structs import replace
 from pydantic import Field
-from stapi_pydantic import OpportunityPayload, OrderParameters, OrderPayload, Queryables
+from stapi_pydantic import OpportunityPayload, OrderParameters, OrderPayload
 
 from overfly.api.access import holder_of
 from overfly.api.replies import as_http_errors, retry_header
+from overfly.api.stapi.filters import limits_in
 from overfly.api.stapi.geometry import GeometryWorker
 from overfly.ground.service.jobs import JobService
-from overfly.model.job import CAPTURE, Answer, IfCloudy, Job, Step
-from overfly.model.job_format import DAYLIGHT_DEG, MAX_DEADLINE_S, MAX_NOT_BEFORE_S, job_to_json
+from overfly.model.job import CAPTURE, Answer, IfCloudy, Job
+from overfly.model.job_format import MAX_DEADLINE_S, MAX_NOT_BEFORE_S, job_to_json
 from overfly.orbits.light import allowed_spans
 from overfly.orders.recipes import Terms, job_over
 
 FILTER = "stapi filter"
 """The ASGI scope key under which a request's CQL2 filter is kept."""
+_EARLIEST, _LATEST = "1957-01-01T00:00:00Z", "9999-01-01T00:00:00Z"
 _RESTART_S = 86_400
 """The most time between two starts that are tried. It is some hours less than the planner's horizon."""
 
@@ -34,82 +35,12 @@ class Failure(HTTPException):
         self.answer = answer
 
 
-class _Limit(NamedTuple):
-    """A property that a filter may limit: the comparison that it takes, its range, and the capture's field for it."""
-
-    op: str
-    least: float
-    most: float
-    field: str
-
-
-_LIMITS = {
-    "view:sun_elevation": _Limit(">=", -90, 90, "min_sun_elevation_deg"),
-    "view:off_nadir": _Limit("<=", 0.1, 90, "max_off_nadir_deg"),
-    "eo:cloud_cover": _Limit("<=", 0, 100, "max_cloud_percent"),
-}
-
-
-def _queryable(name: str, default: float) -> Any:
-    limit = _LIMITS[name]
-    description = f"At every capture. Only `{limit.op}` is taken."
-    return Field(alias=name, default=default, ge=limit.least, le=limit.most, description=description)
-
-
-class Constraints(Queryables):
-    sun_elevation: float = _queryable("view:sun_elevation", DAYLIGHT_DEG)
-    off_nadir: float = _queryable("view:off_nadir", 90)
-    cloud_cover: float = _queryable("eo:cloud_cover", 100)
-
-
 class Parameters(OrderParameters):
     key: str | None = Field(None, description="The order's id. With one, sending an order again is safe.")
     priority: Literal["routine", "urgent"] = "routine"
     if_cloudy: IfCloudy = Field(
         default="fail", description="What is done if `eo:cloud_cover` cannot be met in time."
     )
-
-
-def _limits_in(cql2: object) -> dict[str, Any]:
-    """Return the fields of `Terms` that a CQL2 filter sets. It is one comparison, or an `and` of several."""
-    match cql2:
-        case {"op": "and", "args": [*comparisons]} if len(comparisons) <= len(_LIMITS):
-            limits = dict(map(_limit_in, comparisons))
-            if len(limits) == len(comparisons):
-                return limits
-            raise HTTPException(422, "the `filter` limits one property twice; keep the stricter limit")
-        case _:
-            return {} if cql2 in (None, {}) else dict([_limit_in(cql2)])
-
-
-def limits_light(request: Request) -> bool:
-    """Return whether the request's own filter says how high the Sun must be."""
-    return "min_sun_elevation_deg" in _limits_in(request.scope[FILTER])
-
-
-def _limit_in(cql2: object) -> tuple[str, float]:
-    match cql2:
-        case {"args": [{"property": str(name)}, float(value) | int(value)]} if name in _LIMITS:
-            limit = _LIMITS[name]
-            is_in_range = not isinstance(value, bool) and limit.least <= value <= limit.most
-            if is_in_range and cql2 == _comparison(name, value):
-                return limit.field, value
-    known = ", ".join(f"{name} {it.op} {it.least:g} to {it.most:g}" for name, it in _LIMITS.items())
-    example = json.dumps(_comparison("eo:cloud_cover", 20))
-    raise HTTPException(
-        422, f"a `filter` is a comparison such as {example}, or an `and` of them, out of: {known}"
-    )
-
-
-def _comparison(name: str, value: float) -> dict[str, object]:
-    return {"op": _LIMITS[name].op, "args": [{"property": name}, value]}
-
-
-def filter_of(capture: Step) -> dict[str, object] | None:
-    """Return the CQL2 filter that says on what terms `capture` was ordered, or None if it has none."""
-    values = ((name, getattr(capture, limit.field)) for name, limit in _LIMITS.items())
-    comparisons = [_comparison(name, value) for name, value in values if value is not None]
-    return {"op": "and", "args": comparisons} if len(comparisons) > 1 else next(iter(comparisons), None)
 
 
 async def job_for(
@@ -124,10 +55,27 @@ async def job_for(
     The job's start and deadline are left for `timed` to set, because they count from the moment of submission.
     """
     asked.filter = request.scope[FILTER]
-    terms = Terms(key=how.key, priority=how.priority, if_cloudy=how.if_cloudy, **_limits_in(asked.filter))
+    terms = Terms(key=how.key, priority=how.priority, if_cloudy=how.if_cloudy, **limits_in(asked.filter))
     with as_http_errors():
         tiles = await geometry.tiles_of(asked.geometry.model_dump(mode="json"), holder_of(request).name)
         return job_over(tiles, recipe, terms)
+
+
+def closed(interval: object) -> object:
+    """Return an interval that has one open end with a date there, since the library reads no other.
+
+    Those dates are fixed, so that an order is the same when it is sent again.
+    """
+    if not isinstance(interval, str):
+        return interval
+    match interval.split("/"):
+        case ["" | "..", "" | ".."]:
+            raise HTTPException(422, "`datetime` may be open at only one end; give its start or its end")
+        case ["" | "..", end]:
+            return f"{_EARLIEST}/{end}"
+        case [start, "" | ".."]:
+            return f"{start}/{_LATEST}"
+    return interval
 
 
 def check_dates(service: JobService, from_s: float, until_s: float) -> None:

@@ -154,9 +154,7 @@ class Backup(Struct, frozen=True):
         return codec.decode_json(self._read(TOKENS), list[TokenHash])
 
     def trail(self) -> list[TrailEntry]:
-        """Return the audit trail. A backup from before there was one has none."""
-        has_trail = TRAIL in self.manifest.files
-        return codec.decode_json(self._read(TRAIL), list[TrailEntry]) if has_trail else []
+        return codec.decode_json(self._read(TRAIL), list[TrailEntry])
 
     def product(self, delivery: Delivery) -> Path | None:
         name = product_name(delivery)

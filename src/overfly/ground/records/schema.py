@@ -277,11 +277,12 @@ def pause_of(entry: Entry | None) -> Pause | None:
 
 
 def pack(history: JobHistory) -> bytes:
-    return zlib.compress(encode(history), 1)
+    """Return a history without a stamp, so that its segment's digest is the same in every format."""
+    return zlib.compress(codec.encode_bare(history), 1)
 
 
 def unpack(history: bytes) -> JobHistory:
-    return codec.decode(zlib.decompress(history), JobHistory)
+    return codec.decode_bare(zlib.decompress(history), JobHistory)
 
 
 async def read_all(records: Records, prefix: str, per_page: int = 100) -> AsyncIterator[Entry]:

@@ -1,7 +1,7 @@
 """Tells whether a station lags: whether its timers fire, or its messages come, so late that it may lose its slots.
 
 A new slot would then be lost like the old one. So its heartbeats say that it lags, and ground control lets what is late
-there finish in idle time: see `estimation/job_estimate.py`.
+there finish in idle time: see `estimation/timetable.py`.
 """
 
 import math

@@ -19,8 +19,8 @@ import httpx
 import psutil
 import pytest
 
-from overfly.aio.rpc import encode
 from overfly.client import Client
+from overfly.model.codec import encode
 from overfly.model.principal import Principal
 from overfly.runtime.launch.local import raise_file_limit
 from tests.cluster.fleets import PATIENCE_WALL_S, events, eventually, family, overfly, three_site_fleet

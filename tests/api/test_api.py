@@ -56,7 +56,7 @@ class EchoService:
 def on_any_machine(monkeypatch: pytest.MonkeyPatch) -> None:
     """A request that lies unread because the test's machine is busy does not count as given up."""
     monkeypatch.setattr("overfly.api.waiting.CLIENT_LISTENS_WALL_S", 3600)
-    monkeypatch.setattr("overfly.api.relay.UNREAD_WALL_S", 3600)
+    monkeypatch.setattr("overfly.api.relay.LEADER_WALL_S", 3600)
     monkeypatch.setattr("overfly.api.waiting.QUIET_WALL_S", 3600)
     monkeypatch.setattr("overfly.api.waiting.WORD_WALL_S", 3600)
     monkeypatch.setattr("overfly.api.confirmations.WORD_WALL_S", 3600)
@@ -303,7 +303,7 @@ def test_a_change_that_lay_unread_goes_no_further(monkeypatch: pytest.MonkeyPatc
 
 def test_a_change_that_waited_long_for_the_site_counts_as_given_up(monkeypatch: pytest.MonkeyPatch) -> None:
     """Its connection is open, as it is when the client's goodbye has been lost."""
-    monkeypatch.setattr("overfly.api.relay.UNREAD_WALL_S", -1)
+    monkeypatch.setattr("overfly.api.relay.LEADER_WALL_S", -1)
 
     async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
         async with session.post(f"{url}/v1/tokens", json={"name": "ada", "role": "analyst"}) as response:

@@ -46,7 +46,7 @@ async def cursors_in(stream: AsyncIterator[bytes], count: int) -> list[int]:
 
 
 def test_watchers_share_reads_see_only_their_own_and_miss_nothing(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(changes, "POLL_WALL_S", 0.001)
+    monkeypatch.setattr(changes, "BEAT_WALL_S", 0.001)
 
     async def scenario() -> None:
         service = Service()

@@ -96,7 +96,7 @@ def test_costly_requests_use_up_an_analysts_share_but_not_an_operators(
     monkeypatch: pytest.MonkeyPatch, rate: str, method: str
 ) -> None:
     monkeypatch.setitem(ALLOWANCES, "analyst", ALLOWANCES["analyst"]._replace(**{rate: 1e-9}))
-    monkeypatch.setattr(limits, "TURN_WALL_S", 0.1)
+    monkeypatch.setattr(limits, "STUCK_WALL_S", 0.1)
 
     async def scenario(site: Site, session: aiohttp.ClientSession) -> None:
         for who, codes in (
@@ -211,7 +211,7 @@ def test_an_answer_that_was_long_in_the_making_is_not_given_to_a_revoked_token(c
 
 def test_idle_anonymous_clients_in_tls_give_way_to_new_callers(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(server, "MAX_ANONYMOUS", 10)
-    monkeypatch.setattr(server, "HANDSHAKE_WALL_S", 600)
+    monkeypatch.setattr(server, "STUCK_WALL_S", 600)
 
     async def scenario(site: Site, session: aiohttp.ClientSession) -> None:
         from_afar = await asyncio.open_connection(*site.address, local_addr=("127.0.0.2", 0))

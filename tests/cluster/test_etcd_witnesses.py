@@ -46,8 +46,8 @@ async def running(member: Member) -> AsyncIterator[None]:
 def test_a_station_knows_of_a_change_before_its_client_does(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("overfly.runtime.etcd.witnesses.ASK_EVERY_S", 3600)
-    for patience in ("witnesses.SILENT_AFTER_S", "member.WITNESS_WAIT_S", "member.CHECK_TIMEOUT_S"):
+    monkeypatch.setattr("overfly.runtime.etcd.witnesses.BEAT_WALL_S", 3600)
+    for patience in ("witnesses.CALL_WALL_S", "member.WITNESS_WAIT_S", "member.SILENT_WALL_S"):
         monkeypatch.setattr(f"overfly.runtime.etcd.{patience}", PATIENCE_S)
     members, station = free_addresses(1), Witness(tmp_path, ["a"])
     identity = Identity(issue_keys(members, tmp_path / "keys"), "a", Rejections(ignore))
@@ -198,8 +198,8 @@ def test_a_site_that_wakes_to_a_new_generation_raises_no_alarm(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """It still takes the others for idle when a station shows it a mark of the records that they have recovered."""
-    monkeypatch.setattr("overfly.runtime.etcd.exchange.ASK_EVERY_S", 3600)
-    monkeypatch.setattr("overfly.runtime.etcd.exchange.SILENT_AFTER_S", PATIENCE_S)
+    monkeypatch.setattr("overfly.runtime.etcd.exchange.SAMPLE_WALL_S", 3600)
+    monkeypatch.setattr("overfly.runtime.etcd.exchange.CALL_WALL_S", PATIENCE_S)
     members, events = free_addresses(3), list[str]()
     keys, witnesses = (
         issue_keys(members, tmp_path / "keys"),

@@ -6,7 +6,6 @@ from pathlib import Path
 import pytest
 
 from overfly.ground.committer import Committer
-from overfly.ground.network.first_try import CLIENT_RETRY_WALL_S, LEADER_WALL_S
 from overfly.model.errors import Unavailable
 from overfly.model.fleet_file import load_fleet
 from overfly.model.future import Future
@@ -14,7 +13,7 @@ from overfly.model.job import Quote
 from overfly.model.plan import PlanChange, PlanRequest
 from overfly.model.policy import QueuePolicy
 from overfly.model.principal import FIRST_OPERATOR
-from overfly.model.timeouts import FROZEN_WALL_S
+from overfly.model.timeouts import FROZEN_WALL_S, LEADER_WALL_S, PATIENCE_WALL_S
 from overfly.planning import refusals
 from overfly.simulation import planners, records
 from overfly.simulation.planners import SimulatedPlanners
@@ -314,5 +313,5 @@ def test_a_refusal_that_one_client_of_a_job_has_heard_does_not_restart_the_time_
         stage.until("refused")
     assert answer(stage, sites[0].submit(job, FIRST_OPERATOR)).code == 409
     assert answer(stage, sites[1].submit(job, FIRST_OPERATOR)).code == (201 if clients == 1 else 409)
-    stage.run(CLIENT_RETRY_WALL_S * stage.world.timeline.speed)
+    stage.run(PATIENCE_WALL_S * stage.world.timeline.speed)
     assert answer(stage, sites[1].submit(job, FIRST_OPERATOR)).record

@@ -6,6 +6,7 @@ import pytest
 
 from overfly.ground.network import messages as msg
 from overfly.ground.network.membership import Unread
+from overfly.model.timeouts import CALL_WALL_S
 from tests.simulation.stage import Stage, chain
 
 
@@ -47,7 +48,7 @@ def test_no_confirmations_are_asked_for_while_they_would_be_read_too_late(
     reports = fall_behind(stage, 70, monkeypatch)
     stage.run(stage.plan("a").delivery_s + 300 - stage.now_s)
     reports.clear()
-    stage.run(10 * msg.REPEAT_REPORT_WALL_S * stage.world.timeline.speed)
+    stage.run(10 * CALL_WALL_S * stage.world.timeline.speed)
     assert 0 < len(reports) <= 11 * len({report.station for report in reports})
     monkeypatch.undo()
     stage.until("delivered")

@@ -32,10 +32,10 @@ from overfly.ground.service.jobs import JobService
 from overfly.model.job import Answer
 from overfly.model.listing import Change, Changes
 from overfly.model.principal import FIRST_OPERATOR, Principal
+from overfly.model.timeouts import BEAT_WALL_S, HUNG_WALL_S, SILENT_WALL_S
 
-POLL_WALL_S = 0.25
-KEEP_ALIVE_WALL_S = 3.0
-LONGEST_WALL_S = 300.0
+KEEP_ALIVE_WALL_S = 3 * SILENT_WALL_S
+LONGEST_WALL_S = 5 * HUNG_WALL_S
 _MAX_CATCHING_UP = 4
 """How many lagging watchers may read the records at once. Each read can block the event loop for milliseconds."""
 
@@ -107,7 +107,7 @@ class _Feed:
             cursor = batch.cursor if batch else None
             waiting, self._next = self._next, None
             waiting.set_result(batch)
-            await asyncio.sleep(POLL_WALL_S)
+            await asyncio.sleep(BEAT_WALL_S)
 
 
 def change_routes(service: JobService, cursors: Cursors) -> APIRouter:

@@ -18,6 +18,7 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 from overfly.api.replies import BODY_BYTES, TOO_LARGE, as_json
 from overfly.api.waiting import IS_WAITING
 from overfly.model.principal import Principal
+from overfly.model.timeouts import SAMPLE_WALL_S, STUCK_WALL_S
 
 
 class Allowance(NamedTuple):
@@ -45,11 +46,7 @@ _MODEST = Allowance(128, 8, 200, 400e3, 4e6, 0.5)
 ALLOWANCES = {"analyst": _MODEST, "observer": _MODEST, "operator": Allowance(4096, 4096)}
 BURST_WALL_S = 1.0
 """How many seconds' worth of unused rate a token can save up for a burst."""
-TURN_WALL_S = 5.0
-"""The longest that a request waits to be relayed to the site before it is answered with 503."""
 
-_LONGEST_READ_WALL_S = 0.1
-"""The most time that one read is charged for. A longer read is waiting for another site, and not doing work."""
 _BUSY = "this token is asking too much of this site at once; ask again in a second"
 
 
@@ -93,7 +90,7 @@ class _Account:
 
     async def _wait_for_turn(self, body_bytes: int) -> bool:
         try:
-            async with asyncio.timeout(TURN_WALL_S), self._queue:
+            async with asyncio.timeout(STUCK_WALL_S), self._queue:
                 while (early_s := self._paid_wall_s - BURST_WALL_S - time.monotonic()) > 0:
                     await asyncio.sleep(early_s)
                 await self._turns.acquire()
@@ -113,14 +110,15 @@ class _Account:
                 self._turns.release()
                 if await scope[IS_WAITING]():
                     with suppress(TimeoutError):
-                        async with asyncio.timeout(TURN_WALL_S):
+                        async with asyncio.timeout(STUCK_WALL_S):
                             has_turn = await self._turns.acquire()
             return has_turn
 
         async def watched(message: Message) -> None:
             nonlocal has_turn
             if "status" in message and scope["method"] == "GET":
-                took_wall_s = min(time.monotonic() - began_wall_s, _LONGEST_READ_WALL_S)
+                # A longer read is waiting for another site, and not doing work.
+                took_wall_s = min(time.monotonic() - began_wall_s, SAMPLE_WALL_S)
                 self._charge(took_wall_s / self._allowance.reading_s_per_s)
             headers = dict(message.get("headers", ()))
             media_type = headers.get(b"content-type", b"")

@@ -18,8 +18,8 @@ from prometheus_client.registry import Collector
 
 from overfly.ground.products.scrubber import RepairProgress
 from overfly.ground.site import SiteCore
+from overfly.model.timeouts import SAMPLE_WALL_S
 
-LAG_PROBE_WALL_S = 0.1
 _LATENCIES_S = [60 * minutes for minutes in (10, 20, 30, 40, 50, 60, 75, 90, 110, 140, 180, 240, 360, 720)]
 _PAUSES_S = (0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1, 2, 5)
 
@@ -174,8 +174,8 @@ class Metrics:
 
     async def watch_lag(self) -> None:
         while True:
-            due_s = time.monotonic() + LAG_PROBE_WALL_S
-            await asyncio.sleep(LAG_PROBE_WALL_S)
+            due_s = time.monotonic() + SAMPLE_WALL_S
+            await asyncio.sleep(SAMPLE_WALL_S)
             self._lag.observe(max(0.0, time.monotonic() - due_s))
 
     def text(self) -> bytes:

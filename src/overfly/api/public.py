@@ -14,9 +14,7 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from overfly.api.replies import as_json
 from overfly.model.errors import NO_SUCH_PAGE
-
-PAUSE_WALL_S = 0.02
-"""The least time between two requests to the site for one health check, or for other pages."""
+from overfly.model.timeouts import POLL_WALL_S
 
 _CHECKS = ("/healthz", "/servingz", "/readyz")
 _PAGE = re.compile(r"(/[\w-][\w.-]{0,63}){0,4}/?", re.ASCII)
@@ -36,7 +34,7 @@ def public_pages(site: ASGIApp) -> ASGIApp:
             answer = await _get(site, path)
         finally:
             del fetches[path]
-            asyncio.get_running_loop().call_later(PAUSE_WALL_S, lock.release)
+            asyncio.get_running_loop().call_later(POLL_WALL_S, lock.release)
         if answer and answer[0]["status"] < 400 and path not in _CHECKS and _is_whole(answer):
             kept[path] = answer
         return answer

@@ -24,10 +24,7 @@ from overfly.api.waiting import HAS_LEFT, IS_WAITING
 from overfly.ground.network.calls import UNSURE
 from overfly.model.future import Future
 from overfly.model.principal import Principal
-from overfly.model.timeouts import POLL_WALL_S
-
-UNREAD_WALL_S = 4.0
-"""A request that the site has left unread for longer counts as given up, since its client's goodbye may be lost."""
+from overfly.model.timeouts import LEADER_WALL_S, POLL_WALL_S
 
 _DISCONNECT = "http.disconnect"
 _END = "overfly.end"
@@ -147,7 +144,9 @@ async def answer_relayed(
                 return
             listening = asyncio.create_task(listen())
             if (scope := await receive())["type"] != _DISCONNECT:
-                was_fresh = time.monotonic() - scope.get("relayed_wall_s", 0) <= UNREAD_WALL_S
+                # A request that the site has left unread for longer counts as given up, since its client's goodbye may
+                # be lost.
+                was_fresh = time.monotonic() - scope.get("relayed_wall_s", 0) <= LEADER_WALL_S
                 try:
                     await api({**scope, IS_WAITING: is_waiting, LEFT: left}, receive, send)
                 except Exception as error:

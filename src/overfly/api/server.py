@@ -24,27 +24,27 @@ from overfly.api.access import ON_TOKEN
 from overfly.api.replies import BODY_BYTES, PART_BYTES, TOO_LARGE, in_parts
 from overfly.api.stapi import PREFIX as STAPI_PREFIX
 from overfly.api.waiting import HAS_LEFT, IS_WAITING, Line
+from overfly.model.timeouts import FROZEN_WALL_S, HUNG_WALL_S, ROUND_WALL_S, STUCK_WALL_S
 from overfly.security.connections import ConnectionLimit, accept_for_ever, within_files
-from overfly.security.identity import HANDSHAKE_WALL_S, Identity
+from overfly.security.identity import Identity
 
 HEAD_BYTES = 32 * 1024
 """The largest size of the request line and the headers together."""
 MAX_HEADERS = 100
 MAX_PIPELINED = 32
-ARRIVAL_WALL_S = 15.0
+ARRIVAL_WALL_S = 3 * STUCK_WALL_S
 """The time allowed for a whole request to arrive.
 
 It counts from the first byte, or from the opening of a new connection.
 """
-UNREAD_WALL_S = 30.0
+UNREAD_WALL_S = 3 * FROZEN_WALL_S
 """How long a client may go without reading any of a pending response before its connection is closed."""
-IDLE_WALL_S = 120
+IDLE_WALL_S = 2 * HUNG_WALL_S
 MAX_ANONYMOUS = 1024
 """The most connections that have not shown a valid token yet."""
 MAX_WITH_TOKENS = 8192
 
 _SLICE_BYTES = 4096
-_ROUND_WALL_S = 0.5
 
 
 async def serve(
@@ -69,7 +69,7 @@ async def serve(
         log_level="error",
         access_log=False,
         proxy_headers=False,
-        timeout_keep_alive=IDLE_WALL_S,
+        timeout_keep_alive=round(IDLE_WALL_S),
     )
 
     async def attend(sock: socket.socket, _: str) -> None:
@@ -92,7 +92,7 @@ async def serve(
             # What the kernel has taken goes out even after a token is revoked, so let it take little ahead.
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, 2 * PART_BYTES)
             await loop.connect_accepted_socket(
-                lambda: connection, sock, ssl=tls, ssl_handshake_timeout=HANDSHAKE_WALL_S if tls else None
+                lambda: connection, sock, ssl=tls, ssl_handshake_timeout=STUCK_WALL_S if tls else None
             )
             await connection.closed.wait()
         except OSError:
@@ -110,8 +110,8 @@ async def serve(
             state.default_headers = [(b"date", formatdate(usegmt=True).encode())]
             for connection in list(state.connections):
                 assert isinstance(connection, _Connection)
-                connection.count_time(_ROUND_WALL_S)
-            await asyncio.sleep(_ROUND_WALL_S)
+                connection.count_time(ROUND_WALL_S)
+            await asyncio.sleep(ROUND_WALL_S)
 
     await asyncio.gather(keep_time(), accept_for_ever(listener, anonymous, attend))
 

@@ -21,18 +21,18 @@ from fastapi import Request
 
 from overfly.ground.network.first_try import CLIENT_LISTENS_WALL_S
 from overfly.ground.network.tickets import IsWaiting
+from overfly.model.timeouts import LEADER_WALL_S, POLL_WALL_S, TICK_WALL_S
 
 IS_WAITING = "is waiting"
 """The ASGI scope key of the request's `IsWaiting`."""
 HAS_LEFT = "has left"
 """The ASGI scope key of `Line.has_left`, which costs nothing and is no proof that the client is still there."""
-WORD_WALL_S = 4.0
+WORD_WALL_S = LEADER_WALL_S
 """How long a sign of life is waited for. Without one, the answer is 503."""
-QUIET_WALL_S = 8.0
+QUIET_WALL_S = 2 * LEADER_WALL_S
 """No change is begun later than this after its request came. That is for a plain client behind a proxy."""
 
 _TCP_INFO = struct.Struct("52xI64xQQ")
-_FIRST_POLL_WALL_S, _LAST_POLL_WALL_S = 0.001, 0.02
 _EVERY_START = b"HTTP/1.1 "
 _INTERIM = _EVERY_START + b"100 Continue\r\n\r\n"
 _AHEAD_BYTES = 2
@@ -96,12 +96,12 @@ class Line:
         # A kernel that does not count bytes cannot show that they have come.
         if not before.received_bytes or not await self._send_ahead():
             return not self.has_left()
-        waited_wall_s, poll_wall_s = 0.0, _FIRST_POLL_WALL_S
+        waited_wall_s, poll_wall_s = 0.0, TICK_WALL_S
         while self._info().acknowledged_bytes <= before.acknowledged_bytes + in_flight_bytes:
             if self.has_left() or waited_wall_s > WORD_WALL_S:
                 return False
             await asyncio.sleep(poll_wall_s)
-            waited_wall_s, poll_wall_s = waited_wall_s + poll_wall_s, min(2 * poll_wall_s, _LAST_POLL_WALL_S)
+            waited_wall_s, poll_wall_s = waited_wall_s + poll_wall_s, min(2 * poll_wall_s, POLL_WALL_S)
         return not self.has_left()
 
     async def _send_ahead(self) -> bool:

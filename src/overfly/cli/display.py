@@ -10,11 +10,11 @@ from rich.progress_bar import ProgressBar
 from rich.text import Text
 
 from overfly.model.job import JobRecord, Quote
+from overfly.model.timeouts import BEAT_WALL_S
 from overfly.reports.units import minutes
 from overfly.runs.summary import Summary
 from overfly.workloads.scenario import RunStatus, Tally
 
-REDRAW_WALL_S = 0.2
 LOG_LINE_WALL_S = 10
 
 
@@ -22,7 +22,7 @@ LOG_LINE_WALL_S = 10
 def progress(console: Console | None = None) -> Iterator[Callable[[RunStatus], None]]:
     """Yield a callback that shows progress: as a bar on a terminal, and elsewhere as a plain line now and then."""
     console = console or Console(stderr=True)
-    period_s = REDRAW_WALL_S if console.is_terminal else LOG_LINE_WALL_S
+    period_s = BEAT_WALL_S if console.is_terminal else LOG_LINE_WALL_S
     next_s, shown = 0.0, RunStatus(-1, Tally())
 
     def on_status(status: RunStatus) -> None:

@@ -30,13 +30,13 @@ from overfly.model.contact import BrokenContact, Contact
 from overfly.model.fleet import Fleet
 from overfly.model.plan import Hop
 from overfly.model.policy import Policy
+from overfly.model.timeouts import POLL_WALL_S, SILENT_WALL_S
 from overfly.orbits.lru import LruCache
 
 __all__ = ["MAX_LOOKAHEAD_S", "ContactPlan", "ContactTable", "SearchTable"]
 
 MAX_LOOKAHEAD_S = 86400
 """A route search looks at most this far ahead."""
-_FIRST_WAIT_WALL_S, _POLL_WALL_S = 1.0, 0.01
 
 _Span = tuple[int, int]
 """A range of the contact plan's time blocks, as the numbers of the first and the last."""
@@ -222,12 +222,12 @@ def _turn_to_write(path: Path) -> Iterator[None]:
     """
     for turn in count():
         with path.with_suffix(f".lock{turn}").open("w") as lock:
-            give_up_s = time.monotonic() + _FIRST_WAIT_WALL_S * 2**turn
+            give_up_s = time.monotonic() + SILENT_WALL_S * 2**turn
             while time.monotonic() < give_up_s:
                 if path.exists() or _has_locked(lock.fileno()):
                     yield
                     return
-                time.sleep(_POLL_WALL_S)
+                time.sleep(POLL_WALL_S)
 
 
 def _has_locked(descriptor: int) -> bool:

@@ -23,23 +23,21 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from overfly.ground.leader.leader import Leader
-from overfly.ground.network.membership import BEAT_WALL_S, SILENT_WALL_S, Membership
+from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import HeardClaim, Heartbeat
 from overfly.ground.records.schema import LEADER
 from overfly.ground.records.writer import Deposed
 from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
 from overfly.model.ports import SiteHost, sleep
+from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, HUNG_WALL_S, LEADER_WALL_S, SILENT_WALL_S
 
-FIRST_CLAIM_WALL_S = 2.0
+FIRST_CLAIM_WALL_S = CALL_WALL_S
 """How long a site waits for the first heartbeat from a term's winner before it tries to take over.
 
 It is longer than the usual timeout, since the winner may have to reconnect.
 """
-STAND_ASIDE_WALL_S = FIRST_CLAIM_WALL_S + 2 * BEAT_WALL_S
-LONG_GAP_WALL_S = 4.0
-"""After this long without a confirmation of its term, what the stations had told a leader is about to expire."""
-OUTREACH_WALL_S, LONGEST_OUTREACH_WALL_S = 3.0, 60.0
+OUTREACH_WALL_S = 3 * SILENT_WALL_S
 """How long a site must have reached more sites than the claimant does, before it takes over.
 
 The time doubles while the site wins and cannot recover, so that it does not keep deposing a leader that can.
@@ -137,7 +135,8 @@ class Election:
         if (
             self._host.frozen_s == frozen_s
         ):  # An answer that has waited out a pause says nothing of the present.
-            if self._host.now() > leader.term.confirmed_s + LONG_GAP_WALL_S * self._host.speed:
+            # After so long without a confirmation of its term, what the stations had told a leader is about to expire.
+            if self._host.now() > leader.term.confirmed_s + LEADER_WALL_S * self._host.speed:
                 leader.term.resumed_s = self._host.now()
             leader.term.confirmed_s = self._host.now()
 
@@ -164,8 +163,8 @@ class Election:
             await leader.recover()
         except Unavailable:
             self.recovering_term, self.terms_ended = 0, self.terms_ended + 1
-            self._outreach_wall_s = min(2 * self._outreach_wall_s, LONGEST_OUTREACH_WALL_S)
-            await sleep(self._host, STAND_ASIDE_WALL_S * self._host.speed)
+            self._outreach_wall_s = min(2 * self._outreach_wall_s, HUNG_WALL_S)
+            await sleep(self._host, (FIRST_CLAIM_WALL_S + 2 * BEAT_WALL_S) * self._host.speed)
             raise
         self._leader, self.recovering_term = leader, 0
         self._outreach_wall_s = OUTREACH_WALL_S

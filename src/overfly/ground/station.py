@@ -13,7 +13,7 @@ from overfly.dtn.store import Held, is_intact
 from overfly.ground.network import messages as msg
 from overfly.ground.network.border import vetted
 from overfly.ground.network.calls import Calls
-from overfly.ground.network.membership import BEAT_WALL_S, SILENT_WALL_S, Membership, Places
+from overfly.ground.network.membership import Membership, Places
 from overfly.ground.products.parts import output_of
 from overfly.ground.products.store import ProductStore
 from overfly.ground.products.transfer import PieceTransfer
@@ -26,6 +26,7 @@ from overfly.model.messages import Holding, MissedContact
 from overfly.model.plan import BookedPass, Output
 from overfly.model.ports import StationHost
 from overfly.model.real_sizes import WAITING_BYTES
+from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, SILENT_WALL_S
 from overfly.model.vetting import Implausible
 
 REPEATS_PER_WALL_S = 20
@@ -336,7 +337,7 @@ class StationCore(Agent):
 
     @property
     def _repeat_wall_s(self) -> float:
-        return max(msg.REPEAT_REPORT_WALL_S, len(self.store.jobs) / REPEATS_PER_WALL_S)
+        return max(CALL_WALL_S, len(self.store.jobs) / REPEATS_PER_WALL_S)
 
     def _notice_wait_for_leader(self) -> None:
         """Log a failure for each job whose product is complete here, but cannot be delivered because no site leads."""

@@ -32,13 +32,13 @@ from typing import NamedTuple, NoReturn
 import psutil
 
 from overfly.model.errors import OverflyError, SceneUnreadable
+from overfly.model.timeouts import SAMPLE_WALL_S
 from overfly.processes.forks import adopt_orphans, fork, outlive_parent
 
 MAX_PROCESSES = 32
 """The most processes that may run at once, counting the worker and the programs that it starts."""
 
-_TICK_WALL_S = 0.1
-_LONGEST_TICK_WALL_S = 0.3
+_LONGEST_TICK_WALL_S = 3 * SAMPLE_WALL_S
 """The most time that one interval between the monitor's measurements can add to the worker's sleeping time.
 
 A longer interval means that the monitor was starved of CPU or its machine was frozen, and so was the worker.
@@ -242,7 +242,7 @@ class _Monitor:
         """Wait for the worker and return its exit code. Raises `Misbehaved` if it exceeds a limit."""
         ticked_s = time.monotonic()
         while True:
-            signal.sigtimedwait([signal.SIGCHLD], _TICK_WALL_S)
+            signal.sigtimedwait([signal.SIGCHLD], SAMPLE_WALL_S)
             _stop_if_cancelled(self._line)
             while (ended := os.wait4(-1, os.WNOHANG))[0]:
                 pid, status, usage = ended
@@ -261,7 +261,7 @@ class _Monitor:
         with contextlib.suppress(ProcessLookupError):
             os.killpg(worker, signal.SIGSTOP)
             while self._is_caller_paused():
-                _stop_if_cancelled(self._line, _TICK_WALL_S)
+                _stop_if_cancelled(self._line, SAMPLE_WALL_S)
             os.killpg(worker, signal.SIGCONT)
 
     def _is_caller_paused(self) -> bool:
@@ -306,7 +306,7 @@ def _end_descendants() -> None:
                 for process in psutil.Process().children(recursive=True):
                     with contextlib.suppress(psutil.Error):
                         process.kill()
-                signal.sigtimedwait([signal.SIGCHLD], _TICK_WALL_S)
+                signal.sigtimedwait([signal.SIGCHLD], SAMPLE_WALL_S)
 
 
 # The worker

@@ -15,6 +15,7 @@ from overfly.model.future import Future, spawn
 from overfly.model.job import JobRecord
 from overfly.model.job_format import key_of, product_file, product_type
 from overfly.model.ports import Clock, sleep
+from overfly.model.timeouts import FROZEN_WALL_S
 from overfly.runs.calls import Call, Caller, Transport
 from overfly.runs.record import Record
 from overfly.runs.summary import nearest_rank
@@ -24,7 +25,7 @@ from overfly.workloads.workload import MAX_TAIL_S, Submission
 MIN_POLL_S = 90
 MAX_OVERDUE_POLL_S = 600
 LAST_ROUND_CLIENTS = 16
-LAST_ROUND_TIMEOUT_WALL_S = 30
+LAST_ROUND_TIMEOUT_WALL_S = 3 * FROZEN_WALL_S
 """The last round of status requests stops retrying if no client has had a final answer for this long."""
 
 

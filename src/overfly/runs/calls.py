@@ -11,13 +11,12 @@ from msgspec.structs import replace
 from overfly.model.future import Future
 from overfly.model.job import Answer
 from overfly.model.ports import Clock, sleep
+from overfly.model.timeouts import STUCK_WALL_S
 from overfly.runs.history import HistoryEntry
 from overfly.runs.record import Record
 
 FIRST_BACKOFF_WALL_S = 0.03
 MAX_BACKOFF_WALL_S = 0.8
-AVOID_WALL_S = 5.0
-"""A site that did not answer is avoided for this long, because every call to a hung site waits for a timeout."""
 
 
 class Call(Struct, frozen=True):
@@ -61,7 +60,8 @@ class Caller:
         self.in_flight -= 1
         returned_s = self._clock.now()
         if answer is None:
-            self._avoided_until_s[site] = returned_s + AVOID_WALL_S * self._clock.speed
+            # A site that did not answer is avoided for a while, since every call to a hung site waits for a timeout.
+            self._avoided_until_s[site] = returned_s + STUCK_WALL_S * self._clock.speed
         self._record.history(_entry(client, call, site, sent_s, returned_s, answer))
         return site, answer
 

@@ -28,15 +28,12 @@ from pathlib import Path
 from typing import Self
 
 from overfly.model.messages import SKEW_S
+from overfly.model.timeouts import SILENT_WALL_S, TICK_WALL_S
 
-TICK_WALL_S = 0.001
-"""The resolution of the event loop's timers."""
 NOTICE_WALL_S = 0.025
 """The wall time from announcing a change of the clock's speed until the change takes effect."""
 STALL_S, STALL_WALL_S = 2.0, 0.25
 """The mission time and wall time that a stall must both exceed to count as a freeze, and not as mere slowness."""
-LEASE_WALL_S = 1.0
-"""How long the clock runs on after its lease was last renewed."""
 
 _HEAD = struct.Struct("ddB7x")
 """The header of the clock's file: the full speed, the start time, and which of the two rate records is current."""
@@ -120,13 +117,13 @@ class MissionClock:
         self._store(_PACE_AT, speed)
 
     def renew(self) -> None:
-        """Let the clock run for `LEASE_WALL_S` from now. Only the process that controls the clock calls this."""
-        self._store(_LEASES_AT, self._resume_if_lapsed() + LEASE_WALL_S)
+        """Let the clock run for `SILENT_WALL_S` from now. Only the process that controls the clock calls this."""
+        self._store(_LEASES_AT, self._resume_if_lapsed() + SILENT_WALL_S)
 
     def extend(self, site: int) -> None:
         """Renew a lease that has not lapsed, for the control site with this number."""
         if site + 1 < _HOLDERS and (wall_s := time.monotonic()) < self._lease_wall_s():
-            self._store(_LEASES_AT + (site + 1) * _NUMBER.size, wall_s + LEASE_WALL_S)
+            self._store(_LEASES_AT + (site + 1) * _NUMBER.size, wall_s + SILENT_WALL_S)
 
     def align(self, reference: Callable[[], float]) -> None:
         """Run at full speed in step with the clock `reference`: jump forward if that is ahead, or wait if behind."""
@@ -196,7 +193,7 @@ class MissionClock:
     def _read(self) -> float:
         # The leases are read before the rate, since `renew` writes them in the other order.
         if (wall_s := time.monotonic()) > self._leased_wall_s:
-            self._leased_wall_s = min(self._lease_wall_s(), wall_s + LEASE_WALL_S)
+            self._leased_wall_s = min(self._lease_wall_s(), wall_s + SILENT_WALL_S)
             wall_s = min(wall_s, self._leased_wall_s)
         return self._at_wall(wall_s)
 
@@ -212,7 +209,7 @@ class MissionClock:
         """If the lease has lapsed, have the clock go on from where it stands. Return the time of this check."""
         if (lapsed_s := self._lease_wall_s()) < (wall_s := time.monotonic()):
             self._set_rate(wall_s, self._at_wall(lapsed_s), 0, self._rate()[3])
-            self._store(_LEASES_AT, wall_s + LEASE_WALL_S)
+            self._store(_LEASES_AT, wall_s + SILENT_WALL_S)
         return wall_s
 
     def _store(self, offset: int, number: float) -> None:

@@ -24,9 +24,9 @@ from collections.abc import Callable, Iterable, Sequence
 import psutil
 from msgspec.structs import replace
 
-from overfly.ground.network.membership import SILENT_WALL_S
 from overfly.model.fleet import Fleet, Settings
 from overfly.model.messages import ON_TIME_S
+from overfly.model.timeouts import ROUND_WALL_S, SILENT_WALL_S
 from overfly.runtime.clock import MissionClock
 
 GUARDED_SPEED = 120
@@ -34,7 +34,6 @@ GUARDED_SPEED = 120
 REPEAT_S = 600
 """The shortest mission time between two overrun reports from one node that name the same job."""
 
-ROUND_WALL_S = 0.5
 ROUNDS = 10
 MANY_SHARE = 0.1
 MANY_ROUNDS = 4

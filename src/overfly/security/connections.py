@@ -10,7 +10,7 @@ import socket
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
 
-_OUT_OF_FILES_PAUSE_WALL_S = 0.1
+from overfly.model.timeouts import SAMPLE_WALL_S
 
 
 def within_files(most: int, share: float) -> int:
@@ -75,6 +75,6 @@ async def accept_for_ever(
                 try:
                     connection, address = await loop.sock_accept(listener)
                 except OSError:
-                    await asyncio.sleep(_OUT_OF_FILES_PAUSE_WALL_S)
+                    await asyncio.sleep(SAMPLE_WALL_S)
                 else:
                     callers.create_task(attend(connection, address[0]))

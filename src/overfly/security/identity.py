@@ -14,11 +14,11 @@ from urllib.parse import unquote
 
 from overfly.aio.rpc import Streams
 from overfly.model.errors import InputError
+from overfly.model.timeouts import STUCK_WALL_S
 from overfly.security.connections import ConnectionLimit, accept_for_ever, within_files
 from overfly.security.rejections import Rejections
 from overfly.security.trust import AUTHORITY, certified_node_id, read_control_bundle_key
 
-HANDSHAKE_WALL_S = 5.0
 _STREAM_BYTES = 2**20
 MAX_HANDSHAKES = 128
 """The most handshakes that may be in progress on one port."""
@@ -56,7 +56,7 @@ class Identity:
         """Open a mutual TLS connection to a node. Raises OSError unless the node that answers is `peer`."""
         try:
             reader, writer = await asyncio.open_connection(
-                *address, ssl=self.calling, ssl_handshake_timeout=HANDSHAKE_WALL_S, limit=_STREAM_BYTES
+                *address, ssl=self.calling, ssl_handshake_timeout=STUCK_WALL_S, limit=_STREAM_BYTES
             )
         except ssl.SSLCertVerificationError as error:
             self.reject(service, address[0], f"answered for {peer}: {error.verify_message}")
@@ -93,7 +93,7 @@ class Identity:
                 lambda: protocol,
                 line,
                 ssl=self.answering,
-                ssl_handshake_timeout=HANDSHAKE_WALL_S,
+                ssl_handshake_timeout=STUCK_WALL_S,
             )
         except OSError as error:
             line.close()

@@ -23,11 +23,10 @@ from msgspec import Struct
 
 from overfly.model import codec
 from overfly.model.bundles import Bundle, ControlBundle, CustodySignal, DataBundle
+from overfly.model.timeouts import SILENT_WALL_S
 
 _OUTBOX_BYTES = 1 << 32
 """The size of each outbox's memory mapping. Only the pages that have been written use physical memory."""
-_CHECK_WALL_S = 1.0
-"""A process that is waiting at the barrier checks this often that the other processes are still alive."""
 
 
 class Frame(Struct, array_like=True, omit_defaults=True, gc=False):
@@ -147,7 +146,7 @@ class SharedExchange(Exchange):
         for _ in range(self._spins):
             if acquire(False):
                 return
-        while not acquire(timeout=_CHECK_WALL_S):
+        while not acquire(timeout=SILENT_WALL_S):
             self._check_others()
 
 

@@ -14,10 +14,10 @@ from tests.fleets import small
 
 def test_a_site_is_waited_for_as_long_as_it_is_gathering_its_remains(monkeypatch: pytest.MonkeyPatch) -> None:
     """A site with half a year of products takes longer to list them than a transfer may stand still."""
-    monkeypatch.setattr(exchange, "FETCH_STALLED_AFTER_S", 2.5)
+    monkeypatch.setattr(exchange, "STUCK_WALL_S", 2.5)
 
     async def share(remains: bool) -> bytes:
-        await asyncio.sleep(exchange.FETCH_STALLED_AFTER_S + 0.5)
+        await asyncio.sleep(exchange.STUCK_WALL_S + 0.5)
         return b"products"
 
     async def scenario(held: ExitStack) -> None:

@@ -169,10 +169,10 @@ def test_a_request_whose_worker_stands_still_without_being_stopped_goes_to_anoth
         # Until it has begun to wait, a worker that is only starved would look still too.
         while not (tmp_path / "asked").exists():
             await asyncio.sleep(0.01)
-        monkeypatch.setattr(planners, "STILL_WALL_S", 0.5)
+        monkeypatch.setattr(planners, "FROZEN_WALL_S", 0.5)
         assert (await awaited(answer)).answer == Refusal("")
 
-    monkeypatch.setattr(planners, "STILL_WALL_S", math.inf)
+    monkeypatch.setattr(planners, "FROZEN_WALL_S", math.inf)
     with_pool(1, scenario)
 
 

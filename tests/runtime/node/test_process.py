@@ -17,7 +17,7 @@ class Leader:
 def test_a_site_frees_a_term_that_has_ended_without_waiting_for_the_collector(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    monkeypatch.setattr(process, "BEAT_WALL_S", 0)
+    monkeypatch.setattr(process, "ROUND_WALL_S", 0)
 
     async def is_freed(terms_ended: int) -> bool:
         leader = weakref.ref(Leader())

@@ -26,7 +26,7 @@ PATIENCE_WALL_S = 60
 def run_step(monkeypatch: pytest.MonkeyPatch, mishap: Callable[[], None]) -> bytes:
     """Run a built-in step whose process meets `mishap` in the middle of it."""
     monkeypatch.setattr(Imager, "compute", lambda *_, **__: mishap() or b"pixels")
-    monkeypatch.setattr(step_processes, "WATCH_WALL_S", 0.1, raising=False)
+    monkeypatch.setattr(step_processes, "BEAT_WALL_S", 0.1, raising=False)
     station = replace(small().stations[0], processors=1)
     fleet = replace(small(), stations=(station,), ground=Ground(speedup=10, backhaul_mbps=100))
     before = set(psutil.Process().children())

@@ -28,6 +28,7 @@ import psutil
 from overfly.aio.rpc import BlockingChannel, Channel, Message
 from overfly.imaging.footprints import footprint
 from overfly.model.errors import InputError, Unavailable
+from overfly.model.timeouts import CALL_WALL_S, HUNG_WALL_S
 from overfly.orders.areas import Tile, tiles_of
 from overfly.processes.spawn import spawn
 
@@ -44,10 +45,8 @@ DRAWING_LIMITS = Limits(cpu_s=30.0, memory_mb=2048)
 """Those of a second worker, which draws detections. Nobody can simplify a product."""
 REST_PER_CPU_S = 3.0
 """The wall time for which a holder rests for each second of the worker's processor time."""
-_UNRESTED_WALL_S = 2.0
+_UNRESTED_WALL_S = CALL_WALL_S
 """So much rest may be put off, so that ordinary use never waits."""
-_WORKER_TIMEOUT_WALL_S = 60.0
-"""The wall-time limit on a request to the worker, including its start, in case it gets no processor time."""
 _ANSWER_BYTES = 1 << 22
 _OVER_LIMIT = (-signal.SIGPROF, -signal.SIGABRT, -signal.SIGSEGV, 3)
 """The exit codes of a worker that ran out of time or memory."""
@@ -121,7 +120,7 @@ class GeometryWorker:
             (process, channel), self._worker = self._worker, None
             try:
                 channel.send(request)
-                answer = await asyncio.wait_for(channel.receive(), _WORKER_TIMEOUT_WALL_S)
+                answer = await asyncio.wait_for(channel.receive(), HUNG_WALL_S)
                 if answer is not None:
                     self._worker = process, channel
             except TimeoutError:

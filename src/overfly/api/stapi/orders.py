@@ -41,6 +41,7 @@ from overfly.model.job import CAPTURE, UNDER_WAY, Answer, Job, Quote
 from overfly.model.job_format import GEOJSON, fingerprint, planned_type
 from overfly.model.listing import PLACE_PATTERN, Query, place_of
 from overfly.model.principal import Principal
+from overfly.model.timeouts import POLL_WALL_S
 from overfly.orders.areas import Tile
 from overfly.orders.recipes import recipe_of
 from overfly.orders.stac import COG_TYPE
@@ -50,8 +51,8 @@ _PAGE_STEPS = 1000
 """A page of orders ends early once its jobs have this many steps in all, since the work grows with the steps."""
 _SAME_TIME_S = 120
 """How far a job's start and deadline may have slipped from an order's dates while it was submitted."""
-_PATIENCE_WALL_S, _AGAIN_WALL_S = 30.0, 0.02
-"""For how long a dry run that is turned away is asked for again, and how often."""
+_PATIENCE_WALL_S = 30.0
+"""For how long a dry run that is turned away is asked for again."""
 
 _ENDINGS = {"delivered": Code.completed, "failed": Code.failed, "cancelled": Code.user_cancelled}
 _NOWHERE: dict[str, object] = {"type": "GeometryCollection", "geometries": []}
@@ -117,7 +118,7 @@ class Orders:
                 quote = await awaited(self._service.quote(raw, who, DATED_WALL_S))
                 if not _is_turned_away(quote) or time.monotonic() > last_s:
                     return quote
-                await asyncio.sleep(_AGAIN_WALL_S)
+                await asyncio.sleep(POLL_WALL_S)
 
     async def page(
         self, after: str | None, limit: int, request: Request

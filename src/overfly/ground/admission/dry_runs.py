@@ -13,8 +13,9 @@ from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.job import Answer, Job
 from overfly.model.ports import Clock
+from overfly.model.timeouts import LEADER_WALL_S, SILENT_WALL_S
 
-_HEARD_WALL_S = 3.0
+_HEARD_WALL_S = LEADER_WALL_S - SILENT_WALL_S
 """An answer within this time still reaches the site that asked, which waits a second longer."""
 
 _Key = tuple[str, str]

@@ -20,7 +20,7 @@ from dataclasses import dataclass, field
 
 from overfly.ground.admission.intake import Overloaded
 from overfly.ground.estimation.fleet_state import FleetState
-from overfly.ground.network.first_try import CLIENT_LISTENS_WALL_S, LEADER_WALL_S
+from overfly.ground.network.first_try import CLIENT_LISTENS_WALL_S
 from overfly.ground.network.messages import Admit, HungUp
 from overfly.ground.network.tickets import Decisions
 from overfly.ground.records.writer import FencedWriter
@@ -29,6 +29,7 @@ from overfly.model.future import Future
 from overfly.model.job import Answer, Job
 from overfly.model.ports import Clock
 from overfly.model.principal import Principal
+from overfly.model.timeouts import LEADER_WALL_S
 
 
 @dataclass

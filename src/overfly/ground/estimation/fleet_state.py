@@ -16,16 +16,17 @@ from overfly.ground.estimation.failure_detector import FailureDetector
 from overfly.ground.estimation.outages import Outages
 from overfly.ground.estimation.slips import Slips
 from overfly.ground.estimation.stores import StoreReports
-from overfly.ground.network.membership import BEAT_WALL_S, SILENT_WALL_S, Membership
+from overfly.ground.network.membership import Membership
 from overfly.ground.term import Term
 from overfly.model.fleet import Fleet
 from overfly.model.messages import ON_TIME_S
 from overfly.model.performance import Performance
 from overfly.model.plan import Plan
 from overfly.model.ports import Host
+from overfly.model.timeouts import BEAT_WALL_S, REST_WALL_S, SILENT_WALL_S
 from overfly.resources.timelines import BIN_S
 
-RESEND_GAP_WALL_S = 0.01
+RESEND_GAP_WALL_S = 2 * REST_WALL_S
 """Jobs take turns this far apart to ask for confirmations of their products.
 
 A confirmation counts only while it is fresh. If a backlog of products all asked at once, every answer would be stale.

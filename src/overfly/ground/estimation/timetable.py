@@ -20,10 +20,10 @@ from typing import NamedTuple
 
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.telemetry import JobTelemetry, SatelliteReport
-from overfly.ground.network.membership import SILENT_WALL_S
 from overfly.model.fleet import GROUND
 from overfly.model.messages import ON_TIME_S, REPORT_PIECES_S, Detour
 from overfly.model.plan import Hop, Output, Plan, Task, Transfer
+from overfly.model.timeouts import SILENT_WALL_S
 
 
 class Outlook(NamedTuple):

@@ -11,10 +11,8 @@ from overfly.ground.network.tickets import OVERTAKEN, IsWaiting, Ticket, ticket_
 from overfly.model.future import Future
 from overfly.model.job import Answer
 from overfly.model.ports import StationHost
+from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, FROZEN_WALL_S
 
-REMEMBER_WALL_S = 10
-"""A request is remembered for this long, which is longer than any caller waits to repeat it."""
-_REPEAT_WALL_S = 2.0
 UNSURE = Answer(503, reason="this site cannot be sure just now; ask again, here or at another site")
 BUSY = Answer(
     503,
@@ -24,7 +22,6 @@ BUSY = Answer(
 )
 QUEUED = Answer(202)
 """An answer that only says that the data is waiting for its time on the line."""
-ASK_AGAIN_WALL_S = 0.25
 FLOW_WALL_S = 3600
 """For so long, the bytes that keep coming from a site are taken for a sign that a reply is on its way behind them."""
 
@@ -80,7 +77,7 @@ class Calls:
         self.tell(site, request := kind(host.name, call_id, *args, **kwargs))
         if isinstance(request, Admit):
             host.at(
-                host.now() + min(wall_s / 2, _REPEAT_WALL_S) * host.speed, lambda: self._repeat(site, request)
+                host.now() + min(wall_s / 2, CALL_WALL_S) * host.speed, lambda: self._repeat(site, request)
             )
         return call_id, answer
 
@@ -99,7 +96,7 @@ class Calls:
         watch = _Watch(site, request, still_wall_s, by_s, now_s, now_s, host.long_bytes_from(site))
         self._watches[call_id] = watch
         self.tell(site, request)
-        host.at(now_s + ASK_AGAIN_WALL_S * host.speed, lambda: self._watch(call_id))
+        host.at(now_s + BEAT_WALL_S * host.speed, lambda: self._watch(call_id))
         return answer
 
     def _watch(self, call_id: str) -> None:
@@ -116,7 +113,7 @@ class Calls:
             return self.replied(Reply(call_id, UNSURE))
         if watch.is_queued or not is_flowing:
             self.tell(watch.site, watch.request)
-        host.at(now_s + ASK_AGAIN_WALL_S * host.speed, lambda: self._watch(call_id))
+        host.at(now_s + BEAT_WALL_S * host.speed, lambda: self._watch(call_id))
 
     def _repeat(self, site: str, request: Admit) -> None:
         """Send an unanswered submission again, so that the leader learns when the job's time began.
@@ -194,7 +191,7 @@ class Calls:
         if (caller, call_id) in self._seen:
             return True
         self._seen.add((caller, call_id))
-        forget_s = self._host.now() + REMEMBER_WALL_S * self._host.speed
+        forget_s = self._host.now() + FROZEN_WALL_S * self._host.speed
         self._host.at(forget_s, lambda: self._seen.remove((caller, call_id)))
         return False
 

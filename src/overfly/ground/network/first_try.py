@@ -4,7 +4,7 @@ Promise 5 (`docs/promises.md`) counts a job's time from its client's first try. 
 leader sees that try. After a fault, the try may have been lost or answered with 503. So a client may say how long it
 has waited. Of one that does not, the leader assumes the earliest time that is possible:
 
-- A client that gets no answer tries again, at a site that works, within `CLIENT_RETRY_WALL_S`.
+- A client that gets no answer tries again, at a site that works, within `PATIENCE_WALL_S`.
 - No try can succeed while there is no leader. So a span that reaches into such a period extends to before it.
 - A leader's end loses the tries that it had not decided. So such a period counts from the earliest of those.
 - If no control site or product site had a fault in that span, no try was lost.
@@ -25,14 +25,10 @@ from typing import NamedTuple
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future
 from overfly.model.ports import Host
+from overfly.model.timeouts import PATIENCE_WALL_S, SILENT_WALL_S, STUCK_WALL_S
 
-CLIENT_RETRY_WALL_S = 20
-CLIENT_LISTENS_WALL_S = 1.0
+CLIENT_LISTENS_WALL_S = SILENT_WALL_S
 """A client waits at least this long for an answer. After that, it may have given up and sent its request again."""
-LEADER_WALL_S = 4.0
-"""A site waits this long for the leader's answer, and then tells its client to ask again."""
-IN_HAND_WALL_S = 5.0
-"""A site that works has passed a try on within this time. So its fault loses no older one."""
 
 
 class ThisTry(NamedTuple):
@@ -85,7 +81,7 @@ class FirstTries:
 
     @property
     def retry_s(self) -> float:
-        return CLIENT_RETRY_WALL_S * self.top_speed
+        return PATIENCE_WALL_S * self.top_speed
 
     def unseen(self, seen_s: float = math.inf) -> tuple[float, tuple[str, ...]]:
         """Return how long a client may have been retrying before its first try that was seen, and the sites to blame.
@@ -107,7 +103,8 @@ class FirstTries:
         from_s, until_s = self._well_s.get(site, (-math.inf, -math.inf))
         if not from_s < earliest_s <= self._troubled_s.get(site, -math.inf) or until_s == -math.inf:
             return earliest_s
-        return max(0.0, earliest_s, until_s - IN_HAND_WALL_S * self.top_speed)
+        # A site that works has passed a try on before it is stuck, so its fault loses no older one.
+        return max(0.0, earliest_s, until_s - STUCK_WALL_S * self.top_speed)
 
     def troubled_since(self, nodes: frozenset[str], time_s: float) -> set[str]:
         """Return the stations that have had a fault since `time_s`, among `nodes` and the product sites.

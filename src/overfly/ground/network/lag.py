@@ -8,9 +8,9 @@ import math
 from collections.abc import Callable
 from functools import partial
 
-from overfly.ground.network.membership import BEAT_WALL_S
 from overfly.model.messages import ON_TIME_S
 from overfly.model.ports import Host
+from overfly.model.timeouts import BEAT_WALL_S
 
 LAG_S = ON_TIME_S / 2
 """A slot is lost after `ON_TIME_S`, to which the stations at both ends of a line may each add their lag."""

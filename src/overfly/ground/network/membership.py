@@ -21,16 +21,12 @@ from overfly.ground.network.first_try import FirstTries
 from overfly.ground.network.messages import Heartbeat
 from overfly.model.fleet import Fleet
 from overfly.model.ports import Host
+from overfly.model.timeouts import BEAT_WALL_S as BEAT_WALL_S
+from overfly.model.timeouts import CALL_WALL_S, LEADER_WALL_S, PATIENCE_WALL_S
+from overfly.model.timeouts import SILENT_WALL_S as SILENT_WALL_S
 
-# The heartbeat interval and timeout depend on computers and networks, so they are in seconds of wall time.
-BEAT_WALL_S = 0.25
-SILENT_WALL_S = 1.0
-FIRST_BEAT_WALL_S = 3.0
+FIRST_BEAT_WALL_S = CALL_WALL_S + SILENT_WALL_S
 """Two sites that have both been up for this long, and have yet to hear each other, are cut off."""
-FAR_BEHIND_WALL_S = 20.0
-"""A heartbeat that seems this old when it comes shows that two clocks differ, unless it has waited out a pause."""
-HANDOVER_WALL_S = 4.0
-"""A mere change of leader takes less than this, and a leader that lasts so long has had time to deliver products."""
 
 
 class Unread(NamedTuple):
@@ -86,7 +82,8 @@ class Membership:
 
     def hear(self, beat: Heartbeat) -> None:
         now_s = self._host.now()
-        is_far_behind = now_s - beat.sent_s > FAR_BEHIND_WALL_S * self._host.speed
+        # A heartbeat that seems this old shows that two clocks differ, unless it has waited out a pause.
+        is_far_behind = now_s - beat.sent_s > PATIENCE_WALL_S * self._host.speed
         (self._far_behind.add if is_far_behind else self._far_behind.discard)(beat.station)
         if self._is_one_way(beat):
             return
@@ -123,7 +120,7 @@ class Membership:
     def _note_service(self, term: int) -> None:
         now_s, self._served_since_s = self._host.now(), self.served_since_s
         if self.lead is None or self.lead.term != term:
-            if self._led_s < self._term_since_s + HANDOVER_WALL_S * self._host.speed:
+            if self._led_s < self._term_since_s + LEADER_WALL_S * self._host.speed:
                 self._served_since_s = now_s
             self._term_since_s = now_s
 
@@ -131,7 +128,7 @@ class Membership:
     def served_since_s(self) -> float:
         """Since when this station has heard lasting leaders, with no more than a handover between them."""
         now_s = self._host.now()
-        return self._served_since_s if now_s < self._led_s + HANDOVER_WALL_S * self._host.speed else now_s
+        return self._served_since_s if now_s < self._led_s + LEADER_WALL_S * self._host.speed else now_s
 
     def _shows_a_fault(self, beat: Heartbeat) -> bool:
         """Return whether a site's heartbeat shows more than a first start: a restart, a pause or a partition."""

@@ -16,6 +16,7 @@ from overfly.model.outage import PlannedOutage
 from overfly.model.plan import BookedPass, Output
 from overfly.model.preconditions import Precondition
 from overfly.model.principal import Principal
+from overfly.model.timeouts import CALL_WALL_S
 
 _ASKS = "?"
 
@@ -231,10 +232,6 @@ class Arrival(Extensible, frozen=True, array_like=True):
     """The output's checksum and size as a `Delivery`, if the station is a product site and has every piece."""
 
 
-REPEAT_REPORT_WALL_S = 2.0
-"""How often a station repeats its report on a job, if it has few."""
-
-
 class StationReport(codec.Message, frozen=True):
     """A station's report of the pieces that it holds for one job.
 
@@ -247,7 +244,7 @@ class StationReport(codec.Message, frozen=True):
     arrivals: tuple[Arrival, ...]
     spares: tuple[Holding, ...] = ()
     """The spare copies of other steps' outputs."""
-    repeat_wall_s: float = REPEAT_REPORT_WALL_S
+    repeat_wall_s: float = CALL_WALL_S
     """When to expect the next report. It is later while the station has many jobs to report."""
     seal: bytes = b""
     """As in `Command.seal`."""

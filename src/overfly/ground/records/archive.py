@@ -37,8 +37,7 @@ from overfly.model.future import Future
 from overfly.model.job import JobRecord
 from overfly.model.listing import Change, place_of
 from overfly.model.ports import DAMAGE, SEGMENTS, Disk, SiteHost, next_turn
-
-FETCH_WALL_S = 2.0
+from overfly.model.timeouts import CALL_WALL_S
 
 _COUNT = "count of segments"
 _LOSS = "latest loss that the segments match"
@@ -322,7 +321,7 @@ class Archive:
         for site in self._membership.sites_leader_last():
             segment = segment or _choice(list(copies.values()), digest, sites)
             if segment is None and site != self._host.name:
-                answer = await self._calls.ask(site, FETCH_WALL_S, FetchSegment, number)
+                answer = await self._calls.ask(site, CALL_WALL_S, FetchSegment, number)
                 if answer.code == 200:
                     copies[site] = self._verified(answer.body, number)
         if segment is None and copies[self._host.name] is None:

@@ -45,12 +45,10 @@ from overfly.ground.records.strays import take_in_products
 from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
 from overfly.model.ports import Entry, SiteHost, sleep
+from overfly.model.timeouts import CALL_WALL_S, SILENT_WALL_S, STUCK_WALL_S
 
-ROUND_WALL_S = 1.0
-REPLICATE_WALL_S = 2.0
 SCANS = 6
 """How many times the records are scanned for old jobs in each period of `archive_after_h`."""
-MIN_SCAN_GAP_WALL_S = 5.0
 SEGMENT_JOBS = 64
 """The most jobs in one segment. Writing that many blocks a site's event loop for about ten milliseconds."""
 SEGMENT_BYTES = 1_000_000
@@ -83,14 +81,14 @@ class Archiver:
                     host.name
                 ]:
                     await self._move_old_jobs(after_s)
-                    self._next_scan_s = host.now() + max(after_s / SCANS, MIN_SCAN_GAP_WALL_S * host.speed)
+                    self._next_scan_s = host.now() + max(after_s / SCANS, STUCK_WALL_S * host.speed)
             except SegmentLost:
                 if not self._is_lost:
                     self._is_lost = True
                     self._report(Alarm(host.name, "archive_lost", [], [], host.now()))
             except Unavailable:
                 pass  # The next round starts from what the records say then.
-            await sleep(host, ROUND_WALL_S * host.speed)
+            await sleep(host, SILENT_WALL_S * host.speed)
 
     async def _move_old_jobs(self, after_s: float) -> None:
         head = await self._host.records.get(HEAD)
@@ -153,7 +151,7 @@ class Archiver:
         if await self._host.records.get(SEGMENT + str(count)) is None:
             return
         sites = self._membership.sites_leader_last()
-        asked = [self._calls.ask(site, REPLICATE_WALL_S, ReplicateSegments, count) for site in sites]
+        asked = [self._calls.ask(site, CALL_WALL_S, ReplicateSegments, count) for site in sites]
         holders = [answer for answer in asked if (await answer).code == 200]
         if len(holders) < len(sites) or 2 * len(holders) <= len(self._fleet.sites):
             raise Unavailable(f"too few sites have segment {count} yet")

@@ -14,7 +14,7 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from overfly.ground.network.calls import UNSURE, Calls
-from overfly.ground.network.first_try import LEADER_WALL_S, ThisTry
+from overfly.ground.network.first_try import ThisTry
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Admit, AskRuns, Cancel, DryRun
 from overfly.ground.network.tickets import IsWaiting, always_waiting
@@ -33,10 +33,10 @@ from overfly.model.listing import Changes, Page, Query
 from overfly.model.messages import Run
 from overfly.model.ports import SiteHost
 from overfly.model.principal import Principal
+from overfly.model.timeouts import HUNG_WALL_S, LEADER_WALL_S, ROUND_WALL_S
 
-DATED_WALL_S = 60.0
+DATED_WALL_S = HUNG_WALL_S
 """The wait for a job that is made from dates. Its client's next try makes another, which would be planned anew."""
-RUNS_WALL_S = 0.5
 _PLAIN = ThisTry()
 
 
@@ -141,7 +141,7 @@ class JobService:
             # A job that was restored from the event logs alone has a record but no steps.
             return found if found.job.steps else Answer(409, record, f"it has no history: {record.reason}")
         # Only the leader has the latest reports. Without it, the history is as of the latest plan.
-        reported = await self._calls.ask_leader(RUNS_WALL_S, AskRuns, key)
+        reported = await self._calls.ask_leader(ROUND_WALL_S, AskRuns, key)
         runs = codec.decode(reported.body, tuple[Run, ...]) if reported.body else ()
         return found[1].history(record, runs, self.fleet)
 

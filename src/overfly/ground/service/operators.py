@@ -10,7 +10,6 @@ from dataclasses import dataclass, field
 from overfly.ground.estimation.outages import read_outages
 from overfly.ground.leader.admin import FRESH_WALL_S
 from overfly.ground.network.calls import Calls
-from overfly.ground.network.first_try import LEADER_WALL_S
 from overfly.ground.network.messages import (
     Announce,
     AskIncidents,
@@ -33,6 +32,7 @@ from overfly.model.pause import AdmissionStatus
 from overfly.model.ports import SiteHost
 from overfly.model.preconditions import Precondition, version_of
 from overfly.model.principal import FIRST_OPERATOR, Principal
+from overfly.model.timeouts import LEADER_WALL_S
 from overfly.model.trail import TrailPage, TrailQuery
 
 _DECADE_S = 3653 * 86_400

@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from overfly.model.timeouts import BEAT_WALL_S
 from overfly.runs.record import EVENTS_FOLDER, Record
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.cluster.credentials import FLEET, HostBundle
@@ -19,8 +20,6 @@ from overfly.runtime.launch.local import raise_file_limit, until_signalled
 from overfly.runtime.layout import Deployment, Folders
 from overfly.workloads.scenario import RunStatus, Tally
 from overfly.workloads.workload import read_workload
-
-_PULSE_WALL_S = 0.25
 
 
 def play(
@@ -40,7 +39,7 @@ def play(
     async def pulse_until(done: Callable[[], bool], note: str) -> None:
         while not done():
             on_status(RunStatus(clock.now(), clients.tally, note))
-            await asyncio.sleep(_PULSE_WALL_S)
+            await asyncio.sleep(BEAT_WALL_S)
 
     async def attend() -> None:
         async with asyncio.TaskGroup() as tasks:

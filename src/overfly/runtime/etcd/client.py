@@ -13,6 +13,7 @@ import grpc
 from aetcd import rpc
 
 from overfly.model.errors import Unavailable
+from overfly.model.timeouts import SILENT_WALL_S
 from overfly.runtime.etcd.labels import CLIENT, LOG_KEY, label_of, peer_url, site_tag, socket_name
 from overfly.runtime.etcd.rules import Change, MemberEntry
 
@@ -28,7 +29,6 @@ _OPTIONS = (
 # With this metadata, an etcd that has no leader refuses a call at once, before proposing anything to Raft.
 _NEEDS_LEADER = (("hasleader", "true"),)
 _NO_LEADER = "etcdserver: no leader"
-_UPKEEP_TIMEOUT_S = 1.0
 
 
 class Leaderless(Unavailable):
@@ -71,7 +71,7 @@ class Client:
         The read needs no quorum, so it works on a Raft learner too.
         """
         request = rpc.RangeRequest(key=LOG_KEY, revision=revision, serializable=True)
-        reply = await _call(self._kv.Range, request, _UPKEEP_TIMEOUT_S)
+        reply = await _call(self._kv.Range, request, SILENT_WALL_S)
         return bytes(reply.kvs[0].value) if reply.kvs else b""
 
     async def commits_after(self, revision: int) -> AsyncIterator[tuple[int, bytes]]:
@@ -87,13 +87,13 @@ class Client:
 
     async def compact(self, revision: int) -> None:
         """Have every member drop the commits before `revision` from its database."""
-        await _call(self._kv.Compact, rpc.CompactionRequest(revision=revision), _UPKEEP_TIMEOUT_S)
+        await _call(self._kv.Compact, rpc.CompactionRequest(revision=revision), SILENT_WALL_S)
 
     async def move_leader(self, member: MemberEntry) -> None:
         request = rpc.MoveLeaderRequest(targetID=member.member_id)
-        await _call(self._maintenance.MoveLeader, request, _UPKEEP_TIMEOUT_S)
+        await _call(self._maintenance.MoveLeader, request, SILENT_WALL_S)
 
-    async def role(self, timeout_s: float = _UPKEEP_TIMEOUT_S) -> tuple[bool, bool]:
+    async def role(self, timeout_s: float = SILENT_WALL_S) -> tuple[bool, bool]:
         """Return whether the local etcd member is a Raft learner, and whether it is the leader.
 
         etcd answers only once it has caught up with the log.
@@ -103,12 +103,12 @@ class Client:
 
     async def members(self) -> tuple[MemberEntry, ...]:
         """Return etcd's current members. An entry in the log comes first, so that the list is not stale."""
-        await self.agreed_revision(_UPKEEP_TIMEOUT_S)
+        await self.agreed_revision(SILENT_WALL_S)
         return await self.known_members()
 
     async def known_members(self) -> tuple[MemberEntry, ...]:
         """Return etcd's members as the local member knows them, which may be out of date."""
-        reply = await _call(self._cluster.MemberList, rpc.MemberListRequest(), _UPKEEP_TIMEOUT_S)
+        reply = await _call(self._cluster.MemberList, rpc.MemberListRequest(), SILENT_WALL_S)
         labels = ((label_of(member.peerURLs[0]), member) for member in reply.members)
         return tuple(
             MemberEntry(label, self._sites.get(label.partition("-")[0], ""), member.ID, member.isLearner)
@@ -125,7 +125,7 @@ class Client:
             "promote": (cluster.MemberPromote, rpc.MemberPromoteRequest(ID=member.member_id)),
             "remove": (cluster.MemberRemove, rpc.MemberRemoveRequest(ID=member.member_id)),
         }[change.verb]
-        await _call(method, request, _UPKEEP_TIMEOUT_S)
+        await _call(method, request, SILENT_WALL_S)
 
 
 async def _call(method: Any, request: object, timeout_s: float) -> Any:

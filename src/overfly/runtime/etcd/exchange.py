@@ -20,14 +20,11 @@ import msgspec
 
 from overfly.aio.rpc import Channel, Message
 from overfly.model.errors import Unavailable
-from overfly.model.timeouts import SILENT_WALL_S
+from overfly.model.timeouts import CALL_WALL_S, SAMPLE_WALL_S, SILENT_WALL_S, STUCK_WALL_S
 from overfly.runtime.etcd.address import MemberAddress
 from overfly.runtime.etcd.rules import MemberStatus
 from overfly.security.identity import Identity
 
-ASK_EVERY_S = 0.1
-SILENT_AFTER_S = 2.0
-FETCH_STALLED_AFTER_S = 5.0
 _PART_BYTES = 1 << 18
 _LIMIT_BYTES = 1 << 20
 _PROBE = bytes(9000)
@@ -98,9 +95,7 @@ class StatusExchange:
         parts = []
         with suppress(OSError, msgspec.DecodeError), closing(await self._call(site, bytes | bool)) as channel:
             channel.send(_AskRecords(remains))
-            while (
-                part := await asyncio.wait_for(channel.receive(), FETCH_STALLED_AFTER_S)
-            ) and not self._cut(site):
+            while (part := await asyncio.wait_for(channel.receive(), STUCK_WALL_S)) and not self._cut(site):
                 if isinstance(part, bytes):
                     parts.append(part)
             if part == b"":
@@ -120,14 +115,14 @@ class StatusExchange:
     async def _keep_asking(self, site: str) -> None:
         while True:
             await self._ask(site, 0)
-            await asyncio.sleep(ASK_EVERY_S)
+            await asyncio.sleep(SAMPLE_WALL_S)
 
     async def _ask(self, site: str, generation: int) -> MemberStatus | None:
         async with self._turns[site]:
             status = None
             try:
                 with suppress(OSError, ValueError, msgspec.DecodeError):
-                    async with asyncio.timeout(SILENT_AFTER_S):
+                    async with asyncio.timeout(CALL_WALL_S):
                         status = await self._exchange(site, generation)
             finally:
                 if status is not None:
@@ -180,7 +175,7 @@ class StatusExchange:
     async def _gather(self, channel: Channel[_Request], remains: bool) -> bytes:
         gathering = asyncio.ensure_future(self._share(remains))
         try:
-            while not (await asyncio.wait([gathering], timeout=FETCH_STALLED_AFTER_S / 10))[0]:
+            while not (await asyncio.wait([gathering], timeout=STUCK_WALL_S / 10))[0]:
                 await channel.send_and_drain(_GATHERING)
             return gathering.result()
         finally:

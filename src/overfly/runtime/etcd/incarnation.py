@@ -5,6 +5,7 @@ import time
 from collections.abc import Awaitable, Callable, Collection
 
 from overfly.model.errors import Unavailable
+from overfly.model.timeouts import POLL_WALL_S, RECORDS_WALL_S
 from overfly.runtime.etcd.checksums import Damaged, checksum_of, verified, with_checksum
 from overfly.runtime.etcd.client import Client
 from overfly.runtime.etcd.copies import Copy
@@ -13,9 +14,7 @@ from overfly.runtime.etcd.scrubber import Scrubber, in_thread
 from overfly.runtime.etcd.state import Snapshot, State, encode_commit
 from overfly.runtime.etcd.wal import Bookmark
 
-SHARE_TIMEOUT_S = 3.0
 COMPACT_EVERY_S = 5.0
-RETRY_AFTER_S = 0.02
 
 
 class BadSnapshot(Exception):
@@ -79,7 +78,7 @@ class Incarnation:
         """
         if self.replica is None:
             raise Unavailable("this site has no records yet")
-        await self.replica.commit(encode_commit({}, {}, ()), SHARE_TIMEOUT_S)
+        await self.replica.commit(encode_commit({}, {}, ()), 2 * RECORDS_WALL_S)
         snapshot = self.replica.state.snapshot()
         return await asyncio.to_thread(lambda: with_checksum(snapshot.encode()))
 
@@ -120,4 +119,4 @@ async def _retry(call: Callable[[], Awaitable[bytes]]) -> bytes:
         try:
             return await call()
         except Unavailable:
-            await asyncio.sleep(RETRY_AFTER_S)
+            await asyncio.sleep(POLL_WALL_S)

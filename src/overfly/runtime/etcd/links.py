@@ -21,14 +21,13 @@ from pathlib import Path
 import psutil
 
 from overfly.aio.rpc import Streams
+from overfly.model.timeouts import POLL_WALL_S, ROUND_WALL_S
 from overfly.runtime.etcd.address import MemberAddress
 from overfly.runtime.etcd.labels import INWARD, socket_name
 from overfly.runtime.etcd.rules import MemberStatus
 from overfly.security.identity import Identity
 
-CHECK_EVERY_S = 0.02
 FOLDER_PREFIX = "overfly-links-"
-_WATCH_EVERY_S = 0.5
 _SERVICE = "etcd peer"
 _CHUNK_BYTES = 1 << 18
 _SNAPSHOT_REQUEST = b"POST /raft/snapshot HTTP/1.1\r\n"
@@ -65,7 +64,7 @@ def _remove_unless_locked(folder: Path) -> None:
 async def watch_sockets(path: Path) -> None:
     """Raise once the socket or folder at `path` is gone. The site then ends, and makes new ones as it restarts."""
     while path.exists():
-        await asyncio.sleep(_WATCH_EVERY_S)
+        await asyncio.sleep(ROUND_WALL_S)
     raise FileNotFoundError(f"{path} has been deleted, and this site cannot work without it")
 
 
@@ -87,7 +86,7 @@ async def keep_links(
                 link = _Link(folder / socket_name(label), wanted[label], identity)
                 await link.open()
                 links[label] = link
-            await asyncio.sleep(CHECK_EVERY_S)
+            await asyncio.sleep(POLL_WALL_S)
     finally:
         for link in links.values():
             link.close()

@@ -19,7 +19,15 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from overfly.model.errors import Unavailable
-from overfly.model.timeouts import PATIENCE_WALL_S
+from overfly.model.timeouts import (
+    BEAT_WALL_S,
+    FROZEN_WALL_S,
+    HUNG_WALL_S,
+    PATIENCE_WALL_S,
+    RECORDS_WALL_S,
+    SAMPLE_WALL_S,
+    SILENT_WALL_S,
+)
 from overfly.runtime.etcd import rules
 from overfly.runtime.etcd.address import MemberAddress
 from overfly.runtime.etcd.checksums import Damaged
@@ -41,31 +49,26 @@ from overfly.runtime.etcd.witnesses import Witnesses
 from overfly.security.identity import Identity
 
 STEP_S = 0.05
-WATCH_EVERY_S = 0.1
 STEADY_WATCH_STEPS = 5
-"""While the cluster is healthy, etcd is checked only once in this many intervals of `WATCH_EVERY_S`.
+"""While the cluster is healthy, etcd is checked only once in this many intervals of `SAMPLE_WALL_S`.
 
 Each check costs a Raft round trip among all sites.
 """
-JOINER_TIMEOUT_S = 0.25
-CHECK_TIMEOUT_S = 1.0
-HOPELESS_FOR_S = 1.0
-DOUBTFUL_FOR_S = 30.0
+DOUBTFUL_FOR_S = 3 * FROZEN_WALL_S
 """How long a member waits for a quorum that is still possible, before it stops and is replaced.
 
 The wait doubles each time that it runs out, so that a member that is slow to catch up gets enough time in the end.
 """
-FAILED_START_PAUSE_S = 1.0
 READ_AGAIN_S = 3.0
 """How often damaged copies are read again while the records count as lost, since a read error may pass."""
-HAND_OVER_EVERY_S = 60.0
+HAND_OVER_EVERY_S = HUNG_WALL_S
 """The shortest time between two transfers of etcd's leadership.
 
 They are limited because a transfer fails the writes in progress, and may not solve the problem.
 """
-REFUSE_AFTER_S = 3.0
+REFUSE_AFTER_S = 2 * RECORDS_WALL_S
 """After this long without a quorum, calls fail at once instead of waiting for an election."""
-WITNESS_WAIT_S = 0.5
+WITNESS_WAIT_S = 2 * BEAT_WALL_S
 """The longest that the answer to a change waits for a witness, since ground control must work without any."""
 REFUSAL_WAIT_S = 8.0
 """The longest that an operator who accepts a loss waits to hear of a refusal. A later one is only logged."""
@@ -247,7 +250,7 @@ class Member:
         if (replica := self.replica) and self._witnesses and self._witnesses.are_in_touch:
             with suppress(TimeoutError, Unavailable):
                 async with asyncio.timeout(WITNESS_WAIT_S):
-                    await self._witnesses.leave((await replica.current(CHECK_TIMEOUT_S)).progress.mark)
+                    await self._witnesses.leave((await replica.current(SILENT_WALL_S)).progress.mark)
 
     def _reached(self) -> Mark | None:
         self._weigh_marks()
@@ -406,7 +409,7 @@ class Member:
         except OSError as error:
             self._failure("etcd_died", f"it cannot be started: {error}")
             self._retire_member()
-            await asyncio.sleep(FAILED_START_PAUSE_S)
+            await asyncio.sleep(SILENT_WALL_S)
             return
         incarnation = self._incarnation = Incarnation(Client(self._sockets, self._sites), copy, start)
         watching = asyncio.create_task(self._watch(etcd, incarnation))
@@ -415,7 +418,7 @@ class Member:
             done, _ = await asyncio.wait((watching, keeping), return_when=asyncio.FIRST_COMPLETED)
             if watching not in done and isinstance(keeping.exception(), Unavailable):
                 # If etcd has died, give `_watch` time to report that.
-                await asyncio.wait([watching], timeout=HOPELESS_FOR_S)
+                await asyncio.wait([watching], timeout=SILENT_WALL_S)
             (watching if watching.done() else keeping).result()
         except Damaged as damage:
             self._copies.report(copy, damage)
@@ -460,13 +463,13 @@ class Member:
             if (latest := rules.outlook(self._me.name, self._statuses, len(self._sites))) != outlook:
                 outlook, since_s = latest, now_s
             if outlook != "fine" and now_s - since_s > (
-                self._doubtful_for_s if outlook == "doubtful" else HOPELESS_FOR_S
+                self._doubtful_for_s if outlook == "doubtful" else SILENT_WALL_S
             ):
                 self._log("etcd_standing_down", outlook=outlook)
                 self._doubtful_for_s *= 2 if outlook == "doubtful" else 1
                 return
             for _ in range(STEADY_WATCH_STEPS):
-                await asyncio.sleep(WATCH_EVERY_S)
+                await asyncio.sleep(SAMPLE_WALL_S)
                 if not (etcd.running and rules.is_steady(self._statuses, len(self._sites))):
                     break
         await self._report_death(etcd)
@@ -478,13 +481,13 @@ class Member:
             self._log("etcd_join_failed", reason=etcd.last_error())
         if not self._status.members:
             self._retire_member()  # Before the pause, so that another site can be the learner meanwhile.
-            await asyncio.sleep(FAILED_START_PAUSE_S)
+            await asyncio.sleep(SILENT_WALL_S)
 
     async def _check(self, incarnation: Incarnation) -> None:
         client = incarnation.client
         # A call to an etcd that is still joining hangs, so it gets a short timeout and is retried.
         joining = self._status.phase is Phase.JOINING
-        learner, leads = await (client.role(JOINER_TIMEOUT_S) if joining else client.role())
+        learner, leads = await (client.role(BEAT_WALL_S) if joining else client.role())
         incarnation.answers.set()
         if incarnation.replica is None:
             return
@@ -492,7 +495,7 @@ class Member:
             self._status = replace(self._status, phase=Phase.CAUGHT_UP)
             return
         incarnation.votes.set()
-        await incarnation.replica.keep_up(CHECK_TIMEOUT_S)
+        await incarnation.replica.keep_up(SILENT_WALL_S)
         members = await client.known_members()
         first = not self._status.members
         self._status = replace(

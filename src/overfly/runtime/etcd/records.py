@@ -10,15 +10,13 @@ from typing import TypeVar
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.ports import Entry
-from overfly.model.timeouts import RECORDS_WALL_S
+from overfly.model.timeouts import POLL_WALL_S, RECORDS_WALL_S
 from overfly.runtime.etcd.client import Leaderless
 from overfly.runtime.etcd.member import Member
 from overfly.runtime.etcd.replica import Replica
 from overfly.runtime.etcd.state import State, encode_commit
 
 T = TypeVar("T")
-
-RETRY_AFTER_S = 0.03
 
 
 class EtcdRecords:
@@ -69,9 +67,9 @@ class EtcdRecords:
                     error = failure
                 if not isinstance(error, retry_on):
                     break
-                await asyncio.sleep(RETRY_AFTER_S)
+                await asyncio.sleep(POLL_WALL_S)
             # The delay keeps a caller that retries at once from spinning.
-            loop.call_later(RETRY_AFTER_S, future.fail, error)
+            loop.call_later(POLL_WALL_S, future.fail, error)
 
         task = loop.create_task(attempt())
         self._calls.add(task)

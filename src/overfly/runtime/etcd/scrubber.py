@@ -10,6 +10,7 @@ from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 
+from overfly.model.timeouts import SAMPLE_WALL_S
 from overfly.runtime.etcd.checksums import Damaged, ReadError
 from overfly.runtime.etcd.copies import Copy
 from overfly.runtime.etcd.replica import Replica
@@ -24,7 +25,6 @@ CHECKPOINT_AFTER_BYTES = 16 << 20
 CHECKPOINT_AFTER_COMMITS = 1000
 CHECKPOINT_AFTER_ENTRIES = 5000
 """Reads add entries to the log too, and each scrub goes over all of them."""
-NOTE_EVERY_S = 0.1
 UNREADABLE_SCRUBS = 4
 """A log is given up once this many scrubs in a row have met a read error. Until then the site serves from memory."""
 
@@ -68,7 +68,7 @@ class Scrubber:
             if (applied := self._replica.state.progress.applied) > noted:
                 await in_thread(partial(self._copy.note_applied, applied))
                 noted = applied
-            await asyncio.sleep(NOTE_EVERY_S)
+            await asyncio.sleep(SAMPLE_WALL_S)
 
     async def _scrub(self) -> None:
         snapshot, applied_bytes = self._replica.state.snapshot(), self._replica.applied_bytes

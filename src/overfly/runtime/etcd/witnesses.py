@@ -24,11 +24,10 @@ from typing import Annotated
 import msgspec
 
 from overfly.aio.rpc import Channel, Message, Streams
+from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, SILENT_WALL_S
 from overfly.runtime.etcd.lineage import Mark
 
-ASK_EVERY_S = 0.25
-SILENT_AFTER_S = 2.0
-FIRST_WAIT_S = 3.0
+FIRST_WAIT_S = CALL_WALL_S + SILENT_WALL_S
 """How long a site that could recover still waits for the plain stations that it has not heard since it started."""
 _FILE = "witness"
 _MOST_RELAYED = 64
@@ -184,13 +183,13 @@ class Witnesses:
     async def _keep_asking(self, station: str, reached: Callable[[], Mark | None]) -> None:
         while True:
             with suppress(OSError, msgspec.DecodeError):
-                async with asyncio.timeout(SILENT_AFTER_S):
+                async with asyncio.timeout(CALL_WALL_S):
                     channel = Channel[_Held](await self._call(station), _Held, _LIMIT_BYTES)
                 with closing(channel):
                     await self._keep_telling(station, channel, reached)
             self._held.pop(station, None)
             self._spread_news()
-            await asyncio.sleep(ASK_EVERY_S)
+            await asyncio.sleep(BEAT_WALL_S)
 
     async def _keep_telling(
         self, station: str, channel: Channel[_Held], reached: Callable[[], Mark | None]
@@ -212,12 +211,12 @@ class Witnesses:
                 self._held[station] = held
                 self._spread_news()
             with suppress(TimeoutError):
-                async with asyncio.timeout(ASK_EVERY_S):
+                async with asyncio.timeout(BEAT_WALL_S):
                     await hurry.wait()
 
     async def _ask(self, channel: Channel[_Held], swap: _Swap) -> bytes:
         channel.send(swap)
-        async with asyncio.timeout(SILENT_AFTER_S):
+        async with asyncio.timeout(CALL_WALL_S):
             if (held := await channel.receive()) is None:
                 raise ConnectionResetError
         for sealed in held.relayed:

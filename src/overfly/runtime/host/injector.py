@@ -24,12 +24,11 @@ import psutil
 
 from overfly.aio.bridge import awaited
 from overfly.model.ports import PARTS, PIECES, PRODUCTS, sleep
+from overfly.model.timeouts import REST_WALL_S
 from overfly.runs.events import EventLog, read_event_file
 from overfly.runtime.host.supervisor import Supervisor
 from overfly.runtime.node.disk import copy_synced, corrupt, damage, holds
 from overfly.workloads.faults import Fault
-
-_STRIKE_POLL_WALL_S = 0.01
 
 
 class Injector:
@@ -172,9 +171,9 @@ class Injector:
 
     async def _strike(self, fault: Fault, strikes: Callable[[], bool]) -> None:
         """Poll `strikes` until it returns True, which means that `fault` has done its harm, and then log its end."""
-        await asyncio.sleep(_STRIKE_POLL_WALL_S)
+        await asyncio.sleep(2 * REST_WALL_S)
         while not strikes():
-            await asyncio.sleep(_STRIKE_POLL_WALL_S)
+            await asyncio.sleep(2 * REST_WALL_S)
         self._log(fault, "end")
 
     def _corrupt(self, node: str) -> bool:

@@ -20,6 +20,7 @@ from collections.abc import AsyncIterator, Iterator, Sequence
 
 from overfly.aio.rpc import Channel
 from overfly.model.errors import OverflyError
+from overfly.model.timeouts import FROZEN_WALL_S, HUNG_WALL_S, ROUND_WALL_S, SAMPLE_WALL_S
 from overfly.runtime.clock import NOTICE_WALL_S, MissionClock
 from overfly.runtime.durable import read_if_readable
 from overfly.runtime.layout import Deployment
@@ -27,15 +28,13 @@ from overfly.runtime.node.database import DAMAGE_FOUND
 from overfly.runtime.node.disk_errors import DISK_ERROR
 from overfly.runtime.node.gauge import FileGauge
 from overfly.runtime.node.operator_log import OPERATOR_LOG, OperatorLog
-from overfly.runtime.overrun import ROUND_WALL_S, Governor, leader_tolerance_s, wants_processor
+from overfly.runtime.overrun import Governor, leader_tolerance_s, wants_processor
 from overfly.runtime.radio.link_faults import LinkFaults
 from overfly.runtime.stats import NodeStats, Stat
 from overfly.runtime.supervision import CONTACT_CACHE, Exited, Start, Started, signal_group
 
-READY_WALL_S = 180
+READY_WALL_S = 3 * HUNG_WALL_S
 FIRST_RESTART_WALL_S = 0.05
-LAST_RESTART_WALL_S = 10.0
-RENEW_WALL_S = 0.1
 STARTS_AWAITED = 4
 """The fleet stops waiting for a node that has exited this many times before it was ready."""
 
@@ -253,7 +252,7 @@ class Supervisor:
     def _explain(self, report: Exited) -> None:
         """Raise the alarm for a node that a disk has ended, but not again while its restarts end likewise."""
         child = self._children[report.name]
-        lasted = time.monotonic() - child.started_wall_s > LAST_RESTART_WALL_S
+        lasted = time.monotonic() - child.started_wall_s > FROZEN_WALL_S
         if (
             report.name in self.names
             and report.code in _ALARMS
@@ -283,9 +282,9 @@ class Supervisor:
 
     async def _restart(self, name: str) -> None:
         child = self._children[name]
-        lasted = time.monotonic() - child.started_wall_s > LAST_RESTART_WALL_S
+        lasted = time.monotonic() - child.started_wall_s > FROZEN_WALL_S
         child.restart_wall_s = FIRST_RESTART_WALL_S if lasted else 2 * child.restart_wall_s
-        await asyncio.sleep(min(child.restart_wall_s, LAST_RESTART_WALL_S))
+        await asyncio.sleep(min(child.restart_wall_s, FROZEN_WALL_S))
         await self._fork(name, founding=False)
 
     async def _await_ready(self) -> None:
@@ -301,7 +300,7 @@ class Supervisor:
 
     async def _renew_lease(self) -> None:
         while True:
-            await asyncio.sleep(RENEW_WALL_S)
+            await asyncio.sleep(SAMPLE_WALL_S)
             self.clock.renew()
 
     async def _govern(self) -> None:

@@ -7,12 +7,13 @@ import time
 
 import psutil
 
+from overfly.model.timeouts import ROUND_WALL_S
+
 _BUSY_SHARE = 0.05
 """The share of one core that measuring memory may use.
 
 A sample walks page tables, which takes seconds for a large fleet.
 """
-_SHORTEST_REST_WALL_S = 2.0
 
 
 class Usage:
@@ -43,7 +44,7 @@ class Usage:
             launcher = psutil.Process()
             total_mb = sum(map(_pss_mb, (launcher, *launcher.children(recursive=True))))
             self.peak_memory_mb = max(self.peak_memory_mb, total_mb)
-            self._over.wait(max(_SHORTEST_REST_WALL_S, (time.thread_time() - began_s) / _BUSY_SHARE))
+            self._over.wait(max(4 * ROUND_WALL_S, (time.thread_time() - began_s) / _BUSY_SHARE))
 
 
 def live_cpu_s() -> float:

@@ -22,6 +22,7 @@ from overfly.model.confirming import HEADER, MAX_QUESTIONS, QUESTION, WAITED, co
 from overfly.model.future import Future
 from overfly.model.job import Answer, JobRecord
 from overfly.model.job_format import GEOJSON, GEOTIFF
+from overfly.model.timeouts import CALL_WALL_S, SAMPLE_WALL_S
 from overfly.runs.analysts import Analysts
 from overfly.runs.calls import Call
 from overfly.runs.record import Record
@@ -29,11 +30,6 @@ from overfly.runtime.clock import MissionClock
 from overfly.runtime.layout import Deployment
 from overfly.workloads.scenario import Tally
 from overfly.workloads.workload import Submission, run_limit_s
-
-TIMEOUT_WALL_S = 2.0
-"""A client that gets no answer for this long tries another site, since the one that it asked may be frozen."""
-
-_REPORT_WALL_S = 0.1
 
 
 class _Explanation(msgspec.Struct):
@@ -133,7 +129,7 @@ class Clients:
         session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=60, ssl=trust),
             headers={"Authorization": f"Bearer {deployment.token}", "Content-Type": "application/json"},
-            timeout=aiohttp.ClientTimeout(sock_connect=TIMEOUT_WALL_S, sock_read=TIMEOUT_WALL_S),
+            timeout=aiohttp.ClientTimeout(sock_connect=CALL_WALL_S, sock_read=CALL_WALL_S),
         )
         with contextlib.suppress(asyncio.CancelledError):
             async with session, asyncio.TaskGroup() as tasks:
@@ -144,7 +140,7 @@ class Clients:
                 analysts.start()
                 last_round = None
                 while last_round is None or not last_round.done:
-                    await asyncio.sleep(_REPORT_WALL_S)
+                    await asyncio.sleep(SAMPLE_WALL_S)
                     self.tally, self.settled = analysts.tally, analysts.settled
                     self.limit_s = max(self.limit_s, analysts.needed_until_s)
                     if self._abandoned.is_set():

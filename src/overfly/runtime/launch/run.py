@@ -18,6 +18,7 @@ from overfly.imaging.registry import not_installed
 from overfly.model import codec
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet, with_files_copied
+from overfly.model.timeouts import BEAT_WALL_S
 from overfly.runs.record import EVENTS_FOLDER, Record
 from overfly.runs.summary import Summary
 from overfly.runtime.host.injector import Injector
@@ -31,8 +32,6 @@ from overfly.runtime.layout import Folders
 from overfly.workloads.faults import Fault, read_faults, read_variation
 from overfly.workloads.scenario import RunStatus, Scenario
 from overfly.workloads.workload import read_workload
-
-_PULSE_WALL_S = 0.25
 
 Aim = Callable[[float], Iterable[Fault]]
 """Chooses further faults from what a run has shown so far. It is given the mission time, a few times a second."""
@@ -135,7 +134,7 @@ class _Run:
 
     async def _inject_aimed(self, aim: Aim, tasks: asyncio.TaskGroup) -> None:
         while True:
-            await asyncio.sleep(_PULSE_WALL_S)
+            await asyncio.sleep(BEAT_WALL_S)
             for fault in aim(self._supervisor.clock.now()):
                 self._record.add_fault(fault)
                 tasks.create_task(self._injector.inject(fault))
@@ -144,7 +143,7 @@ class _Run:
         # The stores must be empty twice in a row, because a piece could move to a store that was already checked.
         empty = 0
         while empty < 2 and self._supervisor.clock.now() < self._clients.limit_s:
-            await asyncio.sleep(_PULSE_WALL_S)
+            await asyncio.sleep(BEAT_WALL_S)
             if self._clients.settled:
                 self._note = "waiting for the stores to empty"
                 empty = empty + 1 if await self._stores_are_empty() else 0
@@ -159,7 +158,7 @@ class _Run:
     async def _pulse(self) -> None:
         while True:
             self._on_status(RunStatus(self._supervisor.clock.now(), self._clients.tally, self._note))
-            await asyncio.sleep(_PULSE_WALL_S)
+            await asyncio.sleep(BEAT_WALL_S)
 
     def _tidy(self) -> None:
         shutil.rmtree(self._folders.work, ignore_errors=True)

@@ -28,6 +28,7 @@ from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import copy_fleet, load_fleet, plan_copy, with_files_copied
 from overfly.model.own_files import refuse_taken
+from overfly.model.timeouts import ROUND_WALL_S
 from overfly.runtime.durable import (
     mend_from_spare,
     read_if_readable,
@@ -56,8 +57,6 @@ _LOST = (
     "Most control sites have lost their job records, so clients get 503: see {data}/overfly.log. Bring those disks "
     "back, restore a backup, or run `overfly accept-loss --data {data}`."
 )
-_RENEW_WALL_S = 0.5
-_LEAD_WALL_S = 1.5
 _LONGEST_UNWATCHED_S = 365 * 86400
 """The longest mission time for which nodes can plausibly have run on without their launcher.
 
@@ -174,7 +173,7 @@ async def _stay_up(
 
     def keep_ahead() -> None:
         try:
-            resume_from(clock.now() + _LEAD_WALL_S * min(speed, FASTEST * clock.speed))
+            resume_from(clock.now() + 3 * ROUND_WALL_S * min(speed, FASTEST * clock.speed))
         except OSError:
             supervisor.stats.sync()
             raise
@@ -189,7 +188,7 @@ async def _stay_up(
             supervisor.run_clock()
             announced = warned = False
             while True:
-                await asyncio.sleep(_RENEW_WALL_S)
+                await asyncio.sleep(ROUND_WALL_S)
                 with supervisor.trying_to_write(str(data / _RESUME)):
                     keep_ahead()
                 sites = [site for site in deployment.fleet.sites if not supervisor.cannot_start(site)]

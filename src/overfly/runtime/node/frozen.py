@@ -3,7 +3,8 @@
 import asyncio
 from pathlib import Path
 
-SAMPLE_WALL_S = 0.25
+from overfly.model.timeouts import BEAT_WALL_S
+
 _SAMPLES = 8
 """Samples are counted, and not seconds, so that a pause of the watcher itself is held against nobody."""
 
@@ -12,7 +13,7 @@ async def until_frozen(pid: int) -> None:
     """Return once the process has stood stopped for about two seconds, without running at all in between."""
     last, samples = None, 0
     while samples < _SAMPLES:
-        await asyncio.sleep(SAMPLE_WALL_S)
+        await asyncio.sleep(BEAT_WALL_S)
         ticks = _stopped_at_ticks(pid)
         last, samples = ticks, samples + 1 if ticks is not None and ticks == last else 0
 

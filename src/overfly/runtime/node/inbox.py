@@ -22,13 +22,12 @@ from typing import NamedTuple
 from overfly.ground.network import messages as msg
 from overfly.ground.network.membership import Unread
 from overfly.model.real_sizes import WAITING_BYTES
+from overfly.model.timeouts import CALL_WALL_S
 
 TURN_WALL_S = 0.01
 """How long the queued reports may keep the loop in one turn, unless they have had to wait for longer."""
 LONGEST_TURN = 5
 """A turn is at most this many times as long."""
-OVERDUE_WALL_S = 2.0
-"""Telemetry that has waited this long is overdue."""
 _ENTRY_BYTES = 500
 """About how much memory a report takes beyond its bytes."""
 
@@ -104,4 +103,4 @@ class Inbox:
     def _is_pressing(self, wall_s: float) -> bool:
         if self._from_stations:
             return True
-        return bool(self._telemetry) and wall_s > self._telemetry[0].since_wall_s + OVERDUE_WALL_S
+        return bool(self._telemetry) and wall_s > self._telemetry[0].since_wall_s + CALL_WALL_S

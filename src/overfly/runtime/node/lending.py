@@ -19,18 +19,17 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Collection, Sequence
 
 from overfly.aio.rpc import Channel, Streams
+from overfly.model.timeouts import CALL_WALL_S, FROZEN_WALL_S, SAMPLE_WALL_S
 from overfly.runtime.layout import Deployment
 from overfly.runtime.node.frozen import until_frozen
 from overfly.runtime.node.planners import PlannerPool, Report, Worker, kill, start_worker
 
-IDLE_WALL_S = 30.0
+IDLE_WALL_S = 3 * FROZEN_WALL_S
 """How long a borrowed worker may be idle before it is given back. Even an idle one is sent every ledger change."""
 
-_SAMPLE_WALL_S = 0.1
 _SAMPLES = 10
 _BUSY_SHARE = 0.5
 """More workers are borrowed if every worker was busy in at least this share of the last `_SAMPLES` samples."""
-_ANSWER_WALL_S = 2.0
 _CHUNK_BYTES = 2**18
 
 
@@ -69,7 +68,7 @@ class Borrower:
         """Borrow a worker from one of `sites` in turn, whenever the pool has been left without any."""
         stranded = 0
         for site in itertools.cycle(sites):
-            await asyncio.sleep(_SAMPLE_WALL_S)
+            await asyncio.sleep(SAMPLE_WALL_S)
             stranded = stranded + 1 if self._pool.is_stranded else 0
             if stranded >= _SAMPLES and self._hears(site):
                 self._loans[site] += 1
@@ -78,7 +77,7 @@ class Borrower:
     async def _busy_share(self) -> float:
         saturated = 0
         for _ in range(_SAMPLES):
-            await asyncio.sleep(_SAMPLE_WALL_S)
+            await asyncio.sleep(SAMPLE_WALL_S)
             saturated += self._pool.saturated
         return saturated / _SAMPLES
 
@@ -99,14 +98,14 @@ class Borrower:
         except OSError:
             return None
         with contextlib.suppress(TimeoutError):
-            if await asyncio.wait_for(channel.receive(), _ANSWER_WALL_S):
+            if await asyncio.wait_for(channel.receive(), CALL_WALL_S):
                 return channel
         channel.close()
         return None
 
     async def _watch(self, worker: Worker, site: str) -> None:
         while self._hears(site) and time.monotonic() - worker.asked_wall_s < IDLE_WALL_S:
-            await asyncio.sleep(_SAMPLE_WALL_S)
+            await asyncio.sleep(SAMPLE_WALL_S)
         worker.end()
 
 

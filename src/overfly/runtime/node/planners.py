@@ -31,19 +31,14 @@ from overfly.model import codec
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.plan import PlanRequest, Proposal, Refusal, Reservations
+from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, FROZEN_WALL_S, HUNG_WALL_S
 from overfly.planning import refusals
 from overfly.planning.moves import Proposer
 from overfly.processes.forks import fork
-from overfly.runtime.node.frozen import SAMPLE_WALL_S, until_frozen, used_ticks
+from overfly.runtime.node.frozen import until_frozen, used_ticks
 
-HUNG_WALL_S = 60.0
-"""How long a worker may plan one new job."""
-HUNG_REPAIR_WALL_S = 600.0
+HUNG_REPAIR_WALL_S = 10 * HUNG_WALL_S
 """The same for a repair. Its job has been promised, so only a planner that would never end is stopped."""
-STILL_WALL_S = 10.0
-"""A worker that has a request, and has not run at all for this long, is frozen too, as by its cgroup or its disk."""
-SLOW_WALL_S = 2.0
-"""A request that a worker has had for this long is slow."""
 _MAX_SPARES = 4
 
 _BATCH = 16
@@ -219,7 +214,7 @@ class PlannerPool:
                 for _ in range(workers):
                     tasks.create_task(self._keep_worker())
                 while True:
-                    await asyncio.sleep(SAMPLE_WALL_S)
+                    await asyncio.sleep(BEAT_WALL_S)
                     self._time_requests()
                     self._adjust_spares(tasks)
         except ExceptionGroup as errors:
@@ -282,7 +277,7 @@ class PlannerPool:
         for worker in self._workers:
             if (task := worker.task) is None or worker.is_dismissed:
                 continue
-            worker.busy_wall_s += SAMPLE_WALL_S
+            worker.busy_wall_s += BEAT_WALL_S
             is_repair = task.request.progress is not None
             if worker.busy_wall_s > (HUNG_REPAIR_WALL_S if is_repair else HUNG_WALL_S):
                 self._log("planner_hung", job=task.request.job.key)
@@ -294,7 +289,7 @@ class PlannerPool:
                     task.outcome.resolve(Proposal.of(Refusal(refusals.TOO_SLOW_TO_PLAN)))
 
     def _adjust_spares(self, tasks: asyncio.TaskGroup) -> None:
-        are_slow = [worker.busy_wall_s >= SLOW_WALL_S for worker in self._workers]
+        are_slow = [worker.busy_wall_s >= CALL_WALL_S for worker in self._workers]
         if self._queue and all(are_slow) and not self._starting and len(self._spares) < _MAX_SPARES:
             tasks.create_task(self._run_worker(is_spare=True))
         elif not any(are_slow):
@@ -354,13 +349,15 @@ class PlannerPool:
     async def _dismiss_if_still(self, worker: Worker, pid: int) -> None:
         last, still_wall_s = None, 0.0
         while True:
-            await asyncio.sleep(SAMPLE_WALL_S)
+            await asyncio.sleep(BEAT_WALL_S)
             if (task := worker.task) is None or task.has_stood_still:
                 last = None
                 continue
             sample = task.serial, used_ticks(pid)
-            last, still_wall_s = sample, still_wall_s + SAMPLE_WALL_S if sample == last else 0
-            if still_wall_s >= STILL_WALL_S:
+            last, still_wall_s = sample, still_wall_s + BEAT_WALL_S if sample == last else 0
+            # A worker that has a request, and has not run at all for so long, is frozen too, as by its cgroup or its
+            # disk.
+            if still_wall_s >= FROZEN_WALL_S:
                 self._log("planner_frozen")
                 worker.task = task._replace(has_stood_still=True)
                 return worker.dismiss()

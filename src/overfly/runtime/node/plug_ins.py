@@ -7,8 +7,7 @@ from overfly.model.errors import OverflyError
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future
 from overfly.model.ports import PlugInCall
-
-RETRY_WALL_S = 1.0
+from overfly.model.timeouts import SILENT_WALL_S
 
 
 class ForkedPlugIns:
@@ -33,7 +32,7 @@ class ForkedPlugIns:
         try:
             self._running[output] = process = self._imager.start_plug_in(call)
         except OSError:  # The host is out of memory or processes, which is not the plug-in's fault.
-            loop.call_later(RETRY_WALL_S, self._start, call, output)
+            loop.call_later(SILENT_WALL_S, self._start, call, output)
         else:
             loop.add_reader(process.fileno(), self._collect, output)
             self._keep_awake(output)
@@ -41,7 +40,7 @@ class ForkedPlugIns:
     def _keep_awake(self, output: Future[bytes]) -> None:
         if output in self._running:
             self._running[output].wake()
-            asyncio.get_running_loop().call_later(RETRY_WALL_S, self._keep_awake, output)
+            asyncio.get_running_loop().call_later(SILENT_WALL_S, self._keep_awake, output)
 
     def _collect(self, output: Future[bytes]) -> None:
         process = self._running.pop(output)

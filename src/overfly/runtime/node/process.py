@@ -28,6 +28,7 @@ from overfly.ground.planner_queue import workers_wanted
 from overfly.ground.site import SiteCore, site_core, station_core
 from overfly.ground.station import StationCore
 from overfly.model.errors import Unavailable
+from overfly.model.timeouts import ROUND_WALL_S, STUCK_WALL_S
 from overfly.planning.moves import Proposer
 from overfly.processes.forks import fork
 from overfly.runtime.clock import hold_sigcont
@@ -49,22 +50,18 @@ from overfly.runtime.node.ports import (
 from overfly.runtime.node.records_proxy import RecordsProxy
 from overfly.runtime.node.site_folder import check_site, name_site
 from overfly.runtime.node.step_processes import StepProcesses, fork_step_processes
-from overfly.runtime.overrun import ROUND_WALL_S, OverrunWatch
+from overfly.runtime.overrun import OverrunWatch
 from overfly.runtime.stats import NodeStats, Stat
 from overfly.runtime.supervision import raise_priority
 from overfly.satellite.core import SatelliteCore
 from overfly.security.tokens import Tokens
 
-BEAT_WALL_S = 0.5
-"""How often a node publishes its stats, and syncs the writes that its core has not synced itself."""
 SCRUB_WALL_S = 4.0
 SATELLITE_SCRUB_WALL_S = 20.0
 """How often a satellite checks part of its disk for damage.
 
 Stations do so more often, every `SCRUB_WALL_S`. Satellites are many, and keep no data for long.
 """
-_ENDING_WALL_S = 5.0
-"""How long a site waits for the exit code of an API process that has hung up."""
 
 
 class NodeProcess:
@@ -156,7 +153,7 @@ class NodeProcess:
         try:
             await proxy.run(host.log)
         except EOFError:
-            code = psutil.Process(self._api_pid).wait(_ENDING_WALL_S)
+            code = psutil.Process(self._api_pid).wait(STUCK_WALL_S)
             if code == DISK_ERROR:
                 os._exit(code)
             if code == -signal.SIGBUS:
@@ -212,7 +209,7 @@ class NodeProcess:
         def report(lag_s: float, jobs: list[str]) -> None:
             host.log("failure", kind="overrun", about=[name], jobs=jobs, lag_s=round(lag_s, 1))
 
-        host.clock.notice_freezes(BEAT_WALL_S)
+        host.clock.notice_freezes(ROUND_WALL_S)
         count, on_ground = partial(self._count, Stat.LAGS), self._fleet.is_station(name)
         settings, has_slots = self._fleet.settings, name in self._fleet.working_stations
         OverrunWatch(host.clock, settings, core.jobs, report, count, on_ground=on_ground, has_slots=has_slots)
@@ -230,18 +227,18 @@ class NodeProcess:
         scrub_wall_s = SCRUB_WALL_S if self._fleet.is_station(name) else SATELLITE_SCRUB_WALL_S
         # Stagger the nodes' scrubs by their index, since a scrub syncs the disk and many nodes may share one device.
         for beat in itertools.count(self._fleet.index[name]):
-            await asyncio.sleep(BEAT_WALL_S)
+            await asyncio.sleep(ROUND_WALL_S)
             if name in self._fleet.sites:
                 host.clock.extend(self._fleet.sites.index(name))
             host.disk.sync()
-            if beat % round(scrub_wall_s / BEAT_WALL_S) == 0:
+            if beat % round(scrub_wall_s / ROUND_WALL_S) == 0:
                 host.disk.scrub()
             stats[name, Stat.SERVING] = isinstance(core, SiteCore) and core.serving
             # A site that has yet to hear a leader knows no better than it did before it started.
             open_jobs = core.open_jobs if isinstance(core, SiteCore) else 0
             known = stats[name, Stat.JOBS] if open_jobs is None else open_jobs
             stats[name, Stat.JOBS] = max(known, len(core.jobs()))
-            stats[name, Stat.BEFORE_S] = host.now() + 2 * BEAT_WALL_S * host.speed
+            stats[name, Stat.BEFORE_S] = host.now() + 2 * ROUND_WALL_S * host.speed
 
     async def _watch_backlog(self, site: SiteCore) -> None:
         """Record a lag whenever jobs wait too long for a planner, or reports to be read, to slow the clock."""
@@ -259,7 +256,7 @@ async def free_ended_terms(terms_ended: Callable[[], int]) -> None:
     """Collect the garbage after each term. A leader's parts refer to each other, and a node seldom looks for that."""
     freed = 0
     while True:
-        await asyncio.sleep(BEAT_WALL_S)
+        await asyncio.sleep(ROUND_WALL_S)
         if freed < (freed := terms_ended()):
             gc.collect()
 

@@ -18,8 +18,9 @@ from overfly.model import codec
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.ports import Entry, Records
+from overfly.model.timeouts import RECORDS_WALL_S, SILENT_WALL_S
 
-TIMEOUT_WALL_S = 2.5
+TIMEOUT_WALL_S = RECORDS_WALL_S + SILENT_WALL_S
 """How long the site waits for its API process to answer a call on the job records.
 
 It is longer than the API process waits for etcd. Its purpose is to make a leader whose API process is stuck notice

@@ -27,10 +27,10 @@ from overfly.model.errors import OverflyError, SceneUnreadable
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future
 from overfly.model.ports import PlugInCall
+from overfly.model.timeouts import BEAT_WALL_S
 from overfly.processes.forks import fork
 from overfly.runtime.node.plug_ins import ForkedPlugIns
 
-WATCH_WALL_S = 0.25
 WAKE_AFTER, KILL_AFTER = 4, 40
 """After how many looks in a row without a sign of life a process is woken, and killed.
 
@@ -131,7 +131,7 @@ class StepProcesses:
 
     async def _watch(self) -> None:
         while self._processes:
-            await asyncio.sleep(WATCH_WALL_S)
+            await asyncio.sleep(BEAT_WALL_S)
             for process in {process for _, process in self._running.values()}:
                 with suppress(psutil.NoSuchProcess):
                     process.look()

@@ -20,6 +20,7 @@ from functools import partial
 
 from overfly.aio.frames import LENGTH_BYTES, frame, read_frame
 from overfly.aio.rpc import Streams
+from overfly.model.timeouts import CALL_WALL_S, POLL_WALL_S
 from overfly.runtime.etcd.witnesses import Witness
 from overfly.runtime.radio.context import tell
 from overfly.security.identity import Address, Handler, Identity
@@ -35,13 +36,11 @@ MAX_CONNECTIONS = 8
 TURN_WALL_S = 0.003
 """How long the messages on one of them may keep the loop in one turn. The rest wait in the socket."""
 
-_CONNECT_WALL_S = 2.0
 _USER_TIMEOUT_WALL_MS = 3000
 """How long sent data may go unacknowledged before the connection is dropped (the TCP user timeout, RFC 5482).
 
 Without it, TCP's exponential backoff would keep a connection silent long after a partition has healed.
 """
-_RETRY_WALL_S = 0.02
 _SERVICE = "terrestrial"
 _STREAM = b"stream"
 _WITNESS = b"witness"
@@ -143,7 +142,7 @@ class Terrestrial:
                 reader, peer.writer = await self._call(station)
             except OSError:
                 peer.clear()
-                await asyncio.sleep(_RETRY_WALL_S)
+                await asyncio.sleep(POLL_WALL_S)
                 continue
             if not peer.writer.is_closing():
                 connection = peer.writer.get_extra_info("socket")
@@ -157,7 +156,7 @@ class Terrestrial:
         peer.task = None
 
     async def _call(self, station: str) -> Streams:
-        async with asyncio.timeout(_CONNECT_WALL_S):
+        async with asyncio.timeout(CALL_WALL_S):
             return await self._identity.call(_SERVICE, station, self._addresses[station])
 
     async def _next_message(self, sender: str, reader: asyncio.StreamReader) -> bytes | None:

@@ -11,8 +11,8 @@ from overfly.model.fleet import Fleet
 from overfly.model.plan import Hop
 from overfly.model.ports import Clock, Node, NodeClock
 from overfly.model.real_sizes import bundle_bytes
+from overfly.model.timeouts import TICK_WALL_S
 from overfly.model.variation import Variation
-from overfly.runtime.clock import TICK_WALL_S
 from overfly.runtime.radio.connection import Connection, Owner
 from overfly.runtime.radio.link_faults import LinkFaults
 from overfly.runtime.radio.proofs import Proofs

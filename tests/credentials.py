@@ -14,7 +14,7 @@ from tests.fleets import small
 @cache
 def _issued() -> "tempfile.TemporaryDirectory[str]":
     folder, fleet = tempfile.TemporaryDirectory(), small()
-    issue_credentials(fleet, dict.fromkeys(fleet.names, LOOPBACK), Path(folder.name))
+    issue_credentials(fleet, dict.fromkeys(fleet.names, LOOPBACK), Path(folder.name), b"secret")
     return folder
 
 

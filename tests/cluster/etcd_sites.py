@@ -43,7 +43,9 @@ def free_addresses(count: int) -> list[MemberAddress]:
 
 def issue_keys(members: list[MemberAddress], folder: Path) -> Path:
     stations = tuple(replace(small().stations[0], name=member.name, control=True) for member in members)
-    issue_credentials(replace(small(), stations=stations), {m.name: m.host for m in members}, folder)
+    issue_credentials(
+        replace(small(), stations=stations), {m.name: m.host for m in members}, folder, b"secret"
+    )
     return folder
 
 

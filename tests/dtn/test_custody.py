@@ -19,7 +19,7 @@ from overfly.runtime.node.ports import store_deadline_s
 from overfly.simulation.disk import MemoryDisk
 from tests.dtn.samples import FLEET, STATION, A, B, C
 from tests.fleets import small
-from tests.pieces import cut
+from tests.pieces import KEYS, cut
 
 OUTPUT = Output("port-17", "ortho", 1)
 ((PIECE, DATA),) = cut(OUTPUT, b"pixels", 1, 100, {"ortho": 1}, expires_s=9000)
@@ -32,6 +32,7 @@ class Node:
 
     name = B
     speed = 300.0
+    maker_keys = KEYS
     store_deadline_s = store_deadline_s
 
     def __init__(self, disk: MemoryDisk | None = None, boot_s: float = 0) -> None:

@@ -9,12 +9,14 @@ from typing import Any
 import google_crc32c
 import msgspec
 import pytest
+from msgspec.structs import replace
 
+from overfly.dtn.proofs import Warrantor, is_genuine, matches_digest
 from overfly.dtn.store import Held, is_intact
 from overfly.ground.products.parts import label_of, products_in, read_part
 from overfly.ground.records.schema import JOB, LIVE, decode_live, decode_record
 from overfly.model import codec
-from overfly.model.errors import Unreadable
+from overfly.model.errors import InputError, Unreadable
 from overfly.model.fleet_file import load_fleet
 from overfly.model.inventory import damage_row
 from overfly.model.job import Delivery
@@ -26,10 +28,11 @@ from overfly.runtime.launch.local import deploy_locally
 from overfly.runtime.layout import Deployment
 from overfly.runtime.migrations import disks
 from overfly.runtime.migrations.disks import read_labels, upgrade_disk
-from overfly.runtime.migrations.folders import upgrade_files
+from overfly.runtime.migrations.folders import take_over, upgrade_files
 from overfly.runtime.migrations.values import is_current
 from overfly.runtime.node.disk import SqliteDisk, read_data
 from overfly.runtime.node.gauge import FileGauge
+from overfly.security.trust import sealing_key
 from tests.migrations.stored import FORMATS, SITES, folders_of, open_folder, unpack
 
 SITE = "oregon"
@@ -41,7 +44,7 @@ class Killed(BaseException):
 
 def deployment_of(data: Path) -> Deployment:
     with ExitStack() as held:
-        return deploy_locally(load_fleet(data / "fleet.toml"), folders_of(data), held)
+        return deploy_locally(load_fleet(data / "fleet.toml"), folders_of(data), held, token="the token")
 
 
 def start_node(data: Path, name: str) -> None:
@@ -81,6 +84,27 @@ def test_every_site_has_the_records_and_every_piece_is_intact(tmp_path: Path, nu
                 (codec.decode(label, Held).piece, disk.get(PIECES, key)) for key, label in disk.labels(PIECES)
             ]
     assert pieces and all(is_intact(piece, content) for piece, content in pieces)
+
+
+@pytest.mark.parametrize("number", FORMATS)
+def test_old_pieces_are_signed_and_a_host_that_cannot_sign_them_is_refused(
+    tmp_path: Path, number: int
+) -> None:
+    unpack(number, "up", tmp_path)
+    deployment = deployment_of(data := tmp_path / "data")
+    with pytest.raises(InputError, match="Copy the file `token`"):
+        take_over(data, replace(deployment, token=""), deployment.fleet.names)
+    assert int((data / "format").read_bytes()) == number
+    take_over(data, deployment, deployment.fleet.names)
+    keys = Warrantor(sealing_key(deployment.secret), b"any signing key").keys_for("any node")
+    pieces = [
+        (codec.decode(label, Held).piece, read_data(node, PIECES, key))
+        for node in folders_of(data).nodes.iterdir()
+        for key, label in read_labels(node, PIECES)
+    ]
+    assert pieces and all(
+        is_genuine(piece, keys) and matches_digest(piece, content) for piece, content in pieces
+    )
 
 
 @pytest.mark.parametrize("number", FORMATS)

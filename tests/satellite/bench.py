@@ -28,6 +28,7 @@ from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.gauge import MemoryGauge
 from tests.dtn import samples
 from tests.dtn.samples import STATION, A, B, C
+from tests.pieces import WARRANTOR
 
 STORE_MB = 1000
 FLEET = replace(
@@ -59,6 +60,7 @@ class FixedContacts:
 
 class Bench:
     name, speed, signing_key, frozen_s = B, 1.0, None, 0.0
+    maker_keys = WARRANTOR.keys_for(B)
     witness = SimpleNamespace(sealed=b"")
     seals = SimpleNamespace(seal=lambda body: body, open=lambda _, sealed: sealed)
 
@@ -103,7 +105,8 @@ class Bench:
         return self.until(self._now_s + 3)
 
     def is_told(self, *args: Any, **fields: Any) -> list[str]:
-        body = encode(Telecommand(*args, **fields))
+        warranted = (WARRANTOR.warranted(B, command) for command in args)
+        body = encode(Telecommand(*warranted, **fields))
         return self.receives(STATION, ControlBundle(GROUND, B, math.inf, body))
 
     def is_confirmed_by(self, peer: str) -> list[str]:

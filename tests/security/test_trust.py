@@ -18,14 +18,14 @@ from overfly.runtime.layout import LOOPBACK, Deployment, Folders, Layout, lay_ou
 from overfly.runtime.node.terrestrial import Terrestrial
 from overfly.security.identity import Identity
 from overfly.security.rejections import Rejections
-from overfly.security.trust import issue_credentials, read_control_bundle_key
+from overfly.security.trust import issue_credentials, read_control_bundle_key, read_maker_keys
 from tests.dtn.samples import FLEET, A, B, C, control_bundle, data_bundle
 from tests.fleets import small
 from tests.runtime.radio.bench import Bench, Listener, on_bench
 
 
 def issued(folder: Path) -> Path:
-    issue_credentials(FLEET, dict.fromkeys((A, B, C), LOOPBACK), folder)
+    issue_credentials(FLEET, dict.fromkeys((A, B, C), LOOPBACK), folder, b"secret")
     return folder
 
 
@@ -205,8 +205,8 @@ async def test_silent_callers_at_a_radio_are_few_and_keep_no_peer_out(bench: Ben
 
 def test_only_stations_are_heard_between_stations_and_by_their_certified_names(tmp_path: Path) -> None:
     fleet, keys = small(), tmp_path / "keys"
-    issue_credentials(fleet, dict.fromkeys(("oregon", "svalbard", "a-000"), LOOPBACK), keys)
-    issue_credentials(fleet, {"singapore": LOOPBACK}, keys)  # Added later.
+    issue_credentials(fleet, dict.fromkeys(("oregon", "svalbard", "a-000"), LOOPBACK), keys, b"secret")
+    issue_credentials(fleet, {"singapore": LOOPBACK}, keys, b"secret")  # Added later.
 
     async def scenario(held: ExitStack) -> None:
         addresses = lay_out_locally(fleet, held).addresses("terrestrial")
@@ -247,7 +247,7 @@ def test_only_stations_are_heard_between_stations_and_by_their_certified_names(t
 
 def test_a_node_has_no_secret_but_its_own(tmp_path: Path) -> None:
     fleet = small()
-    issue_credentials(fleet, dict.fromkeys(fleet.names, LOOPBACK), tmp_path)
+    issue_credentials(fleet, dict.fromkeys(fleet.names, LOOPBACK), tmp_path, b"secret")
     keys = {name: read_control_bundle_key(tmp_path / f"{name}.key") for name in fleet.names}
     assert len({keys[satellite.name] for satellite in fleet.satellites} - {keys["oregon"]}) == len(
         fleet.satellites
@@ -255,7 +255,7 @@ def test_a_node_has_no_secret_but_its_own(tmp_path: Path) -> None:
     assert {path.stat().st_mode & 0o777 for path in tmp_path.glob("*.key")} == {0o600}
     (tmp_path / "ca.key").unlink()
     with pytest.raises(InputError, match=r"ca\.key: is missing"):
-        issue_credentials(fleet, {"a-000": LOOPBACK}, tmp_path)
+        issue_credentials(fleet, {"a-000": LOOPBACK}, tmp_path, b"secret")
 
 
 @pytest.mark.parametrize("host", ["192.0.2.7", "0.0.0.0", "ground.example"])
@@ -274,10 +274,12 @@ def test_off_loopback_a_fleet_needs_tls(tmp_path: Path, host: str) -> None:
     Deployment(*given)
 
 
-def test_a_key_file_with_the_label_of_an_earlier_version_still_loads(tmp_path: Path) -> None:
+def test_a_key_file_without_keys_for_outputs_is_refused_with_its_remedy(tmp_path: Path) -> None:
     path = issued(tmp_path) / f"{A}.key"
-    key, text = read_control_bundle_key(path), path.read_text()
-    assert key and text.count("CONTROL BUNDLE KEY") == 2
-    path.write_text(text.replace("CONTROL BUNDLE KEY", "LETTER KEY"))
-    assert read_control_bundle_key(path) == key
+    mine, others = read_maker_keys(path), read_maker_keys(tmp_path / f"{B}.key")
+    assert mine.ground_key == others.ground_key and mine.seed != others.seed
+    path.write_text(path.read_text().replace("MAKER KEYS", "OTHER KEYS"))
+    with pytest.raises(InputError, match="overfly cluster update"):
+        read_maker_keys(path)
+    assert read_control_bundle_key(path)
     ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(tmp_path / f"{A}.pem", path)

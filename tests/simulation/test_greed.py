@@ -102,12 +102,11 @@ def test_empty_pieces_and_repeated_ones_take_only_a_share_of_the_memory(
 ) -> None:
     monkeypatch.setattr(Machine, "room", lambda _: Room(math.inf, 80 * MB))
     store = Store(Stage(tmp_path, chain()).world.machines["oregon"], lambda _: None)
-    piece, data = made_up("x", 1, b"")
-    long = replace(piece, count=1000, lineage={f"{i:0200}": 1 for i in range(500)})
-    taken = [store.take(replace(long, index=index), data, "a-001") for index in range(1000)]
+    long = cut(Output("x", "ortho", 1), b"", 1000, 0, {f"{i:0200}": 1 for i in range(500)}, math.inf)
+    taken = [store.take(piece, data, "a-001") for piece, data in long]
     assert taken[0] and not taken[-1]
     store.release_job("x")
-    assert store.take(long, data, "a-001")
+    assert store.take(*long[0], "a-001")
 
     onward = SourceRoute("a-002", "oregon", (Hop("oregon", 9000, 9000, 9001),), 0, 0)
     taken = [store.take(*made_up("y", 1, bytes(MB)), "a-002", onward) for _ in range(30)]
@@ -119,9 +118,8 @@ def test_an_output_that_is_said_to_be_small_is_not_read_whole_if_it_is_not(tmp_p
         Store(Stage(tmp_path, chain()).world.machines["oregon"], lambda _: None),
         Output("x", "cap", 1),
     )
-    piece, data = made_up("x", 1, bytes(20 * MB), "cap")
-    for index in range(30):
-        store.take(replace(piece, index=index, count=30), data, "a-000")
+    for piece, data in cut(output, bytes(600 * MB), 30, 0, {"cap": 1}, math.inf):
+        store.take(piece, data, "a-000")
     assert store.label(output) and store.read_whole(output) is None
 
 

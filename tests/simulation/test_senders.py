@@ -2,7 +2,6 @@
 
 from pathlib import Path
 
-import google_crc32c
 import pytest
 from msgspec.structs import replace
 
@@ -14,7 +13,7 @@ from overfly.model.messages import Command, Report, StepError, Telecommand, Tele
 from overfly.model.plan import Output
 from overfly.model.ports import DAMAGE, PARTS, PRODUCTS
 from overfly.simulation.disk import MemoryDisk
-from tests.pieces import cut
+from tests.pieces import cut, maker_of
 from tests.simulation.stage import Stage, chain
 
 PRODUCT = Delivery("ortho", {"ortho": 1}, "0" * 64, 1)
@@ -195,9 +194,8 @@ def test_a_sum_does_not_vouch_for_a_piece_that_came_in_place_of_one_of_its_own(
     core = next(core for core in cores if core.products.read("a", delivery, 1))
     held = core.store.pieces(Output("a", delivery.step, delivery.attempts[delivery.step]))[1]
     core.store.remove([held])
-    piece = replace(
-        held.piece, crc32c=google_crc32c.value(lie := bytes(len(core.products.read("a", delivery))))
-    )
+    lie = bytes(len(core.products.read("a", delivery)))
+    piece = maker_of(held.piece.output).cut(held.piece, lie * held.piece.count)[1][0]
     core.handle(msg.Forward(plain, piece, lie, stage.now_s))
     stage.run(1)
     assert 1 in core.store.pieces(piece.output) and core.products.read("a", delivery, 1) is None

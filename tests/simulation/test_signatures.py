@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from overfly.dtn.proofs import Warrantor
 from overfly.dtn.signatures import DUPLICATES_EVERY_S, LIFETIME_S, Signer, satellite_key
 from overfly.ground.network.messages import Downlinked
 from overfly.model.bundles import ControlBundle
@@ -34,6 +35,9 @@ def test_a_forged_control_bundle_is_rejected_a_replayed_one_is_counted_and_the_j
         transmit(radios, sender, peer, bundle)
 
     monkeypatch.setattr(Machine, "signing_key", property(signing_key))
+    monkeypatch.setattr(
+        Machine, "maker_keys", property(lambda m: Warrantor(b"", GROUND_KEY).keys_for(m.name))
+    )
     monkeypatch.setattr(Radios, "transmit", overhear)
     stage = Stage(tmp_path, chain())
     victim = stage.until("captured")["node"]

@@ -1,12 +1,15 @@
 """A fuzzer: members that have been taken over send changed copies of real messages, and no node may crash.
 
+They also forge job data, with checksums and signatures of their own. No node may keep any of that.
+
 Run more seeds with `python -m tests.swarm.liar FIRST COUNT`.
 """
 
 import math
 import random
 import sys
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any
@@ -17,17 +20,62 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from overfly.dtn.agent import Agent
+from overfly.dtn.proofs import Maker, Sums, matches_digest
+from overfly.dtn.store import Store
 from overfly.dtn.wire.bundles import Codec, WireError
 from overfly.ground.network import messages as msg
 from overfly.ground.station import StationCore
-from overfly.model.bundles import Bundle, ControlBundle, DataBundle
+from overfly.model.bundles import Bundle, ControlBundle, DataBundle, Piece
 from overfly.model.fleet import GROUND
-from overfly.model.messages import decode_telemetry, encode
+from overfly.model.messages import Holding, decode_telemetry, encode
+from tests.pieces import WARRANTOR
 from tests.simulation.stage import Stage, chain, diamond
 
 _SHAPES = ("five-sites", "ground", "dense", "ground-slow-lines")
 _FLOATS = (math.nan, math.inf, -math.inf, -1e9, -1.0, 0.0, 1e-9, 1.0, 1e4, 1e9, 1e12, 1e300)
 _INTEGERS = (-1, 0, 1, 2, 7, 10**6, 2**31 - 1, 2**62)
+
+
+FORGERIES = ("checksum", "digest", "own key", "own warrant", "label")
+
+
+def forged(bundle: DataBundle, how: str, liar: str) -> DataBundle:
+    """Return a bundle whose piece is changed, and hidden as well as the node `liar` can hide that."""
+    bundle = bundle.loaded()
+    if how == "label":
+        return replace(bundle, piece=replace(bundle.piece, output_mb=bundle.piece.output_mb / 2))
+    sums, proof = Sums.of(data := bundle.data[:-8] + b"tampered"), bundle.piece.proof
+    piece = replace(bundle.piece, crc32c=sums.crc32c)
+    if how == "digest":
+        piece = replace(piece, proof=replace(proof, digest=sums.digest))
+    elif how != "checksum":
+        # The liar has real warrants, but for other outputs.
+        own = WARRANTOR.warrant(liar, (replace(piece.output, step="other"),))
+        warrant = own if how == "own warrant" else proof.warrant
+        [piece] = Maker(WARRANTOR.keys_for(liar), (piece.output,), warrant).proven([piece], [sums.digest])
+    return replace(bundle, piece=piece, data=data)
+
+
+@contextmanager
+def keeping_only_what_was_made() -> Iterator[None]:
+    """Fail if a node ever counts as keeping a piece that differs from the one that its maker stored."""
+    made, proven, holdings = {}, Maker.proven, Store.holdings
+
+    def note(maker: Maker, pieces: list[Piece], digests: list[bytes]) -> list[Piece]:
+        signed = proven(maker, pieces, digests)
+        for piece in signed:
+            made.setdefault((piece.output, piece.index), piece)
+        return signed
+
+    def check(store: Store, job: str) -> tuple[Holding, ...]:
+        for held in (held for held in store.of_job(job) if held.resting):
+            true = made.get((held.piece.output, held.piece.index))
+            assert true == held.piece, "a node keeps a changed label"
+            assert matches_digest(true, store.read_unchecked(held)), "a node keeps changed bytes"
+        return holdings(store, job)
+
+    with patch.object(Maker, "proven", note), patch.object(Store, "holdings", check):
+        yield
 
 
 class Liar:
@@ -80,7 +128,9 @@ class Liar:
 
     def bundle(self, bundle: Bundle, sender: str, receiver: str) -> Bundle | None:
         """Return a changed bundle as it comes out of the receiver's radio, if it does."""
-        if isinstance(bundle, DataBundle):
+        if isinstance(bundle, DataBundle) and self._chance.random() < 0.3:
+            bundle = forged(bundle, self._chance.choice(FORGERIES), sender)
+        elif isinstance(bundle, DataBundle):
             bundle = self.changed(bundle.loaded())
             if self._chance.random() < 0.9:
                 bundle = replace(bundle, piece=replace(bundle.piece, crc32c=google_crc32c.value(bundle.data)))
@@ -119,7 +169,11 @@ def play(seed: int, folder: Path) -> None:
             receive(core, peer, lie)
         receive(core, peer, bundle)
 
-    with patch.object(StationCore, "hear", hear_a_lie_too), patch.object(Agent, "receive", receive_a_lie_too):
+    with (
+        patch.object(StationCore, "hear", hear_a_lie_too),
+        patch.object(Agent, "receive", receive_a_lie_too),
+        keeping_only_what_was_made(),
+    ):
         maker = stage.until("captured")["node"]
         stage.world.timeline.run_until(stage.now_s + 30 * (seed % 7))
         stage.strike("reboot", maker, for_s=600)

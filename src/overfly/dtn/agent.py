@@ -35,6 +35,7 @@ class Agent(CustodyOwner):
             self._report_corrupt_piece,
             self.readable_again,
             self._piece_is_back,
+            self.corrupted,
             on_ground=fleet.is_station(host.name),
             settings=fleet.settings,
         )
@@ -131,4 +132,4 @@ class Agent(CustodyOwner):
 
     @abstractmethod
     def corrupted(self, held: Held) -> None:
-        """Handle the loss of a piece that failed its checksum or stayed unreadable. It has left the store."""
+        """Handle the loss of a piece that was damaged, forged or long unreadable. It has left the store."""

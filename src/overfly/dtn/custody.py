@@ -27,7 +27,7 @@ from msgspec.structs import replace
 from overfly.dtn.hold_ups import log_hold_up
 from overfly.dtn.links import Links
 from overfly.dtn.spare_storage import SpareStorage
-from overfly.dtn.store import Held, Store, is_intact
+from overfly.dtn.store import Held, Store
 from overfly.model.bundles import CustodySignal, DataBundle, Piece, SourceRoute
 from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND, Fleet
@@ -143,6 +143,8 @@ class Custody:
 
         A node may have been retired meanwhile. A piece that was to go by way of it stays here.
         """
+        for output in dict.fromkeys(held.piece.output for held in self._store.everything()):
+            self._store.verify(output)
         known = {GROUND, *self._fleet.names} if self._store.jobs else set()
         for held in self._store.everything():
             if held.other_holder not in known:
@@ -279,7 +281,7 @@ class Custody:
         if onward and onward.detours and (reserved := self._reserved_route(piece, onward)):
             # A copy of the route makes this a new transit, as any other receipt does.
             onward, detour = replace(reserved), onward
-        if is_intact(piece, data) and self._owner.wants(piece.output) and self._has_room(data_bundle):
+        if self._owner.wants(piece.output) and self._has_room(data_bundle):
             origin = source_route.origin
             relayed_from = None if origin in (peer, self._host.name) else (origin, source_route.issued_s)
             held = self._store.take(piece, data, peer, onward, self._links.closes_s(peer), relayed_from)
@@ -332,10 +334,8 @@ class Custody:
         for transit in self._answered(peer, signal.accepted):
             self._confirm(transit, peer)
         if signal.refused:
-            # A piece of a large output is sent unchecked, so the peer may have refused it for being corrupt here.
-            refused = self._answered(peer, signal.refused)
-            intact = [t for t in refused if not self._is_large(t.held) or self._is_intact(t)]
-            self._detour(self._drop_spares(intact), refused=True)
+            intact = [t for t in self._answered(peer, signal.refused) if self._is_intact(t)]
+            self._detour(self._drop_spares(filter(self._is_current, intact)), refused=True)
 
     def _drop_spares(self, failed: Iterable[Transit]) -> list[Transit]:
         """Give up the spare copies among the `failed` transits, which set no job back, and return the others."""
@@ -351,8 +351,10 @@ class Custody:
         return held.piece.is_large(self._fleet.settings)
 
     def _is_intact(self, transit: Transit) -> bool:
-        if self._is_current(transit):
-            self._store.read(transit.held)  # This releases a corrupt piece.
+        """Release a piece that a peer has refused, if it is forged or corrupt. One of a large output is sent unread."""
+        self._store.verify(transit.held.piece.output)
+        if self._is_current(transit) and self._is_large(transit.held):
+            self._store.read(transit.held)
         return self._is_current(transit)
 
     def _answered(self, peer: str, sequences: Iterable[int]) -> list[Transit]:
@@ -482,6 +484,9 @@ class Custody:
         return self.doubts(source_route.origin, source_route.issued_s)
 
     def _rest(self, held: Held) -> None:
+        self._store.verify(held.piece.output)
+        if not self._store.holds(held):
+            return
         held.resting = True
         self.spare_storage.remove_from_trail(held)
         self._store.relabel(held)

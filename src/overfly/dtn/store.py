@@ -9,6 +9,10 @@ errors have gone on for a long time it is *set aside*: it counts as lost, so tha
 bytes stay until the job ends or another copy comes. If they can be read after all, it is back.
 It is on the disk all that time, so it is logged as `set_aside` and as `read_again`, and as `released` only if it goes.
 
+A node keeps only what its maker has signed (`proofs.py`), so no step, product or report rests on a changed piece. A
+relay spares itself the signatures while it merely passes an output on. Once it is to keep any piece of that output, or
+is sent one twice, it checks all that it has of it and all that comes. So a changed piece displaces no good one.
+
 A piece must be transferred within one contact. If a slow host finishes writing a received piece only after the
 driver's deadline, the store discards the piece as if it had never arrived. One reading of the clock serves both for
 that decision and as the time of the `stored` event.
@@ -18,8 +22,8 @@ import math
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 
 import google_crc32c
-from msgspec.structs import replace
 
+from overfly.dtn.proofs import is_genuine, matches_digest
 from overfly.dtn.rations import Charge, Rations, label_bytes
 from overfly.model import codec
 from overfly.model.bundles import Piece, SourceRoute
@@ -83,6 +87,7 @@ UNREADABLE_S, UNREADABLE_WALL_S = 1800, 120
 _READ_AGAIN_WALL_S, _READ_ASIDE_WALL_S = 0.25, 2.0
 _MORE_READS = 3
 """How often a piece whose bytes were wrong is read again before it is deleted."""
+_FORGED = "a piece is not as its maker signed it"
 _USUAL = Settings()
 _NO_PIECES: dict[int, Held] = {}
 
@@ -94,16 +99,6 @@ def size_mb_of(label: bytes) -> float:
 
 def is_intact(piece: Piece, data: bytes) -> bool:
     return bool(google_crc32c.value(data) == piece.crc32c)
-
-
-def cut(label: Piece, data: bytes) -> list[tuple[Piece, bytes]]:
-    """Split an output into as many equal pieces as `label` says, and return each one's label with its bytes."""
-    size, count = len(data), label.count
-    parts = (data[size * i // count : size * (i + 1) // count] for i in range(count))
-    return [
-        (replace(label, index=i, crc32c=google_crc32c.value(part), output_bytes=size), part)
-        for i, part in enumerate(parts)
-    ]
 
 
 def holdings_of(pieces: Iterable[Held]) -> tuple[Holding, ...]:
@@ -133,6 +128,7 @@ class Store:
         on_corrupt: Callable[[Held], None],
         on_readable: Callable[[], None] = lambda: None,
         on_back: Callable[[Held], None] = lambda _: None,
+        on_forged: Callable[[Held], None] = lambda _: None,
         *,
         on_ground: bool = False,
         settings: Settings = _USUAL,
@@ -141,6 +137,9 @@ class Store:
         self._host, self._on_ground = host, on_ground
         self._disk, self._settings = host.disk, settings
         self._on_corrupt, self._on_readable, self._on_back = on_corrupt, on_readable, on_back
+        self._on_forged = on_forged
+        self._verified: set[Output] = set()
+        """The outputs of which no piece here, and none that comes, is taken on trust."""
         self._unreadable: set[Held] = set()
         self._aside: dict[tuple[Output, int], Held] = {}
         self._serial = 0
@@ -163,6 +162,7 @@ class Store:
                 self.rations.add(held.charge)
                 self._found.append(held)
             self._serial = max(self._serial, int(held.key))
+        self._verified.clear()  # `Custody.resume` checks what was being relayed.
         self.rations.load()
         self._log_runs("kept", self._found)
 
@@ -231,6 +231,7 @@ class Store:
 
     def add(self, parts: Sequence[tuple[Piece, bytes]]) -> list[Held]:
         """Write the pieces of an output that this node made to disk, mark them to be kept here, and return them."""
+        self.verify(parts[0][0].output)
         added = [self._put(piece, data, None) for piece, data in parts]
         self._disk.sync()
         self._log_runs("stored", added, **{"from": None})
@@ -251,8 +252,10 @@ class Store:
         that brought it, and sets a deadline for the write. If a new piece misses that deadline, it is discarded and
         None is returned. `relayed_from` is as in `Held`, and is written too, so that it outlasts a restart.
 
-        None is also returned, and nothing is written, if the piece is over its ration: see `rations.py`.
+        None is also returned, and nothing is written, if the piece is not as it was made, or is over its ration.
         """
+        if not self._admits(piece, data, source, is_to_keep=source_route is None):
+            return None
         host, charge = self._host, self._charge_for(piece, len(data), source, source_route)
         if not self.rations.allows(source, piece.output.job, charge):
             return None
@@ -271,6 +274,35 @@ class Store:
             return None
         return held
 
+    def _admits(self, piece: Piece, data: bytes, source: str, *, is_to_keep: bool) -> bool:
+        if not is_intact(piece, data):
+            return False
+        output, place = piece.output, (piece.output, piece.index)
+        is_known = output in self._verified or piece.index in self.pieces(output) or place in self._aside
+        must_verify = is_to_keep or is_known
+        if not matches_digest(piece, data) or (must_verify and not is_genuine(piece, self._host.maker_keys)):
+            self._host.reject("store", source, _FORGED)
+            return False
+        if must_verify:
+            self.verify(output)
+        # A maker that has been taken over may sign two versions. The one that came first stays.
+        held = self.pieces(output).get(piece.index)
+        return held is None or matches_digest(held.piece, data)
+
+    def verify(self, output: Output) -> None:
+        """Check the pieces of `output` that were taken on trust, and release those that their maker has not signed."""
+        if output in self._verified:
+            return
+        relayed = [held for held in self.pieces(output).values() if not held.resting]
+        forged = [held for held in relayed if not is_genuine(held.piece, self._host.maker_keys)]
+        self._log_runs("released", forged, why="corrupt")
+        self.remove(forged)
+        if self.pieces(output):
+            self._verified.add(output)
+        for held in forged:
+            self._host.reject("store", "a relay", _FORGED)
+            self._on_forged(held)
+
     def _charge_for(self, piece: Piece, size_bytes: int, source: str, onward: SourceRoute | None) -> Charge:
         """A piece that comes again is queued for the radio again, with its bytes unless its output is large."""
         held = self.pieces(piece.output).get(piece.index)
@@ -287,6 +319,7 @@ class Store:
 
     def add_spools(self, spools: Mapping[str, Piece]) -> None:
         """Store an output that was made here, and whose pieces have been spooled to the disk under these keys."""
+        self.verify(next(iter(spools.values())).output)
         added = []
         for key, piece in spools.items():
             self._serial += 1
@@ -383,8 +416,9 @@ class Store:
             data = self._checked(held)
         except Unreadable:
             return self._set_aside(held)
-        if data is None:
+        if data is None or not is_genuine(piece, self._host.maker_keys):
             return self._release_aside(held)
+        self.verify(piece.output)
         self.used_mb -= piece.size_mb
         self._index(back := Held(held.key, piece, True, [], charge=held.charge))
         back.seen_alone()
@@ -466,6 +500,7 @@ class Store:
         del outputs[output][held.piece.index]
         if not outputs[output]:
             del outputs[output]
+            self._verified.discard(output)
             if not outputs:
                 del self.jobs[output.job]
 
@@ -494,6 +529,7 @@ class Store:
         held.relayed_from, held.charge = relayed_from, charge
         if source_route is None:
             held.resting = True
+            self._verified.add(piece.output)
         else:
             others = [old for old in held.source_routes if old.destination != source_route.destination]
             held.source_routes = [*others, source_route]
@@ -507,6 +543,8 @@ class Store:
             self._delete(replaced)
         self.jobs.setdefault(output.job, {}).setdefault(output, {})[held.piece.index] = held
         self.used_mb += held.piece.size_mb
+        if held.resting:
+            self._verified.add(output)
 
     def _log_runs(self, event: str, pieces: Sequence[Held], **more: object) -> None:
         """Log one event for each run of consecutive pieces."""

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from overfly.contacts.routes import Reach, Router
 from overfly.dtn.forwarding import address
+from overfly.dtn.proofs import Warrantor
 from overfly.dtn.signatures import Signer
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.network.membership import BEAT_WALL_S
@@ -15,6 +16,7 @@ from overfly.model.contact import BrokenContact
 from overfly.model.fleet import GROUND
 from overfly.model.messages import ON_TIME_S, Telecommand
 from overfly.model.plan import CommandRoute
+from overfly.model.ports import SiteHost
 
 
 class Awaited(NamedTuple):
@@ -81,8 +83,9 @@ class CommandRouter:
 class Uplinks:
     """Signs telecommands, and hands each to the station at which its route begins."""
 
-    def __init__(self, router: CommandRouter, signer: Signer, tell: Callable[[str, Message], None]) -> None:
-        self.router, self.signer, self.tell = router, signer, tell
+    def __init__(self, host: SiteHost, router: CommandRouter, tell: Callable[[str, Message], None]) -> None:
+        self.router, self.signer, self.tell = router, Signer(host, on_ground=True), tell
+        self._warrantor = Warrantor(host.sealing_key, host.signing_key)
 
     def send(
         self, satellite: str, telecommand: Telecommand, way: CommandRoute | None = None
@@ -92,6 +95,10 @@ class Uplinks:
         Return the route used, or None.
         """
         way = way or self.router.route(satellite)
+        if telecommand.command:
+            telecommand = replace(
+                telecommand, command=self._warrantor.warranted(satellite, telecommand.command)
+            )
         if way and not way.route:
             self.tell(way.station, Order(telecommand))
         elif way:

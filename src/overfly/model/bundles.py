@@ -9,6 +9,22 @@ from overfly.model.fleet import Settings
 from overfly.model.plan import Output, Route
 
 SEAL_BYTES = 8
+HASH_BYTES = 32
+
+
+class Proof(Extensible, frozen=True, array_like=True, gc=False):
+    """Shows that a piece is as its maker signed it, and that ground control chose that maker: see `dtn/proofs.py`."""
+
+    digest: bytes
+    """The SHA-256 of the piece's bytes."""
+    path: bytes
+    """The hashes that lead from there to the digest of the whole output."""
+    signature: bytes
+    maker_key: bytes
+    warrant: bytes
+    """As in `Command.warrant`."""
+    warrant_path: bytes
+    """The hashes that show the output to be among those of the warrant."""
 
 
 class Piece(Extensible, frozen=True, array_like=True):
@@ -26,7 +42,7 @@ class Piece(Extensible, frozen=True, array_like=True):
     lineage: dict[str, int]
     """The attempt number of the step that made the output, and of every step that it depends on."""
     crc32c: int
-    """The checksum of the piece's real bytes, computed by the satellite that produced them."""
+    """The checksum of the piece's real bytes, against damage. Each read is checked by it."""
     expires_s: float
     """When satellites may discard the piece, which is six hours after its job's deadline."""
     is_oversize: bool = False
@@ -39,6 +55,8 @@ class Piece(Extensible, frozen=True, array_like=True):
     """How many pieces stand for each that was planned."""
     output_bytes: int = 0
     """The real size of the whole output."""
+    proof: Proof | None = None
+    """No node takes a piece without one. Only a part of a product that a site has put by has none."""
 
     @property
     def number(self) -> int:

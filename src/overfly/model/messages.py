@@ -66,10 +66,16 @@ class Command(Extensible, frozen=True, array_like=True):
     seal: bytes = b""
     """Shows that the job was admitted. Its pieces and reports carry it on: see `ground/records/strays.py`."""
     era: Era = FIRST_ERA
+    warrant: bytes = b""
+    """Ground control's signature that this node may make the `outputs`: see `dtn/proofs.py`."""
 
     @property
     def job_id(self) -> JobId:
         return JobId(self.job, self.era)
+
+    @property
+    def outputs(self) -> tuple[Output, ...]:
+        return tuple(task.output for task in self.tasks)
 
 
 class Holding(Extensible, frozen=True, array_like=True):

@@ -166,6 +166,15 @@ class Room(Struct, frozen=True):
     memory_bytes: float
 
 
+class MakerKeys(Struct, frozen=True):
+    """What a node needs to sign its outputs, and to verify those of others: see `dtn/proofs.py`."""
+
+    seed: bytes
+    """Its own private key."""
+    ground_key: bytes
+    """The public key of ground control's warrants."""
+
+
 class Host(NodeClock, Protocol):
     """The services that a driver gives every node: a clock, a disk, an event log and a radio."""
 
@@ -191,6 +200,9 @@ class Host(NodeClock, Protocol):
 
         It is None in a simulation, and at a station that is not a control site.
         """
+
+    @property
+    def maker_keys(self) -> MakerKeys: ...
 
     @property
     def witness(self) -> Witnessing:
@@ -464,4 +476,4 @@ class SiteHost(StationHost, Protocol):
 
     @property
     def sealing_key(self) -> bytes:
-        """The key of the jobs' seals. Only control sites have it, and unlike `signing_key` it is never renewed."""
+        """The key of seals and warrants. Only control sites have it, and unlike `signing_key` it is never renewed."""

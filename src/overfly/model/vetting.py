@@ -9,6 +9,8 @@ These checks know nothing of jobs. `ground/jobs/credence.py` holds a report agai
 import math
 from collections.abc import Iterable
 
+from msgspec.structs import astuple
+
 from overfly.model.bundles import SEAL_BYTES, Piece, SourceRoute
 from overfly.model.fields import is_name
 from overfly.model.fleet import GROUND, Fleet
@@ -24,6 +26,8 @@ LONGEST_S = 2.0**31
 LARGEST_COUNT = 2**31
 MAX_HOPS = 500
 """No route has more hops, and none avoids more nodes. Honest ones have a few, and relays keep them in memory."""
+_PROOF_BYTES = 2000
+"""This is enough for a piece among `LARGEST_COUNT`, of an output among `MAX_STEPS`."""
 
 
 class Implausible(Exception):
@@ -93,6 +97,9 @@ def check_piece(piece: Piece) -> None:
     require(piece.fragments > 0 and piece.count % piece.fragments == 0, "the fragments make no whole pieces")
     require(0 <= piece.output_bytes < 2**63, "a size is out of range")
     require(0 <= piece.crc32c < 2**32, "a number is out of range")
+    require(
+        piece.proof is None or sum(map(len, astuple(piece.proof)[:6])) <= _PROOF_BYTES, "a proof is too long"
+    )
     require(len(piece.seal) <= SEAL_BYTES, "a seal is too long")
     _check_lineage(piece.lineage, piece.output.step)
     require(piece.lineage[piece.output.step] == piece.output.attempt, "the lineage is another attempt's")

@@ -2,9 +2,8 @@
 
 from collections.abc import Sequence
 
-from msgspec.structs import replace
-
 from overfly.contacts.plan import ContactPlan
+from overfly.dtn.proofs import Maker
 from overfly.dtn.signatures import Signer
 from overfly.dtn.store import Held
 from overfly.imaging.imager import Imager
@@ -203,15 +202,15 @@ class SatelliteCore(Worker):
     def _runs(self, job: str) -> list[Run]:
         return self._camera.runs(job) + super()._runs(job)
 
-    def _keep(self, task: Task, data: TaskOutput, label: Piece) -> None:
+    def _keep(self, task: Task, data: TaskOutput, label: Piece, maker: Maker) -> None:
         # The next capture starts before this one is stored. Otherwise delays would add up along a row of them.
         self._camera.advance()
         if isinstance(data, Spool):
-            self._await_spool(task, data, label)
+            self._await_spool(task, data, label, maker)
         else:
-            super()._keep(task, data, label)
+            super()._keep(task, data, label, maker)
 
-    def _await_spool(self, task: Task, spool: Spool, label: Piece) -> None:
+    def _await_spool(self, task: Task, spool: Spool, label: Piece, maker: Maker) -> None:
         """Store a large capture once it is on the disk. Until then, reports show it as still running."""
         output, assignment = task.output, self._assignments[task.output.job]
 
@@ -224,8 +223,9 @@ class SatelliteCore(Worker):
                 del assignment.made[output]
                 self.failed(task, spool.error)
                 return
-            pieces = enumerate(spool.crcs.items())
-            self.store.add_spools({key: replace(label, index=i, crc32c=crc) for i, (key, crc) in pieces})
+            self.store.add_spools(
+                dict(zip(spool.sums, maker.sign(label, [*spool.sums.values()]), strict=True))
+            )
             assignment.made[output] = self.host.now()
             self._stored(task, assignment)
 

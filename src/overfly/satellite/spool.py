@@ -6,8 +6,7 @@ part of a capture, and whatever is in that bucket when the node starts can be de
 
 from collections.abc import Callable, Iterator
 
-import google_crc32c
-
+from overfly.dtn.proofs import Sums
 from overfly.imaging.streamed import StreamedCapture
 from overfly.model.errors import OverflyError
 from overfly.model.plan import Output
@@ -29,15 +28,15 @@ class Spool:
         self._parts = _parts_of(capture, count)
         self._wanted = wanted
         self._on_done: Callable[[], None] | None = None
-        self.crcs: dict[str, int] = {}
-        """The checksum of each piece that has been written, by its key in the bucket."""
+        self.sums: dict[str, Sums] = {}
+        """The sums of each piece that has been written, by its key in the bucket."""
         self.error: OverflyError | None = None
         """Why the capture could not be rendered. Its pieces have then been discarded."""
         call_next_turn(host, self._work)
 
     @property
     def done(self) -> bool:
-        return len(self.crcs) == self._count or self.error is not None
+        return len(self.sums) == self._count or self.error is not None
 
     def keep(self, on_done: Callable[[], None]) -> None:
         """Call `on_done` once every piece is written, or on an `error`. It must move or discard the pieces."""
@@ -46,7 +45,7 @@ class Spool:
             on_done()
 
     def discard(self) -> None:
-        for key in self.crcs:
+        for key in self.sums:
             self._host.disk.delete(SPOOLS, key)
 
     def _work(self) -> None:
@@ -63,13 +62,13 @@ class Spool:
 
     def _write_next(self) -> None:
         try:
-            key, data = f"{self._name}/{len(self.crcs)}", next(self._parts)
+            key, data = f"{self._name}/{len(self.sums)}", next(self._parts)
         except OverflyError as error:
             self.discard()
-            self.error, self.crcs = error, {}
+            self.error, self.sums = error, {}
         else:
             self._host.disk.put(SPOOLS, key, b"", data)
-            self.crcs[key] = google_crc32c.value(data)
+            self.sums[key] = Sums.of(data)
 
 
 def _parts_of(capture: Callable[[], StreamedCapture], count: int) -> Iterator[bytes]:

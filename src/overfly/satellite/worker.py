@@ -14,7 +14,8 @@ from functools import partial
 from overfly.contacts.plan import ContactPlan
 from overfly.dtn.agent import Agent
 from overfly.dtn.hold_ups import log_hold_up
-from overfly.dtn.store import Held, cut, holdings_of
+from overfly.dtn.proofs import Maker
+from overfly.dtn.store import Held, holdings_of
 from overfly.imaging.imager import cloud_in
 from overfly.imaging.registry import BUILT_IN
 from overfly.model.bundles import Piece, SourceRoute
@@ -267,12 +268,13 @@ class Worker(Agent):
         lineage = {**lineage, output.step: output.attempt}
         command, is_product = self._command_of(task), self.is_product(task)
         described = lineage, 0, command.expires_s, is_oversize, is_product, command.seal, fragments
-        self._keep(task, data, Piece(output, 0, count * fragments, size_mb, *described))
+        maker = Maker(self.host.maker_keys, command.outputs, command.warrant)
+        self._keep(task, data, Piece(output, 0, count * fragments, size_mb, *described), maker)
 
-    def _keep(self, task: Task, data: TaskOutput, label: Piece) -> None:
-        """Store a task's output, in pieces that differ from `label` only in their index and checksum."""
+    def _keep(self, task: Task, data: TaskOutput, label: Piece, maker: Maker) -> None:
+        """Store a task's output, in pieces that are labelled like `label`, and signed."""
         assert isinstance(data, bytes)
-        self.store.add(cut(label, data))
+        self.store.add(maker.cut(label, data))
         self._stored(task, self._assignments[task.output.job])
 
     def _stored(self, task: Task, assignment: Assignment) -> None:

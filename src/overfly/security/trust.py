@@ -6,9 +6,11 @@ NODE.pem    Names the node by its DTN node ID, as RFC 9174 asks. Only a control 
             host as well, so no other node can pose as the API.
 NODE.key    The node's private key, and then its key for signing control bundles. A satellite has its own,
             a control site has the key that those are derived from, and a plain station has none.
+            Last come its keys for signing and verifying outputs.
 """
 
 import base64
+import hmac
 import ipaddress
 import os
 import re
@@ -22,10 +24,12 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
+from overfly.dtn.proofs import Warrantor
 from overfly.dtn.signatures import satellite_key
 from overfly.dtn.wire.bundles import node_id
 from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
+from overfly.model.ports import MakerKeys
 
 AUTHORITY = "ca.pem"
 AUTHORITY_KEY = "ca.key"
@@ -36,15 +40,20 @@ _BUNDLE_SECURITY = x509.ObjectIdentifier("1.3.6.1.5.5.7.3.35")
 _USES = x509.ExtendedKeyUsage(
     [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH, _BUNDLE_SECURITY]
 )
-_CONTROL_BUNDLE_KEY = (
-    "-----BEGIN OVERFLY CONTROL BUNDLE KEY-----\n{}\n-----END OVERFLY CONTROL BUNDLE KEY-----\n"
-)
+_CONTROL_BUNDLE_KEY, _MAKER_KEYS = "OVERFLY CONTROL BUNDLE KEY", "OVERFLY MAKER KEYS"
+_KEY_BYTES = 32
 
 
-def issue_credentials(fleet: Fleet, hosts: Mapping[str, str], folder: Path) -> None:
+def sealing_key(secret: bytes) -> bytes:
+    """Derive the control sites' key for seals and warrants from the fleet's lasting secret."""
+    return hmac.digest(secret, b"seals", "sha256")
+
+
+def issue_credentials(fleet: Fleet, hosts: Mapping[str, str], folder: Path, secret: bytes) -> None:
     """Write a certificate and a key file into `folder` for each node in `hosts`, which maps nodes to addresses.
 
-    A certificate authority that is already in the folder is reused, so that nodes can be added later.
+    A certificate authority that is already in the folder is reused, so that nodes can be added later. `secret` is
+    the fleet's, which outlasts its credentials.
     """
     if strangers := sorted(hosts.keys() - fleet.index.keys()):
         raise InputError(f"{strangers[0]!r}: is not in the fleet, so it can have no credentials")
@@ -54,13 +63,16 @@ def issue_credentials(fleet: Fleet, hosts: Mapping[str, str], folder: Path) -> N
     if not (folder / AUTHORITY).exists():
         _found_authority(folder)
     authority = _Authority(folder)
+    warrantor = Warrantor(sealing_key(secret), authority.signing_key)
     for node, host in hosts.items():
         names: list[x509.GeneralName] = [x509.OtherName(_BUNDLE_EID, _ia5_string(node_id(node)))]
         signing_key = None if fleet.is_station(node) else satellite_key(authority.signing_key, node)
         if node in fleet.sites:
             names, signing_key = [*names, _host_name(host)], authority.signing_key
         key = ec.generate_private_key(ec.SECP256R1())
-        _write_key(folder / f"{node}.key", key, signing_key)
+        maker = warrantor.keys_for(node)
+        more = {_CONTROL_BUNDLE_KEY: signing_key, _MAKER_KEYS: maker.seed + maker.ground_key}
+        _write_key(folder / f"{node}.key", key, more)
         (folder / f"{node}.pem").write_bytes(authority.certify(key, names))
 
 
@@ -83,11 +95,26 @@ def is_nodes_certificate(path: Path) -> bool:
 
 
 def read_control_bundle_key(key_file: Path) -> bytes | None:
-    """Return the key for signing control bundles from `key_file`, or None if the file has none.
+    """Return the key for signing control bundles from `key_file`, or None if the file has none."""
+    return _read_block(key_file, _CONTROL_BUNDLE_KEY)
 
-    The PEM label is matched loosely, because earlier versions of Overfly wrote a different one.
-    """
-    found = re.search(r"-----BEGIN OVERFLY .+ KEY-----\n(.+)\n-----END ", key_file.read_text())
+
+def read_maker_keys(key_file: Path) -> MakerKeys:
+    """Return the keys for outputs from `key_file`. Raise `InputError` if it has none."""
+    try:
+        keys = _read_block(key_file, _MAKER_KEYS) or b""
+    except (OSError, ValueError) as error:
+        raise InputError(f"{key_file}: cannot be read ({error}); copy this bundle again") from None
+    if len(keys) != 2 * _KEY_BYTES:
+        raise InputError(
+            f"{key_file}: has no keys for signing outputs; renew the keys with `overfly cluster update`, "
+            "and copy every host's bundle again"
+        )
+    return MakerKeys(keys[:_KEY_BYTES], keys[_KEY_BYTES:])
+
+
+def _read_block(key_file: Path, name: str) -> bytes | None:
+    found = re.search(rf"-----BEGIN {name}-----\n(.+)\n-----END ", key_file.read_text())
     return base64.b64decode(found[1]) if found else None
 
 
@@ -126,7 +153,7 @@ def _found_authority(folder: Path) -> None:
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
         .sign(key, hashes.SHA256())
     )
-    _write_key(folder / AUTHORITY_KEY, key, secrets.token_bytes(32))
+    _write_key(folder / AUTHORITY_KEY, key, {_CONTROL_BUNDLE_KEY: secrets.token_bytes(_KEY_BYTES)})
     (folder / AUTHORITY).write_bytes(certificate.public_bytes(serialization.Encoding.PEM))
 
 
@@ -172,11 +199,12 @@ def _ia5_string(text: str) -> bytes:
     return b"\x16" + (length if len(text) < 0x80 else bytes([0x80 | len(length)]) + length) + text.encode()
 
 
-def _write_key(path: Path, key: ec.EllipticCurvePrivateKey, signing_key: bytes | None) -> None:
+def _write_key(path: Path, key: ec.EllipticCurvePrivateKey, more: Mapping[str, bytes | None]) -> None:
     text = key.private_bytes(
         serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
     ).decode()
-    if signing_key is not None:
-        text += _CONTROL_BUNDLE_KEY.format(base64.b64encode(signing_key).decode())
+    for name, value in more.items():
+        if value is not None:
+            text += f"-----BEGIN {name}-----\n{base64.b64encode(value).decode()}\n-----END {name}-----\n"
     with open(path, "w", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
         file.write(text)

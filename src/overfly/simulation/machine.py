@@ -3,13 +3,14 @@
 import math
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
-from functools import partial
+from functools import cached_property, partial
 from typing import Protocol
 
 from overfly.dtn.agent import Agent
+from overfly.dtn.proofs import Warrantor
 from overfly.model.bundles import Bundle
 from overfly.model.contact import Contact
-from overfly.model.ports import Computer, Gauge, Planners, PlugIns, Records, Room
+from overfly.model.ports import Computer, Gauge, MakerKeys, Planners, PlugIns, Records, Room
 from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.timeline import Timeline
 
@@ -24,7 +25,7 @@ class _NoWitness:
 
 
 class _NoSeals:
-    """A simulation has no keys."""
+    """A simulation has no certificates."""
 
     def seal(self, body: bytes) -> bytes:
         return body
@@ -83,6 +84,11 @@ class Machine:
         self.running = True
         """Whether the machine is alive and not paused."""
         self.frozen_s = self._paused_s = 0.0
+
+    @cached_property
+    def maker_keys(self) -> MakerKeys:
+        """Outputs are signed as on real hosts, with keys that are the same in every run."""
+        return Warrantor(self.sealing_key, None).keys_for(self.name)
 
     def now(self) -> float:
         return self._timeline.now_s

@@ -122,7 +122,7 @@ class Bench:
             LinkFaults(folder / "link_faults", FLEET),
         )
         self.errors: list[object] = []
-        issue_credentials(FLEET, dict.fromkeys((A, B), "127.0.0.1"), folder / "credentials")
+        issue_credentials(FLEET, dict.fromkeys((A, B), "127.0.0.1"), folder / "credentials", b"secret")
         self._windows = windows
         self._radios: list[Radio] = []
         # Bound but never listening: this keeps the ports from other tests, even while a radio is off.

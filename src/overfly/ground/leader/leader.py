@@ -8,7 +8,6 @@ from msgspec import json
 
 from overfly.contacts.plan import ContactPlan
 from overfly.contacts.routes import Router
-from overfly.dtn.signatures import Signer
 from overfly.ground.admission.admissions import Admissions
 from overfly.ground.admission.intake import Busy
 from overfly.ground.committer import Committer
@@ -95,7 +94,7 @@ class Leader:
         self.committer = Committer(fleet, contacts, host.planners, self.term, host.now)
         self.writer.legacy = self._flight_entry
         self.planners = PlannerQueue(host, state, self.committer)
-        self._uplinks = Uplinks(CommandRouter(router, state), Signer(host, on_ground=True), tell)
+        self._uplinks = Uplinks(host, CommandRouter(router, state), tell)
         self._savings = Savings(host, state, self.writer, self.committer, self._uplinks)
         self.passes = PassSchedule(host, term, tell)
         usage = Usage(fleet, self.committer.ledger)

@@ -153,6 +153,10 @@ class HostBundle(Struct, frozen=True):
         return self.folder / CREDENTIALS
 
     @property
+    def has_token(self) -> bool:
+        return (self.folder / _TOKEN).exists()
+
+    @property
     def token(self) -> str:
         """The operator's token that was made with the cluster. It permits every API call."""
         try:
@@ -285,7 +289,7 @@ def _issue(
     _require_issuable(folder, fleet, cluster)
     with tempfile.TemporaryDirectory() as temporary:
         issued = Path(temporary)
-        issue_credentials(fleet, cluster.addresses, issued)
+        issue_credentials(fleet, cluster.addresses, issued, token.encode())
         (issued / _WORLD).write_bytes(msgspec.json.encode(_world(fleet, cluster)))
         (issued / _SITES).write_bytes(msgspec.json.encode((fleet.epoch, fleet.sites)))
 

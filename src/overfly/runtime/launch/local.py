@@ -79,7 +79,7 @@ def renew_credentials(deployment: Deployment) -> None:
     """
     if not deployment.tls:
         shutil.rmtree(deployment.credentials, ignore_errors=True)
-    issue_credentials(deployment.fleet, deployment.layout.hosts, deployment.credentials)
+    issue_credentials(deployment.fleet, deployment.layout.hosts, deployment.credentials, deployment.secret)
 
 
 def claim(folder: Path, folders: Folders, held: ExitStack) -> None:

@@ -5,6 +5,7 @@ they need no migration: see `model/codec.py`.
 
     values.py    what becomes of each old label and each old entry of the job records
     disks.py     brings a node's disk up to date
+    pieces.py    signs the pieces on it
     records.py   brings a site's copies of the job records up to date
     folders.py   decides whether a data folder can be opened, and upgrades all its nodes
 

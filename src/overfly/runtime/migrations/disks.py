@@ -8,6 +8,7 @@ from overfly.model import codec
 from overfly.model.errors import Unreadable
 from overfly.model.ports import DAMAGE, SEGMENTS
 from overfly.runtime.layout import Deployment
+from overfly.runtime.migrations.pieces import sign_pieces
 from overfly.runtime.migrations.values import upgraded_label, upgraded_segment
 from overfly.runtime.node import disk as disks
 from overfly.runtime.node.disk import DiskReader, SqliteDisk
@@ -19,7 +20,7 @@ _ROWS_PER_COMMIT = 1000
 
 
 def upgrade_disk(disk: SqliteDisk, deployment: Deployment) -> None:
-    """Rewrite whatever is old on a disk that no core uses yet. No piece's or product's bytes are read or copied.
+    """Rewrite whatever is old on a disk that no core uses yet. No piece's or product's bytes are copied.
 
     A salvage may have brought old rows back from sectors that could not be read before, so it voids the mark.
     """
@@ -41,7 +42,7 @@ def upgrade_disk(disk: SqliteDisk, deployment: Deployment) -> None:
                 continue
             if (segment := upgraded_segment(data)) != data:
                 disk.put(bucket, key, label, segment)
-    if is_whole:
+    if sign_pieces(disk, deployment.secret) and is_whole:
         disk.put(_FORMAT, _FORMAT, b"%d" % codec.FORMAT, b"")
     disk.sync()
 

@@ -4,7 +4,7 @@ A node treats data that it cannot read as damaged, and sets it aside. It would d
 does not know, so such a folder must be refused before any node opens it.
 """
 
-from collections.abc import Iterable
+from collections.abc import Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -17,6 +17,7 @@ from overfly.model.ports import PIECES
 from overfly.runtime.durable import mend_from_spare, read_if_there, write_durably, write_with_spare
 from overfly.runtime.layout import Deployment, Folders
 from overfly.runtime.migrations.disks import read_labels, upgrade_disk
+from overfly.runtime.migrations.pieces import unsigned
 from overfly.runtime.migrations.records import upgrade_records
 from overfly.runtime.migrations.values import upgraded
 from overfly.runtime.node.database import DATABASE, ERRORS, UNREADABLE
@@ -62,7 +63,7 @@ def check_format(data: Path, folders: Folders) -> None:
         )
 
 
-def take_over(data: Path, deployment: Deployment, nodes: Iterable[str]) -> None:
+def take_over(data: Path, deployment: Deployment, nodes: Sequence[str]) -> None:
     """Mark a folder that `check_format` has accepted as current, and upgrade the `nodes` that are to start in it.
 
     The mark comes first, so that no earlier version opens a folder that is half upgraded. Each node upgrades itself
@@ -70,6 +71,12 @@ def take_over(data: Path, deployment: Deployment, nodes: Iterable[str]) -> None:
     """
     if read_if_there(data / FORMAT_FILE) == _CURRENT:
         return
+    if not deployment.secret and any(_has_unsigned_pieces(deployment.folders.node(name)) for name in nodes):
+        raise InputError(
+            f"{data}: holds job data that must be signed for this version, which takes the fleet's token. Its data has "
+            "not been touched. Copy the file `token` from the operator's bundle into this host's, start the host, "
+            "and delete the file again"
+        )
     mark_format(data)
     for name in nodes:
         folder = deployment.folders.node(name)
@@ -92,6 +99,12 @@ def upgrade_files(folders: Folders, node: str) -> None:
             if (new := upgraded(old := path.read_bytes())) != old:
                 write_durably(path, new)
     upgrade_records(folders.node(node))
+
+
+def _has_unsigned_pieces(node: Path) -> bool:
+    with suppress(Unavailable):
+        return bool(unsigned(read_labels(node, PIECES, may_skip=True)))
+    return False
 
 
 def _has_early_outputs(node: Path) -> bool:

@@ -2,7 +2,6 @@
 
 import asyncio
 import ctypes
-import hmac
 import os
 import shutil
 import sqlite3
@@ -37,6 +36,7 @@ from overfly.runtime.radio.radio import Radio
 from overfly.security.identity import Identity
 from overfly.security.rejections import Rejections
 from overfly.security.seals import CertifiedSeals
+from overfly.security.trust import read_maker_keys, sealing_key
 
 _STORE_S, _STORE_WALL_S = 10.0, 0.25
 """The mission time and the wall time allowed for making a received piece durable. The longer of the two applies."""
@@ -80,6 +80,7 @@ class ProcessHost:
         self.reject = Rejections(self.log)
         self.identity = Identity(deployment.credentials, name, self.reject)
         self.signing_key = self.identity.signing_key
+        self.maker_keys = read_maker_keys(deployment.credentials / f"{name}.key")
         addresses = deployment.layout.addresses("radio")
         self.radio = Radio(
             fleet,
@@ -218,7 +219,7 @@ class SiteProcessHost(StationProcessHost):
 
     def __init__(self, deployment: Deployment, name: str, contacts: ContactPlan, steps: PlugIns) -> None:
         super().__init__(deployment, name, contacts, steps)
-        self.sealing_key = hmac.digest(deployment.secret, b"seals", "sha256")
+        self.sealing_key = sealing_key(deployment.secret)
 
 
 def crash_on_loop_errors(crash: Callable[[BaseException], NoReturn]) -> None:

@@ -366,13 +366,16 @@ class Client:
 
     def add_token(self, holder: Principal) -> str:
         """Make a token and return it. Only an operator may manage tokens."""
-        return str(self._change("POST", "/v1/tokens", body=holder).json()["token"])
+        return str(self._change("POST", "/v1/tokens", body=msgspec.json.encode(holder)).json()["token"])
 
     def token_holders(self) -> list[Principal]:
         return self._ask(list[Principal], "GET", "/v1/tokens")
 
     def change_quota(self, name: str, change: QuotaChange) -> Principal:
-        return _decoded(Principal, self._change("PATCH", "/v1/tokens", f"/{_segment(name)}/quota", change))
+        return _decoded(
+            Principal,
+            self._change("PATCH", "/v1/tokens", f"/{_segment(name)}/quota", msgspec.json.encode(change)),
+        )
 
     def revoke_token(self, name: str) -> None:
         """Revoke a token. Raises `NotFound` if nobody of that name had one."""
@@ -405,7 +408,7 @@ class Client:
         return self._ask(PlannedOutages, "GET", "/v1/outages")
 
     def add_outage(self, outage: PlannedOutage) -> None:
-        self._change("POST", "/v1/outages", body=outage)
+        self._change("POST", "/v1/outages", body=msgspec.json.encode(outage))
 
     def remove_outage(self, node: str, from_s: float | None = None) -> None:
         """Call off the node's outage that starts at `from_s`, or all its outages."""
@@ -423,7 +426,10 @@ class Client:
 
     def pause_admission(self, reason: str) -> AdmissionStatus:
         """Have the fleet refuse every new job with `reason`. No job is admitted after this returns."""
-        return _decoded(AdmissionStatus, self._change("PUT", "/v1/admission", "/pause", {"reason": reason}))
+        return _decoded(
+            AdmissionStatus,
+            self._change("PUT", "/v1/admission", "/pause", json.dumps({"reason": reason}).encode()),
+        )
 
     def resume_admission(self) -> AdmissionStatus:
         return _decoded(AdmissionStatus, self._change("DELETE", "/v1/admission", "/pause"))
@@ -527,7 +533,7 @@ class Client:
         method: str,
         read_at: str,
         rest: str = "",
-        body: object = None,
+        body: bytes | None = None,
         on_read: Callable[[httpx.Response], None] = lambda _: None,
     ) -> httpx.Response:
         """Make an operator's change at `read_at` + `rest`, on the version that a read of `read_at` has just given.
@@ -535,14 +541,13 @@ class Client:
         If another change comes between the two, which may be this call's own earlier try, both are done again.
         That uses up none of `retry_for_s` while the version moves on, since the fleet is then answering others.
         """
-        content = None if body is None else json.dumps(msgspec.to_builtins(body)).encode()
         outdated, pause_s = None, _FIRST_PAUSE_S
         while True:
             on_read(read := self._call("GET", read_at))
             # A proxy that compresses the answer marks its ETag as weak.
             version = {"If-Match": read.headers["ETag"].removeprefix("W/")} if "ETag" in read.headers else {}
             try:
-                return self._call(method, read_at + rest, content, headers=version)
+                return self._call(method, read_at + rest, body, headers=version)
             except Outdated:
                 if version == outdated:
                     raise NoAnswer(

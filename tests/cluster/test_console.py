@@ -11,15 +11,16 @@ from urllib.parse import quote
 
 import httpx
 import pytest
-from playwright.sync_api import Page, Route, expect, sync_playwright
+from msgspec.structs import replace
+from playwright.sync_api import Page, expect, sync_playwright
 from prometheus_client.parser import text_string_to_metric_families
 
+from overfly.api.fleet import doubts_about
 from overfly.client import Client
 from overfly.model.errors import InputError, NotFound
-from overfly.model.fleet_file import load_fleet
 from tests.cluster.fleets import PATIENCE_WALL_S, eventually, three_site_fleet
 from tests.cluster.test_up import JOB, Up, up
-from tests.fleets import SMALL
+from tests.fleets import small
 
 CHROMIUM = shutil.which("chromium") or shutil.which("chromium-browser")
 KEY = "<img src=x> & a/b"
@@ -110,11 +111,11 @@ def test_a_pause_in_admission_shows_until_it_ends(fleet: Up, data: Path, page: P
         operator.pause_admission(KEY)
         try:
             expect(page.locator("#age.warn")).to_have_text("admission is paused")
-            expect(page.locator("#pause")).to_contain_text(KEY)
+            expect(page.locator("#warnings")).to_contain_text(KEY)
         finally:
             operator.resume_admission()
     expect(page.locator("#age.good")).to_be_visible()
-    expect(page.locator("#pause")).to_be_hidden()
+    expect(page.locator("#warnings")).to_be_empty()
 
 
 def test_a_forwarded_change_to_the_pause_or_the_outages_must_name_their_latest_version(fleet: Up) -> None:
@@ -140,7 +141,7 @@ def test_a_forwarded_change_to_the_pause_or_the_outages_must_name_their_latest_v
 def test_a_satellite_is_not_counted_both_at_work_and_as_a_relay(fleet: Up, page: Page) -> None:
     history = fleet.ask("GET", f"/{quote(KEY, safe='')}/history").json()
     working = {task["node"] for task in history["tasks"]}
-    (first, *_), satellites = history["transfers"], load_fleet(SMALL).satellites
+    (first, *_), satellites = history["transfers"], small().satellites
     first["route"] = [first["route"][0] | {"to": it.name} for it in satellites] + first["route"]
     page.route("**/history", lambda route: route.fulfill(json=history))
     page.goto(f"{fleet.urls[-1]}/console/#job={quote(KEY, safe='')}")
@@ -150,16 +151,21 @@ def test_a_satellite_is_not_counted_both_at_work_and_as_a_relay(fleet: Up, page:
 
 
 def test_satellites_without_an_orbit_count_as_down(fleet: Up, page: Page) -> None:
-    def with_old_elements(route: Route) -> None:
-        route.fulfill(json=route.fetch().json() | {"decayed": [0, 1], "unreached": [2]})
-
-    page.route("**/fleet/sky/*", with_old_elements)
-    sign_in(page, fleet.token)
+    with page.expect_response("**/fleet/doubts") as asked:
+        sign_in(page, fleet.token)
+    assert (
+        asked.value.json()
+        == doubts_about(small(), 0)
+        == {"out_of_orbit": [], "out_of_reach": [], "doubts": []}
+    )
+    first, *others = small().satellites
+    buried = replace(small(), satellites=(replace(first, mean_motion_rev_per_day=20), *others))
+    page.route("**/fleet/doubts", lambda route: route.fulfill(json=doubts_about(buried, 0)))
     figure = page.locator("[data-figure='Nodes down']")
-    expect(figure.locator("small")).to_contain_text("2 with no orbit")
-    expect(figure.locator("small")).to_contain_text("1 with no contact")
-    assert int(figure.locator("b.bad").text_content()) >= 2
-    page.unroute_all(behavior="ignoreErrors")
+    expect(figure.locator("small")).to_contain_text("1 decayed")
+    expect(figure.locator("small")).to_contain_text(first.name)
+    expect(figure.locator("b.bad")).not_to_have_text("0")
+    expect(page.locator("#warnings")).to_contain_text("have decayed")
 
 
 def test_a_small_screen_has_room_for_jobs_and_another_day_has_its_date(fleet: Up, page: Page) -> None:

@@ -70,6 +70,7 @@ _CALLS = {
     "get /v1/fleet/clock": _Call(dict[str, float], (200,)),
     "get /v1/fleet/overview": _Call(Overview, (200, 403)),
     "get /v1/fleet/performance": _Call(list[Comparison], (200, 403)),
+    "get /v1/fleet/doubts": _Call(dict[str, list[str]], (200, 403)),
     "get /v1/fleet/sky/{number}": _Call("application/json", (200, 403, 404, 422)),
 }
 MEANINGS = {

@@ -11,9 +11,11 @@ from starlette.exceptions import HTTPException
 from overfly.aio.bridge import awaited
 from overfly.api.access import OBSERVERS_TOO, holder_of
 from overfly.api.replies import as_json, respond, respond_with_json
-from overfly.contacts.plan import ContactPlan, SearchTable
+from overfly.contacts.plan import ContactPlan, ContactTable
 from overfly.ground.site import SiteCore
+from overfly.model.fleet import Fleet
 from overfly.model.overview import Overview
+from overfly.orbits.doubts import doubts, out_of_orbit, out_of_reach
 from overfly.orbits.ephemeris import KNOT_S, Propagator
 from overfly.orders.resolution import resolutions_m
 
@@ -31,8 +33,12 @@ def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
     @lru_cache(maxsize=4)
     def interval(number: int) -> asyncio.Task[bytes]:
         from_s = number * INTERVAL_S
-        near, nodes = contacts.near(from_s), len(fleet.names)
-        return asyncio.create_task(asyncio.to_thread(encode_sky, propagator(), near, nodes, from_s))
+        table = contacts.near(from_s).contacts
+        return asyncio.create_task(asyncio.to_thread(encode_sky, propagator(), table, from_s))
+
+    @lru_cache(maxsize=1)
+    def doubts_in(hour: int) -> asyncio.Task[dict[str, list[str]]]:
+        return asyncio.create_task(asyncio.to_thread(doubts_about, fleet, hour * 3600))
 
     @routes.get("")
     async def describe(request: Request) -> Response:
@@ -73,6 +79,11 @@ def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
         answer = await awaited(site.operators.overview())
         return as_json(200, _decode_overview(answer.body).performance) if answer.body else respond(answer)
 
+    @routes.get("/doubts", dependencies=[OBSERVERS_TOO])
+    async def list_doubts() -> Response:
+        """Get the satellites whose orbits allow no contact in this hour, and each doubt about the orbits in words."""
+        return as_json(200, await asyncio.shield(doubts_in(int(host.now() // 3600))))
+
     @routes.get("/sky/{number}", dependencies=[OBSERVERS_TOO])
     async def sky(number: int) -> Response:
         """Get satellite positions and contacts for one ten-minute interval.
@@ -88,31 +99,27 @@ def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
     return routes
 
 
-def encode_sky(propagator: Propagator, near: SearchTable, nodes: int, from_s: float) -> bytes:
+def encode_sky(propagator: Propagator, table: ContactTable, from_s: float) -> bytes:
     """Encode the positions and contacts of one interval as JSON.
 
     `km` has a row for each time, with three Earth-fixed coordinates for each satellite. A contact is two nodes, a
-    start and an end. No neighbour misses a satellite that has no contacts, so the leader never takes it to be down.
-    So `decayed` lists the satellites whose elements give no orbit, and `unreached` the others that have no contact,
-    nor a pass that could be booked, until `unreached_until_s`.
+    start and an end.
     """
-    table = near.contacts
     times_s = from_s + np.arange(0.0, INTERVAL_S + 1, KNOT_S)
-    has_decayed = np.isnan(propagator.ephemeris(from_s, from_s + INTERVAL_S).km.sum(axis=(0, 2)))
-    km = (
-        np.where(has_decayed[:, None], np.nan, propagator.positions_km(times_s))
-        .round()
-        .reshape(len(times_s), -1)
-    )
+    km = propagator.positions_km(times_s).round().reshape(len(times_s), -1)
     rows = np.flatnonzero((table.end_s > from_s) & (table.start_s < from_s + INTERVAL_S))
     sender = np.searchsorted(table.first, rows, "right") - 1
     columns = np.stack([sender, table.peer[rows], table.start_s[rows], table.end_s[rows]], axis=1)
     contacts = columns[sender < table.peer[rows]].astype(np.int64)
-    reached = (np.searchsorted(table.first, np.flatnonzero(table.end_s > from_s), "right") - 1) % nodes
-    sky = {"from_s": from_s, "step_s": KNOT_S, "km": km.tolist(), "contacts": contacts.tolist()}
-    out_of_reach = {
-        "decayed": np.flatnonzero(has_decayed).tolist(),
-        "unreached": np.setdiff1d(np.flatnonzero(~has_decayed), reached).tolist(),
-        "unreached_until_s": near.until_s,
+    return msgspec.json.encode(
+        {"from_s": from_s, "step_s": KNOT_S, "km": km.tolist(), "contacts": contacts.tolist()}
+    )
+
+
+def doubts_about(fleet: Fleet, time_s: float) -> dict[str, list[str]]:
+    """List the satellites that can have no contact. No neighbour misses those, so the leader never finds them down."""
+    return {
+        "out_of_orbit": out_of_orbit(fleet, time_s),
+        "out_of_reach": out_of_reach(fleet, time_s),
+        "doubts": list(doubts(fleet, time_s)),
     }
-    return msgspec.json.encode(sky | out_of_reach)

@@ -42,7 +42,8 @@ export class Globe {
     };
   }
 
-  draw(overview) {
+  /** The satellites named in `decayed` are left out, since their elements may put them anywhere. */
+  draw(overview, decayed) {
     const { context, width, height } = blank(this.#canvas);
     if (!width || !height) return;
     const nowS = clock.now();
@@ -51,6 +52,7 @@ export class Globe {
     const sky = this.sky.at(nowS);
     if (!sky) return;
     const nodes = this.#project([...sky.km, ...this.stationsKm], width, height, radius);
+    for (const node of nodes) node.seen &&= !decayed.has(node.name);
     this.#drawContacts(context, nodes, sky.contacts, overview, nowS);
     this.#drawNodes(context, nodes, overview, nowS);
     this.#drawTip(nodes, overview, nowS, width);

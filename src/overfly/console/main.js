@@ -1,7 +1,7 @@
 // Signs in, and then keeps the page in step with the site that served it.
 
 import { get, repeat } from "./api.js";
-import { $, called, figure, show, titles } from "./dom.js";
+import { $, called, figure, html, show, titles } from "./dom.js";
 import { Globe } from "./globe.js";
 import { drawIncidents } from "./incidents.js";
 import { JobList } from "./job-list.js";
@@ -21,8 +21,8 @@ for (const [name, title] of Object.entries(fleet.titles)) titles.set(name, title
 const seesAll = fleet.role !== "analyst";
 const [jobs, list, jobPage] = [new Jobs(), new JobList(), new JobPage(fleet)];
 const targetS = () => 60 * (Number($("#target").value) > 0 ? Number($("#target").value) : TARGET_MINUTES);
-const sky = new Sky(fleet);
 let pause = null;
+let orbits = { decayed: new Set(), unreached: [], doubts: [] };
 let overview = null;
 let overviewMs = 0;
 
@@ -57,8 +57,11 @@ function drawHeader() {
     : pause ? ["warn", "admission is paused"]
     : ["good", "● live"];
   Object.assign($("#age"), { hidden: false, className: `pill ${tone}`, textContent: words });
-  $("#pause").hidden = !pause;
-  if (pause) $("#pause").textContent = `New jobs are refused: ${pause.reason} · paused by ${pause.by} at ${moment(pause.since_s)}`;
+}
+
+function drawWarnings() {
+  const paused = pause ? [`new jobs are refused: ${pause.reason} · paused by ${pause.by} at ${moment(pause.since_s)}`] : [];
+  show($("#warnings"), [...paused, ...orbits.doubts].map((words) => html("p", {}, words)));
 }
 
 function drawJobs() {
@@ -89,32 +92,41 @@ function fleetFigures() {
   const { down, suspected, outages, heard_s, at_s } = overview;
   const heard = heard_s.slice(0, fleet.satellites.length).filter((timeS) => timeS !== null);
   const ages = Float64Array.from(heard, (timeS) => at_s - timeS).sort();
-  const { decayed, unreached, untilS } = sky.outOfReach(clock.now());
-  const lost = [...new Set([...Object.keys(down).sort(), ...decayed])];
+  const { decayed, unreached } = orbits;
+  const lost = [...new Set([...Object.keys(down).sort(), ...decayed, ...unreached])];
   const notes = [
-    decayed.length && `${decayed.length} with no orbit: decayed, or elements too old`,
-    unreached.length && `${unreached.length} with no contact before ${moment(untilS)}`,
+    decayed.size && `${decayed.size} decayed`,
+    unreached.length && `${unreached.length} out of reach`,
     suspected.length && `${suspected.length} suspected`,
     outages.length && `${outages.length} planned`,
     lost.map(called).join(", "),
   ];
   return [
-    figure("Nodes down", lost.length, notes.filter(Boolean).join(" · ") || "none suspected", lost.length ? "bad" : unreached.length ? "warn" : ""),
+    figure("Nodes down", lost.length, notes.filter(Boolean).join(" · ") || "none suspected", lost.length ? "bad" : ""),
     figure("Telemetry age", ages.length ? span(percentile(ages, 0.5)) : "–", `median of the ${ages.length} heard, of ${fleet.satellites.length} satellites`),
   ];
 }
 
 function watchFleet() {
+  const sky = new Sky(fleet);
   const globe = new Globe(fleet, sky);
   let drawnMs = 0;
   requestAnimationFrame(function frame(timeMs) {
     requestAnimationFrame(frame);
     if (timeMs - drawnMs < FRAME_MS) return;
     drawnMs = timeMs;
-    globe.draw(overview);
+    globe.draw(overview, orbits.decayed);
   });
   repeat(2, async () => drawIncidents(await get("incidents")));
-  repeat(1, async () => ({ pause } = await get("admission")));
+  repeat(1, async () => {
+    ({ pause } = await get("admission"));
+    drawWarnings();
+  });
+  repeat(5, async () => {
+    const { out_of_orbit, out_of_reach, doubts } = await get("fleet/doubts");
+    orbits = { decayed: new Set(out_of_orbit), unreached: out_of_reach, doubts };
+    drawWarnings();
+  });
   repeat(0.5, () => sky.fetch(clock.now()));
   repeat(1, async () => {
     [overview, overviewMs] = [await get("fleet/overview"), performance.now()];

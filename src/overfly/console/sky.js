@@ -18,20 +18,9 @@ export class Sky {
     }
   }
 
-  /** The names of the satellites that have no orbit, and of those that have no contact until `untilS`. */
-  outOfReach(timeS) {
-    const { decayed = [], unreached = [], unreached_until_s: untilS } = this.#intervalAt(timeS) ?? {};
-    const named = (numbers) => numbers.map((number) => this.fleet.satellites[number]);
-    return { decayed: named(decayed), unreached: named(unreached), untilS };
-  }
-
-  #intervalAt(timeS) {
-    return this.#intervals.get(Math.floor(timeS / this.fleet.interval_s));
-  }
-
   /** Earth-fixed positions in km, three numbers a satellite, and the open contacts. Null until they have come. */
   at(timeS) {
-    const interval = this.#intervalAt(timeS);
+    const interval = this.#intervals.get(Math.floor(timeS / this.fleet.interval_s));
     if (!interval) return null;
     const knots = (timeS - interval.from_s) / interval.step_s;
     const [knot, part] = [Math.floor(knots), knots % 1];

@@ -33,6 +33,7 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from overfly.model.backup import BackupTaken, SavedJob, Snapshot
+from overfly.model.codec import decode_json
 from overfly.model.confirming import HEADER, MAX_QUESTIONS, QUESTION, WAITED, confirming
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.endpoints import ENDPOINTS, Endpoints, held_urls
@@ -310,7 +311,7 @@ class Client:
                         if said := event.get(b"id"):
                             cursor = int(said) if said.isdigit() else said.decode()
                         if b"data" in event:
-                            yield Update(cursor, msgspec.json.decode(event[b"data"], type=JobRecord))
+                            yield Update(cursor, decode_json(event[b"data"], JobRecord))
                 except httpx.RequestError:
                     self._move_on()
 
@@ -669,7 +670,7 @@ def _give_up(troubles: Sequence[_Trouble]) -> NoReturn:
 
 def _decoded(kind: type[T], response: httpx.Response) -> T:
     try:
-        return msgspec.json.decode(response.content, type=kind)
+        return decode_json(response.content, kind)
     except msgspec.DecodeError as error:
         raise OverflyError(
             f"{response.url} did not answer as Overfly does ({error}); check the URL"
@@ -753,7 +754,7 @@ def _sha256(file: Path) -> str | None:
 
 def _complaint(response: httpx.Response) -> ErrorBody:
     try:
-        return msgspec.json.decode(response.content, type=ErrorBody)
+        return decode_json(response.content, ErrorBody)
     except msgspec.DecodeError:
         return ErrorBody(_in_words(response))
 

@@ -405,10 +405,7 @@ def test_an_idle_fleet_delivers_a_job_whose_slow_step_had_far_to_go_when_it_was_
     assert stage.all("delivered")
 
 
-_CUT_TWICE = pytest.mark.xfail(reason="each cut costs an orbit", raises=AssertionError, strict=True)
-
-
-@pytest.mark.parametrize("is_cut_short", [False, pytest.param(True, marks=_CUT_TWICE)])
+@pytest.mark.parametrize("is_cut_short", [False, True])
 def test_an_idle_fleet_without_crosslinks_delivers_a_job_that_is_cut_short_twice(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_cut_short: bool
 ) -> None:

@@ -9,6 +9,7 @@ aggregator together, by one objective: the cost of the job's latency, plus that 
 - `routing` finds and reserves routes across the contact graph, for the estimates and for the schedules alike.
 - `assembly` turns the schedule into a plan, with its commands and reservations, for ground control to commit.
 - `uplink` chooses when those commands leave the ground, which for a job of tomorrow is not until tomorrow.
+- `slow_steps` says how long a repair books a job's steps after a battery has cut one short.
 
 A new limit has one place in the schedule and one in the estimates. The time to turn, for example, is in `Draft.capture`
 and in `candidates/turning.py`. Batteries are only in the schedule, in `Draft`, since they seldom decide a choice.

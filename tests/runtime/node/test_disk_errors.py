@@ -2,6 +2,7 @@
 
 import errno
 import os
+import shutil
 import sqlite3
 import sys
 from collections.abc import Iterator
@@ -23,7 +24,7 @@ def host(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[ports.Proc
         monkeypatch.setattr(ports, part, Mock())
     ports.MissionClock.open().now.return_value = 0.0
     monkeypatch.setattr(os, "_exit", sys.exit)
-    deployment = MagicMock()
+    deployment = MagicMock(secret=b"secret")
     deployment.folders.record, deployment.folders.node.return_value = None, tmp_path
     deployment.folders.open_events().write.side_effect = FULL
     with closing((host := ports.ProcessHost(deployment, "north", Mock())).disk):
@@ -61,3 +62,9 @@ def test_any_other_error_is_still_a_crash(
     with pytest.raises(SystemExit, match=r"^1$"):
         host.crash(bug)
     assert "north crashed" in capsys.readouterr().err and log.call_args.kwargs["kind"] == "crash"
+
+
+def test_a_disk_that_has_gone_has_no_room(host: ports.ProcessHost, tmp_path: Path) -> None:
+    assert host.room().disk_bytes > 0
+    shutil.rmtree(tmp_path)
+    assert host.room().disk_bytes == 0

@@ -137,7 +137,11 @@ class ProcessHost:
                 listener(event, fields)
 
     def room(self) -> Room:
-        return Room(shutil.disk_usage(self._folder).free, psutil.virtual_memory().available)
+        try:
+            disk_bytes = shutil.disk_usage(self._folder).free
+        except OSError:
+            disk_bytes = 0  # The disk has gone. Its scrub will find that, and raise the alarm.
+        return Room(disk_bytes, psutil.virtual_memory().available)
 
     def store_deadline_s(self, closes_s: float) -> float:
         return store_deadline_s(self, closes_s)

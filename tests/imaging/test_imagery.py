@@ -24,6 +24,7 @@ from overfly.model.fleet_file import copy_fleet, load_fleet
 from overfly.model.job_format import job_to_json, parse_job
 from overfly.orders.recipes import RECIPES, Look, Terms, write_job
 from overfly.runs.record import Record
+from overfly.runtime.migrations.descriptions import upgraded_world
 from overfly.runtime.same_world import describe_world, difference
 from tests.fleets import EXAMPLES
 from tests.imaging.scenes import FARMLAND
@@ -528,7 +529,7 @@ def test_a_scene_that_its_sidecar_has_moved_is_another_world(tmp_path):
     moved = describe_world(fleet_of(tmp_path, "own.tif"))
     assert "sidecars" in (difference(first, moved) or "")
     from_before = {key: value for key, value in first.items() if "sidecars" not in key}
-    assert difference(from_before, first) is None
+    assert difference(upgraded_world(from_before, first), first) is None
 
 
 @pytest.mark.parametrize("baseline_s", [None, -400 * DAY_S])

@@ -99,8 +99,8 @@ def adopt(
     data: Annotated[Path, typer.Option(help="The folder that this host has run on.")],
     as_json: AsJson = False,
 ) -> None:
-    """Say that a stopped host's folder from an earlier version is this cluster's own, and no other's."""
-    from overfly.runtime.cluster.host import adopt as name
+    """Say that a stopped host's folder, which names no cluster, is this cluster's own, and no other's."""
+    from overfly.runtime.migrations.adoption import adopt as name
 
     name(bundle, data)
     show({"adopted": str(data)}, f"{data} now names this cluster. Start its host.", as_json)

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from msgspec import Struct
 
+from overfly.model.codec import Extensible
 from overfly.model.errors import InputError, OverflyError
 from overfly.model.fleet import Fleet
 from overfly.model.variation import EXACT, Variation
@@ -27,7 +28,7 @@ _BLOCK = 8
 """Fleets on one machine divide the ports in blocks of so many."""
 
 
-class Layout(Struct, frozen=True):
+class Layout(Extensible, frozen=True):
     """Every node's host, and its port for each service that it offers. All hosts of a fleet use the same layout."""
 
     hosts: dict[str, str]

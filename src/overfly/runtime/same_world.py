@@ -25,8 +25,7 @@ WorldDescription = dict[str, str]
 _FREE_TO_CHANGE = ("name", "policy", "settings", "scenes")
 _LIMITS_OF_PLUG_INS = (".time_limit_s", ".memory_limit_mb", ".size_limit")
 _CHECKSUM = "sha256:"
-_SIDECARS = "overfly.imagery, as its sidecars describe it"
-"""A world that an earlier version described lacks this key, and is no other for that."""
+SIDECARS = "overfly.imagery, as its sidecars describe it"
 
 
 def describe_world(fleet: Fleet) -> WorldDescription:
@@ -45,7 +44,7 @@ def describe_world(fleet: Fleet) -> WorldDescription:
         from overfly.imaging.imagery import sidecar_checksum  # loads GDAL, which other fleets can do without
 
         world["overfly.imagery"] = _CHECKSUM + " ".join(_scene_checksums(fleet))
-        world[_SIDECARS] = _CHECKSUM + sidecar_checksum(fleet.scenes)
+        world[SIDECARS] = _CHECKSUM + sidecar_checksum(fleet.scenes)
     if fleet.weather and fleet.weather.grib:
         with Path(fleet.weather.grib).open("rb") as file:
             world["weather.grib"] = _CHECKSUM + hashlib.file_digest(file, "sha256").hexdigest()
@@ -57,7 +56,7 @@ def difference(earlier: WorldDescription, now: WorldDescription) -> str | None:
     found = []
     for key in now | earlier:
         old, new = earlier.get(key, "not set"), now.get(key, "not set")
-        if old != new and (key != _SIDECARS or key in earlier.keys() & now.keys()):
+        if old != new:
             is_checksum = _CHECKSUM in old + new
             found.append(f"other `{key}`" if is_checksum else f"`{key}` was {old} and is now {new}")
     return "; ".join(found[:3]) or None

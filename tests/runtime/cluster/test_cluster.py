@@ -10,7 +10,6 @@ from datetime import UTC, datetime
 from pathlib import Path
 from unittest.mock import Mock
 
-import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -26,6 +25,7 @@ from overfly.runtime.cluster.placement import place
 from overfly.runtime.durable import write_with_spare
 from overfly.runtime.etcd.copies import RECORDS_FOLDER, Copies, write_first_copy
 from overfly.runtime.etcd.state import Snapshot
+from overfly.runtime.migrations.adoption import adopt
 from overfly.runtime.node import process
 from overfly.runtime.node.disk import SqliteDisk
 from tests.fleets import SMALL
@@ -385,7 +385,10 @@ def test_a_cluster_from_before_ids_keeps_the_folders_that_it_adopts_and_gives_th
     from_before_ids(tmp_path)
     (data := tmp_path / "data").mkdir()
     if left == "status":
-        write_with_spare(data / hosting.STATUS, msgspec.json.encode(hosting.Status(0, 0, [], [], [], 0)))
+        write_with_spare(
+            data / hosting.STATUS,
+            b'{"mission_s": 0, "nodes": 0, "down": [], "serving": [], "busy": [], "crashes": 0}',
+        )
     elif left == "database":
         SqliteDisk(records_in(data, bundle).parent).close()
     else:
@@ -394,13 +397,13 @@ def test_a_cluster_from_before_ids_keeps_the_folders_that_it_adopts_and_gives_th
         write_first_copy(records_in(data, bundle), {"job": b""})
     with pytest.raises(InputError, match=r"names no cluster.*overfly cluster adopt"):
         start_up_to_its_nodes(bundle.folder, data)
-    hosting.adopt(bundle.folder / "hosts/g0", data)
+    adopt(bundle.folder / "hosts/g0", data)
     start_up_to_its_nodes(bundle.folder, data)
     start_up_to_its_nodes(credentials.update(bundle.folder, None).folder, data)
     with pytest.raises(InputError, match="belongs to another cluster"):
         start_up_to_its_nodes(anew, data)
     with pytest.raises(InputError, match="belongs to another cluster"):
-        hosting.adopt(anew / "hosts/g0", data)
+        adopt(anew / "hosts/g0", data)
 
 
 def test_a_host_refuses_job_records_from_the_other_side_of_a_restore(
@@ -426,7 +429,7 @@ def test_records_from_before_a_restore_get_in_neither_under_a_restored_folder_no
         shutil.copytree(restored, data, dirs_exist_ok=True)
     for _ in range(2):
         with pytest.raises(InputError, match=r"restore.*move the folder aside"):
-            hosting.adopt(bundle.folder / "hosts/g0", data)
+            adopt(bundle.folder / "hosts/g0", data)
         with pytest.raises(InputError, match=r"different sides of a restore|names no cluster"):
             start_up_to_its_nodes(bundle.folder, data)
         start_up_to_its_nodes(credentials.update(bundle.folder, None).folder, restored)
@@ -438,7 +441,7 @@ def test_a_cluster_that_an_earlier_version_restored_adopts_its_folders(
     cluster = replace(bundle.cluster, restored=datetime.fromtimestamp(2000, UTC))
     (bundle.folder / "cluster.toml").write_text(cluster_text(cluster))
     write_first_copy(records_in(data := tmp_path / "data", bundle), {"job": b""})
-    hosting.adopt(credentials.update(bundle.folder, None).folder / "hosts/g0", data)
+    adopt(credentials.update(bundle.folder, None).folder / "hosts/g0", data)
     start_up_to_its_nodes(bundle.folder, data)
 
 

@@ -17,7 +17,6 @@ So all hosts that can talk to each other agree on both.
 """
 
 import filecmp
-import hashlib
 import re
 import secrets
 import shutil
@@ -42,6 +41,7 @@ from overfly.runtime.cluster.file import Cluster, Host, check_cluster, cluster_t
 from overfly.runtime.cluster.placement import place_again
 from overfly.runtime.durable import replacing_files, write_durably
 from overfly.runtime.etcd.owner import Owner
+from overfly.runtime.migrations.descriptions import founding_fleet, id_of_unnamed_cluster, upgraded_world
 from overfly.runtime.same_world import WorldDescription, describe_world, difference
 from overfly.security.tokens import new_token
 from overfly.security.trust import AUTHORITY, is_nodes_certificate, issue_credentials
@@ -68,8 +68,8 @@ class HostBundle(Struct, frozen=True):
         cluster, fleet = read_cluster(folder / CLUSTER), load_fleet(folder / FLEET)
         check_cluster(cluster, fleet, folder / CLUSTER)
         bundle = cls(folder.absolute(), cluster, fleet)
-        issued_for, excused = bundle.issued_for(), _clock(cluster) if any_clock else {}
-        if issued_for and (changed := difference(issued_for | excused, _world(fleet, cluster))):
+        world, excused = _world(fleet, cluster), _clock(cluster) if any_clock else {}
+        if changed := difference(upgraded_world(bundle.issued_for(), world) | excused, world):
             raise InputError(
                 f"{folder}: is not the cluster that its keys were issued for ({changed}); copy this bundle "
                 "again, or make the change for all hosts with `overfly cluster update`"
@@ -78,16 +78,7 @@ class HostBundle(Struct, frozen=True):
 
     @property
     def id(self) -> str:
-        """The cluster's `id`. One that an earlier version made has none, and goes by its certificate authority.
-
-        All its bundles have the same authority. When they are issued again, this is written down as its `id`.
-        """
-        if self.cluster.id is not None:
-            return self.cluster.id
-        try:
-            return hashlib.sha256((self.credentials / AUTHORITY).read_bytes()).hexdigest()[:16]
-        except OSError as error:
-            raise InputError(f"{error.filename}: {error.strerror}; copy it from another bundle") from None
+        return self.cluster.id or id_of_unnamed_cluster(self.credentials / AUTHORITY)
 
     @property
     def owner(self) -> Owner:
@@ -99,7 +90,7 @@ class HostBundle(Struct, frozen=True):
         return self.cluster.restored is not None and (self.credentials / _ALL_NAMED).exists()
 
     def issued_for(self) -> WorldDescription | None:
-        """Return the world that the credentials were issued for, or None for a bundle from version 0.1.0."""
+        """Return the world that the credentials were issued for, or None if the bundle does not say."""
         path = self.credentials / _WORLD
         try:
             return msgspec.json.decode(path.read_bytes(), type=WorldDescription)
@@ -113,24 +104,12 @@ class HostBundle(Struct, frozen=True):
         path = self.credentials / _SITES
         try:
             return msgspec.json.decode(path.read_bytes(), type=tuple[datetime, tuple[str, ...]])
-        except FileNotFoundError:  # The bundle is from an earlier version.
-            fleet = self._unedited_fleet()
+        except FileNotFoundError:
+            copies = sorted(self.folder.glob(f"{HOSTS}/*/{FLEET}"))
+            fleet = founding_fleet(copies, self.folder / FLEET, self.issued_for())
             return fleet.epoch, fleet.sites
         except UNDECODABLE as error:
             raise InputError(f"{path}: is damaged ({error}); copy it from a host's bundle") from None
-
-    def _unedited_fleet(self) -> Fleet:
-        """Return a copy of the fleet that still has the epoch and the stations that the keys were issued for."""
-        issued_for = self.issued_for()
-        for path in (*sorted(self.folder.glob(f"{HOSTS}/*/{FLEET}")), self.folder / FLEET):
-            with suppress(InputError):
-                world = describe_world(fleet := load_fleet(path))
-                if not issued_for or all(world[key] == issued_for.get(key) for key in ("epoch", "stations")):
-                    return fleet
-        raise InputError(
-            f"{self.folder / FLEET}: its epoch or stations have been edited, and nothing else in this bundle says "
-            "which control sites the cluster has; undo that edit, and give the new file with --fleet"
-        )
 
     def has_started(self, site: str) -> bool:
         return (self.folder / f"{site}{_STARTED}").exists()
@@ -212,7 +191,7 @@ def update(
         )
     cluster = replace(cluster, hosts=place_again(fleet, cluster.hosts, old), id=bundle.id)
     token = bundle.token
-    if difference(world | clock, _world(fleet, cluster)):
+    if difference(upgraded_world(world, new := _world(fleet, cluster)) | clock, new):
         _require_issuable(folder, fleet, cluster)
         require_idle()
         _keep_earlier(folder)

@@ -42,6 +42,7 @@ from overfly.runtime.host.usage import Usage, live_cpu_s
 from overfly.runtime.launch.local import claim, planner_workers, prepare_machine, until_signalled
 from overfly.runtime.launch.up import STATE
 from overfly.runtime.layout import Deployment, Folders
+from overfly.runtime.migrations.descriptions import upgraded_status
 from overfly.runtime.migrations.folders import FORMAT_FILE, check_format, mark_format, take_over
 from overfly.runtime.node.database import DATABASE
 from overfly.runtime.node.site_folder import adopt_site, check_site, name_site
@@ -79,16 +80,16 @@ class Status(Struct, frozen=True):
     A control site is busy if a job was open when it last heard a leader.
     """
     crashes: int
-    restored: datetime | None = None
+    restored: datetime | None
     """When the cluster was last restored from a backup, according to the cluster file that this host started with."""
-    world: WorldDescription | None = None
-    """The world that the host ran in. It is None in a folder from version 0.1.0."""
-    sites: tuple[str, ...] | None = None
-    """The cluster's control sites, which share its records and products. An earlier version left them out."""
-    cluster: str | None = None
-    """The cluster's `id`. An earlier version left it out."""
-    clock: tuple[float, datetime] | None = None
-    """The cluster's `speed` and `starts`. An earlier version left them out."""
+    world: WorldDescription
+    """The world that the host ran in."""
+    sites: tuple[str, ...]
+    """The cluster's control sites, which share its records and products."""
+    cluster: str
+    """The cluster's `id`."""
+    clock: tuple[float, datetime]
+    """The cluster's `speed` and `starts`."""
 
 
 def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callable[[Status], None]) -> None:
@@ -101,11 +102,8 @@ def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callab
     faults = read_faults(options.faults_path, bundle.fleet)
     folders = host_folders(data, sync_events=options.sync_events)
     with ExitStack() as held:
-        claim(data, folders, held)
-        _refuse_foreign(data, folders)
-        check_format(data, folders)
-        left = _last_status(data / STATUS, bundle)
-        if left is not None and left.cluster is None:
+        left = open_folder(data, folders, bundle, held)
+        if left is not None and not left.cluster:
             raise of_no_cluster(data)
         start_s = max(left.mission_s if left else 0.0, bundle.cluster.mission_s(time.time()))
         _refuse_sites_left_behind(bundle, folders)
@@ -149,29 +147,12 @@ def _start_new(bundle: HostBundle, site: str, records: Path) -> None:
         unmark_new(records)
 
 
-def adopt(bundle_folder: Path, data: Path) -> None:
-    """Name a stopped host's folder as that of the bundle's cluster, unless anything shows that it is another's."""
-    bundle, data = HostBundle.open(bundle_folder), data.absolute()
-    folders = host_folders(data)
-    if not folders.nodes.is_dir() and not (data / STATUS).exists():
-        raise InputError(
-            f"--data: {data} is not a host's folder; name the one that `overfly host` has refused"
-        )
-    with ExitStack() as held:
-        claim(data, folders, held)
-        _refuse_foreign(data, folders)
-        check_format(data, folders)
-        left = _last_status(data / STATUS, bundle)
-        if bundle.has_named_all:
-            raise InputError(
-                f"{data}: nothing is adopted after this cluster's restore, since all that was written since then names "
-                "the cluster. If the host refuses it, it holds records from before, which would undo the restore; "
-                "move the folder aside, and start on the restored one or on a new one"
-            )
-        for site in set(bundle.host.nodes) & set(bundle.fleet.sites):
-            adopt_site(folders.node(site), bundle.owner)
-        if left is not None:
-            write_with_spare(data / STATUS, msgspec.json.encode(replace(left, cluster=bundle.id)) + b"\n")
+def open_folder(data: Path, folders: Folders, bundle: HostBundle, held: ExitStack) -> Status | None:
+    """Claim a host's folder until `held` closes, and return its last status. Raise `InputError` if it is unfit."""
+    claim(data, folders, held)
+    _refuse_foreign(data, folders)
+    check_format(data, folders)
+    return _last_status(data / STATUS, bundle)
 
 
 def _refuse_foreign(data: Path, folders: Folders) -> None:
@@ -196,8 +177,8 @@ def prepare_restored_host(data: Path, bundle: HostBundle, from_s: float) -> None
     The host will then start on this folder only with a bundle from the same restore as `bundle`.
     """
     fleet = bundle.fleet
-    status = Status(from_s, 0, [], [], [], 0, bundle.cluster.restored, describe_world(fleet), fleet.sites)
-    status = replace(status, cluster=bundle.id, clock=bundle.cluster.clock)
+    described = describe_world(fleet), fleet.sites, bundle.id, bundle.cluster.clock
+    status = Status(from_s, 0, [], [], [], 0, bundle.cluster.restored, *described)
     for site in fleet.sites:
         adopt_site(host_folders(data).node(site), bundle.owner)
     write_with_spare(data / STATUS, msgspec.json.encode(status) + b"\n")
@@ -239,8 +220,10 @@ def _last_status(path: Path, bundle: HostBundle) -> Status | None:
     mend_from_spare(path)
     if not path.exists():
         return None
+    world = describe_world(bundle.fleet)
     try:
-        status = msgspec.json.decode(path.read_bytes(), type=Status)
+        text = upgraded_status(path.read_bytes(), world, sites=bundle.fleet.sites, clock=bundle.cluster.clock)
+        status = msgspec.json.decode(text, type=Status)
     except UNDECODABLE as error:
         raise InputError(f"{path}: is damaged ({error}); delete it and its spare") from None
     restored = bundle.cluster.restored
@@ -254,26 +237,21 @@ def _last_status(path: Path, bundle: HostBundle) -> Status | None:
             f"{path.parent}: this folder and the bundle are from different sides of a restore, and its nodes may hold "
             "data of jobs that the fleet has forgotten; use the newest bundle, and move the folder aside"
         )
-    if status.world is not None:
-        world, sites = describe_world(bundle.fleet), status.sites or bundle.fleet.sites
-        epoch = status.world.get("epoch", world["epoch"])
-        if epoch != world["epoch"] or set(sites) != set(bundle.fleet.sites):
-            raise InputError(
-                f"{path.parent}: belongs to a cluster with the epoch {epoch} and the control sites {', '.join(sites)}, "
-                "which cannot change; start it with that cluster's bundle, or give this one a new folder. To take jobs "
-                "and products to other control sites, use `overfly backup` and `overfly restore`"
-            )
-        changed = difference(status.world, world)
-    else:
-        changed = "the bundle is newer than the folder" if bundle.issued_for() else None
-    if status.clock is not None and status.clock != bundle.cluster.clock:
+    epoch = status.world.get("epoch", world["epoch"])
+    if epoch != world["epoch"] or set(status.sites) != set(bundle.fleet.sites):
+        raise InputError(
+            f"{path.parent}: belongs to a cluster with the epoch {epoch} and the control sites "
+            f"{', '.join(status.sites)}, which cannot change; start it with that cluster's bundle, or give this one a "
+            "new folder. To take jobs and products to other control sites, use `overfly backup` and `overfly restore`"
+        )
+    if status.clock != bundle.cluster.clock:
         raise InputError(
             f"{path.parent}: belongs to another cluster, with another mission clock; give this host its own folder, "
             f"or a new one. {_advice_for_lost_bundles(status)}"
         )
-    if status.cluster is not None and status.cluster != bundle.id:
+    if status.cluster and status.cluster != bundle.id:
         raise of_another_cluster(path.parent, status.cluster)
-    if changed and set(status.busy) & set(bundle.fleet.sites):
+    if (changed := difference(status.world, world)) and set(status.busy) & set(bundle.fleet.sites):
         raise InputError(
             f"{bundle.folder}: the fleet has changed ({changed}), but jobs were under way when this host stopped; "
             "start all hosts with their earlier bundles, and let the jobs end first. `overfly cluster update` has kept "
@@ -285,9 +263,8 @@ def _last_status(path: Path, bundle: HostBundle) -> Status | None:
 def _advice_for_lost_bundles(status: Status) -> str:
     """Return a sentence that tells how to make new bundles for the folder that has this status."""
     edits = [f'write `id = "{status.cluster}"`' if status.cluster else "take `id` out"]
-    if status.clock is not None:
-        speed, starts = status.clock
-        edits.append(f"write `speed = {speed!r}` and `starts = {starts.isoformat()}`")
+    speed, starts = status.clock
+    edits.append(f"write `speed = {speed!r}` and `starts = {starts.isoformat()}`")
     if status.restored is not None:
         edits.append(f"put `restored = {status.restored.isoformat()}` above the hosts")
     return (
@@ -332,11 +309,8 @@ class _HostRun:
         busy = [name for name in counted if stats[name, Stat.JOBS]]
         now_s = supervisor.clock.now()
         crashes, restored = supervisor.crashes, self._bundle.cluster.restored
-        sites, cluster = self._bundle.fleet.sites, self._cluster
-        status = Status(
-            now_s, len(names), down, serving, busy, crashes, restored, self._world, sites, cluster
-        )
-        return replace(status, clock=self._bundle.cluster.clock)
+        described = self._world, self._bundle.fleet.sites, self._cluster, self._bundle.cluster.clock
+        return Status(now_s, len(names), down, serving, busy, crashes, restored, *described)
 
     async def _log_usage(self) -> None:
         """Log a `usage` event at intervals, with the host's peak memory and its CPU time since the previous event.

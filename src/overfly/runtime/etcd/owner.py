@@ -1,7 +1,7 @@
 """Says which cluster a copy of the job records belongs to, so that no other cluster's can win a recovery.
 
-A copy is named before it appears, and twice, so that one lost file does not disown it. A copy without a name is from
-an earlier version or from `overfly up`. Nothing in it tells whose it is, so only an operator can.
+A copy is named before it appears, and twice, so that one lost file does not disown it. Nothing in a copy without a name
+tells whose it is, so only an operator can.
 """
 
 import zlib
@@ -70,7 +70,7 @@ def of_another_cluster(folder: Path, owner: str) -> InputError:
 
 def of_no_cluster(folder: Path) -> InputError:
     return InputError(
-        f"{folder}: names no cluster, as what earlier versions wrote does not. If it belongs to another cluster, its "
+        f"{folder}: names no cluster. If it belongs to another cluster, its "
         "jobs would be taken for this one's; give this host its own folder, or a new one. If you are sure that it is "
         "this cluster's, say so once with `overfly cluster adopt BUNDLE --data DIR`, and start the host again"
     )

@@ -19,9 +19,9 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import msgspec
-from msgspec import Struct
 from msgspec.structs import replace
 
+from overfly.model import codec
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.endpoints import ENDPOINTS, Endpoints
 from overfly.model.errors import InputError
@@ -40,6 +40,7 @@ from overfly.runtime.host.rotation import rotate_for_ever
 from overfly.runtime.host.supervisor import Supervisor
 from overfly.runtime.launch.local import claim, deploy_locally, renew_credentials, until_signalled
 from overfly.runtime.layout import ARCHIVE, Deployment, Folders, Layout, lay_out_locally
+from overfly.runtime.migrations.descriptions import upgraded_state
 from overfly.runtime.migrations.folders import check_format, mark_format, take_over
 from overfly.runtime.node.operator_log import OPERATOR_LOG
 from overfly.runtime.overrun import FASTEST
@@ -64,13 +65,12 @@ If the nodes' stats file shows a time further ahead than this, it is taken to be
 """
 
 
-class _State(Struct, frozen=True):
+class _State(codec.Extensible, frozen=True):
     """The settings that must stay the same when `overfly up` restarts. They are saved once the fleet has started."""
 
     layout: Layout
     token: str
-    world: WorldDescription | None = None
-    """It is None in a folder from version 0.1.0, whose copy of the fleet file says the same."""
+    world: WorldDescription
     founding_token: str | None = None
 
 
@@ -110,7 +110,7 @@ def up(
             if replaces_token:
                 deployment = replace(deployment, token=new_token(), founding_token=deployment.secret.decode())
             start_s = _resume_s(data, folders, fleet)
-            _save_state(data, deployment, world)
+            _save_state(data, deployment, world, state)
         take_over(data, deployment, fleet.names)
         # The nodes read copies of the scenes and the weather, so what becomes of the user's files harms no job.
         if (data / _USERS_FLEET).exists():
@@ -219,9 +219,11 @@ def publish_endpoints(deployment: Deployment, folder: Path, held: ExitStack) -> 
     return endpoints
 
 
-def _save_state(data: Path, deployment: Deployment, world: WorldDescription) -> None:
+def _save_state(
+    data: Path, deployment: Deployment, world: WorldDescription, old: _State | None = None
+) -> None:
     state = _State(deployment.layout, deployment.token, world, deployment.founding_token)
-    write_with_spare(data / STATE, msgspec.json.encode(state))
+    write_with_spare(data / STATE, msgspec.json.encode(replace(old or state, **codec.known_fields(state))))
 
 
 def _earlier_state(data: Path, world: WorldDescription, fleet_path: Path) -> _State | None:
@@ -233,12 +235,12 @@ def _earlier_state(data: Path, world: WorldDescription, fleet_path: Path) -> _St
             )
         return None
     try:
-        state = msgspec.json.decode((data / STATE).read_bytes(), type=_State)
+        state = codec.decode_json(upgraded_state((data / STATE).read_bytes(), data / _FLEET, world), _State)
     except UNDECODABLE as error:
         raise InputError(
             f"{data / STATE}: is damaged ({error}); restore it and delete its spare, or name a new folder"
         ) from None
-    if changed := difference(state.world or describe_world(load_fleet(data / _FLEET)), world):
+    if changed := difference(state.world, world):
         raise InputError(
             f"{fleet_path}: is not the fleet that {data} was started with ({changed}); "
             "change that back, or give --data a new folder"

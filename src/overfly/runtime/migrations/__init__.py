@@ -3,11 +3,13 @@
 Formats 1 and 2 stored each value as bare MessagePack. Format 3 stamps it, and later formats only add to format 3, so
 they need no migration: see `model/codec.py`.
 
-    values.py    what becomes of each old label and each old entry of the job records
-    disks.py     brings a node's disk up to date
-    pieces.py    signs the pieces on it
-    records.py   brings a site's copies of the job records up to date
-    folders.py   decides whether a data folder can be opened, and upgrades all its nodes
+    values.py        what becomes of each old label and each old entry of the job records
+    disks.py         brings a node's disk up to date
+    pieces.py        signs the pieces on it
+    records.py       brings a site's copies of the job records up to date
+    folders.py       decides whether a data folder can be opened, and upgrades all its nodes
+    descriptions.py  fills in a fleet's state, a host's status and its bundle as they are read
+    adoption.py      asks the operator the one thing that no file says
 
 Every step tells by a value itself whether that is old, and replaces it atomically. So a migration may be cut short at
 any point and run again, and a disk that comes back from before the upgrade is brought up to date when its node starts.

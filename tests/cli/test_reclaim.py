@@ -12,7 +12,7 @@ from overfly.dtn.store import Held
 from overfly.model import codec
 from overfly.model.bundles import Piece
 from overfly.model.messages import EXPIRY_S
-from overfly.model.plan import REVISIONS_PER_JOB, Output
+from overfly.model.plan import Output
 from overfly.model.ports import PIECES, UNCLAIMED
 from overfly.runtime.node.database import DATABASE
 from overfly.runtime.node.disk import LARGE_BYTES, SqliteDisk
@@ -52,8 +52,7 @@ def test_no_file_is_written_over(tmp_path: Path) -> None:
 def test_the_product_of_a_forgotten_job_does_not_stand_in_for_that_of_a_later_one_with_its_key(
     tmp_path: Path,
 ) -> None:
-    attempt = 1 + 5 * REVISIONS_PER_JOB
-    later = cut(Output("a", "merge", attempt), b"cd", 2, 200, {"merge": attempt}, 9e4, is_product=True)
+    later = cut(Output("a", "merge", 1, era=5), b"cd", 2, 200, {"merge": 1}, 9e4, is_product=True)
     one = station(tmp_path / "one", FIRST, SECOND, later[0])
     assert not reclaims(tmp_path / "out", one)
     assert reclaims(tmp_path / "out", one, station(tmp_path / "two", later[1]))
@@ -70,8 +69,7 @@ def test_a_product_is_reclaimed_only_with_word_of_which_job_of_its_key_made_it(t
 
 
 def test_a_job_that_is_named_by_its_deadline_gets_its_own_product_or_none(tmp_path: Path) -> None:
-    attempt = 1 + 5 * REVISIONS_PER_JOB
-    later = cut(Output("a", "merge", attempt), b"cd", 2, 200, {"merge": attempt}, 1e5, is_product=True)
+    later = cut(Output("a", "merge", 1, era=5), b"cd", 2, 200, {"merge": 1}, 1e5, is_product=True)
     old, both = station(tmp_path / "old", FIRST, SECOND), station(tmp_path / "both", FIRST, SECOND, *later)
     assert not reclaims(tmp_path / "out", old, f"--due-s={1e5 - EXPIRY_S}")
     assert reclaims(tmp_path / "out", both, f"--due-s={9e4 - EXPIRY_S}")

@@ -11,10 +11,11 @@ import psutil
 import pytest
 
 from overfly.client import Client
-from overfly.ground.records.archive import ArchivedJob, Segment, append_segment
-from overfly.ground.records.loss import found_again
+from overfly.ground.records.archive import ArchivedJob, Segment, append_segment, note_era
+from overfly.ground.records.carrying_over import found_again
 from overfly.model.errors import Refused
 from overfly.model.fleet_file import load_fleet
+from overfly.model.identity import JobId
 from overfly.model.ports import PRODUCTS
 from overfly.model.principal import Principal
 from overfly.runtime.etcd.witnesses import Witness
@@ -154,7 +155,8 @@ def test_a_loss_is_not_accepted_while_a_folder_of_another_history_would_displace
     shutil.rmtree(second / "etcd")
     shutil.rmtree(third)
     disk = SqliteDisk(third)
-    append_segment(disk, Segment(1, (ArchivedJob(1, found_again("theirs", None, 1)[0], b""),), era=50.0))
+    append_segment(disk, Segment(1, (ArchivedJob(1, found_again(JobId("theirs", 0), None, 1).record, b""),)))
+    note_era(disk, 50)
     disk.close()
     with running(file, data) as fleet, Client.from_folder(data) as client:
         eventually(lambda: all("accept-loss" in str(readiness(fleet, url)) for url in fleet.urls))

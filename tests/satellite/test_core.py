@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from overfly.model.bundles import DataBundle, SourceRoute
 from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND
+from overfly.model.identity import JobId
 from overfly.model.messages import Command, Holding, Release
 from overfly.model.plan import Hop, Output, Target, Task, Transfer
 from overfly.satellite.assignment import UNDER_WAY_S
@@ -349,7 +350,7 @@ def test_an_origin_reports_the_pieces_that_it_must_keep_for_a_transfer_that_a_re
 
 def test_a_command_that_comes_many_hours_after_the_end_of_its_job_is_refused() -> None:
     b = after_the_usual_job()
-    b.is_told(ended=("port",))
+    b.is_told(ended=(JobId("port", 0),))
     b.until(5 * 3600)
     assert b.is_told(replace(USUAL, expires_s=9 * 3600)) == []
 
@@ -377,7 +378,11 @@ def test_an_input_is_released_only_once_its_reader_is_saved_and_the_origin_keeps
 
 def test_the_end_of_a_job_releases_its_data_and_later_commands_and_pieces_are_refused() -> None:
     b = after_the_usual_job()
-    assert b.is_told(ended=("port",)) == ["released cap", "released mask", "telemetry with no report"]
+    assert b.is_told(ended=(JobId("port", 0),)) == [
+        "released cap",
+        "released mask",
+        "telemetry with no report",
+    ]
     assert b.is_told(replace(USUAL, revision=2)) == []
     assert b.receives(A, relayed("port")) == [f"refused {A}"]
     assert b.core.jobs() == []
@@ -387,7 +392,7 @@ def test_the_end_of_a_job_stops_its_running_task() -> None:
     b = Bench()
     b.is_told(USUAL)
     b.until(105)
-    assert b.is_told(ended=("port",)) == ["telemetry with no report"]
+    assert b.is_told(ended=(JobId("port", 0),)) == ["telemetry with no report"]
     assert b.until(EXPIRES_S) == []
 
 

@@ -12,28 +12,19 @@ from typer.testing import CliRunner
 
 from overfly.cli.app import app
 from overfly.ground.network.membership import product_sites_in_order
-from overfly.ground.network.messages import StationReport
+from overfly.ground.network.messages import Ended, StationReport
 from overfly.ground.products.parts import put_product
-from overfly.ground.records.archive import ArchivedJob, Segment, Summary, append_segment
 from overfly.ground.records.archiver import Archiver
-from overfly.ground.records.loss import Remains, found_again, records_after_loss, remains_in
+from overfly.ground.records.loss import Remains, records_after_loss, remains_in
 from overfly.ground.records.schema import (
-    HEAD,
     JOB,
-    LEADER,
     LIVE,
-    SEGMENT,
-    Era,
-    Head,
     decode_record,
-    encode,
-    head_of,
 )
 from overfly.model.errors import Unreadable
 from overfly.model.job import Delivery, JobRecord, Parts
 from overfly.model.listing import Query
 from overfly.model.messages import Command, Telecommand
-from overfly.model.plan import REVISIONS_PER_JOB
 from overfly.model.ports import DAMAGE, PRODUCTS, Entry
 from overfly.model.principal import FIRST_OPERATOR
 from overfly.simulation.disk import MemoryDisk
@@ -49,8 +40,8 @@ def lose_the_records(stage: Stage, disks: dict[str, MemoryDisk] | None = None) -
     disks = disks or {site: world.machines[site].disk.after_crash() for site in world.fleet.sites}
     for site in disks:
         world.machines[site].kill()
-    remains = [remains_in(disk.labels) for disk in disks.values()]
-    records = records_after_loss({}, remains, world.fleet, stage.now_s)
+    remains = {site: remains_in(disk.labels) for site, disk in disks.items()}
+    records = records_after_loss({}, world.fleet.sites[0], remains, world.fleet, stage.now_s, stage.now_s)
     gone = [entry.key for entry in world.cluster.changed("", 0) if entry.key not in records]
     type(world.cluster).commit(world.cluster, {}, records, gone)  # Past the watch on the invariants.
     for site, disk in disks.items():
@@ -76,11 +67,10 @@ def test_a_new_job_under_a_forgotten_key_gets_nothing_of_the_forgotten_job(tmp_p
         admitted_s = stage.now_s
         until_admitted(stage, "a", lon=40)
     delivered = stage.until("delivered")
-    (capture,) = stage.all("captured", attempt=delivered["attempts"]["cap"])
-    assert capture["t"] > admitted_s
-    assert min(delivered["attempts"].values()) > max(
-        event["attempt"] for event in stage.all("captured") if event["t"] < admitted_s
-    )
+    (capture,) = (event for event in stage.all("captured") if event["t"] > admitted_s)
+    assert capture["t"] < delivered["t"] and capture["attempt"] == delivered["attempts"]["cap"]
+    assert stage.record("a").delivery.era == stage.record("a").era == delivered["era"] > 0
+    assert stage.all("failure", kind="plan_broken") == []
 
 
 def test_a_new_job_under_a_forgotten_key_is_not_taken_for_the_one_that_ended(tmp_path: Path) -> None:
@@ -109,6 +99,11 @@ def test_the_events_of_an_admission_tell_its_job_from_others_of_that_key(tmp_pat
     submitted_s = stage.until("booked")["submitted_s"]
     record = stage.ask(stage.leader(), "status", "a").record
     assert submitted_s == stage.all("admitted")[0]["submitted_s"] == record.submitted_s
+    lose_the_records(stage)
+    until_admitted(stage, "b")
+    stage.until("delivered", job="b")
+    eras = {stage.all(kind, job="b")[0]["era"] for kind in ("admitted", "booked", "delivered")}
+    assert eras == {stage.record("b").era} != {record.era}
 
 
 async def ignore(*_: object) -> None:
@@ -287,35 +282,19 @@ def test_a_product_that_a_salvage_brings_back_after_an_accepted_loss_gets_a_reco
     assert stage.ask(site, "product", "a").body == old.get(PRODUCTS, "a")
 
 
-def test_of_disks_from_both_sides_of_an_earlier_loss_the_later_archive_counts() -> None:
-    earlier = Remains({n: Summary(n, (f"old {n}",)) for n in (1, 2, 3, 4, 5)}, {})
-    later = Remains({2: Summary(8, ("new 2",), 50.0), 4: Summary(9, ("new 4",), 50.0)}, {})
-    old = {HEAD: encode(Head(1)), LEADER: b"oregon", JOB + "new 4": b""}
-    records = records_after_loss(old, [later, earlier], small(), 90.0)
-    head = head_of(Entry(HEAD, records[HEAD], 1))
-    assert (head.count, head.eras, head.given_up) == (4, (Era(2, 50.0), Era(5, 90.0)), ((3, 3),))
-    assert LEADER not in records and JOB + "new 4" not in records
-
-
 def product_of_era(era: int) -> Delivery:
-    return Delivery("cap", {"cap": 1 + era * REVISIONS_PER_JOB}, f"era {era}", 1)
+    return Delivery("cap", {"cap": 1}, f"era {era}", 1, era=era)
 
 
 def record_after_loss(old: dict[str, bytes], *products: Delivery) -> JobRecord:
-    records = records_after_loss(old, [Remains({}, {"a": product}) for product in products], small(), 9000.0)
-    assert (LIVE + "a" in records) == bool(
-        decode_record(records[JOB + "a"]).fingerprint and LIVE + "a" in old
-    )
+    disks = {str(number): Remains(its.era, {}, {"a": its}) for number, its in enumerate(products)}
+    records = records_after_loss(old, "0", disks, small(), 9000.0, 9000.0)
+    assert LIVE + "a" in records
     return decode_record(records[JOB + "a"])
 
 
 def records_of(stage: Stage) -> dict[str, bytes]:
     return {entry.key: entry.value for entry in stage.world.cluster.changed("", 0)}
-
-
-@pytest.mark.parametrize("eras", [(0, 5), (5, 0)])
-def test_of_two_products_of_one_key_the_later_job_s_is_found_again(eras: tuple[int, int]) -> None:
-    assert record_after_loss({}, *map(product_of_era, eras)).delivery == product_of_era(5)
 
 
 def test_a_job_under_way_is_not_given_the_product_of_a_job_that_an_earlier_loss_forgot(
@@ -325,32 +304,9 @@ def test_a_job_under_way_is_not_given_the_product_of_a_job_that_an_earlier_loss_
     stage.until("captured")
     lose_the_records(stage)
     until_admitted(stage, "a", not_before_s=3600)
-    own = product_of_era(head_of(Entry(HEAD, records_of(stage)[HEAD], 1)).first_revision // REVISIONS_PER_JOB)
+    own = product_of_era(stage.record("a").era)
     assert record_after_loss(records_of(stage), product_of_era(0)).status == "failed"
     assert record_after_loss(records_of(stage), own, product_of_era(0)).delivery == own
-
-
-@pytest.mark.parametrize("until", ["captured", "delivered"])
-def test_records_from_before_an_earlier_loss_do_not_displace_a_later_job_s_product(
-    tmp_path: Path, until: str
-) -> None:
-    stage = Stage(tmp_path, chain())
-    stage.until(until)
-    record = record_after_loss(records_of(stage), product_of_era(5))
-    assert (record.delivery, record.fingerprint) == (product_of_era(5), "")
-
-
-@pytest.mark.parametrize("is_its_own", [False, True])
-def test_an_archive_from_before_an_earlier_loss_does_not_displace_a_later_job_s_product(
-    is_its_own: bool,
-) -> None:
-    """A restored archive has no eras, though its own jobs may have come after a loss."""
-    disk, later = MemoryDisk(), product_of_era(5)
-    record, _ = found_again("a", later if is_its_own else product_of_era(0), 0)
-    append_segment(disk, Segment(1, (ArchivedJob(1, record, b""),)))
-    records = records_after_loss({}, [remains_in(disk.labels), Remains({}, {"a": later})], small(), 90.0)
-    assert head_of(Entry(HEAD, records[HEAD], 1)).includes(1, 0.0) == is_its_own
-    assert is_its_own or decode_record(records[JOB + "a"]).delivery == later
 
 
 @pytest.mark.parametrize("is_large", [False, True])
@@ -369,16 +325,6 @@ def test_a_forgotten_product_on_a_site_s_old_disk_does_not_keep_out_the_next_of_
     delivery = stage.record("a").delivery
     assert delivery and stage.record("a").ended_s < stage.record("a").due_s
     assert sum(site.core.products.shelf.has("a", delivery) for site in sites) >= 2
-
-
-@pytest.mark.parametrize("is_its_own", [False, True])
-def test_a_segment_inside_old_records_does_not_displace_a_later_job_s_product(is_its_own: bool) -> None:
-    later = product_of_era(5)
-    record, _ = found_again("a", later if is_its_own else product_of_era(0), 0)
-    old = {HEAD: encode(Head(1)), SEGMENT + "1": Segment(1, (ArchivedJob(1, record, b""),)).encoded()}
-    records = records_after_loss(old, [Remains({}, {"a": later})], small(), 90.0)
-    assert head_of(Entry(HEAD, records[HEAD], 1)).includes(1, 0.0) == is_its_own == (SEGMENT + "1" in records)
-    assert is_its_own or decode_record(records[JOB + "a"]).delivery == later
 
 
 @pytest.mark.parametrize("parts", [None, Parts(2, 6)])
@@ -442,65 +388,45 @@ def test_each_of_the_products_that_have_made_way_at_one_site_can_be_reclaimed(
     assert (tmp_path / "other").read_bytes() == other
 
 
-@pytest.mark.parametrize("is_after_a_loss", [False, True])
+@pytest.mark.parametrize("era", [0, 5])
 def test_an_end_from_before_a_loss_does_not_keep_out_a_later_job_s_empty_command(
-    tmp_path: Path, is_after_a_loss: bool
+    tmp_path: Path, era: int
 ) -> None:
     """A repair sends such a command to a satellite that it has taken all the work from."""
     stage = Stage(tmp_path, chain(not_before_s=5000), shape="dense")
     node = stage.until("ordered")["node"]
     assert stage.ask(stage.leader(), "cancel", "a").code == 200
     stage.run(4 * 3600)
-    revision = 2 + is_after_a_loss * int(stage.now_s) * REVISIONS_PER_JOB
-    command = Command("a", revision, (), (), {}, "ortho", stage.now_s + 9000, {})
+    command = Command("a", 2, (), (), {}, "ortho", stage.now_s + 9000, {}, era=era)
     stage.world.machines[node].core.obey(Telecommand(command=command))
-    assert bool(stage.all("ordered", revision=revision)) == is_after_a_loss
+    assert bool(stage.all("ordered", revision=2)) == bool(era)
 
 
-def archive_of(*keys: str, number: int = 1, era: float = 0.0) -> Remains:
-    disk = MemoryDisk()
-    jobs = tuple(ArchivedJob(number, found_again(key, None, 0)[0], b"") for key in keys)
-    append_segment(disk, Segment(number, jobs, era))
-    return remains_in(disk.labels)
+def test_late_word_about_a_forgotten_job_harms_no_later_job_of_its_key(tmp_path: Path) -> None:
+    """The forgotten job's last command and its end reach every node again and again."""
+    stage = Stage(tmp_path, chain("b"), shape="dense")
+    stage.until("delivered")
+    lose_the_records(stage)
+    until_admitted(stage, "a")
+    fleet, forgotten = stage.world.fleet, Command("a", 7, (), (), {}, "ortho", stage.now_s + 9000, {})
+    while not stage.record("a").ended:
+        for name, machine in stage.world.machines.items():
+            if fleet.is_station(name):
+                machine.core.handle(Ended("a", None))
+            elif "a" in machine.core.jobs():
+                machine.core.obey(Telecommand(command=forgotten))
+                machine.core.obey(Telecommand(ended=(forgotten.job_id,)))
+        stage.run(30)
+    assert stage.record("a").status == "delivered" and not stage.all("replanned", job="a")
 
 
-def test_a_segment_that_the_records_have_kept_through_a_later_loss_is_not_given_up_for_a_product() -> None:
-    before = Head(count=1).after_loss((), 50.0)
-    remains = [archive_of("a", "b"), Remains({}, {"a": product_of_era(5)})]
-    records = records_after_loss({HEAD: encode(before)}, remains, small(), 90.0)
-    assert head_of(Entry(HEAD, records[HEAD], 1)).includes(1, 0.0)
-    assert JOB + "a" not in records
-
-
-@pytest.mark.parametrize("later_key", ["a", "b"])
-def test_a_segment_stays_given_up_if_a_later_one_has_one_of_its_keys(later_key: str) -> None:
-    remains = [archive_of("a"), archive_of(later_key, number=2, era=50.0)]
-    head = head_of(Entry(HEAD, records_after_loss({}, remains, small(), 90.0)[HEAD], 1))
-    assert (head.includes(1, 0.0), head.includes(2, 50.0)) == (later_key != "a", True)
-
-
-def head_after_loss(before: Head, *remains: Remains) -> Head:
-    return head_of(Entry(HEAD, records_after_loss({HEAD: encode(before)}, remains, small(), 9000.0)[HEAD], 1))
-
-
-def test_a_disk_from_between_two_losses_takes_no_segment_from_records_that_know_of_both() -> None:
-    head = head_after_loss(Head(1).after_loss((), 70.0), archive_of("b", era=50.0), archive_of("a"))
-    assert head.includes(1, 0.0)
-
-
-def test_records_from_between_two_losses_take_no_segment_from_a_disk_that_knows_of_both() -> None:
-    disk = Remains({1: Summary(1, ("a",)), 2: Summary(2, ("b",), 70.0)}, {})
-    head = head_after_loss(Head().after_loss((), 50.0), disk)
-    assert head.includes(1, 0.0) and head.includes(2, 70.0)
-
-
-def test_a_product_from_between_two_losses_takes_no_segment_from_a_disk_that_knows_of_both(
+def test_a_satellite_drops_a_forgotten_job_s_command_for_that_of_a_later_job_of_its_key(
     tmp_path: Path,
 ) -> None:
-    stage = Stage(tmp_path, chain(), shape="dense")
-    until_archived(stage)
-    between = Remains({}, {"a": product_of_era(int(stage.now_s) - 60)})
+    stage = Stage(tmp_path, chain(not_before_s=5000), shape="dense")
+    node = stage.until("ordered")["node"]
+    stage.world.machines[node].core.obey(Telecommand(Command("a", 9, (), (), {}, "ortho", 9e4, {})))
     lose_the_records(stage)
-    stage.run(1800)
-    disk = stage.world.machines[stage.leader()].disk.after_crash()
-    assert head_after_loss(Head(), between, remains_in(disk.labels)).includes(1, 0.0)
+    until_admitted(stage, "a", not_before_s=5000 - stage.now_s)
+    stage.until("delivered")
+    assert stage.all("ordered", node=node)[-1]["revision"] == 1 and not stage.all("replanned")

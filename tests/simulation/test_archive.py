@@ -1,6 +1,5 @@
 """Old jobs leave the replicated records, and every site still answers for them, or says that it cannot."""
 
-from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -9,7 +8,6 @@ import pytest
 from overfly.ground.products import scrubber, sweep
 from overfly.ground.products.shelf import Shelf
 from overfly.ground.records import archiver, catalogue
-from overfly.ground.records.archive import Archive
 from overfly.ground.records.schema import JOB, SEGMENT
 from overfly.model.errors import Unavailable
 from overfly.model.listing import Query
@@ -101,16 +99,15 @@ def test_a_segment_stays_in_the_records_until_most_disks_have_it(tmp_path: Path)
     with pytest.MonkeyPatch.context() as patch:
         for site in stage.world.fleet.sites[2:]:
             archive = stage.world.machines[site].core.archive
-            patch.setattr(archive, "catch_up", partial(fail_to_fetch, archive))
+            patch.setattr(archive, "_take_next", fail_to_fetch)
         stage.until("archived")
         stage.run(3600)
         assert stage.world.cluster.scan(SEGMENT, "", 1)
     stage.keeps_every_promise()
 
 
-async def fail_to_fetch(archive: Archive, count: int) -> None:
-    if archive.count < count:
-        raise Unavailable
+async def fail_to_fetch() -> None:
+    raise Unavailable
 
 
 def test_bad_bytes_in_the_archive_or_in_an_old_product_are_replaced(tmp_path: Path) -> None:

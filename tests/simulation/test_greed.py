@@ -23,6 +23,7 @@ from overfly.imaging.raster import Shot
 from overfly.model.bundles import ControlBundle, DataBundle, Piece, SourceRoute
 from overfly.model.errors import InputError, OverflyError
 from overfly.model.future import Future
+from overfly.model.identity import JobId
 from overfly.model.plan import Hop, Output
 from overfly.model.ports import PIECES, UNCLAIMED, Room
 from overfly.simulation.machine import Machine
@@ -78,7 +79,7 @@ def test_pieces_that_are_put_by_stay_charged_and_replace_no_good_one(tmp_path: P
         store = Store(machine, lambda _: None, on_ground=True)
         store.load()
         store.take(piece, data, "a-000")
-        store.put_product_by("a")
+        store.put_product_by(JobId("a", 0))
     assert MB < on_disk(machine) < 2.2 * MB
     assert first[1] in [machine.disk.get(UNCLAIMED, key) for key, _ in machine.disk.labels(UNCLAIMED)]
 
@@ -105,7 +106,7 @@ def test_empty_pieces_and_repeated_ones_take_only_a_share_of_the_memory(
     long = cut(Output("x", "ortho", 1), b"", 1000, 0, {f"{i:0200}": 1 for i in range(500)}, math.inf)
     taken = [store.take(piece, data, "a-001") for piece, data in long]
     assert taken[0] and not taken[-1]
-    store.release_job("x")
+    store.release_job(JobId("x", 0))
     assert store.take(*long[0], "a-001")
 
     onward = SourceRoute("a-002", "oregon", (Hop("oregon", 9000, 9000, 9001),), 0, 0)

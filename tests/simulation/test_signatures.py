@@ -10,6 +10,7 @@ from overfly.dtn.signatures import DUPLICATES_EVERY_S, LIFETIME_S, Signer, satel
 from overfly.ground.network.messages import Downlinked
 from overfly.model.bundles import ControlBundle
 from overfly.model.fleet import GROUND
+from overfly.model.identity import JobId
 from overfly.model.messages import MissedContact, Telecommand, Telemetry, encode
 from overfly.simulation.machine import Machine
 from overfly.simulation.radios import Radios
@@ -72,7 +73,7 @@ def test_a_forged_control_bundle_is_rejected_a_replayed_one_is_counted_and_the_j
         return [line["count"] for line in lines]
 
     end, accusation = (
-        Telecommand(ended=("a",)),
+        Telecommand(ended=(JobId("a", 0),)),
         Telemetry(victim, 0, stage.now_s, (), (MissedContact(relay, 0),)),
     )
     relays = Signer(machines[relay], on_ground=False)

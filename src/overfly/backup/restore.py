@@ -36,7 +36,7 @@ from overfly.backup.since import Since
 from overfly.ground.estimation.outages import key_of
 from overfly.ground.network.membership import product_sites_in_order
 from overfly.ground.products.parts import put_product
-from overfly.ground.records.archive import ArchivedJob, Segment, append_segment
+from overfly.ground.records.archive import ArchivedJob, Segment, append_segment, note_era
 from overfly.ground.records.archiver import SEGMENT_JOBS
 from overfly.ground.records.schema import BACKED_UP, HEAD, PAUSE, Head, digest_key, encode, pack
 from overfly.model import codec
@@ -46,7 +46,7 @@ from overfly.model.errors import InputError, OverflyError
 from overfly.model.fields import suggestion
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
-from overfly.model.identity import next_era
+from overfly.model.identity import Era, next_era
 from overfly.model.inventory import Damaged
 from overfly.model.job import JobRecord
 from overfly.model.trail import Act, appending, records_of
@@ -185,7 +185,7 @@ def _fill(
     records = appending(
         _restoring(backup, now_s, kept, len(since.under_way) + len(since.admitted_later)), records
     )
-    sites.close()
+    sites.close(head.era)
     for folder in folders.values():
         write_first_copy(folder / RECORDS_FOLDER, records)
     return Restored(
@@ -244,12 +244,13 @@ class _Sites:
         )
         self.segments, self.last_cursor = self.segments + 1, filed[-1].revision
         segment = Segment(self.segments, filed)
-        self.digests[digest_key(segment.number, segment.era)] = segment.digest()
+        self.digests[digest_key(segment.number)] = segment.digest()
         for disk in self._disks.values():
             append_segment(disk, segment)
 
-    def close(self) -> None:
+    def close(self, era: Era) -> None:
         for disk in self._disks.values():
+            note_era(disk, era)
             disk.sync()
             disk.close()
 

@@ -24,26 +24,13 @@ from overfly.model.identity import Era
 from overfly.model.job import Delivery
 from overfly.model.plan import Output
 from overfly.model.ports import Entry
-from overfly.runtime.etcd.copies import RECORDS_FOLDER, Copy
-from overfly.runtime.node.disk import DiskReader, read_data, read_labels
-
-
-class _StoppedDisk:
-    """Reads the rows of a node's disk. One that cannot be read counts as absent."""
-
-    def __init__(self, folder: Path) -> None:
-        self._folder, self._reader = folder, DiskReader(folder)
-
-    def label(self, bucket: str, key: str) -> bytes | None:
-        return self._reader.label(bucket, key)
-
-    def get(self, bucket: str, key: str) -> bytes | None:
-        return read_data(self._folder, bucket, key)
+from overfly.runtime.migrations.disks import UpgradedReader, read_labels
+from overfly.runtime.migrations.records import read_copies
 
 
 class Survivors:
     def __init__(self, nodes: Sequence[Path]) -> None:
-        self._disks = {folder: _StoppedDisk(folder) for folder in nodes}
+        self._disks = {folder: UpgradedReader(folder) for folder in nodes}
         self.damaged: set[Path] = set()
         """The folders of which something could not be read."""
         self.eras: set[Era] = set()
@@ -61,7 +48,7 @@ class Survivors:
                 if (segment := segment_in(disk.get, number)) is None:
                     self.damaged.add(folder)
                 else:
-                    seen.add(summary.digest)
+                    seen.add(segment.digest())
                     yield from _mentions_in(folder, segment)
         for folder, entries in self._copies_of_records():
             self.eras.add(head_of(entries.get(HEAD)).era)
@@ -111,8 +98,7 @@ class Survivors:
     def _copies_of_records(self) -> Iterator[tuple[Path, dict[str, Entry]]]:
         copies = []
         for folder in self._disks:
-            for place in sorted((folder / RECORDS_FOLDER).glob("member-*")):
-                position, snapshot, damage = Copy(place).read()
+            for position, snapshot, damage in read_copies(folder):
                 copies.append((position, folder, snapshot))
                 if damage is not None:
                     self.damaged.add(folder)
@@ -131,6 +117,6 @@ def _mentions_in(folder: Path, segment: Segment) -> Iterator[Mention]:
     return (Mention.of_record(folder, job.record, job.history) for job in segment.jobs)
 
 
-def _part_among(disks: Iterable[_StoppedDisk], key: str, delivery: Delivery, index: int) -> bytes | None:
+def _part_among(disks: Iterable[UpgradedReader], key: str, delivery: Delivery, index: int) -> bytes | None:
     parts = (read_part(disk, key, delivery, index) for disk in disks)
     return next((part for part in parts if isinstance(part, bytes)), None)

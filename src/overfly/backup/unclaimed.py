@@ -3,7 +3,7 @@
 A station puts such pieces by when it hears of the failure. One that has never heard still has them in its store.
 
 A key does not name one job for ever: after an accepted loss or a restore it may be used again, and a folder cannot know
-of that. But each piece tells its job's deadline, and after which accepted loss that job was submitted. So the answer
+of that. But each piece tells its job's deadline, and the era in which that job was admitted. So the answer
 says which job it is of, and pieces of different jobs are never joined.
 """
 
@@ -21,8 +21,8 @@ from overfly.model import codec
 from overfly.model.bundles import Piece
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError, NotFound, Unavailable
+from overfly.model.identity import FIRST_ERA, Era
 from overfly.model.messages import EXPIRY_S
-from overfly.model.plan import loss_before_s
 from overfly.model.ports import PIECES, UNCLAIMED
 from overfly.runtime.migrations.disks import read_labels
 from overfly.runtime.node.disk import read_data
@@ -33,8 +33,7 @@ _SAME_DEADLINE_S = 1.0
 class Maker(NamedTuple):
     """Which of the jobs that have had one key made a piece. A later job sorts last."""
 
-    loss_s: int
-    """When the last loss was accepted before the job was submitted, or -1 if none had been."""
+    era: Era
     due_s: float
     """Infinite for a delivered product that has made way for another of its key, which does not tell it."""
     sha256: str
@@ -42,9 +41,7 @@ class Maker(NamedTuple):
 
     @property
     def submitted(self) -> str:
-        return (
-            "before any accepted loss" if self.loss_s < 0 else f"after the loss accepted at {self.loss_s} s"
-        )
+        return "before any restore or accepted loss" if self.era == FIRST_ERA else f"in era {self.era}"
 
     def __str__(self) -> str:
         if self.due_s < math.inf:
@@ -62,7 +59,7 @@ class PieceCopy(NamedTuple):
     def maker(self) -> Maker:
         due_s = round(self.piece.expires_s - EXPIRY_S, 3)
         sha256 = "" if due_s < math.inf else self.key.rpartition("/")[2]
-        return Maker(loss_before_s(self.piece.output.attempt), due_s, sha256)
+        return Maker(self.piece.output.era, due_s, sha256)
 
     def read(self) -> bytes | None:
         """Return the piece's bytes if they are intact."""

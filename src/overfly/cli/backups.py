@@ -104,14 +104,14 @@ def accept_loss(address: FleetAddress, as_json: AsJson = False) -> None:
     if not accepted:
         return print("The fleet has its job records and its archive, so nothing was changed.")
     _print_section(
-        "The loss is accepted, and the fleet serves again.",
+        "The fleet serves again. If its sites only waited to hear a plain station, nothing was given up. Otherwise:",
         [
             "Every job that is in what is left of the archive, or whose product is on a disk, is still known.",
             "Jobs of which nothing is left are forgotten, and answer 404. Tell your clients to use new keys.",
         ],
     )
     _print_section(
-        "\nIf the alarm was `records_lost`, and not only `archive_lost`:",
+        "\nIf job records were lost, and not only a part of the archive:",
         [
             "Other jobs that were under way are now failed.",
             "Only the fleet's first token works, since any other may have been revoked. `overfly token add NAME` "

@@ -30,6 +30,7 @@ from overfly.model.bundles import Piece, SourceRoute
 from overfly.model.codec import Extensible
 from overfly.model.errors import Unreadable
 from overfly.model.fleet import Settings
+from overfly.model.identity import JobId
 from overfly.model.messages import Holding, Sighting
 from overfly.model.plan import Output
 from overfly.model.ports import PIECES, SPOOLS, UNCLAIMED, Host, call_next_turn
@@ -77,6 +78,10 @@ class Held(Extensible, array_like=True, eq=False):
     @property
     def job(self) -> str:
         return self.piece.output.job
+
+    def ends_with(self, job: JobId) -> bool:
+        """Return whether the piece is of `job`, or of a forgotten job that had its key before it."""
+        return self.job == job.key and self.piece.output.era <= job.era
 
 
 _decode = codec.decoder(Held)
@@ -172,6 +177,9 @@ class Store:
 
     def of_job(self, job: str) -> list[Held]:
         return [held for pieces in self.jobs.get(job, {}).values() for held in pieces.values()]
+
+    def ending_with(self, job: JobId) -> list[Held]:
+        return [held for held in self.of_job(job.key) if held.ends_with(job)]
 
     def seal(self, job: str) -> bytes:
         """Return the seal that a piece of `job` bears, or no bytes if there is none."""
@@ -464,14 +472,14 @@ class Store:
             self._unindex(held)
             self._delete(held)
 
-    def put_product_by(self, job: str) -> None:
+    def put_product_by(self, job: JobId) -> None:
         """Release the pieces of a failed job's product, but keep their bytes in the bucket `UNCLAIMED`."""
-        leaving = [held for held in self.of_job(job) if held.piece.is_product]
+        leaving = [held for held in self.ending_with(job) if held.piece.is_product]
         self._log_runs("released", leaving)
-        aside = [held for held in self._aside.values() if held.job == job and held.piece.is_product]
+        aside = [held for held in self._aside.values() if held.ends_with(job) and held.piece.is_product]
         self._log_runs("released", aside)
         for held in (*aside, *leaving):  # A good copy takes the place of one that could not be read.
-            key = f"{job}/{held.piece.output.era}/{held.piece.output.attempt}/{held.piece.index}"
+            key = f"{job.key}/{held.piece.output.era}/{held.piece.output.attempt}/{held.piece.index}"
             if not self._is_put_by(key):
                 self._disk.move(PIECES, held.key, UNCLAIMED, key, codec.encode(held.piece))
                 self.rations.put_by(held.charge)
@@ -488,10 +496,10 @@ class Store:
         except Unreadable:
             return False
 
-    def release_job(self, job: str) -> None:
+    def release_job(self, job: JobId) -> None:
         """Release all the pieces of a job that has ended, and delete those that were set aside."""
-        self.release(self.of_job(job))
-        for place in [place for place, held in self._aside.items() if held.job == job]:
+        self.release(self.ending_with(job))
+        for place in [place for place, held in self._aside.items() if held.ends_with(job)]:
             self._release_aside(self._aside.pop(place))
 
     def _unindex(self, held: Held) -> None:

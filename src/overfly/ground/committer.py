@@ -22,7 +22,7 @@ class Committer:
         self.ledger = Ledger(fleet)
         self.flight = FlightLog(fleet, contacts, self.ledger, now)
         self._replicas, self._term = replicas, term
-        self._ordinals: dict[str, int] = {}
+        self._revisions: dict[str, int] = {}
         replicas.reset()
 
     def commit(self, change: PlanChange) -> bool:
@@ -33,7 +33,7 @@ class Committer:
         There is a conflict if the reservations do not fit or break a flight limit, or if a job has ended or got
         another plan since it was planned.
         """
-        is_current = all(plan.ordinal == self._ordinals.get(plan.job, 0) + 1 for plan in change.plans)
+        is_current = all(plan.revision == self._revisions.get(plan.job, 0) + 1 for plan in change.plans)
         reservations = [plan.reservations for plan in change.plans]
         if not (is_current and self.ledger.fits(reservations) and self.flight.allows(reservations)):
             return False
@@ -42,13 +42,13 @@ class Committer:
 
     def adopt(self, plans: Sequence[Plan]) -> None:
         """Reserve plans without any check, as a new leader does with those in the records."""
-        self._ordinals.update((plan.job, plan.ordinal) for plan in plans)
+        self._revisions.update((plan.job, plan.revision) for plan in plans)
         self._apply([plan.reservations for plan in plans])
 
     def release(self, remaining: Sequence[Reservations]) -> None:
         """Release the reservations of ended jobs, except the `remaining` ones, which may be empty."""
         for reservations in remaining:
-            self._ordinals.pop(reservations.owner, None)
+            self._revisions.pop(reservations.owner, None)
         self._apply(remaining)
 
     def _apply(self, change: Sequence[Reservations]) -> None:

@@ -23,6 +23,7 @@ from overfly.ground.products.sender import ProductSender
 from overfly.ground.station import StationCore
 from overfly.model.bundles import Bundle, CustodySignal, DataBundle, SourceRoute
 from overfly.model.fleet import Fleet
+from overfly.model.identity import JobId
 from overfly.model.messages import BELIEVE_S, REPORT_PIECES_S, SKEW_S, Holding, Telemetry
 from overfly.model.plan import Hop, Output, Task
 from overfly.model.ports import StationHost
@@ -90,9 +91,11 @@ class ComputingStation(StationCore, Worker):
                 self._spread(self._product_pieces(message.job), message.sites)
                 self._report_holdings(message.job)
             case msg.Ended():
-                self._stop(message.job)
-                self.store.release(h for h in self.store.of_job(message.job) if not h.piece.is_product)
-                super().handle(message)
+                if self._stop(message.job_id):
+                    self.store.release(
+                        h for h in self.store.ending_with(message.job_id) if not h.piece.is_product
+                    )
+                    super().handle(message)
             case msg.Fetch() if message.purpose != "count" and not self.calls.has_seen(message):
                 self._sender.serve(message)
             case _:
@@ -108,16 +111,17 @@ class ComputingStation(StationCore, Worker):
         for job in Worker.jobs(self):
             self._report_soon(job)
 
-    def _stop(self, job: str) -> None:
-        super()._stop(job)
-        for held in self.store.of_job(job):
-            held.source_routes = []
+    def _stop(self, job: JobId) -> bool:
+        if has_stopped := super()._stop(job):
+            for held in self.store.ending_with(job):
+                held.source_routes = []
+        return has_stopped
 
-    def _end(self, job: str) -> None:
+    def _end(self, job: JobId) -> None:
         """Stop a job that has expired. Its pieces stay until the leader says that it has ended, so ask that."""
         self._stop(job)
-        if job in self.store.jobs:
-            self._report_soon(job)
+        if job.key in self.store.jobs:
+            self._report_soon(job.key)
 
     def _report_pieces(self, job: str) -> None:
         self._unreported.discard(job)

@@ -198,9 +198,9 @@ class StationCore(Agent):
                 if job in self.products.shelf.cannot_keep:
                     return
         elif ended.has_failed:
-            self.store.put_product_by(job)
+            self.store.put_product_by(ended.job_id)
         self._repeat_s.pop(job, None)
-        self.store.release_job(job)
+        self.store.release_job(ended.job_id)
         self.custody.forget(job)  # A copy may have been confirmed while this waited.
 
     def _accept_product(self, job: str, delivery: Delivery) -> None:

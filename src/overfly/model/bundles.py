@@ -6,6 +6,7 @@ from msgspec import Struct
 
 from overfly.model.codec import Extensible
 from overfly.model.fleet import Settings
+from overfly.model.identity import JobId
 from overfly.model.plan import Output, Route
 
 SEAL_BYTES = 8
@@ -70,6 +71,10 @@ class Piece(Extensible, frozen=True, array_like=True):
     def is_large(self, settings: Settings) -> bool:
         """Return whether the output is too large to hold in memory, by its modelled size or by its real one."""
         return settings.is_large(max(self.output_mb, self.output_bytes * settings.byte_scale / 1e6))
+
+    @property
+    def job_id(self) -> JobId:
+        return self.output.job_id
 
     @property
     def size_mb(self) -> float:

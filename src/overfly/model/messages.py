@@ -112,7 +112,8 @@ class Telecommand(Extensible, frozen=True, array_like=True):
     """A message from ground control. The satellite answers an empty one, and one that ends jobs, with telemetry."""
 
     command: Command | None = None
-    ended: tuple[str, ...] = ()
+    ended: tuple[JobId, ...] = ()
+    """The jobs that have ended. So has any job that had the same key in an earlier era."""
     spare: tuple[Holding, ...] = ()
     """The pieces of which the satellite should send a spare copy, since no other holder is known."""
     release: Release | None = None

@@ -25,7 +25,7 @@ def build_plan(
 ) -> Plan:
     """Return the plan that `draft` describes. Raise `UplinkFull` if a command finds no room on its route."""
     key = draft.graph.job.key
-    revision = residual.plan.revision + 1 if residual else draft.problem.request.first_revision
+    revision = residual.plan.revision + 1 if residual else 1
     tasks = _tasks(draft, revision, residual)
     transfers = _transfers(draft, tasks, delivery_s)
     if residual:

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 from overfly.model.job import unneeded_steps
 from overfly.model.messages import Command, Detour, DetourKey, Holding, StepError
-from overfly.model.plan import REVISIONS_PER_JOB, Output, Task, Transfer
+from overfly.model.plan import Output, Task, Transfer
 
 UNDER_WAY_S = 1200
 """A piece may still be on a detour this long after it was due, with relays that count on its origin's copy."""
@@ -73,13 +73,9 @@ class Assignment:
 
     def _fail_again(self) -> None:
         """Fail each new attempt at a step that has failed here, without running it. Its plan had no word of that."""
-        why = {
-            (e.output.step, e.output.attempt // REVISIONS_PER_JOB): e.why
-            for e in self.errors
-            if not e.may_pass
-        }
+        why = {error.output.step: error.why for error in self.errors if not error.may_pass}
         for task in self.to_run() if why else ():
-            if (step := (task.output.step, task.output.attempt // REVISIONS_PER_JOB)) in why:
+            if (step := task.output.step) in why:
                 self.errors.append(StepError(task.output, why[step]))
                 self.dropped.add(task.output)
 

@@ -10,6 +10,7 @@ from abc import abstractmethod
 from collections import deque
 from collections.abc import Iterable
 from functools import partial
+from typing import NamedTuple
 
 from overfly.contacts.plan import ContactPlan
 from overfly.dtn.agent import Agent
@@ -21,7 +22,7 @@ from overfly.imaging.registry import BUILT_IN
 from overfly.model.bundles import Piece, SourceRoute
 from overfly.model.errors import OverflyError, SceneUnreadable
 from overfly.model.fleet import Fleet
-from overfly.model.identity import FIRST_ERA
+from overfly.model.identity import FIRST_ERA, Era, JobId
 from overfly.model.messages import (
     EXPIRY_S,
     ON_TIME_S,
@@ -39,7 +40,7 @@ from overfly.model.messages import (
     Telemetry,
 )
 from overfly.model.performance import LinkMeasurement, StepMeasurement
-from overfly.model.plan import Output, Task, Transfer, loss_before_s
+from overfly.model.plan import Output, Task, Transfer
 from overfly.model.ports import WorkerHost
 from overfly.model.real_sizes import fragments_for
 from overfly.satellite.assignment import Assignment
@@ -76,6 +77,13 @@ _CHARGE_GAP_S = 300
 """In a cluster the charge is reported this often, since ground control keeps slack for all the time since."""
 
 
+class _End(NamedTuple):
+    """When this node last heard that a key's job had ended, and the era of that job."""
+
+    at_s: float = -math.inf
+    era: Era = FIRST_ERA
+
+
 class Worker(Agent):
     """A node that runs the steps and sends the pieces that its commands list, and reports how that goes."""
 
@@ -93,8 +101,7 @@ class Worker(Agent):
                 host.at(host.now() + _CHARGE_GAP_S, self._keep_reporting_charge)
         self._processors = Processors(host, Processor(host, fleet, self.store, self._supply, self), count)
         self._assignments: dict[str, Assignment] = {}
-        self._ended_s: dict[str, float] = {}
-        self._last_ends_s: dict[str, float] = {}
+        self._ends: dict[str, _End] = {}
         self._to_report: dict[str, None] = {}
         self._missed_contacts: list[MissedContact] = []
         self._steps: deque[StepMeasurement] = deque(maxlen=MEASUREMENTS)
@@ -137,12 +144,16 @@ class Worker(Agent):
 
     def _accept(self, command: Command) -> None:
         """Replace the job's tasks and transfers with those in `command`, unless it is a duplicate or out of date."""
-        if self._has_ended(command.job, command.revision) or self._is_from_before_its_end(command):
+        if self._has_ended(command.job_id) or self._is_from_before_its_end(command):
             return
-        assignment = self._assignment(command.job)
         self._report_soon(command.job)
-        if assignment.command is not None and assignment.command.revision >= command.revision:
-            return
+        if (old := self._assignment(command.job).command) is not None:
+            if (old.era, old.revision) >= (command.era, command.revision):
+                return
+            if old.era < command.era:  # The records have forgotten that job, and this one has taken its key.
+                del self._assignments[command.job]
+                self._cancel(command.job)
+        assignment = self._assignment(command.job)
         self.host.log("ordered", job=command.job, revision=command.revision, **assignment.news_in(command))
         assignment.follow(command)
         self.held_up(command.job)
@@ -168,17 +179,17 @@ class Worker(Agent):
         if command.blamed:
             self.send_spares_unasked()
 
-    def _has_ended(self, job: str, revision: int) -> bool:
-        """Return whether the job with this key and a plan of this revision has lately ended.
-
-        An accepted loss of the records frees keys, so an end from before it says nothing of a job from after it.
-        """
-        return self._ended_s.get(job, -math.inf) >= loss_before_s(revision)
+    def _has_ended(self, job: JobId) -> bool:
+        """Return whether the job has lately ended."""
+        return self.host.now() - self._ended_s(job) < REMEMBER_END_S
 
     def _is_from_before_its_end(self, command: Command) -> bool:
         issued_s = [task.issued_s for task in command.tasks] + [t.issued_s for t in command.transfers]
-        earliest_s = max(loss_before_s(command.revision), 0)
-        return max(issued_s, default=earliest_s) <= self._last_ends_s.get(command.job, -math.inf)
+        return max(issued_s, default=0) <= self._ended_s(command.job_id)
+
+    def _ended_s(self, job: JobId) -> float:
+        end = self._ends.get(job.key, _End())
+        return end.at_s if job.era <= end.era else -math.inf
 
     def _is_waiting(self, transfer: Transfer) -> bool:
         """Return whether the job's latest command has `transfer`, and its pieces have not been handed to custody."""
@@ -195,17 +206,22 @@ class Worker(Agent):
                 self.store.release([held])
             self._report_soon(job)
 
-    def _end(self, job: str) -> None:
+    def _end(self, job: JobId) -> None:
         """Stop the job's tasks, and release all its pieces."""
-        self._stop(job)
-        self.store.release_job(job)
+        if self._stop(job):
+            self.store.release_job(job)
 
-    def _stop(self, job: str) -> None:
-        self._ended_s[job] = self._last_ends_s[job] = self.host.now()
-        self._assignments.pop(job, None)
-        self._to_report.pop(job, None)
-        self._cancel(job)
-        self.custody.forget(job)
+    def _stop(self, job: JobId) -> bool:
+        """Stop the job's tasks and transfers, and return True, unless a later job of its key has taken their place."""
+        key, assignment = job.key, self._assignments.get(job.key)
+        if assignment and assignment.command and assignment.command.era > job.era:
+            return False
+        self._ends[key] = _End(self.host.now(), max(job.era, self._ends.get(key, _End()).era))
+        self._assignments.pop(key, None)
+        self._to_report.pop(key, None)
+        self._cancel(key)
+        self.custody.forget(key)
+        return True
 
     def _active_jobs(self) -> list[str]:
         """Return the assigned jobs that are not only waiting, or that have waited half their time unreported."""
@@ -438,7 +454,7 @@ class Worker(Agent):
         return job in self._assignments and self._assignments[job].held_up_s > slot_s
 
     def wants(self, output: Output) -> bool:
-        return not self._has_ended(output.job, output.attempt)
+        return not self._has_ended(output.job_id)
 
     def needs(self, piece: Piece) -> bool:
         assignment = self._assignments.get(piece.output.job)
@@ -614,9 +630,8 @@ class Worker(Agent):
         self.host.at(now_s + SWEEP_S, lambda: self._sweep(count + 1))
         if count % SWEEPS_PER_SCRUB == 0:
             self.store.scrub()
-            self._ended_s = {job: s for job, s in self._ended_s.items() if now_s - s < REMEMBER_END_S}
-            self._last_ends_s = {
-                j: s for j, s in self._last_ends_s.items() if now_s - s < REMEMBER_LAST_END_S
+            self._ends = {
+                key: end for key, end in self._ends.items() if now_s - end.at_s < REMEMBER_LAST_END_S
             }
         self._stop_hopeless_plug_ins()
         self.custody.spare_storage.make_room(0)
@@ -628,7 +643,7 @@ class Worker(Agent):
                 del self._assignments[job]
                 self.custody.forget(job)
             elif dated is not None and sure_s > dated.expires_s:
-                self._end(job)
+                self._end(dated.job_id)
             elif now_s - assignment.reported_s > REMIND_S or job in overdue:
                 self._report_soon(job)
             elif not assignment.has_reported and self._relays_detour(job):

@@ -10,9 +10,9 @@ from pathlib import Path
 
 import pytest
 
-from overfly.backup.later_events import read_later_events
 from overfly.dtn.store import Store
 from overfly.model.errors import InputError
+from overfly.model.identity import JobId
 from overfly.model.inventory import Damaged
 from overfly.model.plan import Output
 from overfly.model.ports import DAMAGE, PRODUCTS
@@ -26,6 +26,7 @@ from overfly.runtime.node.bad_sectors import FAILED_STARTS, SECTOR_BYTES
 from overfly.runtime.node.database import COMMITS, DAMAGE_FOUND, DATABASE, UNREADABLE, WAL
 from overfly.runtime.node.disk import LARGE_BYTES, SqliteDisk
 from overfly.runtime.node.gauge import FileGauge
+from tests.backup.test_backups import logged_keys
 from tests.pieces import cut
 
 Sectors = set[tuple[int, int]]
@@ -192,7 +193,7 @@ def test_pieces_that_a_bad_sector_hid_fit_the_store_when_they_come_back(
         store = Node(disk).store()
         assert store.used_mb == 4000 and store.read_whole(second) == b"second"
         disk.scrub()
-        store.release_job("b")
+        store.release_job(JobId("b", 0))
         with pytest.raises(Damaged, match="now fit"):
             disk.scrub()
     with closing(SqliteDisk(tmp_path, storage_mb=4000)) as disk:
@@ -307,9 +308,9 @@ def test_read_errors_that_pass_hide_no_event_from_a_restore_or_a_merge(
     with closing(EventLog(path)) as log:
         log.write(200, "site", "started", {})
     with pytest.raises(InputError, match=r"site\.jsonl@.*cannot be read.*try again"):
-        read_later_events([record])
+        logged_keys(record)
     bad.clear()
-    assert list(read_later_events([record]).admitted) == keys
+    assert logged_keys(record) == set(keys)
     _join_events([record], tmp_path)
     assert (tmp_path / path.name).read_bytes() == written + path.read_bytes().splitlines(keepends=True)[-1]
 

@@ -325,9 +325,7 @@ class Admissions:
         avoid = state.to_avoid() | state.stores.crowded_out()
         request = PlanRequest(job, from_s, start_s, due_s, avoid, performance=state.performance)
         share = state.fleet.policy.stations.repair_share if state.membership.behind_with_repairs() else 0
-        return replace(
-            request, first_revision=self._registry.first_revision, era=self._registry.era, repair_share=share
-        )
+        return replace(request, era=self._registry.era, repair_share=share)
 
     def _first_revision(self, plan: Plan) -> Revision:
         return Revision(plan.revision, self._host.now(), plan.delivery_s, "admitted")

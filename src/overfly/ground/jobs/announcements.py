@@ -31,6 +31,7 @@ class Announcements:
             "nodes": nodes,
             "owner": record.owner,
             "submitted_s": record.submitted_s,
+            "era": record.era,
             "revision": plan.revision,
             "expected_s": plan.delivery_s,
             "likely_by_s": record.likely_by_s,
@@ -61,13 +62,13 @@ class Announcements:
         holders.update(transfer.destination for transfer in plan.transfers)
         working = sorted(holders & state.fleet.working_stations)
         self._actions += (
-            act.SendToStation(station, Ended(record.key, delivery, record.status == "failed"))
+            act.SendToStation(station, Ended(record.key, delivery, record.status == "failed", record.era))
             for station in dict.fromkeys((*self._telemetry.holders.stations, *working))
         )
         told_s = state.now_s
         for node in sorted(holders & state.fleet.index.keys()):
             if not state.fleet.is_station(node) and node not in state.detector.down:
-                way = self._commands.send(node, Telecommand(ended=(record.key,)))
+                way = self._commands.send(node, Telecommand(ended=(record.job_id,)))
                 told_s = max(told_s, way.route[-1].end_s if way else math.inf)
         return told_s
 

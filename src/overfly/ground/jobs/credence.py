@@ -24,6 +24,8 @@ class Credence:
     def of_report(self, node: str, report: Report) -> Report:
         """Return what is believed of a report from `node`."""
         has_had_work = node in self.live.relied_on
+        if report.revision and report.era != self.live.plan.era:  # Its command is that of a forgotten job.
+            report = replace(report, revision=0, on_plan=True, oversize_mb={}, cut_short_s={})
 
         def may_run(output: Output) -> bool:
             """An attempt that the plan no longer has may have been the work of any node that has had some."""

@@ -224,7 +224,7 @@ class Replanner:
         foreseen = JobEstimate(self._state, plan, self._telemetry, Outlook(leaving))
         if not foreseen.is_delayed and not self._copies.short_of_backup(plan, foreseen):
             return None
-        if live.reruns + 1 >= policy.max_reruns or plan.ordinal > policy.many_revisions:
+        if live.reruns + 1 >= policy.max_reruns or live.plans_made > policy.many_revisions:
             return None
         self._reviews.outage_s = now_s + policy.retry_s
         by_s = max(record.due_s - live.unseen_s - SAFE_MARGIN_S, plan.delivery_s)

@@ -148,5 +148,5 @@ class Reviews:
         worthwhile_s = max(
             self._first_delivery_s + policy.min_gain_s, self._state.now_s + policy.too_late_to_improve_s
         )
-        has_repairs = plan.ordinal <= policy.many_revisions and 2 * live.reruns <= policy.max_reruns
+        has_repairs = live.plans_made <= policy.many_revisions and 2 * live.reruns <= policy.max_reruns
         return plan.delivery_s >= worthwhile_s and has_repairs

@@ -25,7 +25,6 @@ from overfly.ground.jobs.vacating import Vacating
 from overfly.ground.pass_schedule import PassSchedule
 from overfly.ground.planner_queue import PlannerQueue, Priority
 from overfly.ground.records.schema import LiveJob, encode, refusal_for_size
-from overfly.ground.records.strays import own_report
 from overfly.ground.records.writer import Deposed, FencedWriter
 from overfly.ground.turns import InTurns
 from overfly.ground.uplink import Uplinks
@@ -119,6 +118,7 @@ class JobRunner:
             priority=record.priority,
             owner=record.owner,
             submitted_s=record.submitted_s,
+            era=record.era,
         )
         self._planners.note_saved(record.key)
         if controller := self.add(record, live):
@@ -138,7 +138,6 @@ class JobRunner:
         return record.ended and not (controller and controller.state is State.NEW)
 
     def reported(self, controller: JobController, telemetry: Telemetry, report: Report) -> None:
-        report = own_report(report, controller.live.plan)
         report = controller.credence.of_report(telemetry.node, report)
         self._incidents.report(telemetry, report, controller.telemetry, controller.record.submitted_s)
         self._dependents.add(report.job, (telemetry.node,))

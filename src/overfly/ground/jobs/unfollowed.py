@@ -41,6 +41,7 @@ def end_fields(record: JobRecord) -> dict[str, object]:
         "priority": record.priority,
         "owner": record.owner,
         "submitted_s": record.submitted_s,
+        "era": record.era,
         "wait_s": wait_s,
     }
 

@@ -25,9 +25,10 @@ import numpy as np
 from overfly.ground.committer import Committer
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.jobs.loans import Loans
-from overfly.ground.records.schema import VACATING, LiveJob, read_all
+from overfly.ground.records.schema import HEAD, VACATING, LiveJob, head_of, read_all
 from overfly.ground.records.writer import FencedWriter
 from overfly.ground.uplink import Uplinks
+from overfly.model.identity import Era, JobId
 from overfly.model.messages import Telecommand, Telemetry
 from overfly.model.plan import Reservations
 from overfly.model.ports import SiteHost, sleep
@@ -47,6 +48,8 @@ class _Unvacated(NamedTuple):
     passes: Rows
     since_s: dict[str, float]
     """The satellites concerned. Only a report after the time given can free the room, as data was still due."""
+    era: Era
+    """The era of the job, or a later one in which it still had its key."""
 
     @property
     def is_empty(self) -> bool:
@@ -71,20 +74,24 @@ class Vacating:
         An entry that raises counts as empty, and so is deleted.
         """
         await self._loans.recover(self._host.records)
+        era = head_of(await self._host.records.get(HEAD)).era
         async for entry in read_all(self._host.records, VACATING, JOBS_PER_READ):
             key = entry.key.removeprefix(VACATING)
             try:
                 # A node may have been retired since.
                 reservations = self._ledger.known_part(Reservations(key, entry.value))
-                self._jobs[key] = self._unvacated(reservations, {})
+                self._jobs[key] = self._unvacated(reservations, {}, era)
                 self._committer.release([reservations])
             except Exception as error:
                 log_error(key, error)
-                self._jobs[key] = self._unvacated(Reservations(key), {})
+                self._jobs[key] = self._unvacated(Reservations(key), {}, era)
 
     async def close(self, live: LiveJob, expires_s: float) -> None:
         """Take an ended job's plan out of the records and the ledger, except for the storage that may be in use."""
-        key, unvacated = live.job.key, self._unvacated(live.plan.reservations, live.last_uses_s())
+        key, unvacated = (
+            live.job.key,
+            self._unvacated(live.plan.reservations, live.last_uses_s(), live.plan.era),
+        )
         unvacated.rows[:, tl.END] = np.maximum(unvacated.rows[:, tl.END], math.ceil(expires_s))
         left = self._left(key, unvacated)
         remaining = self._pack(key, left)
@@ -132,12 +139,12 @@ class Vacating:
                 await self._free({key: lefts[key] for key in changed[first : first + JOBS_PER_WRITE]})
             await self._loans.review()
 
-    def _unvacated(self, reservations: Reservations, last_uses_s: dict[str, float]) -> _Unvacated:
+    def _unvacated(self, reservations: Reservations, last_uses_s: dict[str, float], era: Era) -> _Unvacated:
         """Return the part of a job's `reservations` that can outlast its plan."""
         rows, now_s = self._ledger.unpack(reservations), self._state.now_s
         stores = rows[rows[:, tl.FLAGS] & tl.UNTIL_JOB_ENDS > 0]
         since_s = {node: min(last_uses_s.get(node, now_s), now_s) for node in self._nodes(stores)}
-        return _Unvacated(stores, rows[rows[:, tl.PURPOSE] == tl.PASS], since_s)
+        return _Unvacated(stores, rows[rows[:, tl.PURPOSE] == tl.PASS], since_s, era)
 
     def _left(self, key: str, old: _Unvacated) -> _Unvacated:
         """Return `old` without past passes, expired data, and the satellites that are down or free of the job."""
@@ -152,7 +159,9 @@ class Vacating:
         passes = old.passes[old.passes[:, tl.END] > state.now_s]
         if len(since_s) == len(old.since_s) and len(passes) == len(old.passes):
             return old
-        return _Unvacated(old.rows[[node in since_s for node in self._nodes(old.rows)]], passes, since_s)
+        return _Unvacated(
+            old.rows[[node in since_s for node in self._nodes(old.rows)]], passes, since_s, old.era
+        )
 
     async def _free(self, lefts: dict[str, _Unvacated]) -> None:
         remaining = [self._pack(key, left) for key, left in lefts.items()]
@@ -165,12 +174,12 @@ class Vacating:
 
     def _ask(self, lefts: Iterable[tuple[str, _Unvacated]]) -> None:
         """Tell each satellite that has owed an answer for a while which of its jobs have ended."""
-        state, ended = self._state, dict[str, list[str]]()
+        state, ended = self._state, dict[str, list[JobId]]()
         before_s = state.now_s - 2 * state.fleet.policy.transfers.vacate_check_s
         overdue = set()
         for key, left in lefts:
             for node, since_s in left.since_s.items():
-                ended.setdefault(node, []).append(key)
+                ended.setdefault(node, []).append(JobId(key, left.era))
                 if since_s < before_s:
                     overdue.add(node)
         for node in sorted(overdue):

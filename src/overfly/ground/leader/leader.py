@@ -28,6 +28,7 @@ from overfly.ground.network.membership import BEAT_WALL_S, SILENT_WALL_S, Member
 from overfly.ground.network.tickets import Decisions, Overtaken, Ticket
 from overfly.ground.pass_schedule import PassSchedule
 from overfly.ground.planner_queue import PlannerQueue
+from overfly.ground.records.archive import giving_up
 from overfly.ground.records.registry import Registry
 from overfly.ground.records.schema import (
     BACKED_UP,
@@ -43,7 +44,7 @@ from overfly.ground.records.schema import (
     head_of,
     read_all,
 )
-from overfly.ground.records.strays import Strays, own_station_report
+from overfly.ground.records.strays import Strays
 from overfly.ground.records.writer import Deposed, FencedWriter
 from overfly.ground.repeats import answer_cancel
 from overfly.ground.term import Term
@@ -255,7 +256,7 @@ class Leader:
             case msg.StationReport():
                 if controller := self.jobs.under_way(message.job):
                     believed = controller.credence.of_station_report(message)
-                    self.jobs.handle(controller, own_station_report(believed, controller.live.plan))
+                    self.jobs.handle(controller, believed)
                 else:
                     self._look_up(
                         message.station, partial(self._tell_station_if_ended, message.station, message)
@@ -337,7 +338,7 @@ class Leader:
         lost = await self._registry.archive.find_lost(head_of(entry))
         if entry is not None and lost:
             act = Act(now_s, by, "loss_accepted", detail=f"segments of the archive given up: {len(lost)}")
-            await self.writer.enact_if(act, {HEAD: encode(head_of(entry).after_loss(lost, now_s))}, entry)
+            await self.writer.enact_if(act, giving_up(head_of(entry), lost), entry)
             self._host.log("loss_accepted", about=[], segments=len(lost))
         return Answer(200, body=json.encode({"accepted": bool(lost)}))
 
@@ -407,7 +408,8 @@ class Leader:
         a leader may also have written an end and not logged it, so the word goes only if there is none.
         """
         records = dict(zip(jobs, await self._registry.records(jobs), strict=True))
-        if ended := [key for key, record in records.items() if record and self.jobs.may_tell_end(record)]:
+        known = filter(None, records.values())
+        if ended := [self._registry.latest_of(record) for record in known if self.jobs.may_tell_end(record)]:
             self.jobs.fence.add(partial(self._uplinks.send, telemetry.node, Telecommand(ended=tuple(ended))))
         for report in telemetry.reports:
             if report.job in records and records[report.job] is None:
@@ -417,7 +419,8 @@ class Leader:
         if (record := await self._registry.record(report.job)) is None:
             await self._strays.reported(report)
         elif self.jobs.may_tell_end(record):
-            ended = msg.Ended(report.job, record.delivery, record.status == "failed")
+            era = self._registry.latest_of(record).era
+            ended = msg.Ended(report.job, record.delivery, record.status == "failed", era)
             self.jobs.fence.add(partial(self._tell, station, ended))
 
     def _hear(self, node: str, boot_s: float, at_s: float) -> bool:

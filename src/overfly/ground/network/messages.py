@@ -10,6 +10,7 @@ from overfly.ground.network.tickets import Ticket
 from overfly.model import codec
 from overfly.model.bundles import ControlBundle, CustodySignal, Piece, SourceRoute
 from overfly.model.codec import Extensible
+from overfly.model.identity import FIRST_ERA, Era, JobId
 from overfly.model.job import Answer, Delivery, Job
 from overfly.model.messages import Holding, MissedContact, Telecommand, Telemetry
 from overfly.model.outage import PlannedOutage
@@ -267,6 +268,11 @@ class Ended(codec.Message, frozen=True):
     job: str
     delivery: Delivery | None
     has_failed: bool = False
+    era: Era = FIRST_ERA
+
+    @property
+    def job_id(self) -> JobId:
+        return JobId(self.job, self.era)
 
 
 class Admit(Request, frozen=True):

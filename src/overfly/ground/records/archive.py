@@ -7,18 +7,14 @@ Salvaging a damaged disk may lose any segment, or any row of the indexes. So aft
 from 0, and catching up rebuilds the indexes from the segments that remain. Until then the site cannot say that a key
 is unknown.
 
-An accepted loss is the one exception: the numbers of lost segments are used again, or stand for empty ones. So each
-segment names its era, and a site removes those that the head does not include before it trusts its count.
-
-A disk may be another fleet's. So the records keep each segment's digest, and a site counts only segments that match.
-It answers from no other, and sets one aside when it needs its place. A segment has no digest if an earlier version
-sealed it, or if a loss took that. It then gets the digest of the copy that most sites have, or, if all have answered,
-that more have than any other.
+The records keep each segment's digest, and a site counts only segments that match. A disk may have others, if it is
+another fleet's or from an earlier era: an accepted loss makes lost segments empty ones, or uses their numbers again.
+A site answers from no such segment, and sets it aside. Segments that merely go beyond the records stay until their
+place is needed, since it may be the records that are old.
 """
 
 import hashlib
 from bisect import bisect_right
-from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
@@ -28,23 +24,35 @@ from msgspec.structs import replace
 from overfly.ground.network.calls import Calls
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import FetchSegment
-from overfly.ground.records.schema import SEGMENT, Head, decode_record, digest_key, encode
+from overfly.ground.records.schema import (
+    DIGEST,
+    HEAD,
+    SEGMENT,
+    Head,
+    decode_record,
+    digest_key,
+    digests_in,
+    encode,
+    read_all,
+)
 from overfly.model import codec
 from overfly.model.codec import Extensible
 from overfly.model.errors import Unavailable, Unreadable
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future
+from overfly.model.identity import FIRST_ERA, Era, next_era
 from overfly.model.job import JobRecord
 from overfly.model.listing import Change, place_of
 from overfly.model.ports import DAMAGE, SEGMENTS, Disk, SiteHost, next_turn
 from overfly.model.timeouts import CALL_WALL_S
 
 _COUNT = "count of segments"
-_LOSS = "latest loss that the segments match"
+_ERA = "era of the segments"
 _BY_KEY = "archived by key"
 _BY_PLACE = "archived by place"
 _SET_ASIDE = "segments set aside"
 _DIGEST_BYTES = 32
+_DIGESTS_PER_READ = 2000
 
 
 class SegmentLost(Unavailable):
@@ -69,8 +77,10 @@ class Segment(Extensible, frozen=True, array_like=True):
     """Segments are numbered from 1."""
     jobs: tuple[ArchivedJob, ...]
     """The segment's jobs, in the order in which they ended. None ended after a job of the next segment."""
-    era: float = 0.0
-    """As in `Head.era_of`."""
+
+    @property
+    def keys(self) -> tuple[str, ...]:
+        return tuple(job.record.key for job in self.jobs)
 
     def encoded(self) -> bytes:
         """Return the segment's bytes, preceded by their SHA-256."""
@@ -93,8 +103,7 @@ class Segment(Extensible, frozen=True, array_like=True):
 class _IndexEntry(Extensible, frozen=True, array_like=True):
     segment: int
     record: JobRecord
-    era: float = 0.0
-    digest: bytes = b""
+    digest: bytes
 
 
 class Summary(Extensible, frozen=True, array_like=True):
@@ -102,9 +111,13 @@ class Summary(Extensible, frozen=True, array_like=True):
 
     last_revision: int
     keys: tuple[str, ...]
-    era: float = 0.0
-    digest: bytes = b""
-    """It is empty if an earlier version wrote the segment."""
+    digest: bytes
+
+
+GIVEN_UP = Segment(0, ()).digest()
+"""The digest of a segment whose loss was accepted, and which counts as empty."""
+UNVOUCHED = b""
+"""Stands for a digest that the records do not have. The first intact copy that a site finds supplies it."""
 
 
 _decode_segment = codec.decoder(Segment)
@@ -126,53 +139,50 @@ class Archive:
         if self._disk.label(DAMAGE, DAMAGE) is not None:
             self._disk.delete(_COUNT, _COUNT)
         self.count = 0
+        self.era = FIRST_ERA
+        """The latest era of the records that this site's archive has been made to match."""
         self._has_counted = False
-        self.head = Head()
-        """A head from the latest era that this site has heard of. Its count may be out of date."""
         self._lost: set[int] = set()
         """The segments that no site had when they were last asked for."""
 
     async def follow(self, head: Head) -> None:
         """Make this site's archive hold what `head` says. Raise `Unavailable` if a segment cannot be fetched."""
-        if not self._has_counted:
-            count = await self._vouched_count()
-            if not self._has_counted:
-                self.count, self._has_counted = count, True
-        if head.era > self.head.era:
-            self.head = replace(self.head, era=head.era)
-        if (head.lost_s or 0) > (self.head.lost_s or 0):
-            self.head = head
-            self._remove_others()
-        await self.catch_up(head.count)
+        while (is_unmatched := not self._has_counted or self.era < head.era) or self.count < head.count:
+            if self._fetching is not None:
+                await self._fetching
+                continue
+            fetching = self._fetching = Future()
+            try:
+                await (self._match(head.era) if is_unmatched else self._take_next())
+            except Unavailable as error:
+                self._fetching = None
+                fetching.fail(error)
+                raise
+            self._fetching = None
+            fetching.resolve(None)
 
-    async def _vouched_count(self) -> int:
-        """Return the number of the last counted segment on the disk that has jobs, if the records vouch for it, or 0.
-
-        The count rises only over segments that match, so that one speaks for all before it, but for no empty one after.
-        """
-        count = int(self._disk.label(_COUNT, _COUNT) or 0)
-        for number in range(count, 0, -1):
-            if (summary := _summary_in(self._disk, number)) is None:
-                break
-            if summary.keys:
-                entry = await self._host.records.get(digest_key(number, summary.era))
-                return number if entry and entry.value == summary.digest else 0
-        return 0
-
-    def _remove_others(self) -> None:
-        """Set aside the segments that an accepted loss has left out of the archive, and remove their index rows."""
-        for number, summary in summaries_in(self._disk.labels).items():
-            if not _belongs(self.head, number, summary.era, is_empty=not summary.keys):
-                for label in [self._disk.label(_BY_KEY, key) for key in summary.keys]:
-                    if label and (entry := _decode_entry(label)).segment == number:
-                        self._disk.delete(_BY_KEY, entry.record.key)
-                        for bucket in (_bucket_of(None), _bucket_of(entry.record.owner)):
-                            self._disk.delete(bucket, place_of(entry.record))
+    async def _match(self, era: Era) -> None:
+        """Count the segments on the disk that the records vouch for, and set aside those that must go."""
+        entries = read_all(self._host.records, DIGEST, _DIGESTS_PER_READ)
+        digests = digests_in([(entry.key, entry.value) async for entry in entries])
+        here = {number: summary.digest for number, summary in summaries_in(self._disk.labels).items()}
+        others = [number for number, digest in here.items() if digests.get(number) not in (digest, UNVOUCHED)]
+        is_from_before, is_in_the_way = era_in(self._disk.labels) < era, not digests.keys().isdisjoint(others)
+        counted = int(self._disk.label(_COUNT, _COUNT) or 0)
+        unmatched = (n for n in range(1, counted + 1) if n not in here or here[n] != digests.get(n))
+        self.count = next(unmatched, counted + 1) - 1
+        self.era, self._has_counted = era, True
+        if is_from_before or is_in_the_way:
+            for number in others:
                 self._set_aside(number)
-                self.count = min(self.count, number - 1)
-        self._disk.put(_COUNT, _COUNT, str(self.count).encode(), b"")
-        self._disk.put(_LOSS, _LOSS, str(self.head.lost_s).encode(), b"")
-        self._disk.sync()
+            self._disk.put(_COUNT, _COUNT, str(self.count).encode(), b"")
+            note_era(self._disk, era)
+            self._disk.sync()
+        if is_in_the_way and not is_from_before:
+            self._on_damage(
+                f"Segment {min(others)} of the archive was not the one that the records name, so this disk may be "
+                "another fleet's. All such segments were set aside."
+            )
 
     def _set_aside(self, number: int) -> None:
         """Take a segment out of the archive, and keep its bytes."""
@@ -190,58 +200,18 @@ class Archive:
                 await self._fetch(number)
         return sorted(self._lost)
 
-    async def catch_up(self, count: int) -> None:
-        """Fetch segments until the first `count` are on this site's disk.
-
-        Raise `Unavailable` if one cannot be fetched.
-        """
-        while self.count < count:
-            if self._fetching is not None:
-                await self._fetching
-                continue
-            fetching = self._fetching = Future()
-            try:
-                await self._take_next()
-            except Unavailable as error:
-                self._fetching = None
-                fetching.fail(error)
-                raise
-            self._fetching = None
-            fetching.resolve(None)
-
     async def _take_next(self) -> None:
-        number, head = self.count + 1, self.head
-        segment = await self._fetch(number)
+        segment = await self._fetch(self.count + 1)
         await next_turn(self._host)
-        if self.head is head:
-            self._make_way(segment)
-            append_segment(self._disk, segment)
-            self.count = number
-
-    def _make_way(self, segment: Segment) -> None:
-        """If the disk has another segment in this one's place, set that aside, and all that were sealed after it."""
-        here = _summary_in(self._disk, segment.number)
-        if here is None or here.digest == segment.digest():
-            return
-        if not here.digest and here.keys == tuple(job.record.key for job in segment.jobs):
-            own = self._intact(segment.number)
-            if own is None or own.digest() == segment.digest():
-                return
-        for number, summary in summaries_in(self._disk.labels).items():
-            is_own = summary.era != here.era and _belongs(
-                self.head, number, summary.era, is_empty=not summary.keys
-            )
-            if number >= segment.number and not is_own:
-                self._set_aside(number)
-        self._on_damage(
-            f"Segment {segment.number} of the archive was not the one that the records name, so this disk may be "
-            "another fleet's. It and the later ones were set aside."
-        )
+        if (here := _summary_in(self._disk, segment.number)) and here.digest != segment.digest():
+            return await self._match(self.era)
+        append_segment(self._disk, segment)
+        self.count = segment.number
 
     def record(self, key: str) -> JobRecord | None:
-        return record_in(self._disk.label, key, self.head, self._counted_digest)
+        return record_in(self._disk.label, key, self._counted_digest)
 
-    def _counted_digest(self, number: int, _era: float) -> bytes | None:
+    def _counted_digest(self, number: int) -> bytes | None:
         return self._summary(number).digest if number <= self.count else None
 
     async def history(self, key: str) -> bytes:
@@ -255,7 +225,7 @@ class Archive:
         segment = self._intact(number) if number <= self.count else await self._fetch(number)
         if segment is None:
             segment = await self._fetch(number)
-            _write_segment(self._disk, segment)
+            write_segment(self._disk, segment)
             self._on_damage(
                 f"Segment {number} of the archive did not match its checksum, and was copied again."
             )
@@ -267,9 +237,10 @@ class Archive:
 
     def _intact(self, number: int) -> Segment | None:
         try:
-            return self._verified(self.read(number), number)
+            segment = Segment.verified(self.read(number))
         except Unreadable:
             return None
+        return segment if segment and segment.number == number else None
 
     def last_cursor(self, count: int) -> int:
         """Return the cursor of the last job in the first `count` segments."""
@@ -311,47 +282,45 @@ class Archive:
 
     async def _fetch(self, number: int) -> Segment:
         """Return the segment that the records vouch for, from them, from this disk, or from another site."""
-        if self.head.has_given_up(number):
+        entry, vouched = await self._host.records.get_many([SEGMENT + str(number), digest_key(number)])
+        if vouched is None:
+            raise Unavailable(f"the records do not name segment {number} of the archive")
+        if vouched.value == GIVEN_UP:
             return Segment(number, ())
-        name, sites = digest_key(number, self.head.era_of(number)), len(self._fleet.sites)
-        entry, vouched = await self._host.records.get_many([SEGMENT + str(number), name])
-        digest = vouched.value if vouched else None
-        segment = self._verified(entry.value if entry else None, number)
-        copies = {self._host.name: self._intact(number)}
+
+        def if_right(copy: Segment | None) -> Segment | None:
+            return (
+                copy
+                if copy and copy.number == number and vouched.value in (copy.digest(), UNVOUCHED)
+                else None
+            )
+
+        segment = if_right(Segment.verified(entry.value if entry else None)) or if_right(self._intact(number))
+        answered = {self._host.name}
         for site in self._membership.sites_leader_last():
-            segment = segment or _choice(list(copies.values()), digest, sites)
-            if segment is None and site != self._host.name:
+            if segment is None and site not in answered:
                 answer = await self._calls.ask(site, CALL_WALL_S, FetchSegment, number)
                 if answer.code == 200:
-                    copies[site] = self._verified(answer.body, number)
-        if segment is None and copies[self._host.name] is None:
-            # An error in reading this site's own copy does not show that it is lost.
-            copies[self._host.name] = self._verified(self.read(number), number)
-        segment = segment or _choice(list(copies.values()), digest, sites)
-        if segment is None and len(copies) == sites and (digest or not any(copies.values())):
-            self._lost.add(number)
-            raise SegmentLost(f"no site has segment {number} of the archive")
-        if segment is None:
+                    answered.add(site)
+                    segment = if_right(Segment.verified(answer.body))
+        # An error in reading this site's own copy does not show that it is lost, so that is raised here.
+        if segment := segment or if_right(Segment.verified(self.read(number))):
+            if vouched.value == UNVOUCHED:
+                await self._host.records.commit(
+                    {vouched.key: vouched.revision}, {vouched.key: segment.digest()}
+                )
+                return await self._fetch(number)
+            return segment
+        if len(answered) < len(self._fleet.sites):
             raise Unavailable(f"too few sites that hold segment {number} of the archive can be reached")
-        if digest is None and await self._host.records.commit({name: 0}, {name: segment.digest()}) is None:
-            return await self._fetch(number)
-        return segment
-
-    def _verified(self, encoded: bytes | None, number: int) -> Segment | None:
-        if (segment := Segment.verified(encoded)) is None:
-            return None
-        belongs = _belongs(self.head, number, segment.era, is_empty=not segment.jobs)
-        return segment if segment.number == number and belongs else None
+        self._lost.add(number)
+        raise SegmentLost(f"no site has segment {number} of the archive")
 
 
-def _choice(copies: list[Segment | None], digest: bytes | None, sites: int) -> Segment | None:
-    """Return the copy that has `digest`, or without one the copy that has won. `copies` has each site's answer."""
-    found = [(copy.digest(), copy) for copy in copies if copy is not None]
-    if digest is None and found:
-        (best, votes), *rest = Counter(its for its, _ in found).most_common()
-        if 2 * votes > sites or (len(copies) == sites and all(fewer < votes for _, fewer in rest)):
-            digest = best
-    return dict(found).get(digest) if digest else None
+def giving_up(head: Head, lost: Iterable[int]) -> dict[str, bytes]:
+    """Return what to put in the records to begin an era in which the segments with these numbers are empty."""
+    given_up = {digest_key(number): GIVEN_UP for number in lost}
+    return given_up | {HEAD: encode(replace(head, era=next_era([head.era])))}
 
 
 def _summary_in(disk: Disk, number: int) -> Summary | None:
@@ -362,15 +331,15 @@ def _summary_in(disk: Disk, number: int) -> Summary | None:
 def append_segment(disk: Disk, segment: Segment) -> None:
     """Write `segment` to a disk that has all earlier segments, and raise the disk's segment count to include it."""
     disk.put(_COUNT, _COUNT, str(segment.number).encode(), b"")
-    _write_segment(disk, segment)
+    write_segment(disk, segment)
 
 
-def _write_segment(disk: Disk, segment: Segment) -> None:
+def write_segment(disk: Disk, segment: Segment) -> None:
     """Write a segment and its index rows under one sync, so that a crash or a rollback keeps both or neither."""
     digest = segment.digest()
     for job in segment.jobs:
         record = job.record
-        disk.put(_BY_KEY, record.key, encode(_IndexEntry(segment.number, record, segment.era, digest)), b"")
+        disk.put(_BY_KEY, record.key, encode(_IndexEntry(segment.number, record, digest)), b"")
         for bucket in (_bucket_of(None), _bucket_of(record.owner)):
             disk.put(bucket, place_of(record), encode(record), b"")
     if segment.jobs:
@@ -378,26 +347,21 @@ def _write_segment(disk: Disk, segment: Segment) -> None:
     else:
         before = disk.label(SEGMENTS, _name(segment.number - 1))
         last_revision = _decode_summary(before).last_revision if before else 0
-    summary = Summary(last_revision, tuple(job.record.key for job in segment.jobs), segment.era, digest)
+    summary = Summary(last_revision, segment.keys, digest)
     disk.put(SEGMENTS, _name(segment.number), encode(summary), segment.encoded())
     disk.sync()
 
 
 def record_in(
-    label_of: Callable[[str, str], bytes | None],
-    key: str,
-    head: Head,
-    digest_of: Callable[[int, float], bytes | None] | None = None,
+    label_of: Callable[[str, str], bytes | None], key: str, digest_of: Callable[[int], bytes | None]
 ) -> JobRecord | None:
     """Return the archived record of job `key`, or None. `label_of` reads a label from a disk, as `Disk.label` does.
 
-    `digest_of` says what the segment with a number and an era must be. Without it, the disk is taken on trust.
+    `digest_of` says what the segment with a number must be, since one that was set aside leaves its index rows behind.
     """
     label = label_of(_BY_KEY, key)
     entry = _decode_entry(label) if label else None
-    if entry is None or not head.includes(entry.segment, entry.era):
-        return None
-    return entry.record if digest_of is None or digest_of(entry.segment, entry.era) == entry.digest else None
+    return entry.record if entry and digest_of(entry.segment) == entry.digest else None
 
 
 def summaries_in(labels: Callable[[str], Iterable[tuple[str, bytes]]]) -> dict[int, Summary]:
@@ -410,30 +374,13 @@ def segment_in(get: Callable[[str, str], bytes | None], number: int) -> Segment 
     return Segment.verified(get(SEGMENTS, _name(number)))
 
 
-def loss_in(labels: Callable[[str], Iterable[tuple[str, bytes]]]) -> float:
-    """Return the latest accepted loss that the archive on a disk was made to match, or 0."""
-    return max((float(label) for _, label in labels(_LOSS)), default=0.0)
+def era_in(labels: Callable[[str], Iterable[tuple[str, bytes]]]) -> Era:
+    """Return the era that the archive on a disk was last made to match."""
+    return max((int(label) for _, label in labels(_ERA)), default=FIRST_ERA)
 
 
-def records_in(labels: Callable[[str], Iterable[tuple[str, bytes]]]) -> Iterator[JobRecord]:
-    """Yield the record of each job that is archived on a disk, of whichever era."""
-    return (_decode_entry(label).record for _, label in labels(_BY_KEY))
-
-
-def records_of(encoded: bytes) -> list[JobRecord]:
-    """Return the records of the jobs in a segment that is still in the records."""
-    return [job.record for job in _decode_segment(encoded[_DIGEST_BYTES:]).jobs]
-
-
-def summary_of(encoded: bytes) -> Summary:
-    """Return the summary of a segment that is still in the records. Such a segment always has jobs."""
-    segment = _decode_segment(encoded[_DIGEST_BYTES:])
-    keys = tuple(job.record.key for job in segment.jobs)
-    return Summary(segment.jobs[-1].revision, keys, segment.era, segment.digest())
-
-
-def _belongs(head: Head, number: int, era: float, *, is_empty: bool) -> bool:
-    return head.has_given_up(number) if is_empty else head.includes(number, era)
+def note_era(disk: Disk, era: Era) -> None:
+    disk.put(_ERA, _ERA, str(era).encode(), b"")
 
 
 def _name(number: int) -> str:

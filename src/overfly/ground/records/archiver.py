@@ -133,11 +133,11 @@ class Archiver:
         if not jobs:
             raise Unavailable("the oldest job still has a plan, or another site has sealed it")
         number = head_of(head).count + 1
-        segment = Segment(number, tuple(jobs), head_of(head).era_of(number))
+        segment = Segment(number, tuple(jobs))
         put = {
             HEAD: encode(replace(head_of(head), count=segment.number)),
             SEGMENT + str(segment.number): segment.encoded(),
-            digest_key(segment.number, segment.era): segment.digest(),
+            digest_key(segment.number): segment.digest(),
         }
         delete = [kind + key for key in keys[: len(jobs)] for kind in (JOB, HISTORY)]
         revision = await self._host.records.commit({HEAD: head.revision if head else 0}, put, delete)

@@ -99,7 +99,7 @@ class Catalogue:
             try:
                 entries = await self._records.changed(JOBS_AND_HEAD, self._revision)
                 head = next((entry for entry in entries if entry.key == HEAD), None)
-                if head and head_of(head).lost_s != self._head.lost_s:
+                if head and head_of(head).era != self._head.era:
                     entries = await self._records.changed(JOBS_AND_HEAD, 0)
                     head = next(entry for entry in entries if entry.key == HEAD)
                     self._latest, self._places, self._revision = {}, [], 0

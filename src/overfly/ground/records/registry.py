@@ -17,7 +17,7 @@ from overfly.ground.records.schema import HEAD, HISTORY, JOB, LIVE, UNLOGGED, Li
 from overfly.model import codec
 from overfly.model.errors import Unavailable
 from overfly.model.history import JobHistory
-from overfly.model.identity import Era
+from overfly.model.identity import Era, JobId
 from overfly.model.job import JobRecord
 from overfly.model.ports import Entry, SiteHost
 
@@ -30,14 +30,16 @@ class Registry:
         self.archive = archive
 
     @property
-    def first_revision(self) -> int:
-        """As in `Head.first_revision`, as of the latest lookup that found no job."""
-        return self.archive.head.first_revision
-
-    @property
     def era(self) -> Era:
         """The era of the records, as of the latest lookup that found no job."""
-        return self.archive.head.era
+        return self.archive.era
+
+    def latest_of(self, record: JobRecord) -> JobId:
+        """Return an id whose end is that of all the jobs that have had the key of `record`.
+
+        A job that was found again may hold its key against a forgotten one of a later era.
+        """
+        return JobId(record.key, max(record.era, self.era))
 
     async def record(self, key: str) -> JobRecord | None:
         """Return the job's record, or None if it was never admitted.

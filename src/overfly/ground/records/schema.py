@@ -9,10 +9,10 @@
     learned      how steps, links and deliveries have been seen to perform: see `leader/learning.py`.
     flight       what the batteries and cameras have done for plans that are gone: see `resources/flight.py`.
     hearings     when the latest leaders began to listen for overdue jobs' products: see `leader/hearings.py`.
-    job.archive  the archive's head: how many segments there are.
+    job.archive  the head: the era of the records, and how many segments the archive has.
     segment/N    the latest segment, until enough sites have it on their disks.
-    digest/ERA/N what segment N of that era must be: see `archive.py`.
-    taken-in/SITE the latest accepted loss after which that site's products were given records: see `strays.py`.
+    digest/N     what segment N must be: see `archive.py`.
+    taken-in/SITE the latest era in which that site's products were given records: see `strays.py`.
     pause        why admission is paused, while it is.
     backed-up    the mission time that the latest backup shows.
     trail/...    the audit trail: see `model/trail.py`.
@@ -30,10 +30,11 @@ from overfly.model import codec
 from overfly.model.codec import Extensible
 from overfly.model.fleet import Fleet
 from overfly.model.history import JobHistory, PlacedStep, Revision, placed_steps, planned_transfers
+from overfly.model.identity import FIRST_ERA, Era
 from overfly.model.job import Job, JobRecord
 from overfly.model.messages import CloudLimit, Loan, Run, StepError
 from overfly.model.pause import Pause
-from overfly.model.plan import REVISIONS_PER_JOB, Plan, Refusal, Reservations, Task
+from overfly.model.plan import Plan, Refusal, Reservations, Task
 from overfly.model.ports import PAGE_BYTES, Entry, Records
 
 LEADER = "leader"
@@ -140,6 +141,10 @@ class LiveJob(Extensible, frozen=True):
     failed_tries: tuple[tuple[str, StepError], ...] = ()
     """The latest attempts that have met an error which may pass, each with its node."""
 
+    @property
+    def plans_made(self) -> int:
+        return 1 + self.plan.revision - self.revisions[0].revision
+
     def revised(self, revision: Revision) -> tuple[Revision, ...]:
         """Return `revisions` with a new one, and without the oldest repairs if they are too many."""
         return *self.revisions[:1], *self.revisions[1:][2 - MAX_REVISIONS :], revision
@@ -193,15 +198,6 @@ class LiveJob(Extensible, frozen=True):
         return tuple(old for old in known if (old.step, old.attempt) not in chosen)[-_MOST_REPLACED:]
 
 
-class Era(Extensible, frozen=True, array_like=True):
-    """The segments of the archive that are sealed between one accepted loss and the next."""
-
-    first: int
-    """The number of its first segment."""
-    began_s: float
-    """When the loss was accepted. This names the era."""
-
-
 class Head(Extensible, frozen=True):
     count: int = 0
     cursor_base: int = 0
@@ -209,43 +205,11 @@ class Head(Extensible, frozen=True):
 
     Revisions restart when a fleet is restored from a backup, and this offset keeps new cursors above the old ones.
     """
-    lost_s: float | None = None
-    """When an operator last accepted a loss of the records. A mirror from before may hold jobs that they lack."""
-    eras: tuple[Era, ...] = ()
-    """After a loss, segments are numbered on from those that were left. A disk that comes back may have others."""
-    given_up: tuple[tuple[int, int], ...] = ()
-    """The first and the last number of each run of segments whose loss was accepted. They count as empty."""
-    era: int = 0
+    era: Era = FIRST_ERA
+    """See `model/identity.py`. A mirror or a disk from an earlier era may hold jobs that the records lack."""
 
     def cursor(self, revision: int) -> int:
         return self.cursor_base + revision
-
-    def era_of(self, number: int) -> float:
-        return next((era.began_s for era in reversed(self.eras) if era.first <= number), 0.0)
-
-    def has_given_up(self, number: int) -> bool:
-        return any(first <= number <= last for first, last in self.given_up)
-
-    def includes(self, number: int, era: float) -> bool:
-        """Return whether the jobs of a segment with this number, from this era, belong in the archive."""
-        return era == self.era_of(number) and not self.has_given_up(number)
-
-    @property
-    def first_revision(self) -> int:
-        """The revision of a new job's first plan. It exceeds those of any forgotten job with the same key."""
-        return 1 if self.lost_s is None else 1 + REVISIONS_PER_JOB * (1 + int(self.lost_s))
-
-    def after_loss(self, lost: Iterable[int], now_s: float) -> "Head":
-        """Return the head once a loss has been accepted, which took the segments with the numbers in `lost`."""
-        now_s = max(now_s, 1 + max(self.lost_s or 0, self.era_of(self.count + 1)))
-        runs: list[tuple[int, int]] = []
-        for first, last in sorted((*self.given_up, *((number, number) for number in lost))):
-            if runs and first <= runs[-1][1] + 1:
-                runs[-1] = runs[-1][0], max(last, runs[-1][1])
-            else:
-                runs.append((first, last))
-        eras = (*(era for era in self.eras if era.first <= self.count), Era(self.count + 1, now_s))
-        return replace(self, era=max(self.era + 1, int(now_s)), lost_s=now_s, eras=eras, given_up=tuple(runs))
 
 
 encode = codec.encode
@@ -255,7 +219,7 @@ decode_live = codec.decoder(LiveJob)
 
 def refusal_for_size(plan: Plan) -> Refusal | None:
     """Return a refusal if `plan` is too large for the records. No plan may enter the ledger without this check."""
-    size_bytes, most_bytes = len(encode(plan)), MAX_PLAN_BYTES // (2 if plan.ordinal == 1 else 1)
+    size_bytes, most_bytes = len(encode(plan)), MAX_PLAN_BYTES // (2 if plan.revision == 1 else 1)
     if size_bytes <= most_bytes:
         return None
     return Refusal(
@@ -264,8 +228,13 @@ def refusal_for_size(plan: Plan) -> Refusal | None:
     )
 
 
-def digest_key(number: int, era: float) -> str:
-    return f"{DIGEST}{float(era)!r}/{number}"
+def digest_key(number: int) -> str:
+    return DIGEST + str(number)
+
+
+def digests_in(entries: Iterable[tuple[str, bytes]]) -> dict[int, bytes]:
+    """Return by number the digest of each segment, of those among these keys and values of the records."""
+    return {int(key.removeprefix(DIGEST)): value for key, value in entries if key.startswith(DIGEST)}
 
 
 def head_of(entry: Entry | None) -> Head:

@@ -4,12 +4,13 @@ from collections.abc import Iterator
 from itertools import islice
 from pathlib import Path
 
+from overfly.ground.records.archive import Segment, Summary, note_era, write_segment
 from overfly.model import codec
 from overfly.model.errors import Unreadable
 from overfly.model.ports import DAMAGE, SEGMENTS
 from overfly.runtime.layout import Deployment
 from overfly.runtime.migrations.pieces import sign_pieces
-from overfly.runtime.migrations.values import upgraded_label, upgraded_segment
+from overfly.runtime.migrations.values import ERA_AFTER_LOSS, upgraded_label, upgraded_segment
 from overfly.runtime.node import disk as disks
 from overfly.runtime.node.disk import DiskReader, SqliteDisk
 
@@ -42,6 +43,11 @@ def upgrade_disk(disk: SqliteDisk, deployment: Deployment) -> None:
                 continue
             if (segment := upgraded_segment(data)) != data:
                 disk.put(bucket, key, label, segment)
+            if not codec.decode(label, Summary).digest and (intact := Segment.verified(segment)):
+                write_segment(disk, intact)
+        elif bucket == "latest loss that the segments match":
+            note_era(disk, ERA_AFTER_LOSS)
+            disk.delete(bucket, key)
     if sign_pieces(disk, deployment.secret) and is_whole:
         disk.put(_FORMAT, _FORMAT, b"%d" % codec.FORMAT, b"")
     disk.sync()
@@ -55,6 +61,21 @@ def _rows(disk: SqliteDisk) -> Iterator[tuple[str, str, bytes]]:
             yield from ((bucket, key, label) for key, label in page)
             disk.sync()
             after = page[-1][0]
+
+
+class UpgradedReader:
+    """Reads the rows of a disk as they would be after an upgrade, without changing it. One that fails is absent."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder, self._label_of = folder, DiskReader(folder).label
+
+    def label(self, bucket: str, key: str) -> bytes | None:
+        old = self._label_of(bucket, key)
+        return None if old is None else upgraded_label(bucket, key, old, self._label_of)
+
+    def get(self, bucket: str, key: str) -> bytes | None:
+        data = disks.read_data(self._folder, bucket, key)
+        return upgraded_segment(data) if data and bucket == SEGMENTS else data
 
 
 def read_labels(folder: Path, bucket: str, *, may_skip: bool = False) -> list[tuple[str, bytes]]:

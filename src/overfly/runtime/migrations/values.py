@@ -9,14 +9,20 @@ from collections.abc import Callable, Mapping
 from contextlib import suppress
 from typing import Any
 
+from overfly.ground.records.archive import GIVEN_UP, UNVOUCHED, Segment
+from overfly.ground.records.schema import digest_key
 from overfly.model import codec
 from overfly.model.decoding import UNDECODABLE
+from overfly.model.identity import FIRST_ERA
 
 Step = Callable[[Any], object]
 
+ERA_AFTER_LOSS = FIRST_ERA + 1
+"""The era of a fleet that has accepted a loss. Its old jobs count as of the first, and keep their distinct attempts."""
+
 _CRC_BYTES, _SHA256_BYTES = 4, 32
-_NOT_ENCODED = ("leader", "history/", "vacating/", "digest/")
-"""The keys of the job records whose values are text, digests or packed bytes. Those stay as they are."""
+_NOT_ENCODED = ("leader", "history/", "vacating/")
+"""The keys of the job records whose values are text or packed bytes. Those stay as they are."""
 
 
 def is_current(data: bytes) -> bool:
@@ -42,15 +48,21 @@ def upgraded(data: bytes, step: Step = _same) -> bytes:
 
 # A node's disk
 
+
+def _without_loss(old: Any) -> object:
+    """A segment's summary and its index rows had the time of a loss, and then a digest, which format 1 lacked."""
+    return *old[:2], old[3] if len(old) > 3 else b""
+
+
 _LABELS: dict[str, Step] = {
     "pieces": _same,
     "unclaimed": _same,
     "bytes put by": _same,
     "products": _same,
-    "products taken in": _same,
-    "segments": _same,
-    "segments set aside": _same,
-    "archived by key": _same,
+    "products taken in": lambda _loss_s: FIRST_ERA,
+    "segments": _without_loss,
+    "segments set aside": _without_loss,
+    "archived by key": _without_loss,
     "archived by place": _same,
 }
 """The buckets whose labels are encoded values. An owner's bucket, "NAME for OWNER", goes by its name."""
@@ -86,16 +98,31 @@ def upgraded_segment(data: bytes) -> bytes:
     checksum, body = data[:_SHA256_BYTES], data[_SHA256_BYTES:]
     if hashlib.sha256(body).digest() != checksum:
         return data
-    body = upgraded(body)
+    body = upgraded(body, lambda old: old[:2])
     return hashlib.sha256(body).digest() + body
 
 
 # The job records
 
 
-def upgraded_records(records: Mapping[str, bytes]) -> dict[str, bytes]:
-    """Return all the job records in the current format."""
-    return {key: _upgraded_entry(key, value) for key, value in records.items()}
+def upgraded_records(
+    records: Mapping[str, bytes], stored: Callable[[int], Segment | None]
+) -> dict[str, bytes]:
+    """Return all the job records in the current format. `stored` reads a segment from the disk beside them."""
+    kept = (key for key in records if not key.startswith(("digest/", "taken-in/")))
+    new = {key: _upgraded_entry(key, records[key]) for key in kept}
+    head: Any = codec.decode(upgraded(records["job.archive"]), Any) if "job.archive" in records else {}
+    for number in range(1, head.get("count", 0) + 1):
+        loss_s = max(
+            (float(began_s) for first, began_s in head.get("eras", ()) if first <= number), default=0.0
+        )
+        if any(first <= number <= last for first, last in head.get("given_up", ())):
+            digest = GIVEN_UP
+        elif not (digest := records.get(f"digest/{loss_s!r}/{number}", b"")):  # Format 1 kept no digests.
+            segment = Segment.verified(new.get(f"segment/{number}")) or stored(number)
+            digest = segment.digest() if segment and segment.jobs else UNVOUCHED
+        new[digest_key(number)] = digest
+    return new
 
 
 def _upgraded_entry(key: str, value: bytes) -> bytes:
@@ -103,7 +130,12 @@ def _upgraded_entry(key: str, value: bytes) -> bytes:
         return value
     if key.startswith("segment/"):
         return upgraded_segment(value)
-    return upgraded(value, _learned if key == "learned" else _same)
+    return upgraded(value, {"learned": _learned, "job.archive": _head}.get(key, _same))
+
+
+def _head(old: Any) -> object:
+    era = FIRST_ERA if old.get("lost_s") is None else ERA_AFTER_LOSS
+    return {"count": old.get("count", 0), "cursor_base": old.get("cursor_base", 0), "era": era}
 
 
 def _learned(old: Any) -> object:

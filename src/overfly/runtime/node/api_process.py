@@ -11,6 +11,7 @@ import asyncio
 import hmac
 import os
 import socket
+import time
 import traceback
 from collections.abc import Callable, Mapping
 from functools import partial
@@ -20,9 +21,10 @@ from typing import NoReturn
 from overfly.api import make_front, relay_to, serve
 from overfly.api.loss import explaining_loss, with_acceptance, witnessed
 from overfly.ground.records.archive import record_in
-from overfly.ground.records.loss import Remains, dispute, records_after_loss, remains_in
-from overfly.ground.records.schema import HEAD, Head, digest_key, head_of
+from overfly.ground.records.loss import Remains, records_after_loss, remains_in
+from overfly.ground.records.schema import HEAD, Head, digest_key
 from overfly.model import codec
+from overfly.model.errors import Refused
 from overfly.model.job import JobRecord
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.etcd.copies import RECORDS_FOLDER
@@ -81,11 +83,11 @@ async def run_api_process(
         if (replica := member.replica) is None:
             return None
 
-        def digest_of(number: int, era: float) -> bytes | None:
-            entry = replica.state.get(digest_key(number, era))
+        def digest_of(number: int) -> bytes | None:
+            entry = replica.state.get(digest_key(number))
             return entry.value if entry else None
 
-        return record_in(disk.label, key, head_of(replica.state.get(HEAD)), digest_of)
+        return record_in(disk.label, key, digest_of)
 
     behind = with_acceptance(relay_to(relay), member.loss, member.accept_loss, member.refusal)
     front = make_front(behind, records, archived, Tokens(records, deployment.token), reject)
@@ -114,10 +116,11 @@ def _witnesses(
 def _after_loss(deployment: Deployment, name: str, folder: Path) -> AfterLoss:
     def mend(old: Mapping[str, bytes], sent: Mapping[str, bytes]) -> Mended:
         remains = {site: codec.decode(encoded, Remains) for site, encoded in sent.items()}
-        if reason := dispute(old, name, remains):
-            raise Disputed(reason)
         now_s = MissionClock.open(deployment.folders.clock).now()
-        records = records_after_loss(old, list(remains.values()), deployment.fleet, now_s)
+        try:
+            records = records_after_loss(old, name, remains, deployment.fleet, now_s, time.time())
+        except Refused as dispute:
+            raise Disputed(str(dispute)) from None
         records.pop(TOKENS, None)  # Any of them may have been revoked since.
         return Mended(records, codec.decode(records[HEAD], Head).cursor_base)
 

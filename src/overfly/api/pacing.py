@@ -14,7 +14,7 @@ from starlette.types import ASGIApp, Receive, Scope, Send
 
 from overfly.api.limits import replaying, whole_body
 from overfly.api.replies import respond
-from overfly.api.tries import CROWDED_WALL_S
+from overfly.api.tries import CROWDED_KEY
 from overfly.ground.network.calls import BUSY
 from overfly.model.timeouts import PATIENCE_WALL_S, SAMPLE_WALL_S, SILENT_WALL_S
 
@@ -76,6 +76,6 @@ def with_pacing(site: ASGIApp) -> ASGIApp:
             return
         if not await lane.take_turn(scope["holder"].name, len(body)):
             return await respond(BUSY)(scope, receive, send)
-        await site({**scope, CROWDED_WALL_S: lane.crowded_wall_s()}, replaying(body, receive), send)
+        await site({**scope, CROWDED_KEY: lane.crowded_wall_s()}, replaying(body, receive), send)
 
     return paced

@@ -7,7 +7,7 @@ from fastapi import HTTPException, Request
 from overfly.ground.network.first_try import ThisTry
 from overfly.model.confirming import WAITED
 
-CROWDED_WALL_S = "crowded_wall_s"
+CROWDED_KEY = "crowded_wall_s"
 """The ASGI scope key of how long this site has been turning orders away, if it has lately."""
 LEFT = "left"
 """The ASGI scope key of a future that is resolved once the client has hung up."""
@@ -22,4 +22,4 @@ def try_of(request: Request) -> ThisTry:
             waited_wall_s = math.nan
         if not 0 <= waited_wall_s < math.inf:
             raise HTTPException(422, f"{WAITED}: give the seconds since the first try, such as 0 or 2.5")
-    return ThisTry(waited_wall_s, request.scope.get(CROWDED_WALL_S, 0), request.scope.get(LEFT))
+    return ThisTry(waited_wall_s, request.scope.get(CROWDED_KEY, 0), request.scope.get(LEFT))

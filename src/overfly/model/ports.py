@@ -15,6 +15,7 @@ from overfly.model.contact import Contact
 from overfly.model.errors import OverflyError
 from overfly.model.future import Future
 from overfly.model.plan import Output, PlanRequest, Proposal, Reservations
+from overfly.model.timeouts import TURN_WALL_S
 
 
 class Clock(Protocol):
@@ -40,9 +41,6 @@ def sleep(clock: Clock, seconds: float) -> Future[None]:
     woken: Future[None] = Future()
     clock.at(clock.now() + seconds, lambda: woken.resolve(None))
     return woken
-
-
-TURN_WALL_S = 0.002
 
 
 def next_turn(clock: Clock) -> Future[None]:

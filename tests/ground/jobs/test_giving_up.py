@@ -166,16 +166,13 @@ def test_a_station_that_comes_and_goes_does_not_keep_a_job_for_ever() -> None:
     assert job.clock.now_s <= over_s + job.state.wall(POLICY.listen_wall_s + 2)
 
 
-@pytest.mark.xfail(
-    reason="a silent station cannot be told from a lost one, and every job must end", strict=True
-)
-def test_a_product_is_not_given_up_while_its_last_holder_is_only_silent() -> None:
-    assert while_silent(made_and_then_lost_from_orbit(), (STATION,), until_s=TOO_LATE_S) is None
+def test_a_product_whose_last_holder_is_silent_is_waited_for_until_the_grace_ends_and_no_longer() -> None:
+    """A silent station cannot be told from a lost one, and every job must end."""
+    failed_s = while_silent(made_and_then_lost_from_orbit(), (STATION,), until_s=TOO_LATE_S)
+    assert failed_s == RECORD.due_s + POLICY.grace_s
 
 
-@pytest.mark.xfail(
-    reason="to end the job on time could throw its product away", raises=AssertionError, strict=True
-)
-def test_a_job_ends_within_its_grace_though_its_leader_has_only_just_taken_over() -> None:
-    job = taken_over(RECORD.due_s + POLICY.grace_s - 1)
-    assert while_silent(job, (STATION,)) <= RECORD.due_s + POLICY.grace_s + 1
+def test_a_leader_that_takes_over_as_the_grace_ends_first_listens_to_the_stations() -> None:
+    """To end the job on time could throw its product away."""
+    job = taken_over(since_s := RECORD.due_s + POLICY.grace_s - 1)
+    assert while_silent(job, (STATION,)) == since_s + POLICY.absent_station_s

@@ -8,14 +8,17 @@ from tests.api.test_api import RECORD, EchoService, with_api
 PRODUCT = bytes(range(100))
 
 
+def part_of(product: bytes, parts: Parts | None, index: int) -> bytes:
+    return product[parts.start_byte(index) : parts.start_byte(index + 1)] if parts else product
+
+
 @pytest.mark.parametrize("parts", [None, Parts(7, len(PRODUCT))], ids=["whole", "large"])
 def test_any_one_range_of_a_product_can_be_had(parts: Parts | None) -> None:
     async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
         lost: set[int] = set()
 
         async def part(_: JobRecord, index: int) -> bytes | None:
-            assert parts is not None
-            return None if index in lost else PRODUCT[parts.start_byte(index) : parts.start_byte(index + 1)]
+            return None if index in lost else part_of(PRODUCT, parts, index)
 
         async def why_no_product(_: JobRecord) -> Answer:
             return Answer(503, reason="it is lost")
@@ -25,7 +28,7 @@ def test_any_one_range_of_a_product_can_be_had(parts: Parts | None) -> None:
                 return response.status, response.headers.get("Content-Range"), await response.read()
 
         record = replace(RECORD, delivery=Delivery("cap", {}, "abc", 1, parts))
-        service.answer, service.part = Answer(200, record, body=None if parts else PRODUCT), part
+        service.answer, service.part = Answer(200, record), part
         assert await get("bytes=13-57") == (206, "bytes 13-57/100", PRODUCT[13:58])
         assert await get("bytes=14-14") == (206, "bytes 14-14/100", PRODUCT[14:15])
         assert await get("bytes=90-", **{"If-Range": '"abc"'}) == (206, "bytes 90-99/100", PRODUCT[90:])
@@ -49,11 +52,10 @@ def test_any_one_range_of_a_product_can_be_had(parts: Parts | None) -> None:
 def test_detections_are_sent_as_geojson(parts: Parts | None) -> None:
     async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
         async def part(_: JobRecord, index: int) -> bytes:
-            assert parts is not None
-            return b"{  }"[parts.start_byte(index) : parts.start_byte(index + 1)]
+            return part_of(b"{  }", parts, index)
 
         record = replace(RECORD, delivery=Delivery("ships", {}, "abc", 1, parts))
-        service.answer, service.part = Answer(200, record, body=None if parts else b"{  }"), part
+        service.answer, service.part = Answer(200, record), part
         for asked, body in (("", b"{  }"), ("bytes=2-", b" }")):
             async with session.get(f"{url}/v1/jobs/k/product", headers={"Range": asked}) as response:
                 assert (response.content_type, await response.read()) == ("application/geo+json", body)

@@ -38,15 +38,15 @@ async def send_product(read: ReadPart, delivery: Delivery, asked: Mapping[str, s
             raise Unavailable
         return data
 
-    head = await part(0)
-    parts = delivery.parts or Parts(1, len(head))
+    only = None if delivery.parts else await part(0)  # The record does not have a small product's size.
+    parts = delivery.parts or Parts(1, len(only or b""))
     span, code, headers = _choose(parts.size_bytes, delivery, asked)
 
-    async def chunks() -> AsyncIterator[bytes]:
+    async def chunks(span: range) -> AsyncIterator[bytes]:
         for index in range(parts.count):
             start, stop = parts.start_byte(index), parts.start_byte(index + 1)
-            if stop > span.start and start < span.stop:
-                data, end = await part(index) if index else head, min(stop, span.stop) - start
+            if max(start, span.start) < (end := min(stop, span.stop)):
+                data, end = only or await part(index), end - start
                 for offset in range(max(0, span.start - start), end, _CHUNK_BYTES):
                     yield data[offset : min(offset + _CHUNK_BYTES, end)]
                     await asyncio.sleep(0)  # A fast client must not have the loop to itself.
@@ -56,8 +56,10 @@ async def send_product(read: ReadPart, delivery: Delivery, asked: Mapping[str, s
         async for chunk in rest:
             yield chunk
 
-    body = all_of(await anext(rest := chunks(), b""), rest)
-    return _Stream(body, code, headers | {"Content-Length": str(len(span))}, product_type(head))
+    body = chunks(span)
+    first = await anext(body, b"")
+    media_type = product_type(await anext(chunks(range(1))) if span.start else first)
+    return _Stream(all_of(first, body), code, headers | {"Content-Length": str(len(span))}, media_type)
 
 
 def _choose(

@@ -44,11 +44,11 @@ from overfly.runtime.launch.up import STATE
 from overfly.runtime.layout import Deployment, Folders
 from overfly.runtime.migrations.descriptions import upgraded_status
 from overfly.runtime.migrations.folders import FORMAT_FILE, check_format, mark_format, take_over
+from overfly.runtime.migrations.keys import maker_keys
 from overfly.runtime.node.database import DATABASE
 from overfly.runtime.node.site_folder import adopt_site, check_site, name_site
 from overfly.runtime.same_world import WorldDescription, describe_world, difference
 from overfly.runtime.stats import Stat
-from overfly.security.trust import read_maker_keys
 from overfly.workloads.faults import read_faults, read_variation
 
 STATUS = "status.json"
@@ -118,6 +118,8 @@ def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callab
             with suppress(OSError):  # A disk that is full must not keep the host from starting.
                 name_site(folders.node(site), bundle.owner)
         deployment = replace(_deploy(bundle, folders, names), variation=read_variation(options.faults_path))
+        for name in names:
+            maker_keys(deployment, name)  # Otherwise its node would fail at every start.
         take_over(data, replace(deployment, token=bundle.token if bundle.has_token else ""), names)
         supervisor = Supervisor(deployment, names, bundle.cluster.speed, start_s)
         for site in set(left.busy if left else ()) & set(bundle.fleet.sites):
@@ -202,8 +204,6 @@ async def follow_wall_clock(clock: MissionClock, cluster: Cluster) -> None:
 
 def _deploy(bundle: HostBundle, folders: Folders, names: Sequence[str]) -> Deployment:
     fleet, etcd = bundle.fleet, prepare_machine(bundle.fleet)
-    for name in names:
-        read_maker_keys(bundle.credentials / f"{name}.key")  # Otherwise its node would fail at every start.
     token = bundle.token if set(names) & set(fleet.sites) else ""
     workers = planner_workers(fleet, beside_satellites=not all(map(fleet.is_station, names)))
     layout, several = bundle.cluster.layout(fleet), len(bundle.cluster.hosts) > 1

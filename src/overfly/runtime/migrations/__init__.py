@@ -9,6 +9,7 @@ they need no migration: see `model/codec.py`.
     records.py       brings a site's copies of the job records up to date
     folders.py       decides whether a data folder can be opened, and upgrades all its nodes
     descriptions.py  fills in a fleet's state, a host's status and its bundle as they are read
+    keys.py          supplies the keys that an old bundle lacks
     adoption.py      asks the operator the one thing that no file says
 
 Every step tells by a value itself whether that is old, and replaces it atomically. So a migration may be cut short at

@@ -25,6 +25,7 @@ from overfly.runtime.clock import MissionClock
 from overfly.runtime.etcd.witnesses import SatelliteWitness, Witness
 from overfly.runtime.layout import Deployment
 from overfly.runtime.migrations.disks import upgrade_disk
+from overfly.runtime.migrations.keys import maker_keys
 from overfly.runtime.node.disk import SqliteDisk
 from overfly.runtime.node.disk_errors import end_if_disk_error, ending_for_disk_errors
 from overfly.runtime.node.gauge import FileGauge
@@ -36,7 +37,7 @@ from overfly.runtime.radio.radio import Radio
 from overfly.security.identity import Identity
 from overfly.security.rejections import Rejections
 from overfly.security.seals import CertifiedSeals
-from overfly.security.trust import read_maker_keys, sealing_key
+from overfly.security.trust import sealing_key
 
 _STORE_S, _STORE_WALL_S = 10.0, 0.25
 """The mission time and the wall time allowed for making a received piece durable. The longer of the two applies."""
@@ -80,7 +81,7 @@ class ProcessHost:
         self.reject = Rejections(self.log)
         self.identity = Identity(deployment.credentials, name, self.reject)
         self.signing_key = self.identity.signing_key
-        self.maker_keys = read_maker_keys(deployment.credentials / f"{name}.key")
+        self.maker_keys = maker_keys(deployment, name)
         addresses = deployment.layout.addresses("radio")
         self.radio = Radio(
             fleet,

@@ -20,10 +20,12 @@ from overfly.ground.records.archive import ArchivedJob, Segment, append_segment,
 from overfly.ground.records.carrying_over import entries_of
 from overfly.ground.records.schema import HEAD, Head, pack
 from overfly.model import codec
+from overfly.model.bundles import Piece
 from overfly.model.errors import InputError
 from overfly.model.history import JobHistory
 from overfly.model.job import Delivery, Job, JobRecord, Parts
-from overfly.model.ports import PIECES, SEGMENTS
+from overfly.model.plan import Output
+from overfly.model.ports import PIECES, SEGMENTS, UNCLAIMED
 from overfly.runtime.etcd.copies import RECORDS_FOLDER, Copy, write_first_copy
 from overfly.runtime.node.database import DATABASE
 from overfly.runtime.node.disk import SqliteDisk
@@ -186,6 +188,27 @@ def test_what_one_disk_has_lost_comes_from_another_and_no_disk_is_changed(
     fleet = NewFleet(tmp_path, find_leftovers(disks=[tmp_path / "lost"]))
     assert [fleet.jobs[job.key] for job in jobs] == list(jobs) and fleet.told.damaged == (str(bad),)
     assert all(path.read_bytes() == data for path, data in before.items() if not path.name.endswith("-shm"))
+
+
+def test_a_failed_job_s_product_that_a_station_has_kept_is_set_aside_if_it_is_whole(tmp_path: Path) -> None:
+    def pieces_of(key: str, attempt: int) -> list[tuple[Piece, bytes]]:
+        return cut(
+            Output(key, "cap", attempt), product_of(key) * attempt, 2, 1, {"cap": attempt}, 9, is_product=True
+        )
+
+    kept = [
+        *pieces_of("failed", 1),
+        *pieces_of("failed", 2),
+        pieces_of("failed", 3)[0],
+        *pieces_of("recent", 2),
+    ]
+    with closing(SqliteDisk(tmp_path / "lost")) as disk:
+        for number, (piece, data) in enumerate(kept):
+            disk.put(UNCLAIMED, str(number), codec.encode(piece), data)
+        disk.sync()
+    fleet = NewFleet(tmp_path, find_leftovers(disks=[tmp_path / "lost"]))
+    assert [path.read_bytes() for path in (fleet.data / "products").iterdir()] == [product_of("failed") * 2]
+    assert list(fleet.told.set_aside.values()) == ["failed"]
 
 
 def test_a_folder_without_disks_is_refused_as_disks(tmp_path: Path) -> None:

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from overfly.model import codec
 from overfly.model.codec import Extensible, Message, Stamp, UnknownKind
 from overfly.model.decoding import UNDECODABLE
+from overfly.model.plan import Output
 
 
 class Spot(Extensible, frozen=True, array_like=True, order=True):
@@ -64,8 +65,9 @@ LATER = LaterGo(
 )
 
 
-def test_what_is_written_states_its_format_and_its_history() -> None:
-    assert codec.stamp_of(codec.encode(LATER, history=7)) == Stamp(codec.FORMAT, 7)
+def test_what_is_written_states_its_format_and_its_era() -> None:
+    assert codec.stamp_of(codec.encode(Output("a", "cap", 1, era=7))) == Stamp(codec.FORMAT, 7)
+    assert codec.stamp_of(codec.encode(LATER)) == Stamp(codec.FORMAT, None)
 
 
 def test_an_earlier_release_rewrites_a_later_one_s_data_without_loss() -> None:

@@ -1,14 +1,17 @@
 """A site comes up on a disk with another fleet's archive. Nobody answers from that, and nothing of it is deleted."""
 
+import hashlib
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
+from overfly.ground.products.parts import put_product
 from overfly.ground.records.archive import UNVOUCHED, ArchivedJob, Segment, append_segment, note_era
 from overfly.ground.records.carrying_over import found_again
 from overfly.model.errors import Refused
 from overfly.model.identity import JobId
+from overfly.model.job import Delivery
 from overfly.model.listing import Query
 from overfly.simulation.disk import MemoryDisk
 from tests.simulation.stage import Stage, chain
@@ -127,3 +130,15 @@ def test_a_digest_that_the_records_lack_comes_from_a_site_that_has_the_segment(t
     restart(stage, {site: world.machines[site].disk.after_crash() for site in others} | {first: MemoryDisk()})
     answers_only_for_its_own(stage)
     assert [entry.value for entry in world.cluster.changed("digest/", 0)] == [before.value]
+
+
+def test_a_product_of_a_later_era_than_the_records_gets_no_record(tmp_path: Path) -> None:
+    """It would spread to other disks, and each of those would then keep the next loss from being accepted."""
+    stage, disk = Stage(tmp_path, chain()), MemoryDisk()
+    stage.until("delivered")
+    lose_the_records(stage)
+    theirs = Delivery("cap", {"cap": 1}, hashlib.sha256(b"theirs").hexdigest(), 1, era=10**9)
+    assert put_product(disk, "r1", theirs, lambda _: b"theirs")
+    disk.sync()
+    restart(stage, {stage.world.fleet.sites[0]: disk})
+    answers_only_for_its_own(stage)

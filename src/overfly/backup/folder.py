@@ -83,7 +83,11 @@ def segment_name(number: int) -> str:
 
 
 def product_name(delivery: Delivery) -> str:
-    return f"{PRODUCTS}/{delivery.sha256}.tif"
+    return product_file(delivery.sha256)
+
+
+def product_file(sha256: str) -> str:
+    return f"{PRODUCTS}/{sha256}.tif"
 
 
 def encode_jobs(jobs: Iterable[SavedJob]) -> bytes:

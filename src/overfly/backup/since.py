@@ -30,6 +30,7 @@ class Since:
         logged, logged_s = mentions_in_logs(left.logs)
         taken_s = backup.manifest.mission_s
         disks = Survivors(left.nodes)
+        (data / PRODUCTS).mkdir(mode=0o700)
         shelved = [(at, key, its) for at, products in disks.shelved.items() for key, its in products.items()]
         only_products = (Mention(at, bare_record(JobId(key, its.era), taken_s)) for at, key, its in shelved)
         mentions = chain(disks.mentions(fleet), under_way, logged, only_products)
@@ -42,6 +43,7 @@ class Since:
         for key, delivery in chain(delivered, ((key, its) for _, key, its in shelved)):
             if self._has(delivery) or self._copy(disks, key, delivery):
                 self._products.setdefault(JobId(key, delivery.era), delivery)
+        self._files.update(disks.save_unclaimed(self._products, data))
         self.keys = self._news.keys()
         """The keys whose jobs are to come from `jobs`, and not from the backup."""
         self.last_s = max(taken_s, logged_s, *(job.ended_s or job.submitted_s for job in records))
@@ -89,7 +91,6 @@ class Since:
         return product_name(delivery) in self._files or self._backup.product(delivery) is not None
 
     def _copy(self, disks: Survivors, key: str, delivery: Delivery) -> bool:
-        (self._data / PRODUCTS).mkdir(mode=0o700, exist_ok=True)
         if is_good := disks.save_product(key, delivery, self._data / product_name(delivery)):
             self._files[product_name(delivery)] = key
         return is_good

@@ -7,11 +7,12 @@ does. Whatever is damaged is passed over, since another disk may have it.
 import hashlib
 import os
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Container, Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import cached_property, partial
 from pathlib import Path
 
+from overfly.backup.folder import product_file
 from overfly.backup.mention import Mention
 from overfly.backup.unclaimed import PieceCopy, copies_in, parts_among
 from overfly.ground.products.parts import output_of, parts_of, products_in, read_part
@@ -20,7 +21,7 @@ from overfly.ground.records.carrying_over import jobs_in
 from overfly.ground.records.schema import HEAD, SEGMENT, head_of, pack
 from overfly.model.errors import InputError, Unavailable
 from overfly.model.fleet import Fleet
-from overfly.model.identity import Era
+from overfly.model.identity import Era, JobId
 from overfly.model.job import Delivery
 from overfly.model.plan import Output
 from overfly.model.ports import Entry
@@ -60,18 +61,27 @@ class Survivors:
 
     def save_product(self, key: str, delivery: Delivery, path: Path) -> bool:
         """Write a product to the file `path`, and return True, if the disks have all of it intact."""
-        for parts in self._assemblies(key, delivery):
-            digest = hashlib.sha256()
-            with open(path, "wb", opener=partial(os.open, mode=0o600)) as file:
-                for part in parts:
-                    digest.update(part or b"")
-                    file.write(part or b"")
-                file.flush()
-                os.fsync(file.fileno())
-            if digest.hexdigest() == delivery.sha256:
-                return True
+        if any(_write(parts, path) == delivery.sha256 for parts in self._assemblies(key, delivery)):
+            return True
         path.unlink(missing_ok=True)
         return False
+
+    def save_unclaimed(self, known: Container[JobId], data: Path) -> Iterator[tuple[str, str]]:
+        """Write into the folder `data` what `overfly reclaim` would give for each job but those `known`.
+
+        Yield the name of each such file, and its job's key.
+        """
+        draft, found = data / product_file("draft"), set[JobId]()
+        for output, pieces in sorted(self._pieces.items(), key=lambda pair: pair[0], reverse=True):
+            if (
+                output.job_id not in known
+                and output.job_id not in found
+                and (sha256 := _write(parts_among(pieces), draft))
+            ):
+                draft.rename(data / product_file(sha256))
+                found.add(output.job_id)
+                yield product_file(sha256), output.job
+        draft.unlink(missing_ok=True)
 
     def _assemblies(self, key: str, delivery: Delivery) -> Iterator[Iterable[bytes | None]]:
         """Yield each way to put a product together, as its parts.
@@ -111,6 +121,20 @@ class Survivors:
                 return read_labels(folder, bucket, may_skip=may_skip)
             self.damaged.add(folder)
         return []
+
+
+def _write(parts: Iterable[bytes | None], path: Path) -> str | None:
+    """Write parts to a file that only this user can read. Return its checksum, or None if a part is missing."""
+    digest = hashlib.sha256()
+    with open(path, "wb", opener=partial(os.open, mode=0o600)) as file:
+        for part in parts:
+            if part is None:
+                return None
+            digest.update(part)
+            file.write(part)
+        file.flush()
+        os.fsync(file.fileno())
+    return digest.hexdigest()
 
 
 def _mentions_in(folder: Path, segment: Segment) -> Iterator[Mention]:

@@ -21,7 +21,7 @@ from overfly.model import codec
 from overfly.model.bundles import Piece
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError, NotFound, Unavailable
-from overfly.model.identity import FIRST_ERA, Era
+from overfly.model.identity import Era
 from overfly.model.messages import EXPIRY_S
 from overfly.model.ports import PIECES, UNCLAIMED
 from overfly.runtime.migrations.disks import read_labels
@@ -41,7 +41,7 @@ class Maker(NamedTuple):
 
     @property
     def submitted(self) -> str:
-        return "before any restore or accepted loss" if self.era == FIRST_ERA else f"in era {self.era}"
+        return f"in era {self.era}"
 
     def __str__(self) -> str:
         if self.due_s < math.inf:

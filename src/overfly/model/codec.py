@@ -1,6 +1,7 @@
 """The one codec for all that Overfly sends between nodes or stores.
 
-What `encode` writes is the MessagePack array `[format, history, body]`. The first two are its `Stamp`.
+What `encode` writes is the MessagePack array `[format, era, body]`. The first two are its `Stamp`. A value that
+belongs to one era of the job records says so by an attribute `era`: see `model/identity.py`.
 
 A release may add to a format in two ways, and the release before takes no harm from either:
 
@@ -32,10 +33,10 @@ from typing import (
 import msgspec
 from msgspec import Raw, Struct, ValidationError, msgpack
 
+from overfly.model.identity import Era
+
 FORMAT = 3
 """The number of the format that this release writes. Each release that adds to the format raises it by one."""
-NO_HISTORY = 0
-"""The history of data that belongs to no one history of the job records, such as a reading of a gauge."""
 
 _MOST_UNKNOWN_FIELDS = 64
 
@@ -63,7 +64,8 @@ class Stamp(NamedTuple):
     """Says who wrote some data."""
 
     format: int
-    history: int
+    era: Era | None
+    """It is None for data that belongs to no one era, such as a reading of a gauge."""
 
 
 class UnknownKind(ValidationError):
@@ -89,9 +91,9 @@ encode_sorted = msgpack.Encoder(order="sorted").encode
 """Encode a value so that equal values give equal bytes, for a digest."""
 
 
-def encode(value: object, history: int = NO_HISTORY) -> bytes:
+def encode(value: object) -> bytes:
     """Encode a value for another node or for a disk."""
-    return encode_bare((FORMAT, history, value))
+    return encode_bare(_with_stamp(value))
 
 
 @overload
@@ -132,9 +134,9 @@ def stamp_of(data: bytes | memoryview) -> Stamp:
     return Stamp(*_stamped_decoder(Raw)(data)[:2])
 
 
-def to_builtins(value: object, history: int = NO_HISTORY) -> object:
+def to_builtins(value: object) -> object:
     """Return what `encode` would write as plain lists and dicts, for a protocol that has an encoding of its own."""
-    return msgspec.to_builtins((FORMAT, history, value), builtin_types=(bytes,))
+    return msgspec.to_builtins(_with_stamp(value), builtin_types=(bytes,))
 
 
 def from_builtins(raw: object, kind: type[T]) -> T:
@@ -161,8 +163,12 @@ def known_fields(value: Struct) -> dict[str, Any]:
 _convert: _Convert = partial(msgspec.convert, builtin_types=(bytes,), dec_hook=_from_builtin)
 
 
+def _with_stamp(value: object) -> tuple[int, Era | None, object]:
+    return FORMAT, getattr(value, "era", None), value
+
+
 def _stamped(kind: Any) -> object:
-    return tuple[Annotated[int, msgspec.Meta(ge=FORMAT)], int, kind]
+    return tuple[Annotated[int, msgspec.Meta(ge=FORMAT)], Era | None, kind]
 
 
 @cache

@@ -58,7 +58,7 @@ def test_idle_sites_join_a_quorum_or_all_elect_the_newest_log(
 
 
 def descended(*generations: int, since: int = 0) -> MemberStatus:
-    return replace(idle(1, 1, of=generations[-1]), history=frozenset(generations), since=since)
+    return replace(idle(1, 1, of=generations[-1]), generations=frozenset(generations), since=since)
 
 
 @pytest.mark.parametrize(

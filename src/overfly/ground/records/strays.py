@@ -60,7 +60,8 @@ def seal_of(site: SiteHost, key: str) -> bytes:
 async def take_in_products(host: SiteHost, archive: Archive) -> None:
     """Give a record to each product on this site's disk that has none, once in each era but the first.
 
-    Such a product was in a segment that has been given up, or on a disk that has come back since.
+    Such a product was in a segment that has been given up, or on a disk that has come back since. Only an earlier
+    era's counts, since one of this era or a later one that has no record is another fleet's.
     """
     era, done = archive.era, host.disk.label(_TAKEN_IN, _TAKEN_IN)
     if era == (codec.decode(done, Era) if done else FIRST_ERA):
@@ -68,7 +69,9 @@ async def take_in_products(host: SiteHost, archive: Archive) -> None:
     after = ""
     while labels := dict(islice(host.disk.labels(PRODUCTS, after), PRODUCTS_PER_READ)):
         products = {key: codec.decode(label, Delivery) for key, label in labels.items()}
-        await _write_again(host, archive, {JobId(key, its.era): its for key, its in products.items()})
+        await _write_again(
+            host, archive, {JobId(key, its.era): its for key, its in products.items() if its.era < era}
+        )
         after = max(labels)
     await host.records.commit({}, {TAKEN_IN + host.name: codec.encode(era)})
     host.disk.put(_TAKEN_IN, _TAKEN_IN, codec.encode(era), b"")

@@ -297,8 +297,8 @@ class Member:
             self._status = replace(self._status, phase=Phase.IDLE, newest=newest, damaged=damaged, new=new)
             if newest != Position():
                 lineage = records.progress.lineage
-                history = frozenset({newest.generation, *(end.generation for end in lineage.ends)})
-                self._status = replace(self._status, history=history, since=lineage.since)
+                generations = frozenset({newest.generation, *(end.generation for end in lineage.ends)})
+                self._status = replace(self._status, generations=generations, since=lineage.since)
             self._log("etcd_idle", generation=newest.generation, term=newest.term, index=newest.entry)
             if (move := await self._next_move()) == "join":
                 # A site that joins fetches newer records, and need not keep these in memory too.

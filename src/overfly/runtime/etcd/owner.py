@@ -21,7 +21,7 @@ class Owner(NamedTuple):
     cluster: str
     """The cluster's `id`."""
     restored_s: float | None = None
-    """The Unix time of its latest restore, which keeps the `id` but begins another history."""
+    """The Unix time of its latest restore, which keeps the `id` but begins another era."""
 
     def __str__(self) -> str:
         return self.cluster if self.restored_s is None else f"{self.cluster}{_RESTORED}{self.restored_s:.0f}"

@@ -123,7 +123,7 @@ class MemberStatus(Extensible, frozen=True):
     """Whether the site's last member took the leader's database, and could not catch up from it."""
     lacks: frozenset[Mark] = frozenset()
     """The marks that some node remembers, and that the site's records fall short of."""
-    history: frozenset[int] = frozenset()
+    generations: frozenset[int] = frozenset()
     """The generation of the site's newest copy, and those that it descends from. It is set while the site is idle."""
     since: int = 0
     """That copy's `Lineage.since`."""
@@ -178,14 +178,14 @@ def with_foreign_copy(statuses: Statuses, sites: int) -> list[str]:
 
     A copy tells nothing of what came before the oldest generation that it lists.
     """
-    holders = Counter(generation for status in statuses.values() for generation in status.history)
+    holders = Counter(generation for status in statuses.values() for generation in status.generations)
     common = max((generation for generation, count in holders.items() if count > sites // 2), default=-1)
     return sorted(
         site
         for site, status in statuses.items()
-        if status.history
-        and common not in status.history
-        and max(status.since, min(status.history)) <= common < max(status.history)
+        if status.generations
+        and common not in status.generations
+        and max(status.since, min(status.generations)) <= common < max(status.generations)
     )
 
 

@@ -20,7 +20,15 @@ from overfly.imaging.computer import OnBoardComputer
 from overfly.model.bundles import Bundle, ControlBundle, CustodySignal, DataBundle
 from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND, Fleet, OpCost
-from overfly.model.messages import Report, Telecommand, decode_telemetry, encode
+from overfly.model.messages import (
+    Command,
+    Execute,
+    Poll,
+    Report,
+    Telecommand,
+    decode_telemetry,
+    encode,
+)
 from overfly.model.plan import Output
 from overfly.model.variation import EXACT, Variation
 from overfly.satellite.core import SatelliteCore
@@ -104,9 +112,10 @@ class Bench:
         self.core.receive(peer, bundle)
         return self.until(self._now_s + 3)
 
-    def is_told(self, *args: Any, **fields: Any) -> list[str]:
-        warranted = (WARRANTOR.warranted(B, command) for command in args)
-        body = encode(Telecommand(*warranted, **fields))
+    def is_told(self, order: Telecommand | Command | None = None) -> list[str]:
+        body = encode(
+            Execute(WARRANTOR.warranted(B, order)) if isinstance(order, Command) else order or Poll()
+        )
         return self.receives(STATION, ControlBundle(GROUND, B, math.inf, body))
 
     def is_confirmed_by(self, peer: str) -> list[str]:

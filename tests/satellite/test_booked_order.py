@@ -6,7 +6,9 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.model.bundles import DataBundle, SourceRoute
-from overfly.model.messages import Command
+from overfly.model.messages import (
+    Command,
+)
 from overfly.model.plan import Hop, Transfer
 from overfly.model.variation import Variation
 from tests.dtn.samples import A, B, C

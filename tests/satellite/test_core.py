@@ -12,7 +12,12 @@ from overfly.model.bundles import DataBundle, SourceRoute
 from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND
 from overfly.model.identity import JobId
-from overfly.model.messages import Command, Holding, Release
+from overfly.model.messages import (
+    Command,
+    EndJobs,
+    Holding,
+    Release,
+)
 from overfly.model.plan import Hop, Output, Target, Task, Transfer
 from overfly.satellite.assignment import UNDER_WAY_S
 from overfly.satellite.worker import REMIND_S, SWEEP_S
@@ -316,7 +321,7 @@ def test_a_surplus_copy_is_deleted_only_while_the_order_is_sound(since_then: str
         b.is_told(command(capture(at_s=5000), revision=2))
     elif since_then == "a restart":
         b = b.restarted()
-    assert ("released ortho" in b.is_told(release=order)) == (since_then is None)
+    assert ("released ortho" in b.is_told(order)) == (since_then is None)
 
 
 @pytest.mark.parametrize(
@@ -330,15 +335,15 @@ def test_a_surplus_copy_gives_up_only_a_detour_that_is_far_off(
     onward = SourceRoute(A, GROUND, (TO_B, down), 610, issued_s=1, detours=detours)
     b.receives(A, replace(relayed("port", size_mb=STORE_MB - 50), source_route=onward))
     order = Release((holding,), revision=1, keepers={A: 6, C: 6})
-    assert ("released ortho" in b.is_told(release=order)) == is_deleted
+    assert ("released ortho" in b.is_told(order)) == is_deleted
 
 
 def test_an_origin_keeps_a_surplus_copy_while_relays_may_count_on_it() -> None:
     b, order = after_the_usual_job(), Release((Holding(MASK.output, (0,)),), revision=1)
     b.is_confirmed_by(C)
-    assert "released mask" not in b.is_told(release=order)
+    assert "released mask" not in b.is_told(order)
     b.until(SEND.arrival_s + UNDER_WAY_S + 1)
-    assert "released mask" in b.is_told(release=order)
+    assert "released mask" in b.is_told(order)
 
 
 def test_an_origin_reports_the_pieces_that_it_must_keep_for_a_transfer_that_a_repair_has_left_out() -> None:
@@ -350,7 +355,7 @@ def test_an_origin_reports_the_pieces_that_it_must_keep_for_a_transfer_that_a_re
 
 def test_a_command_that_comes_many_hours_after_the_end_of_its_job_is_refused() -> None:
     b = after_the_usual_job()
-    b.is_told(ended=(JobId("port", 0),))
+    b.is_told(EndJobs((JobId("port", 0),)))
     b.until(5 * 3600)
     assert b.is_told(replace(USUAL, expires_s=9 * 3600)) == []
 
@@ -378,7 +383,7 @@ def test_an_input_is_released_only_once_its_reader_is_saved_and_the_origin_keeps
 
 def test_the_end_of_a_job_releases_its_data_and_later_commands_and_pieces_are_refused() -> None:
     b = after_the_usual_job()
-    assert b.is_told(ended=(JobId("port", 0),)) == [
+    assert b.is_told(EndJobs((JobId("port", 0),))) == [
         "released cap",
         "released mask",
         "telemetry with no report",
@@ -392,7 +397,7 @@ def test_the_end_of_a_job_stops_its_running_task() -> None:
     b = Bench()
     b.is_told(USUAL)
     b.until(105)
-    assert b.is_told(ended=(JobId("port", 0),)) == ["telemetry with no report"]
+    assert b.is_told(EndJobs((JobId("port", 0),))) == ["telemetry with no report"]
     assert b.until(EXPIRES_S) == []
 
 

@@ -11,7 +11,10 @@ from msgspec.structs import replace
 
 from overfly.model.contact import Contact
 from overfly.model.fleet import OpCost, Power
-from overfly.model.messages import Command
+from overfly.model.messages import (
+    Command,
+    Poll,
+)
 from overfly.model.plan import Hop, Output, Target, Task, Transfer
 from overfly.model.variation import Variation
 from overfly.orbits.sky import Sky
@@ -416,7 +419,7 @@ def test_its_own_report_is_as_good_as_a_gauge_of_that_age_and_no_better(gauge: s
     for each in (sure, unsure):
         each.is_told(processing("after", 1100, 1200, issued_s=1000))
         each.until(told_s)
-        each.is_told(charges=(report,))
+        each.is_told(Poll((report,)))
     assert sure.charge_wh - 2 * 60 * POWER.compute_w / 3600 < unsure.charge_wh <= sure.charge_wh
 
 

@@ -24,7 +24,11 @@ from overfly.ground.records.schema import (
 from overfly.model.errors import Unreadable
 from overfly.model.job import Delivery, JobRecord, Parts
 from overfly.model.listing import Query
-from overfly.model.messages import Command, Telecommand
+from overfly.model.messages import (
+    Command,
+    EndJobs,
+    Execute,
+)
 from overfly.model.ports import DAMAGE, PRODUCTS, Entry
 from overfly.model.principal import FIRST_OPERATOR
 from overfly.simulation.disk import MemoryDisk
@@ -398,7 +402,7 @@ def test_an_end_from_before_a_loss_does_not_keep_out_a_later_job_s_empty_command
     assert stage.ask(stage.leader(), "cancel", "a").code == 200
     stage.run(4 * 3600)
     command = Command("a", 2, (), (), {}, "ortho", stage.now_s + 9000, {}, era=era)
-    stage.world.machines[node].core.obey(Telecommand(command=command))
+    stage.world.machines[node].core.obey(Execute(command))
     assert bool(stage.all("ordered", revision=2)) == bool(era)
 
 
@@ -414,8 +418,8 @@ def test_late_word_about_a_forgotten_job_harms_no_later_job_of_its_key(tmp_path:
             if fleet.is_station(name):
                 machine.core.handle(Ended("a", None))
             elif "a" in machine.core.jobs():
-                machine.core.obey(Telecommand(command=forgotten))
-                machine.core.obey(Telecommand(ended=(forgotten.job_id,)))
+                machine.core.obey(Execute(forgotten))
+                machine.core.obey(EndJobs((forgotten.job_id,)))
         stage.run(30)
     assert stage.record("a").status == "delivered" and not stage.all("replanned", job="a")
 
@@ -425,7 +429,7 @@ def test_a_satellite_drops_a_forgotten_job_s_command_for_that_of_a_later_job_of_
 ) -> None:
     stage = Stage(tmp_path, chain(not_before_s=5000), shape="dense")
     node = stage.until("ordered")["node"]
-    stage.world.machines[node].core.obey(Telecommand(Command("a", 9, (), (), {}, "ortho", 9e4, {})))
+    stage.world.machines[node].core.obey(Execute(Command("a", 9, (), (), {}, "ortho", 9e4, {})))
     lose_the_records(stage)
     until_admitted(stage, "a", not_before_s=5000 - stage.now_s)
     stage.until("delivered")

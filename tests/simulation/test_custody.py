@@ -6,7 +6,15 @@ import pytest
 
 from overfly.dtn.store import Held
 from overfly.model.bundles import CustodySignal, DataBundle, SourceRoute
-from overfly.model.messages import BELIEVE_S, Command, Holding, Telecommand, encode
+from overfly.model.messages import (
+    BELIEVE_S,
+    Command,
+    Execute,
+    Holding,
+    SendSpares,
+    SuspectCopies,
+    encode,
+)
 from overfly.model.plan import Hop, Output
 from tests.pieces import cut
 from tests.simulation.stage import Stage, chain, job
@@ -59,9 +67,7 @@ def test_a_relay_keeps_its_copy_once_the_ground_has_blamed_the_anchor(
     relay.custody.receive(
         "anchor", DataBundle(piece, SourceRoute("anchor", onward.peer, route, 110, 90), data, 1)
     )
-    relay.read_control_bundle(
-        encode(Telecommand(Command("y", 2, (), (), {}, "cap", 9000, {"anchor": blamed_s})))
-    )
+    relay.read_control_bundle(encode(Execute(Command("y", 2, (), (), {}, "cap", 9000, {"anchor": blamed_s}))))
     relay.receive(onward.peer, CustodySignal(accepted=(sent[-1].sequence,)))
     assert bool(relay.store.resting(piece.output)) == keeps
 
@@ -74,7 +80,7 @@ def test_a_spare_goes_to_a_neighbour_that_was_silent_once_it_is_back(tmp_path: P
     for other in list(core.links.up.values()):
         core.link_down(other, [], broken=True)
     held = core.store.take(*cut(output, b"1", 1, 10, {"cap": 1}, 9000)[0], "s-001")
-    core.read_control_bundle(encode(Telecommand(spare=(Holding(output, (0,)),))))
+    core.read_control_bundle(encode(SendSpares((Holding(output, (0,)),))))
     assert not held.source_routes
     core.link_up(contact)
     assert [source_route.destination for source_route in held.source_routes] == [contact.peer]
@@ -100,7 +106,7 @@ def test_a_relay_leaves_a_spare_of_what_may_be_alone_for_long(
         relay.links.missed_s[FAR_ORIGIN] = stage.now_s
     elif trouble == "blame":
         command = Command("y", 2, (), (), {}, "cap", 9000, {FAR_ORIGIN: stage.now_s})
-        relay.read_control_bundle(encode(Telecommand(command)))
+        relay.read_control_bundle(encode(Execute(command)))
     stage.run(600)
     is_in_doubt = trouble is not None and (trouble, wait_s) != ("detour", 900)
     assert len(stage.holders("a", "cap")) == (2 if is_in_doubt else 1)
@@ -120,7 +126,7 @@ def test_a_piece_that_overtakes_word_of_the_loss_of_its_origin_gets_one_spare(
     route = (Hop("s-000", 0, 90, 100), Hop("s-007", 9000, 9000, 9010))[: 1 + is_relay]
     source_route = SourceRoute(FAR_ORIGIN, route[-1].to, route, 9010, 90)
     holder.custody.receive(next(iter(holder.links.up)), DataBundle(piece, source_route, data, 0))
-    holder.read_control_bundle(encode(Telecommand(lost={FAR_ORIGIN: lost_s})))
+    holder.read_control_bundle(encode(SuspectCopies({FAR_ORIGIN: lost_s})))
     stage.run(600)
     assert len(stage.holders("a", "cap")) == holders
 
@@ -137,7 +143,7 @@ def test_a_holder_that_has_restarted_still_knows_on_which_origin_it_counts(tmp_p
     stage.until("kept", node="s-000")
     machine = stage.world.machines["s-000"]
     machine.core.forwarder.send = lambda *_: True  # Its reports are lost, so the ground asks for nothing.
-    machine.core.read_control_bundle(encode(Telecommand(lost={FAR_ORIGIN: 95})))
+    machine.core.read_control_bundle(encode(SuspectCopies({FAR_ORIGIN: 95})))
     stage.run(1200)
     assert len(stage.holders("a", "cap")) == 2
 
@@ -150,7 +156,7 @@ def test_a_station_sends_a_spare_of_a_relayed_piece_whose_origin_is_lost(
     stage.until("booked")
     stage.run(300)
     name, output = stage.world.fleet.sites[1], stage.plan("a").tasks[0].output
-    station, word = stage.world.machines[name].core, Telecommand(lost={"s-001": 95})
+    station, word = stage.world.machines[name].core, SuspectCopies({"s-001": 95})
     ((piece, data),) = cut(output, b"1", 1, 10, {"cap": 1}, 9e4)
     source_route = SourceRoute("s-001", name, (Hop(name, 0, 90, 100),), 9010, 90)
     if is_told_first:
@@ -236,7 +242,7 @@ def test_scarce_room_goes_first_to_a_piece_that_has_lost_a_holder(tmp_path: Path
     for piece, data in cut(Output("x", "cap", 1), bytes(30), 30, 3000, {"cap": 1}, 9e4):
         core.store.take(piece, data, "")  # It was made here, and has had no other holder.
     core.store.take(*cut(output, b"1", 1, 100, {"cap": 1}, 9e4)[0], FAR_ORIGIN)
-    core.obey(Telecommand(spare=(*core.store.holdings("x"), *core.store.holdings("a"))))
+    core.obey(SendSpares((*core.store.holdings("x"), *core.store.holdings("a"))))
     assert stage.until("stored", **{"from": "s-000"})["job"] == "a"
     assert stage.until("stored", **{"from": "s-000"})["job"] == "x"
 
@@ -266,7 +272,7 @@ def test_after_a_restart_spares_go_first_to_an_output_that_has_had_a_second_hold
     core.store.add(cut(Output("x", "cap", 1), bytes(30), 30, 3000, {"cap": 1}, 9e4))  # This never leaves.
     stage.run(10)
     core.store.add(cut(output, b"1", 1, 100, {"cap": 1}, 9e4))
-    core.obey(Telecommand(spare=core.store.holdings("a")))
+    core.obey(SendSpares(core.store.holdings("a")))
     taker = stage.until("stored", **{"from": "s-000"})["node"]
     stage.run(10)
     stage.strike("dropout", taker, for_s=4 * 3600)
@@ -286,5 +292,5 @@ def test_the_work_of_wanting_spares_does_not_grow_with_the_square_of_an_outputs_
     core.store.add(cut(Output("x", "cap", 1), bytes(300), 300, 3000, {"cap": 1}, 9e4))
     is_as_made = Held.is_as_made.fget
     monkeypatch.setattr(Held, "is_as_made", property(lambda held: looked_at.append(held) or is_as_made(held)))
-    core.obey(Telecommand(spare=core.store.holdings("x")))
+    core.obey(SendSpares(core.store.holdings("x")))
     assert 300 <= len(looked_at) <= 10 * 300

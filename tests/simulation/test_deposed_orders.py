@@ -11,7 +11,9 @@ from overfly.ground.jobs.events import NodeChanged
 from overfly.ground.jobs.runner import JobRunner
 from overfly.ground.network.messages import Downlinked, Message, StationReport
 from overfly.ground.uplink import Uplinks
-from overfly.model.messages import Release, Telecommand
+from overfly.model.messages import (
+    Release,
+)
 from tests.simulation.stage import STEP_S, Stage, chain, early_and_late_capture
 
 HOUR_S = 3600
@@ -43,7 +45,7 @@ def test_a_leader_that_wakes_deposed_sends_no_order_that_was_due(
     maker = stage.until("saved", step="cap")["node"]
     stage.run(1200)
     old, plan = stage.ground_control, stage.plan("a")
-    order = Telecommand(release=Release(stage.world.machines[maker].core.store.holdings("a"), plan.revision))
+    order = Release(stage.world.machines[maker].core.store.holdings("a"), plan.revision)
     stage.strike("pause", stage.leader(), for_s=600)
     stage.until("elected")
     stage.until("fault", phase="end")

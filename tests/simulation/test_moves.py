@@ -7,7 +7,10 @@ import pytest
 
 from overfly.ground.records.schema import LIVE, decode_live
 from overfly.ground.uplink import Uplinks
-from overfly.model.messages import Command
+from overfly.model.messages import (
+    Command,
+    Execute,
+)
 from overfly.model.policy import MovePolicy
 from overfly.model.principal import FIRST_OPERATOR
 from tests.simulation.stage import SUBMITTED_S, Stage, job
@@ -55,7 +58,7 @@ def lose_commands(patch: pytest.MonkeyPatch, is_lost: Callable[[Command], bool])
     send, lost = Uplinks.send, []
 
     def send_or_lose(self, satellite, telecommand, way=None):
-        if telecommand.command and is_lost(telecommand.command):
+        if isinstance(telecommand, Execute) and is_lost(telecommand.command):
             lost.append(telecommand.command)
             return way
         return send(self, satellite, telecommand, way)

@@ -13,7 +13,13 @@ from overfly.ground.jobs.copies import Copies
 from overfly.model.bundles import DataBundle, SourceRoute
 from overfly.model.fleet import GROUND
 from overfly.model.future import Future
-from overfly.model.messages import Holding, Telecommand, decode_telecommand, encode
+from overfly.model.messages import (
+    Execute,
+    Holding,
+    SendSpares,
+    decode_telecommand,
+    encode,
+)
 from overfly.model.plan import Hop, Proposal, Refusal
 from overfly.satellite import copies
 from overfly.satellite.core import SatelliteCore
@@ -65,7 +71,7 @@ def test_a_spare_that_misses_its_neighbour_tries_the_next_without_another_order(
     neighbours = {contact.peer for contact in contacts if not stage.world.fleet.is_station(contact.peer)}
     stage.strike("dropout", *sorted((neighbours | stage.holders("a", "cap")) - {maker}))
     core = stage.world.machines[maker].core
-    core.read_control_bundle(encode(Telecommand(spare=core.store.holdings("a"))))
+    core.read_control_bundle(encode(SendSpares(core.store.holdings("a"))))
     stage.run(HOUR_S)
     assert len(stage.holders("a", "cap")) == 2
 
@@ -254,7 +260,7 @@ def with_surplus_copies(folder: Path) -> Stage:
     """The holders of a capture that waits for hours are told to send spares, until six satellites have it."""
     stage = Stage(folder, long_wait(size_mb=100))
     stage.until("saved", step="cap")
-    order = encode(Telecommand(spare=(Holding(stage.plan("a").tasks[0].output, (0,)),)))
+    order = encode(SendSpares((Holding(stage.plan("a").tasks[0].output, (0,)),)))
     while len(keepers(stage)) < 6:
         for holder in keepers(stage):
             stage.world.machines[holder].core.read_control_bundle(order)
@@ -331,7 +337,8 @@ def test_the_orders_of_a_repair_tell_relays_not_to_count_on_the_lost_holder(
     read, commands = SatelliteCore.read_control_bundle, []
 
     def overhear(satellite: SatelliteCore, body: bytes) -> None:
-        commands.append(decode_telecommand(body).command)
+        if isinstance(order := decode_telecommand(body), Execute):
+            commands.append(order.command)
         read(satellite, body)
 
     monkeypatch.setattr(SatelliteCore, "read_control_bundle", overhear)

@@ -9,7 +9,13 @@ from overfly.ground.network import messages as msg
 from overfly.ground.products.shelf import Shelf
 from overfly.model.future import Future, spawn
 from overfly.model.job import Answer, Delivery, Parts
-from overfly.model.messages import Command, Report, StepError, Telecommand, Telemetry
+from overfly.model.messages import (
+    Command,
+    Execute,
+    Report,
+    StepError,
+    Telemetry,
+)
 from overfly.model.plan import Output
 from overfly.model.ports import DAMAGE, PARTS, PRODUCTS
 from overfly.simulation.disk import MemoryDisk
@@ -50,7 +56,7 @@ def test_a_plain_station_is_not_believed_in_anothers_name_or_role(tmp_path: Path
         msg.Alarm(plain, "product_lost", [], ["a"], now_s),
         msg.Ended("a", None),
         msg.BookedPasses((10**6, 0), ()),
-        msg.Order(Telecommand(Command("a", 10**9, (), (), {}, "ortho", 10**9, {}))),
+        msg.Order(Execute(Command("a", 10**9, (), (), {}, "ortho", 10**9, {}))),
     ]
     for lie in lies:
         say(stage, plain, leader, lie)

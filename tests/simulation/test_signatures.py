@@ -11,7 +11,12 @@ from overfly.ground.network.messages import Downlinked
 from overfly.model.bundles import ControlBundle
 from overfly.model.fleet import GROUND
 from overfly.model.identity import JobId
-from overfly.model.messages import MissedContact, Telecommand, Telemetry, encode
+from overfly.model.messages import (
+    EndJobs,
+    MissedContact,
+    Telemetry,
+    encode,
+)
 from overfly.simulation.machine import Machine
 from overfly.simulation.radios import Radios
 from tests.fleets import small
@@ -73,7 +78,7 @@ def test_a_forged_control_bundle_is_rejected_a_replayed_one_is_counted_and_the_j
         return [line["count"] for line in lines]
 
     end, accusation = (
-        Telecommand(ended=(JobId("a", 0),)),
+        EndJobs((JobId("a", 0),)),
         Telemetry(victim, 0, stage.now_s, (), (MissedContact(relay, 0),)),
     )
     relays = Signer(machines[relay], on_ground=False)

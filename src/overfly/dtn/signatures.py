@@ -94,11 +94,11 @@ class Signer:
         return self._tag(key, satellite, content) + content
 
     def open_telecommand(self, data: bytes) -> Telecommand | None:
-        """Verify and decode a telecommand. Return None if it is rejected, or is a duplicate."""
+        """Verify and decode a telecommand. Return None if it is rejected, a duplicate or of an unknown kind."""
         return self._read(data, decode_telecommand)
 
     def open_telemetry(self, data: bytes) -> Telemetry | None:
-        """Verify and decode telemetry. Return None if it is rejected, or is a duplicate."""
+        """Verify and decode telemetry. Return None if it is rejected, a duplicate or of an unknown kind."""
         return self._read(data, decode_telemetry)
 
     def _read(self, data: bytes, decode: Callable[[bytes], _Message]) -> _Message | None:
@@ -110,6 +110,8 @@ class Signer:
                 return None
             if isinstance(message := decode(signed.body), Telemetry) and message.node != signed.satellite:
                 raise _Rejected(f"{signed.satellite} writes in another's name")
+        except codec.UnknownKind:
+            return None
         except (_Rejected, *UNDECODABLE) as error:
             self._host.reject("control_bundle", "a relay", str(error))
             return None

@@ -14,7 +14,11 @@ from overfly.ground.network.membership import BEAT_WALL_S
 from overfly.ground.network.messages import Message, Order, Uplink
 from overfly.model.contact import BrokenContact
 from overfly.model.fleet import GROUND
-from overfly.model.messages import ON_TIME_S, Telecommand
+from overfly.model.messages import (
+    ON_TIME_S,
+    Execute,
+    Telecommand,
+)
 from overfly.model.plan import CommandRoute
 from overfly.model.ports import SiteHost
 
@@ -45,7 +49,11 @@ class CommandRouter:
     def with_charges(self, satellite: str, telecommand: Telecommand) -> Telecommand:
         """Add to a command the reports of the charge on which its plan may rest."""
         charges = self._state.charges(satellite)
-        return replace(telecommand, charges=charges) if charges and telecommand.command else telecommand
+        return (
+            replace(telecommand, charges=charges)
+            if charges and isinstance(telecommand, Execute)
+            else telecommand
+        )
 
     def reach(self, until_s: float) -> Reach:
         """Return when a telecommand could reach each satellite that is not suspected, if that is by `until_s`."""
@@ -95,7 +103,7 @@ class Uplinks:
         Return the route used, or None.
         """
         way = way or self.router.route(satellite)
-        if telecommand.command:
+        if isinstance(telecommand, Execute):
             telecommand = replace(
                 telecommand, command=self._warrantor.warranted(satellite, telecommand.command)
             )

@@ -9,10 +9,8 @@ the next one makes up for it.
 
 import zlib
 
-from msgspec import structs
-
 from overfly.model import codec
-from overfly.model.codec import Extensible
+from overfly.model.codec import Extensible, Message
 from overfly.model.contact import StandingLink
 from overfly.model.identity import FIRST_ERA, Era, JobId
 from overfly.model.performance import LinkMeasurement, StepMeasurement
@@ -83,7 +81,41 @@ class Holding(Extensible, frozen=True, array_like=True):
     pieces: tuple[int, ...]
 
 
-class Release(Extensible, frozen=True, array_like=True):
+class Sighting(Extensible, frozen=True, array_like=True):
+    """Word for a satellite that another node had some of the same pieces at a time."""
+
+    holder: str
+    at_s: float
+    holdings: tuple[Holding, ...]
+
+
+Charges = tuple[tuple[float, float], ...]
+"""A satellite's own last reports of its charge, as (`at_s`, `charge_wh`), in case it has lost its gauge since."""
+
+
+class Poll(Message, frozen=True, tag=1):
+    """An order to send telemetry."""
+
+    charges: Charges = ()
+
+
+class Execute(Message, frozen=True, tag=2):
+    """An order to carry out a job's command."""
+
+    command: Command
+    is_unbooked: bool = False
+    """Whether it goes by a route that its plan has not reserved, as a second copy does."""
+    charges: Charges = ()
+
+
+class EndJobs(Message, frozen=True, tag=3):
+    """An order to free all that some jobs have, since they have ended. It is answered with telemetry."""
+
+    jobs: tuple[JobId, ...]
+    """Any job that had one of these keys in an earlier era has ended too."""
+
+
+class Release(Message, frozen=True, tag=4):
     """An order to delete pieces of one job that has not ended, since they are not needed or have enough holders."""
 
     holdings: tuple[Holding, ...]
@@ -93,40 +125,41 @@ class Release(Extensible, frozen=True, array_like=True):
     """The satellites that ground control counts on to keep the needed pieces, and when each reported having them."""
 
 
-class Sighting(Extensible, frozen=True, array_like=True):
-    """Word for a satellite that another node had some of the same pieces at a time."""
+class SendSpares(Message, frozen=True, tag=5):
+    """An order to send a spare copy of some pieces, since no other holder is known."""
 
-    holder: str
-    at_s: float
     holdings: tuple[Holding, ...]
 
 
-class Loan(Extensible, frozen=True, array_like=True):
+class NoteSightings(Message, frozen=True, tag=6):
+    """An order to count on other holders for a while longer."""
+
+    sightings: tuple[Sighting, ...]
+
+
+class SuspectCopies(Message, frozen=True, tag=7):
+    """An order not to count on some nodes, which may have lost the copies that they took before the time given."""
+
+    lost: dict[str, float]
+
+
+class CancelLinks(Message, frozen=True, tag=8):
+    """An order not to point for some crosslinks."""
+
+    links: tuple[StandingLink, ...]
+
+
+class Loan(Message, frozen=True, tag=9):
     """Leave for a satellite to hold lone pieces beyond its spare storage, if it takes them in before `until_s`."""
 
     size_mb: float
     until_s: float
 
 
-class Telecommand(Extensible, frozen=True, array_like=True):
-    """A message from ground control. The satellite answers an empty one, and one that ends jobs, with telemetry."""
-
-    command: Command | None = None
-    ended: tuple[JobId, ...] = ()
-    """The jobs that have ended. So has any job that had the same key in an earlier era."""
-    spare: tuple[Holding, ...] = ()
-    """The pieces of which the satellite should send a spare copy, since no other holder is known."""
-    release: Release | None = None
-    sightings: tuple[Sighting, ...] = ()
-    cancelled: tuple[StandingLink, ...] = ()
-    """The crosslinks for which the satellite should not point. The fields from here on are not sent if empty."""
-    lost: dict[str, float] = {}
-    """The nodes that may have lost the copies that they took before the time given for each."""
-    is_unbooked: bool = False
-    """Whether the `command` goes by a route that its plan has not reserved, as a second copy does."""
-    charges: tuple[tuple[float, float], ...] = ()
-    """The satellite's own last reports of its charge, as (`at_s`, `charge_wh`), in case it has lost its gauge since."""
-    loan: Loan | None = None
+Telecommand = (
+    Poll | Execute | EndJobs | Release | SendSpares | NoteSightings | SuspectCopies | CancelLinks | Loan
+)
+"""An order from ground control. Its tag is a number, since a name would cost room on the uplink."""
 
 
 DetourKey = tuple[Output, int, str, float]
@@ -244,7 +277,7 @@ class LonePieces(Extensible, frozen=True, array_like=True):
     """Whether its contacts have had no time for lone pieces of its own."""
 
 
-class Telemetry(Extensible, frozen=True, array_like=True):
+class Telemetry(Message, frozen=True, tag=0):
     """A message from a satellite to ground control."""
 
     node: str
@@ -281,10 +314,7 @@ decode_telemetry = codec.decoder(Telemetry)
 
 
 def encode(message: Telecommand | Telemetry) -> bytes:
-    is_short = isinstance(message, Telecommand) and not (
-        message.cancelled or message.lost or message.is_unbooked or message.charges or message.loan
-    )
-    plain = codec.encode(structs.astuple(message)[:-5] if is_short else message)
+    plain = codec.encode(message)
     is_large = isinstance(message, Telecommand) and len(plain) >= COMPRESS_FROM_BYTES
     return codec.encode(zlib.compress(plain, 1)) if is_large else plain
 
@@ -297,7 +327,7 @@ def glimpse_command(body: bytes) -> Command | None:
     message: Telecommand | bytes = _decode_telecommand(body)
     if isinstance(message, bytes):
         message = _decode_telecommand(zlib.decompressobj().decompress(message, _MOST_GLIMPSED_BYTES))
-    return None if isinstance(message, bytes) or message.is_unbooked else message.command
+    return message.command if isinstance(message, Execute) and not message.is_unbooked else None
 
 
 def decode_telecommand(body: bytes) -> Telecommand:

@@ -11,10 +11,14 @@ from overfly.model.bundles import Bundle, ControlBundle, DataBundle, Piece
 from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND, Fleet
 from overfly.model.messages import (
+    CancelLinks,
     Command,
+    Execute,
     Holding,
+    Loan,
     LonePieces,
     MissedContact,
+    Poll,
     Release,
     Run,
     Telemetry,
@@ -95,17 +99,17 @@ class SatelliteCore(Worker):
         if (telecommand := self._signer.open_telecommand(body)) is None:
             return
         self._sure.hear(self._signer.sent_s)
-        for at_s, charge_wh in telecommand.charges:
-            if self._battery:
-                self._battery.recall(at_s, charge_wh)
-        for link in telecommand.cancelled:
-            self._cancel_link(
-                Contact(link.b if link.a == self.host.name else link.a, link.start_s, link.end_s, 0)
-            )
-        if telecommand.loan:
-            self._borrowing.lent(telecommand.loan)
-        if not telecommand.cancelled:
-            self.obey(telecommand)
+        match telecommand:
+            case Execute() | Poll() if self._battery:
+                for at_s, charge_wh in telecommand.charges:
+                    self._battery.recall(at_s, charge_wh)
+            case CancelLinks():
+                for link in telecommand.links:
+                    peer = link.b if link.a == self.host.name else link.a
+                    self._cancel_link(Contact(peer, link.start_s, link.end_s, 0))
+            case Loan():
+                self._borrowing.lent(telecommand)
+        self.obey(telecommand)
 
     def _cancel_link(self, contact: Contact) -> None:
         """Save the energy of a standing crosslink, unless the terminal is already turning for it."""

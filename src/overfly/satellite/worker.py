@@ -28,14 +28,21 @@ from overfly.model.messages import (
     ON_TIME_S,
     Command,
     Detour,
+    EndJobs,
+    Execute,
     Holding,
+    Loan,
     LonePieces,
     MissedContact,
+    NoteSightings,
+    Poll,
     Release,
     Report,
     Run,
     Sending,
+    SendSpares,
     StepError,
+    SuspectCopies,
     Telecommand,
     Telemetry,
 )
@@ -126,21 +133,24 @@ class Worker(Agent):
 
     def obey(self, telecommand: Telecommand) -> None:
         """Carry out a telecommand, and answer it with telemetry."""
-        for job in telecommand.ended:
-            self._end(job)
-        if telecommand.command is not None:
-            self._accept(telecommand.command)
-        elif telecommand.release:
-            self._release(telecommand.release)
-        elif telecommand.spare:
-            self.send_spares(telecommand.spare)
-        elif telecommand.sightings:
-            self.store.note_sightings(telecommand.sightings)
-        elif telecommand.lost:
-            self.custody.suspect(telecommand.lost)
-            self.send_spares_unasked()
-        else:
-            self._send_telemetry_soon()
+        match telecommand:
+            case Execute():
+                self._accept(telecommand.command)
+            case Release():
+                self._release(telecommand)
+            case SendSpares():
+                self.send_spares(telecommand.holdings)
+            case NoteSightings():
+                self.store.note_sightings(telecommand.sightings)
+            case SuspectCopies():
+                self.custody.suspect(telecommand.lost)
+                self.send_spares_unasked()
+            case EndJobs():
+                for job in telecommand.jobs:
+                    self._end(job)
+                self._send_telemetry_soon()
+            case Poll() | Loan():
+                self._send_telemetry_soon()
 
     def _accept(self, command: Command) -> None:
         """Replace the job's tasks and transfers with those in `command`, unless it is a duplicate or out of date."""

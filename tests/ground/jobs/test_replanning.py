@@ -9,7 +9,11 @@ from msgspec.structs import replace
 from overfly.ground.jobs.actions import Log, RequestPlan
 from overfly.ground.jobs.events import NodeChanged, OutageAnnounced, Started
 from overfly.model.history import Revision
-from overfly.model.messages import Holding, MissedContact, Run
+from overfly.model.messages import (
+    Holding,
+    MissedContact,
+    Run,
+)
 from overfly.model.outage import PlannedOutage
 from overfly.model.plan import Copy, Output, Refusal
 from overfly.model.policy import RepairPolicy

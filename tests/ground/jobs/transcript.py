@@ -11,6 +11,14 @@ from overfly.ground.records.schema import LiveJob
 from overfly.ground.uplink import Awaited
 from overfly.model.history import Revision
 from overfly.model.job import JobRecord
+from overfly.model.messages import (
+    EndJobs,
+    Execute,
+    NoteSightings,
+    Release,
+    SendSpares,
+    SuspectCopies,
+)
 from overfly.model.plan import CommandRoute, Output, Plan, Refusal
 from tests.ground.one_job import (
     CAMERA,
@@ -31,6 +39,14 @@ RECORD = JobRecord("a", "accepted", "", "routine", start_s=0, due_s=10_800, expe
 LIVE = LiveJob(
     JOB, PLAN, frozenset(PLAN.nodes()), revisions=(Revision(1, 0, 1020, "admitted"),), planned_by=LEADER
 )
+_ORDERS = {
+    Execute: "command",
+    EndJobs: "end",
+    SendSpares: "spare",
+    NoteSightings: "sightings",
+    SuspectCopies: "loss",
+    Release: "free",
+}
 _ROLES = {
     CAMERA: "camera",
     RELAY: "relay",
@@ -139,20 +155,7 @@ def _in_words(action: act.Action) -> str:
                 f"failure {action.kind}: {', '.join(sorted(_ROLES.get(node, node) for node in action.about))}"
             )
         case act.SendToSatellite(satellite, telecommand):
-            what = (
-                "command"
-                if telecommand.command
-                else "end"
-                if telecommand.ended
-                else "spare"
-                if telecommand.spare
-                else "sightings"
-                if telecommand.sightings
-                else "loss"
-                if telecommand.lost
-                else "free"
-            )
-            return f"{what} to {_ROLES[satellite]}"
+            return f"{_ORDERS[type(telecommand)]} to {_ROLES[satellite]}"
         case act.SendToStation():
             return f"{type(action.message).__name__.lower()} to {_ROLES[action.station]}"
         case act.SetTimer():

@@ -11,7 +11,10 @@ from msgspec.structs import replace
 
 from overfly.aio.rpc import Channel, Streams
 from overfly.dtn.signatures import Signer, satellite_key
-from overfly.model.messages import Telecommand, Telemetry
+from overfly.model.messages import (
+    Poll,
+    Telemetry,
+)
 from overfly.runtime.etcd import rules
 from overfly.runtime.etcd.lineage import MAX_ENDS, Lineage, Mark
 from overfly.runtime.etcd.witnesses import SatelliteWitness, Witness, Witnesses
@@ -88,7 +91,7 @@ def test_a_satellite_answers_sites_on_old_disks_with_what_they_told_it_before(tm
         asyncio.run(leave(mark, station))
         station.note_commit(station.held)
         restarted = signer(SatelliteWitness(tmp_path))
-        assert restarted.open_telecommand(signer(station).sign("a-001", Telecommand()))
+        assert restarted.open_telecommand(signer(station).sign("a-001", Poll()))
     assert signer(station).open_telemetry(restarted.sign("a-001", Telemetry("a-001", 0, 0, (), ())))
     assert Mark(7, 60) in asyncio.run(leave(Mark(8, 51), station))
 

@@ -13,7 +13,10 @@ from overfly.ground.jobs.unfollowed import end_fields
 from overfly.ground.network.messages import Ended
 from overfly.ground.records.schema import LiveJob
 from overfly.model.job import JobRecord
-from overfly.model.messages import EXPIRY_S, Telecommand
+from overfly.model.messages import (
+    EXPIRY_S,
+    EndJobs,
+)
 from overfly.model.plan import Plan
 
 
@@ -68,7 +71,7 @@ class Announcements:
         told_s = state.now_s
         for node in sorted(holders & state.fleet.index.keys()):
             if not state.fleet.is_station(node) and node not in state.detector.down:
-                way = self._commands.send(node, Telecommand(ended=(record.job_id,)))
+                way = self._commands.send(node, EndJobs((record.job_id,)))
                 told_s = max(told_s, way.route[-1].end_s if way else math.inf)
         return told_s
 

@@ -15,7 +15,11 @@ from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.jobs.actions import Action, SendToSatellite
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.uplink import Awaited, CommandRouter
-from overfly.model.messages import Command, Telecommand
+from overfly.model.messages import (
+    Command,
+    Execute,
+    Telecommand,
+)
 from overfly.model.plan import CommandRoute
 
 
@@ -112,7 +116,7 @@ class Commands:
         if max(self._state.now_s, *(hop.opens_s for hop in way.route)) < first.route[0].opens_s:
             self._to_copy[satellite] = first
         else:
-            self.send(satellite, Telecommand(self.latest[satellite], is_unbooked=True), way)
+            self.send(satellite, Execute(self.latest[satellite], is_unbooked=True), way)
 
     def _send_command(self, satellite: str, way: CommandRoute | None) -> bool:
         """Send a satellite its latest command, and expect a confirmation.
@@ -122,7 +126,7 @@ class Commands:
         if satellite in self._state.detector.down:
             self._awaited[satellite] = Awaited(math.inf)
             return False
-        way = self.send(satellite, Telecommand(self.latest[satellite], is_unbooked=way is None), way)
+        way = self.send(satellite, Execute(self.latest[satellite], is_unbooked=way is None), way)
         self._awaited[satellite] = self._router.awaited(satellite, way)
         return True
 

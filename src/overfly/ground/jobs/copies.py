@@ -32,7 +32,15 @@ from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs.attempts import Attempts
 from overfly.model.fleet import GROUND
 from overfly.model.job import Job, unneeded_steps
-from overfly.model.messages import BELIEVE_S, Holding, Release, Sighting, Telecommand
+from overfly.model.messages import (
+    BELIEVE_S,
+    Holding,
+    NoteSightings,
+    Release,
+    SendSpares,
+    Sighting,
+    Telecommand,
+)
 from overfly.model.plan import Output, Plan
 
 
@@ -74,7 +82,7 @@ class Copies:
                 seen = self._who_has(output)
                 if pieces := [piece for piece in held[output] if seen.get(piece, {}).keys() <= {node}]:
                     alone[output], self._spares_asked_s[node] = pieces, now_s
-        return Telecommand(spare=_holdings(alone)) if alone else None
+        return SendSpares(_holdings(alone)) if alone else None
 
     def sightings(self, node: str, plan: Plan, start_s: float) -> dict[str, Telecommand]:
         """Return, by satellite, word of the other holders of the pieces that `node` has just reported.
@@ -96,9 +104,7 @@ class Copies:
                         outputs = news.setdefault(holder, {}).setdefault((other, seen[other]), {})
                         outputs.setdefault(output, []).append(piece)
         return {
-            holder: Telecommand(
-                sightings=tuple(Sighting(*at, _holdings(had)) for at, had in sightings.items())
-            )
+            holder: NoteSightings(tuple(Sighting(*at, _holdings(had)) for at, had in sightings.items()))
             for holder, sightings in news.items()
         }
 
@@ -158,10 +164,10 @@ class Copies:
                 for node in spared:
                     surplus.setdefault(node, {}).setdefault(output, []).append(piece)
                     keepers.setdefault(node, {}).update((keeper, reported_s[keeper]) for keeper in kept)
-        orders = {}
+        orders: dict[str, Telecommand] = {}
         for node in (node for node in surplus if self._is_due(self._released_s, node)):
             holdings = _holdings(surplus[node])
-            orders[node] = Telecommand(release=Release(holdings, plan.revision, keepers[node]))
+            orders[node] = Release(holdings, plan.revision, keepers[node])
             self._holders.free(node, holdings, self._state.now_s + self._policy.spare_retry_s)
             self._released_s[node] = self._state.now_s
         return orders

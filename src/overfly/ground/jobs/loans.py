@@ -21,7 +21,10 @@ from overfly.ground.records.schema import LOAN, LOAN_OWNER, Lent, decode_lent, r
 from overfly.ground.records.writer import FencedWriter
 from overfly.ground.uplink import Uplinks
 from overfly.model import codec
-from overfly.model.messages import SKEW_S, Loan, Telecommand
+from overfly.model.messages import (
+    SKEW_S,
+    Loan,
+)
 from overfly.model.plan import Refusal, Reservations
 from overfly.model.ports import Records
 from overfly.resources import timelines as tl
@@ -77,7 +80,7 @@ class Loans:
         for node in concerned:
             is_due = self._answers_due_s.get(node, 0) <= state.now_s
             if is_due and state.term.is_open and node not in state.detector.down:
-                way = self._uplinks.send(node, Telecommand(loan=self._offer(node)))
+                way = self._uplinks.send(node, self._offer(node))
                 self._answers_due_s[node] = self._uplinks.router.awaited(node, way).answer_due_s
 
     def _loan(self, node: str) -> Loan:

@@ -11,7 +11,12 @@ from itertools import product
 
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.telemetry import JobTelemetry
-from overfly.model.messages import BELIEVE_S, ON_TIME_S, Telecommand
+from overfly.model.messages import (
+    BELIEVE_S,
+    ON_TIME_S,
+    SuspectCopies,
+    Telecommand,
+)
 from overfly.model.plan import Output, Plan, Transfer
 
 
@@ -58,7 +63,7 @@ class Losses:
                         word[other] = max(at_s, word.get(other, at_s))
         due = {node: lost for node, lost in news.items() if self._is_due(node, lost)}
         self._told.update((node, (lost, state.now_s)) for node, lost in due.items())
-        return {node: Telecommand(lost=lost) for node, lost in due.items()}
+        return {node: SuspectCopies(lost) for node, lost in due.items()}
 
     def _follow(self, plan: Plan) -> None:
         """Index a new plan. Every report on the job asks for notices, which must not take a walk through all of it."""

@@ -29,7 +29,10 @@ from overfly.ground.records.schema import HEAD, VACATING, LiveJob, head_of, read
 from overfly.ground.records.writer import FencedWriter
 from overfly.ground.uplink import Uplinks
 from overfly.model.identity import Era, JobId
-from overfly.model.messages import Telecommand, Telemetry
+from overfly.model.messages import (
+    EndJobs,
+    Telemetry,
+)
 from overfly.model.plan import Reservations
 from overfly.model.ports import SiteHost, sleep
 from overfly.resources import timelines as tl
@@ -184,7 +187,7 @@ class Vacating:
                     overdue.add(node)
         for node in sorted(overdue):
             if self._answers_due_s.get(node, 0) <= state.now_s and state.term.is_open:
-                way = self._uplinks.send(node, Telecommand(ended=tuple(ended[node])))
+                way = self._uplinks.send(node, EndJobs(tuple(ended[node])))
                 self._answers_due_s[node] = self._uplinks.router.awaited(node, way).answer_due_s
 
     def _nodes(self, rows: Rows) -> list[str]:

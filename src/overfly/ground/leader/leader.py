@@ -55,7 +55,13 @@ from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
 from overfly.model.future import spawn
 from overfly.model.job import Answer, JobRecord
-from overfly.model.messages import MissedContact, Report, Telecommand, Telemetry
+from overfly.model.messages import (
+    EndJobs,
+    MissedContact,
+    Poll,
+    Report,
+    Telemetry,
+)
 from overfly.model.plan import Plan
 from overfly.model.ports import SiteHost, next_turn, sleep
 from overfly.model.real_sizes import job_bytes
@@ -369,7 +375,7 @@ class Leader:
             and self.state.note_charge(node, telemetry.boot_s, telemetry.at_s, charge_wh)
         ):
             # It may have lost its gauge. Jobs would then be refused, and so no command would bring its report back.
-            self._uplinks.send(node, Telecommand(charges=self.state.charges(node)))
+            self._uplinks.send(node, Poll(self.state.charges(node)))
         if charge_wh is not None and self.committer.flight.report(node, telemetry.at_s, charge_wh):
             self.term.spawn(self.writer.save_legacy)
         unknown = dict.fromkeys(self.jobs.vacating.heard(telemetry, self.jobs.controllers))
@@ -410,7 +416,7 @@ class Leader:
         records = dict(zip(jobs, await self._registry.records(jobs), strict=True))
         known = filter(None, records.values())
         if ended := [self._registry.latest_of(record) for record in known if self.jobs.may_tell_end(record)]:
-            self.jobs.fence.add(partial(self._uplinks.send, telemetry.node, Telecommand(ended=tuple(ended))))
+            self.jobs.fence.add(partial(self._uplinks.send, telemetry.node, EndJobs(tuple(ended))))
         for report in telemetry.reports:
             if report.job in records and records[report.job] is None:
                 await self._strays.reported(report)
@@ -484,7 +490,7 @@ class Leader:
             probe_due_s = {node: probe_due_s.get(node, -math.inf) for node in satellites}
             for node, due_s in probe_due_s.items():
                 if due_s <= now_s:
-                    awaited = self._uplinks.router.awaited(node, self._uplinks.send(node, Telecommand()))
+                    awaited = self._uplinks.router.awaited(node, self._uplinks.send(node, Poll()))
                     probe_due_s[node] = max(
                         awaited.answer_due_s, now_s + state.fleet.policy.detection.probe_gap_s
                     )

@@ -26,7 +26,9 @@ from overfly.ground.records.writer import FencedWriter
 from overfly.ground.uplink import Uplinks
 from overfly.model import codec
 from overfly.model.contact import StandingLink
-from overfly.model.messages import Telecommand
+from overfly.model.messages import (
+    CancelLinks,
+)
 from overfly.model.ports import SiteHost, sleep
 from overfly.resources.kinds import COMMAND_QUEUE, TRANSMITTER
 from overfly.resources.timelines import FULL, NEVER, first_gap, has_room
@@ -64,7 +66,7 @@ class Savings:
 
     def _tell(self, links: list[StandingLink]) -> None:
         for end in dict.fromkeys(end for link in links for end in (link.a, link.b)):
-            self._uplinks.send(end, Telecommand(cancelled=tuple(k for k in links if end in (k.a, k.b))))
+            self._uplinks.send(end, CancelLinks(tuple(k for k in links if end in (k.a, k.b))))
 
     def _worth_cancelling(self, reach: Reach, from_s: float, until_s: float) -> Iterator[StandingLink]:
         """Yield the crosslinks to cancel among those that begin in the span, the slowest first."""

@@ -1,0 +1,118 @@
+"""A fleet hears from, and reads the records of, a release that has more fields and more kinds of message."""
+
+from pathlib import Path
+from typing import Any
+
+import pytest
+from msgspec import UNSET, Struct
+from msgspec.structs import replace
+
+from overfly.dtn.signatures import satellite_key
+from overfly.dtn.wire.bundles import Codec
+from overfly.ground.network import messages as msg
+from overfly.ground.records.schema import JOB, LIVE, decode_live
+from overfly.model import codec
+from overfly.model.bundles import DataBundle
+from overfly.simulation.machine import Machine
+from overfly.simulation.records import Cluster
+from tests.dtn.samples import FLEET, A, B, control_bundle, data_bundle
+from tests.fleets import small
+from tests.simulation.stage import Stage, chain, diamond
+
+NEW = "a later release's"
+encode_bare = codec.encode_bare
+
+
+def later(value: Any) -> Any:
+    """Return `value` as plain lists and dicts, as a release would write it that has added a field to every type."""
+    if isinstance(value, codec.Extensible):
+        config, fields = value.__struct_config__, codec.known_fields(value)
+        if config.array_like:
+            return [*([] if config.tag is None else [config.tag]), *map(later, fields.values()), NEW]
+        return {name: later(field) for name, field in fields.items() if field is not UNSET} | {"new": NEW}
+    if isinstance(value, dict):
+        return {key: later(item) for key, item in value.items()}
+    return list(map(later, value)) if isinstance(value, list | tuple | frozenset | set) else value
+
+
+def additions(value: Any) -> int:
+    return encode_bare(value).count(NEW.encode())
+
+
+class Rekey(msg.Request, frozen=True):
+    key: bytes
+
+
+class Gossip(codec.Message, frozen=True):
+    station: str
+    news: str
+
+
+class Sleep(codec.Message, frozen=True, tag=99):
+    until_s: float
+
+
+def test_a_job_is_repaired_and_delivered_though_all_that_is_sent_or_stored_has_further_fields(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def signing_key(machine: Machine) -> bytes:
+        return bytes(32) if small().is_station(machine.name) else satellite_key(bytes(32), machine.name)
+
+    monkeypatch.setattr(Machine, "signing_key", property(signing_key))
+    monkeypatch.setattr(codec, "encode_bare", lambda value: encode_bare(later(value)))
+    stage = Stage(tmp_path, diamond())
+    stage.strike("reboot", stage.until("captured")["node"], stage.leader(), for_s=300)
+    stage.keeps_every_promise()
+    assert stage.record("a").status == "delivered" and additions(stage.record("a")) > 1
+    assert not stage.all("rejected") and not stage.all("failure", kind="crash")
+
+
+def test_a_leader_keeps_the_unknown_fields_of_the_records_that_it_rewrites(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain())
+    lost = stage.until("captured")["node"]
+    stage.strike("reboot", *stage.world.fleet.sites, for_s=60)
+    stage.run(30)
+    records, live = stage.world.cluster, decode_live(stage.world.cluster.get(LIVE + "a").value)
+    written = {JOB + "a": stage.record("a"), LIVE + "a": live}
+    Cluster.commit(records, {}, {key: codec.encode(later(value)) for key, value in written.items()}, ())
+    stage.strike("dropout", lost)
+    stage.until("replanned")
+    rewritten = codec.decode(records.get(LIVE + "a").value, Any)
+    assert rewritten["plan"]["revision"] > live.plan.revision
+    assert rewritten["new"] == NEW and additions(rewritten["job"]) == 1 + len(live.job.steps)
+
+    stage.until("delivered")
+    stage.run(4 * 3600)
+    assert records.get(JOB + "a") is None
+    assert additions(stage.ask(stage.leader(), "status", "a").record) == 1
+
+
+@pytest.mark.parametrize("bundle", [data_bundle(), control_bundle()])
+def test_a_relay_passes_unknown_fields_on(bundle: Any) -> None:
+    def widened(value: Struct) -> Any:
+        return codec.decode(codec.encode(later(value)), type(value))
+
+    def parts(bundle: Any) -> object:
+        return (bundle.piece, bundle.source_route) if isinstance(bundle, DataBundle) else bundle
+
+    if isinstance(bundle, DataBundle):
+        bundle = replace(bundle, piece=widened(bundle.piece), source_route=widened(bundle.source_route))
+    else:
+        bundle = widened(bundle)
+    relayed = Codec(FLEET, B).decode(Codec(FLEET, A).encode(bundle, B, 60))
+    arrived = Codec(FLEET, A).decode(Codec(FLEET, B).encode(relayed, A, 61))
+    assert additions(parts(arrived)) >= 2 and encode_bare(parts(arrived)) == encode_bare(parts(bundle))
+
+
+def test_a_request_of_an_unknown_kind_is_declined_and_any_other_message_is_skipped(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain())
+    satellite, leader = stage.until("captured")["node"], stage.leader()
+    site = next(site for site in stage.world.fleet.sites if site != leader)
+    answer = stage.world.machines[site].core.calls.ask(leader, 60, Rekey, b"")
+    for message in (Gossip(site, "none"), msg.Order(Sleep(0))):
+        stage.world.terrestrial.tell(site, leader, codec.encode(message))
+    stage.world.machines[satellite].core.read_control_bundle(codec.encode(Sleep(9e9)))
+    stage.run(5)
+    assert answer.result().code == 501
+    stage.keeps_every_promise()
+    assert stage.record("a").status == "delivered" and not stage.all("rejected")

@@ -20,5 +20,7 @@ The site still serves what it can read, and writes the part again every minute. 
 **Cost.** Heartbeats have a field, which is empty on a sound disk. Each change of it makes every site check its share again.
 The third copy is never deleted.
 
-**Not covered.** A site whose heartbeats arrive, but to which no product can be sent, keeps its place. It cannot tell its own fault from
-the sender's, so one bad sender would make every site give up in turn. It is not ready meanwhile.
+**The same kind.** A site whose heartbeats arrive, but to which no product can be sent, kept its place too. It now names the products whose
+fetches stall once nothing has come for 20 s of wall time (`stalls.py`). A stall may be the sender's fault, and if that alone made a site give up
+all its places, each stand-in would do so in turn. So that takes stalls at two senders. The tests are
+`test_other_sites_stand_in_for_one_to_which_no_product_can_be_sent` and `test_a_site_that_can_send_no_product_makes_no_other_give_up_its_whole_share`.

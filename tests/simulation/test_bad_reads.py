@@ -7,9 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.dtn.store import UNREADABLE_WALL_S
-from overfly.ground import station
 from overfly.ground.network.messages import Ended, Fetch, ReplicateProduct
-from overfly.ground.products import sweep
+from overfly.ground.products import store, sweep
 from overfly.model import fleet
 from overfly.model.errors import Unreadable
 from overfly.model.ports import PARTS, PIECES, PRODUCTS, UNCLAIMED
@@ -178,7 +177,7 @@ def test_a_site_gives_up_its_place_while_its_disk_is_bad_and_then_takes_it_again
     stage: Stage, failing: list, monkeypatch: pytest.MonkeyPatch, harm: str, most_named: int
 ) -> None:
     """The others are replaced in turn meanwhile, each as soon as all of them are ready."""
-    monkeypatch.setattr(station, "MAX_NAMED", most_named)
+    monkeypatch.setattr(store, "MAX_NAMED", most_named)
     product, homes = downloads(stage), keepers(stage)
     disk, others = stage.world.machines[homes[0]].disk, [s for s in stage.world.fleet.sites if s != homes[0]]
     with monkeypatch.context() as patch:

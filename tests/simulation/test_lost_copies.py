@@ -8,6 +8,7 @@ import pytest
 
 from overfly.ground.network import messages as msg
 from overfly.ground.network.calls import Calls
+from overfly.ground.products import store
 from overfly.model import fleet
 from overfly.model.future import spawn
 from overfly.simulation.machine import Machine
@@ -244,3 +245,52 @@ def test_a_piece_that_waited_out_a_pause_is_dropped_and_sent_again(
     assert not stage.all("stored", node=paused[0])
     lost.clear()
     assert stage.keeps_every_promise().figures["delivered"] == 1
+
+
+def with_products(folder: Path, shape: str, count: int) -> tuple[Stage, set[str]]:
+    stage = Stage(folder, *(chain(f"j{i}", size_mb=100, lon=20 * i - 150) for i in range(count)), shape=shape)
+    while sum(record.status == "delivered" for record in stage.records()) < count:
+        stage.until("delivered")
+        stage.run(1)
+    until_ready(stage, *stage.world.fleet.sites)
+    return stage, {record.key for record in stage.records()}
+
+
+def has_product(message: msg.Message) -> bool:
+    return has_bytes(message) and message.answer.body.startswith(b"II")
+
+
+@pytest.mark.parametrize("shape", ["five-sites", "ground"])
+@pytest.mark.parametrize("count", [1, 15])
+def test_other_sites_stand_in_for_one_to_which_no_product_can_be_sent(
+    tmp_path: Path, lost: list[Loses], monkeypatch: pytest.MonkeyPatch, shape: str, count: int
+) -> None:
+    monkeypatch.setattr(store, "MAX_NAMED", 1)
+    stage, keys = with_products(tmp_path, shape, count)
+    deaf, *others = sorted(stage.world.fleet.sites, key=lambda site: -len(products_at(stage, site)))
+    share = products_at(stage, deaf)
+    lost.append(lambda _, station, message: station == deaf and has_product(message))
+    stage.strike("dropout", deaf, for_s=1)
+    stage.run(4 * HOUR_S)
+    assert all(sum(key in products_at(stage, site) for site in others) >= 2 for key in keys)
+    assert not is_ready(stage, deaf)
+    lost.clear()
+    stage.run(HOUR_S)
+    until_ready(stage, deaf)
+    assert products_at(stage, deaf) == share
+
+
+def test_a_site_that_can_send_no_product_makes_no_other_give_up_its_whole_share(
+    tmp_path: Path, lost: list[Loses], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(store, "MAX_NAMED", 1)
+    stage, _ = with_products(tmp_path, "five-sites", 15)
+    mute, erased, *_ = sites = sorted(
+        stage.world.fleet.sites, key=lambda site: -len(products_at(stage, site))
+    )
+    before = {site: products_at(stage, site) for site in sites}
+    stuck = before[mute] & before[erased]
+    lost.append(lambda sender, _, message: sender == mute and has_product(message))
+    stage.strike("dropout", erased, for_s=1)
+    stage.run(6 * HOUR_S)
+    assert len(stuck) > 1 and all(products_at(stage, site) - stuck == before[site] - stuck for site in sites)

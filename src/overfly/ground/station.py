@@ -33,8 +33,6 @@ REPEATS_PER_WALL_S = 20
 """A station repeats no more reports than this. Otherwise a backlog would keep the leader too busy to clear it."""
 FORWARD_AGAIN_S = 1800
 """Any message may be lost, so a station forwards all that it holds again this often."""
-MAX_NAMED = 64
-"""A site that cannot keep more products than this gives up its place for all."""
 MAX_UNSENT = 5000
 FRESH_S = 5.0
 """A piece that was sent no longer ago than this can still be durable in time, wherever it has waited."""
@@ -150,7 +148,6 @@ class StationCore(Agent):
                 self.calls.replied(message)
 
     def heartbeat(self) -> msg.Heartbeat:
-        unkept = self.products.shelf.cannot_keep
         return msg.Heartbeat(
             self.host.name,
             self.boot_s,
@@ -160,7 +157,7 @@ class StationCore(Agent):
             unheard=self.membership.unheard(),
             sent_s=self.host.now(),
             is_past_founding=not self.membership.is_founding,
-            cannot_keep=tuple(unkept) if len(unkept) <= MAX_NAMED else "any",
+            cannot_keep=self.products.places_given_up(),
         )
 
     def _is_booked(self, booked: BookedPass) -> bool:
@@ -195,7 +192,7 @@ class StationCore(Agent):
                 if not await self.products.is_kept_twice(job, delivery):
                     return
                 self._accept_product(job, delivery)
-                if job in self.products.shelf.cannot_keep:
+                if job in self.products.shelf.not_read_back:
                     return
         elif ended.has_failed:
             self.store.put_product_by(ended.job_id)

@@ -88,7 +88,7 @@ class Heartbeat(codec.Message, frozen=True):
     is_past_founding: bool = False
     """Whether the sender knows that this is no undisturbed first start of a new fleet: see `first_try.py`."""
     cannot_keep: tuple[str, ...] | Literal["any"] = ()
-    """The jobs whose products the sender has stored and could not read back, or "any" if they are many."""
+    """The jobs whose products the sender has failed to receive or to read back, or "any" if they are many."""
 
 
 class BookedPasses(codec.Message, frozen=True):

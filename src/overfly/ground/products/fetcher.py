@@ -11,10 +11,11 @@ import math
 from collections import deque
 from typing import NamedTuple
 
-from overfly.ground.network.calls import Calls
+from overfly.ground.network.calls import UNSURE, Calls
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import TURN_S, Fetch, Purpose
 from overfly.ground.products.parts import may_be_part
+from overfly.ground.products.stalls import Stalls
 from overfly.model.fleet import LARGE_REAL_MB, Fleet
 from overfly.model.future import Future, spawn
 from overfly.model.job import Delivery
@@ -33,6 +34,7 @@ class Fetched(NamedTuple):
 class Fetcher:
     def __init__(self, host: Host, fleet: Fleet, membership: Membership, calls: Calls) -> None:
         self._host, self._fleet, self._membership, self._calls = host, fleet, membership, calls
+        self.stalls = Stalls(host)
         self._waiting: deque[tuple[float, Future[None]]] = deque()
         self._coming_mb: list[float] = []
         """The modelled size of each part that is on its way."""
@@ -71,7 +73,11 @@ class Fetcher:
         self._let_in()
         await turn
         self._set_due(delivery)
-        fetched = await self._ask_sites(key, delivery, part, "copy", first)
+        began_s, stalled = self._host.now(), list[str]()
+        if fetched := await self._ask_sites(key, delivery, part, "copy", stalled, first):
+            self.stalls.end(key)
+        else:
+            self.stalls.note(key, began_s, stalled)
         self._coming_mb.remove(delivery.part_mb)
         self._ended_s = self._host.now()
         call_next_turn(self._host, self._let_in)
@@ -101,7 +107,7 @@ class Fetcher:
         """Answer all who wait for a part, also if the first of them has gone, or the fetch raises."""
         name = key, delivery.sha256, part
         try:
-            fetched = await self._ask_sites(key, delivery, part, "client")
+            fetched = await self._ask_sites(key, delivery, part, "client", [])
         except (
             Exception
         ):  # With `finally`, the garbage collector could wake the callers at a node that has stopped.
@@ -110,9 +116,12 @@ class Fetcher:
         self._for_clients.pop(name).resolve(fetched)
 
     async def _ask_sites(
-        self, key: str, delivery: Delivery, part: int, purpose: Purpose, first: str = ""
+        self, key: str, delivery: Delivery, part: int, purpose: Purpose, stalled: list[str], first: str = ""
     ) -> Fetched | None:
-        """Ask one site after the other. The larger the product, the longer may its fetch stand still."""
+        """Ask one site after the other, and add to `stalled` those that are heard and send nothing.
+
+        The larger the product, the longer may its fetch stand still.
+        """
         host, fleet = self._host, self._fleet
         real_mb = delivery.size_mb / fleet.settings.byte_scale
         still_wall_s = min(CALL_WALL_S * (1 + real_mb / LARGE_REAL_MB), PATIENCE_WALL_S)
@@ -125,4 +134,6 @@ class Fetcher:
             )
             if answer.body is not None and may_be_part(answer.body, delivery):
                 return Fetched(site, answer.body)
+            if answer.code == UNSURE.code and self._membership.hears(site):
+                stalled.append(site)
         return None

@@ -2,8 +2,8 @@
 
 A product belongs at the first two of its sites, in the order that `Membership.product_sites` gives. Each control site
 verifies the products that belong at it, and fetches those that it lacks. So a lost copy is replaced without any list of
-copies to maintain. A site that cannot read back what it is given says so, and the next site takes its place. It keeps
-trying all the same, and gets its place back when it succeeds.
+copies to maintain. A site that cannot receive a product, or read it back, says so, and the next site takes its place.
+It keeps trying, and gets its place back when it succeeds.
 
 A round only looks for what is lacking. It reads the products of the jobs that are still in the records, and the
 archive's new segments. The whole archive is checked only when a site takes or leaves a place, since products then
@@ -263,4 +263,4 @@ class Scrubber:
 
     def _belongs_here(self, key: str, delivery: Delivery) -> bool:
         sites = self._membership.product_sites(key, delivery.sites)
-        return self._host.name in sites[:2] or key in self._products.shelf.cannot_keep
+        return self._host.name in sites[:2] or self._products.cannot_keep(key)

@@ -36,7 +36,7 @@ class Shelf:
     _loose: LoosePieces
     _on_doubt: Callable[[str], None]
     """Called with the reason whenever a part is newly found to be corrupt or unreadable."""
-    cannot_keep: dict[str, None] = field(default_factory=dict)
+    not_read_back: dict[str, None] = field(default_factory=dict)
     """The doubted products of which a part has been written, and could not be read back."""
     _doubted: set[str] = field(default_factory=set)
     _faults: dict[tuple[str, int], Fault] = field(default_factory=dict)
@@ -111,7 +111,7 @@ class Shelf:
             self._log("stored", key, delivery, [index], **{"from": source})
         disk.uncache(*place_of(key, delivery, index))
         if self.read(key, delivery, index) is None:
-            self.cannot_keep[key] = None
+            self.not_read_back[key] = None
         return (key, index) not in self._faults
 
     def accept(self, key: str, delivery: Delivery) -> None:
@@ -148,7 +148,7 @@ class Shelf:
         if key in self._doubted:
             self._doubted.remove(key)
             disk.delete(_DOUBTED, key)
-        self.cannot_keep.pop(key, None)
+        self.not_read_back.pop(key, None)
         for index in parts_of(delivery):
             self._faults.pop((key, index), None)
         self.release_pieces(key)

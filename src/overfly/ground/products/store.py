@@ -8,6 +8,8 @@ checksum.
 import hashlib
 import math
 from collections.abc import Callable, Sequence
+from itertools import islice
+from typing import Literal
 
 from overfly.dtn.store import Store
 from overfly.ground.network.calls import Calls
@@ -23,6 +25,9 @@ from overfly.model.future import Future
 from overfly.model.job import Answer, Delivery
 from overfly.model.ports import Host, next_turn
 from overfly.model.timeouts import CALL_WALL_S, HUNG_WALL_S
+
+MAX_NAMED = 64
+"""A heartbeat names no more products than this as those that its site cannot keep."""
 
 
 class ProductStore:
@@ -51,6 +56,17 @@ class ProductStore:
 
     def has(self, key: str) -> bool:
         return self.shelf.has(key)
+
+    def cannot_keep(self, key: str) -> bool:
+        """Return whether this site has failed to read back a product, or to receive it."""
+        return key in self.shelf.not_read_back or key in self.fetcher.stalls.keys
+
+    def places_given_up(self) -> tuple[str, ...] | Literal["any"]:
+        """Return the products that other sites are to keep in place of this one."""
+        unread, stalls = self.shelf.not_read_back, self.fetcher.stalls
+        if len(unread) > MAX_NAMED or stalls.is_own_fault:
+            return "any"
+        return tuple(islice(unread | stalls.keys, MAX_NAMED))
 
     def read(self, key: str, delivery: Delivery, part: int = 0, *, is_to_keep: bool = False) -> bytes | None:
         """Return one part of a product, or None if this station has no good bytes of it.
@@ -87,7 +103,8 @@ class ProductStore:
             return await securing
         self._securing[name] = Future()
         self.shelf.accept(key, delivery)
-        is_intact = await self._secure(key, delivery)
+        if is_intact := await self._secure(key, delivery):
+            self.fetcher.stalls.keys.pop(key, None)
         self._securing.pop(name).resolve(is_intact)
         return is_intact
 

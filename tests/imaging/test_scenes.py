@@ -13,9 +13,9 @@ from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import copy_fleet, load_fleet
 from tests.fleets import EXAMPLES
-from tests.imaging.test_imagery import FELLED, FOREST, NORTH, ndvi_change, picture, sampled, write_scene
+from tests.imaging.test_imagery import FOREST, NORTH, ndvi_change, picture, sampled, write_scene
 
-R, G, B, N = FELLED
+FELLED = R, G, B, N = 1400, 1000, 700, 2000
 X = 2600
 """The value of any other band."""
 TRUTH = [pytest.approx(np.divide(FELLED, 10_000), abs=0.002)]
@@ -105,12 +105,14 @@ def test_landsats_counts_are_not_taken_for_ten_thousandths(tmp_path, name, numbe
     write(tmp_path, name, counts, descriptions=[f"SR_B{number}" for number in numbers])
     with pytest.raises(InputError, match=r"scale = 0.0000275 and offset = -0.2"):
         started(tmp_path)
+    with pytest.raises(InputError, match=r"may have one of 0\.2"):
+        started(tmp_path, "scale = 0.0000275")
     assert shown(tmp_path, "scale = 0.0000275\noffset = -0.2") == TRUTH
 
 
 @pytest.mark.parametrize(
     ("dtype", "factor"),
-    [("float32", 1), ("float32", 0.0255), ("float64", 0.01), ("uint16", 0.04), ("uint16", 6.5)],
+    [("float32", 1), ("float32", 0.0255), ("float64", 0.01), ("uint16", 0.04), ("uint16", 10)],
 )
 def test_values_that_would_give_a_blank_product_need_a_scale(tmp_path, dtype, factor):
     write(tmp_path, "own.tif", np.multiply(FELLED, factor), dtype)
@@ -124,6 +126,7 @@ def test_values_that_would_give_a_blank_product_need_a_scale(tmp_path, dtype, fa
     [
         {"band_tags": {"BOA_ADD_OFFSET": "-1000"}},
         {"band_tags": {"RADIO_ADD_OFFSET": "-1000"}, "tags": {"QUANTIFICATION_VALUE": "10000"}},
+        {"band_tags": {"BOA_ADD_OFFSET": "-1000"}, "scales": [1e-4] * 4},
         {"band_tags": {"scale_factor": "0.0001", "add_offset": "-0.1"}},
     ],
 )
@@ -139,6 +142,7 @@ def test_an_offset_in_a_tag_is_no_loss(tmp_path, stated):
         (SENTINEL, {}),
         ("2026-06-01.tif", {"tags": {"PROCESSING_BASELINE": "05.11"}}),
         ("2026-06-01.tif", {"descriptions": ["B4", "B3", "B2", "B8"]}),
+        ("2021-08-01_made_2026.tif", {"descriptions": ["B4", "B3", "B2", "B8"], "scales": [1e-4] * 4}),
     ],
 )
 def test_an_offset_that_sentinel_2_may_have_needs_its_key(tmp_path, name, stated):
@@ -147,6 +151,19 @@ def test_an_offset_that_sentinel_2_may_have_needs_its_key(tmp_path, name, stated
     with pytest.raises(InputError, match=r"offset = -0\.1"):
         started(tmp_path)
     assert ndvi_change(started(tmp_path, "offset = 0", 'files = "*2026*"\noffset = -0.1')) == [0, 0]
+
+
+def test_a_harmonised_scene_of_sentinel_2_needs_no_key(tmp_path):
+    write(tmp_path, SENTINEL, tags={"PROCESSING_BASELINE": "05.11"})
+    assert shown(tmp_path) == TRUTH
+
+
+def test_false_colours_are_not_taken_for_true_ones(tmp_path):
+    write(
+        tmp_path, "own.tif", (N, X, X), colorinterp=[ColorInterp.nir, ColorInterp.swir, ColorInterp.rededge]
+    )
+    with pytest.raises(InputError, match="and bands = "):
+        started(tmp_path)
 
 
 @pytest.mark.parametrize(

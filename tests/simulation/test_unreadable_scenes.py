@@ -6,7 +6,7 @@ import pytest
 from rasterio.errors import RasterioIOError
 
 from overfly.ground.estimation.fleet_state import FleetState
-from overfly.imaging import imager, imagery
+from overfly.imaging import imager
 from overfly.imaging.imagery import Imagery
 from overfly.model import fleet
 from overfly.model.ports import call_next_turn
@@ -82,7 +82,7 @@ def test_a_scene_fails_while_a_large_capture_that_has_ended_is_still_being_writt
     monkeypatch.setattr(spool, "call_next_turn", lambda host, work: host.at(host.now() + 30, work))
     stage = over_a_scene(tmp_path, monkeypatch)
     stage.until("captured", job="a")
-    monkeypatch.setattr(imagery, "reproject", cannot_read)
+    monkeypatch.setattr("overfly.imaging.scenes.scene.reproject", cannot_read)
     monkeypatch.setattr(spool, "call_next_turn", call_next_turn)
     fails_alone(stage)
 

@@ -13,7 +13,7 @@ import math
 import warnings
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
-from datetime import UTC, datetime
+from datetime import datetime
 from functools import cached_property
 from pathlib import Path
 
@@ -28,14 +28,11 @@ from overfly.imaging.raster import Raster, Words, blank
 from overfly.imaging.scenes.resampling import affine_of as affine_of
 from overfly.imaging.scenes.resampling import averaged as averaged
 from overfly.imaging.scenes.scene import INFRARED_TAG, MIXED, UNKNOWN, Scene, unreadable
-from overfly.imaging.scenes.values import OFFSET_KEY
 from overfly.model.errors import InputError, SceneUnreadable
 from overfly.model.fleet import SceneKeys
 
 _OVERFLIGHT_S = 3600
 """Scenes that are dated closer together than this are of one overflight, even on either side of midnight."""
-_OFFSET_SINCE = datetime(2022, 1, 25, tzinfo=UTC)
-"""Since this day ESA adds 1,000 to Sentinel-2's counts. Some who pass them on take that off again, and some do not."""
 
 
 class Imagery:
@@ -63,7 +60,6 @@ class Imagery:
             scene.check_pixels()
         if len(scenes) == 1:
             return [f"{scenes[0].path.name}: at all times; {scenes[0]}"]
-        _check_offsets(scenes)
         return [f"{scene.path.name}: from {scene.date:%Y-%m-%d %H:%M}; {scene}" for scene in scenes]
 
     @cached_property
@@ -142,13 +138,6 @@ class Imagery:
         for date_s, scene in self._latest_first:
             if date_s <= time_s and scene.overlaps(grid):
                 yield date_s, scene, scene.read(grid)
-
-
-def _check_offsets(scenes: Sequence[Scene]) -> None:
-    """Raise InputError if an offset that one scene may have, and another surely lacks, would pass for change."""
-    unsure = [one for one in scenes if one.is_sentinel_2 and not one.has_offset and one.date >= _OFFSET_SINCE]
-    if unsure and any(one.has_offset or one.date < _OFFSET_SINCE for one in scenes):
-        raise unsure[0].unsettled("is of Sentinel-2 since January 2022, and gives no offset", OFFSET_KEY)
 
 
 def sidecar_checksum(paths: Sequence[str]) -> str:

@@ -19,6 +19,7 @@ _CODE = re.compile(r"(?<![a-z0-9])(?:b0?|(?<=sr_|oa_)band)(\d\d?a?)(?![a-z0-9])"
 """A sensor's number for a band, as in B4, SR_B4, T35VLG_20260601_B04_10m or `B4, central wavelength 665 nm`."""
 _POSITION = re.compile(r"(band|layer|channel)[ _]?\d+")
 """What programs call a band of which they know nothing."""
+_NO_COLOUR = {"undefined", "gray"}
 _CODES = {
     SENTINEL_2: (("4", "3", "2", "8"), {*map(str, range(1, 13)), "8a"}),
     LANDSAT_8: (("4", "3", "2", "5"), set(map(str, range(1, 12)))),
@@ -50,9 +51,9 @@ def bands_of(file: rasterio.DatasetReader, header: Header, given: Sequence[str] 
     # A TIFF's first three bands are often called red, green and blue by default, so Planet's own order may hide there.
     if header.sensor == PLANET and meanings[0] != "blue":
         raise Unsettled("does not name its bands, and Planet's begin with blue", _KEY)
-    if not {"red", "green", "blue"} & set(meanings):
+    if set(meanings[:3]) <= _NO_COLOUR:
         meanings = [*COLOURS[:3], *meanings[3:]]
-    if len(shown) == 4 and meanings[shown[3] - 1] in ("undefined", "gray"):
+    if len(shown) == 4 and meanings[shown[3] - 1] in _NO_COLOUR:
         meanings[shown[3] - 1] = "nir"
     if not set(COLOURS[: len(shown)]) <= set(meanings):
         raise Unsettled(f"has {file.count} bands, and does not name them", _KEY)

@@ -16,6 +16,7 @@ _SENSORS = {
 }
 """The words by which the providers' file names and tags tell the sensor."""
 _SENSOR_TAGS = ("SPACECRAFT_ID", "SPACECRAFT_NAME", "DATATAKE_1_SPACECRAFT_NAME", "PLATFORM", "SATELLITEID")
+_ESAS_TAGS = ("PROCESSING_BASELINE", "BOA_ADD_OFFSET", "RADIO_ADD_OFFSET")
 
 
 class Unsettled(Exception):
@@ -37,7 +38,9 @@ class Header(NamedTuple):
     def sensor(self) -> str | None:
         text = " ".join([self.stem, *(self.tags.get(tag, "") for tag in _SENSOR_TAGS)])
         named = [sensor for sensor, words in _SENSORS.items() if has_word(text, words)]
-        return named[0] if len(named) == 1 else None
+        if named:
+            return named[0] if len(named) == 1 else None
+        return SENTINEL_2 if any(self.tag(1, name) for name in _ESAS_TAGS) else None
 
     def tag(self, band: int, *names: str) -> str | None:
         """Return the first of these tags that the band has, or else the file."""

@@ -26,7 +26,7 @@ from overfly.imaging.raster import BANDS, FULL_REFLECTANCE, NEAR_INFRARED, Raste
 from overfly.imaging.scenes.bands import COLOURS, bands_of
 from overfly.imaging.scenes.dates import date_of
 from overfly.imaging.scenes.ends import check_end
-from overfly.imaging.scenes.header import SENTINEL_2, Header, Unsettled
+from overfly.imaging.scenes.header import Header, Unsettled
 from overfly.imaging.scenes.resampling import affine_of, averaged, reach_of_a_mean
 from overfly.imaging.scenes.values import USUAL_SCALES, check_values, coding_of
 from overfly.imaging.vegetation import CHANGE_THRESHOLD
@@ -74,8 +74,6 @@ class Scene:
                 self.infrared = stated if has_infrared else GREEN
                 self._alpha = _alpha_of(file, self._bands)
                 self._codings = [coding_of(file, header, bands, band, keys) for band in self._bands]
-                self.is_sentinel_2 = bands.sensor == SENTINEL_2
-                self.has_offset = self._codings[0].has_offset
                 self._nodata = 0 if file.nodata is None else file.nodata
                 # Where a scene declares no such value, a 0 in only some bands is data.
                 self._is_unified = "YES" if file.nodata is None else "NO"
@@ -113,18 +111,16 @@ class Scene:
         except _GDAL_ERRORS as error:
             raise InputError(f"{self.place} is damaged ({error}). Copy it again.") from error
 
-    def unsettled(self, trouble: str, key: str) -> InputError:
-        return InputError(
-            f"{self.place} {trouble}. "
-            f'In the fleet file, add [[overfly.scene]] with files = "{self.path.name}" and {key}.'
-        )
-
     @contextmanager
     def _settling(self) -> Iterator[None]:
         try:
             yield
         except Unsettled as error:
-            raise self.unsettled(*error.args) from None
+            trouble, key = error.args
+            raise InputError(
+                f"{self.place} {trouble}. "
+                f'In the fleet file, add [[overfly.scene]] with files = "{self.path.name}" and {key}.'
+            ) from None
 
     def overlaps(self, grid: Grid) -> bool:
         """Return whether the scene may have data within `grid`."""

@@ -10,51 +10,70 @@ import rasterio
 
 from overfly.imaging.raster import FULL_REFLECTANCE
 from overfly.imaging.scenes.bands import Bands
-from overfly.imaging.scenes.header import LANDSAT_7, LANDSAT_8, PLANET, Header, Unsettled, has_word
+from overfly.imaging.scenes.header import (
+    LANDSAT_7,
+    LANDSAT_8,
+    PLANET,
+    SENTINEL_2,
+    Header,
+    Unsettled,
+    has_word,
+)
 from overfly.model.fleet import SceneKeys
 
 USUAL_SCALES = {"uint8": 1 / FULL_REFLECTANCE, "uint16": 1e-4, "int16": 1e-4, "float32": 1.0, "float64": 1.0}
 """The reflectance of one count, in a file that says nothing of it."""
-OFFSET_KEY = "offset = -0.1 if it has ESA's own counts, or offset = 0 if they were harmonised"
 _SCALE_KEY = "scale = 0.0001, or whatever turns its values into reflectance, and any `offset`"
 _LANDSAT_KEY = "scale = 0.0000275 and offset = -0.2 for Collection 2, Level 2, or else those of its MTL file"
-_ESA_OFFSETS = "BOA_ADD_OFFSET", "RADIO_ADD_OFFSET"
 _COUNTS = "uint16", "int16"
 _SAMPLE_SIDE = 128
 _DARKEST, _BRIGHTEST = 0.03, 255 / FULL_REFLECTANCE
 """No daylit scene is all darker than the first reflectance. The camera shows all above the second as white."""
+_NOISE = 0.02
+"""How far below 0 the correction for the air can take a dark reflectance."""
+
+
+class _Offset(NamedTuple):
+    size: float
+    key: str
+
+
+_OFFSETS = {
+    SENTINEL_2: _Offset(
+        0.1, "offset = -0.1 if it has ESA's own counts, or offset = 0 if they were harmonised"
+    ),
+    LANDSAT_7: _Offset(0.2, _LANDSAT_KEY),
+    LANDSAT_8: _Offset(0.2, _LANDSAT_KEY),
+}
+"""What providers add to each reflectance. Some who pass their scenes on take that off again, and some do not."""
 
 
 class Coding(NamedTuple):
     scale: float
     offset: float
     has_scale: bool
-    has_offset: bool
-    """These two say whether the file or the fleet file gives the number, which is otherwise the usual one."""
+    """Whether the file or the fleet file gives the scale, which is otherwise the usual one."""
+    open_offset: _Offset | None
+    """The offset that the sensor's counts may have, if neither file says whether these do."""
 
 
 def coding_of(
     file: rasterio.DatasetReader, header: Header, bands: Bands, band: int, keys: SceneKeys
 ) -> Coding:
-    dtype = file.dtypes[band - 1]
+    dtype, own_scale = file.dtypes[band - 1], file.scales[band - 1]
     # Whatever has turned counts into reflectances may have left the counts' tags behind.
     has_counts = dtype in _COUNTS or keys.scale not in (None, 1)
-    scale, offset = None, None
-    if (own := (file.scales[band - 1], file.offsets[band - 1])) != (1, 0):
-        scale, offset = own
-    elif has_counts:
-        scale, offset = _tagged(header, band)
-    scale, offset = keys.scale or scale, offset if keys.offset is None else keys.offset
-    if dtype in _COUNTS and bands.sensor in (LANDSAT_7, LANDSAT_8) and None in (scale, offset):
-        raise Unsettled("has Landsat's counts, and does not give their scale and offset", _LANDSAT_KEY)
-    if has_counts and bands.sensor == PLANET and scale is None and not has_word(header.stem, "SR|TOAR"):
+    scale, offset = _tagged(header, band) if has_counts else (None, None)
+    # GDAL gives a scale of 1 and an offset of 0 for a file that has none.
+    scale = keys.scale or (scale if own_scale == 1 else own_scale)
+    offset = (file.offsets[band - 1] or offset) if keys.offset is None else keys.offset
+    if has_counts and scale is None and bands.sensor in (LANDSAT_7, LANDSAT_8):
+        raise Unsettled("has Landsat's counts, and does not give their scale", _LANDSAT_KEY)
+    if has_counts and scale is None and bands.sensor == PLANET and not has_word(header.stem, "SR|TOAR"):
         raise Unsettled("has radiance by its name, where Planet's SR products have reflectance", _SCALE_KEY)
-    if offset is None and dtype != "uint8" and _had_an_offset(header, band):
-        raise Unsettled("is of Sentinel-2's baseline 04.00 or later, and gives no offset", OFFSET_KEY)
-    is_rendered = dtype == "uint8"  # An offset is for counts, and such a picture has none left.
-    return Coding(
-        scale or USUAL_SCALES[dtype], offset or 0.0, scale is not None, offset is not None or is_rendered
-    )
+    is_settled = offset is not None or dtype == "uint8" or _is_before_esas_offset(header)
+    open_offset = None if is_settled else _OFFSETS.get(bands.sensor or "")
+    return Coding(scale or USUAL_SCALES[dtype], offset or 0.0, scale is not None, open_offset)
 
 
 def _tagged(header: Header, band: int) -> tuple[float, float] | tuple[None, None]:
@@ -68,7 +87,7 @@ def _tagged(header: Header, band: int) -> tuple[float, float] | tuple[None, None
                 return value
         raise Unsettled(f"has a tag {tags[0]} that is no number", _SCALE_KEY)
 
-    if (counts := number(*_ESA_OFFSETS)) is not None:
+    if (counts := number("BOA_ADD_OFFSET", "RADIO_ADD_OFFSET")) is not None:
         whole = number("BOA_QUANTIFICATION_VALUE", "QUANTIFICATION_VALUE") or 10_000
         return 1 / whole, counts / whole
     if (scale := number("SCALE_FACTOR")) and scale != 1:
@@ -77,7 +96,7 @@ def _tagged(header: Header, band: int) -> tuple[float, float] | tuple[None, None
 
 
 def check_values(file: rasterio.DatasetReader, numbers: list[int], codings: list[Coding]) -> None:
-    """Raise `Unsettled` if a sample of the scene cannot be reflectance, so that its products would be blank."""
+    """Raise `Unsettled` if a sample of the scene cannot be reflectance, or may still hold an offset."""
     shape = len(numbers), min(file.height, _SAMPLE_SIDE), min(file.width, _SAMPLE_SIDE)
     sample = file.read(numbers, out_shape=shape, masked=True).astype(np.float64).filled(np.nan)
     stored = sample[:, np.isfinite(sample).all(axis=0) & (sample > 0).any(axis=0)]
@@ -90,9 +109,15 @@ def check_values(file: rasterio.DatasetReader, numbers: list[int], codings: list
         raise Unsettled(
             f"would have reflectances from {low:.3g} to {high:.3g}, where land has 0.02 to 0.5", _SCALE_KEY
         )
+    # Only ground that is darker than the offset shows that none has been added.
+    if (offset := codings[0].open_offset) and np.percentile(values.min(axis=0), 2) > offset.size - _NOISE:
+        raise Unsettled(
+            f"gives no offset, and may have one of {offset.size}, since nothing in it is darker", offset.key
+        )
 
 
-def _had_an_offset(header: Header, band: int) -> bool:
-    """Return whether the file was made from a product of ESA's whose counts had an offset."""
-    text = f"_N{header.tags.get('PROCESSING_BASELINE', '').replace('.', '').zfill(4)}_{header.stem}_"
-    return re.search(r"_N0[4-9]\d\d_", text) is not None or header.tag(band, *_ESA_OFFSETS) not in (None, "0")
+def _is_before_esas_offset(header: Header) -> bool:
+    """Return whether the file names a version of ESA's processor before 04.00, which brought the offset."""
+    return has_word(header.stem, r"N0[0-3]\d\d") or bool(
+        re.match(r"0?[0-3]\.", header.tags.get("PROCESSING_BASELINE", ""))
+    )

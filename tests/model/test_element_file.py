@@ -60,6 +60,10 @@ FORMS = {
     "CSV": as_csv(OMMS),
     "CSV with semicolons": as_csv(OMMS, ";"),
     "two CSV files joined": as_csv(OMMS[:1]) + as_csv(OMMS[1:]),
+    "CSV through a spreadsheet": as_csv(
+        [one | {"EPHEMERIS_TYPE": 0.0, "EPOCH": "2027/01/03 12:00"} for one in OMMS]
+    ),
+    "no-break spaces in names": as_csv(OMMS).replace("TRIAL ", "TRIAL\xa0"),
     "KVN": as_kvn(OMMS),
     "XML": as_xml(OMMS),
     "XML with a namespace": as_xml(OMMS, ' xmlns="urn:ccsds:schema:ndmxml"'),

@@ -82,7 +82,7 @@ def _entries(text: str, path: Path) -> Iterator[_Entry]:
         return _from_xml(text, path)
     if re.search(r"(?m)^\s*EPOCH\s*=", text):
         return _from_kvn(text)
-    if "MEAN_MOTION" in text.upper():
+    if re.search(r"(?im)^(?=.*epoch)(?=.*mean_motion)", text):
         return ((f"line {line}", row) for line, row in table_rows(text, ("epoch", "mean_motion"), str(path)))
     return _from_tles(text, path)
 
@@ -174,14 +174,14 @@ def _elements(raw: object, place: str) -> Elements:
     if isinstance(raw, dict):
         raw = {key.upper(): _value(key.upper(), value) for key, value in raw.items()}
         for key, allowed in _FOR_SGP4.items():
-            if raw.get(key) is not None and str(raw[key]).upper() not in allowed:
+            if raw.get(key) is not None and str(raw[key]).upper().removesuffix(".0") not in allowed:
                 raise InputError(
                     f"{place}: `{key}` is {shown(raw[key])}, and must be {allowed[0]}; Overfly propagates by plain "
                     "SGP4, and not by SGP4-XP or in another frame, so get the usual GP elements"
                 )
     omm = convert(raw, _Omm, place)
     fields = structs.asdict(omm)
-    fields["title"] = "".join(filter(str.isprintable, omm.title)).strip()[:_TITLE_CHARS]
+    fields["title"] = "".join(filter(str.isprintable, re.sub(r"\s", " ", omm.title))).strip()[:_TITLE_CHARS]
     fields.update(name=str(omm.name), epoch=_epoch(omm.epoch, place))
     return Elements(**fields)
 
@@ -204,7 +204,7 @@ def _epoch(text: str, place: str) -> datetime:
             if re.match(r"\d{4}-\d{3}(?!\d)", text)
             else text[:8]
         )
-        epoch = datetime.fromisoformat(day + text[8:])
+        epoch = datetime.fromisoformat(day.replace("/", "-") + text[8:])
     except ValueError:
         raise InputError(f"{place}: `EPOCH` is {shown(text)}; write it as 2027-01-04T00:00:00") from None
     if not 1957 <= epoch.year <= 2200:

@@ -41,7 +41,7 @@ from overfly.model.job import CAPTURE, UNDER_WAY, Answer, Job, Quote
 from overfly.model.job_format import GEOJSON, fingerprint, planned_type
 from overfly.model.listing import PLACE_PATTERN, Query, place_of
 from overfly.model.principal import Principal
-from overfly.model.timeouts import POLL_WALL_S
+from overfly.model.timeouts import HUNG_WALL_S, POLL_WALL_S
 from overfly.orders.areas import Tile
 from overfly.orders.recipes import recipe_of
 from overfly.orders.stac import COG_TYPE
@@ -51,8 +51,6 @@ _PAGE_STEPS = 1000
 """A page of orders ends early once its jobs have this many steps in all, since the work grows with the steps."""
 _SAME_TIME_S = 120
 """How far a job's start and deadline may have slipped from an order's dates while it was submitted."""
-_PATIENCE_WALL_S = 30.0
-"""For how long a dry run that is turned away is asked for again."""
 
 _ENDINGS = {"delivered": Code.completed, "failed": Code.failed, "cancelled": Code.user_cancelled}
 _NOWHERE: dict[str, object] = {"type": "GeometryCollection", "geometries": []}
@@ -112,7 +110,7 @@ class Orders:
     async def _dry_run(self, job: Job, who: Principal, start_s: float, until_s: float) -> Quote | Answer:
         """Try one start. While the leader turns that away, as it does when busy with other dry runs, ask again."""
         async with self._dry_runs[who.name]:
-            last_s = time.monotonic() + _PATIENCE_WALL_S
+            last_s = time.monotonic() + HUNG_WALL_S / 2
             while True:
                 raw = timed(job, self._service, start_s, until_s)
                 quote = await awaited(self._service.quote(raw, who, DATED_WALL_S))

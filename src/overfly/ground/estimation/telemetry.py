@@ -16,6 +16,8 @@ from overfly.ground.estimation.holders import Holders
 from overfly.model.messages import Detour, DetourKey, Report, Run, StepError, Telemetry
 from overfly.model.plan import Output
 
+NO_ATTEMPT = 0
+"""The attempt number of a step that has yet to be planned. Real attempts count from 1."""
 TRIES = 8
 """A job fails once so many attempts at one step have met an error that may pass. Several nodes may share a host."""
 _TRIES_SAVED = 8 * TRIES
@@ -48,7 +50,9 @@ class JobTelemetry:
     cut_short_s: dict[str, float] = field(default_factory=dict)
     """The longest that each slow step had run when a battery cut it short."""
     dropped: set[Output] = field(default_factory=set)
-    """The attempts that will never run."""
+    """The attempts that their nodes will never run."""
+    called_off: set[Output] = field(default_factory=set)
+    """The attempts that a repair has replaced. If one is taken up again, it counts only by the output that exists."""
     detours: dict[DetourKey, Detour] = field(default_factory=dict)
     missed: set[str] = field(default_factory=set)
     """The nodes at both ends of every contact that a piece has missed.
@@ -111,6 +115,9 @@ class JobTelemetry:
             if self.is_new(detour):
                 self.detours[detour.key] = detour
         return True
+
+    def is_dropped(self, output: Output) -> bool:
+        return output in self.dropped or output in self.called_off or output.attempt == NO_ATTEMPT
 
     def add_error(self, node: str, error: StepError) -> None:
         if error.may_pass:

@@ -174,13 +174,13 @@ class Timetable:
         if output not in self._telemetry.made:
             restarted = self.detector.boot_s(node) > task.issued_s
             if (
-                output in self._telemetry.dropped
+                self._telemetry.is_dropped(output)
                 or restarted
                 or self.detector.down.get(node, math.inf) < (end_s if end_s < math.inf else task.end_s)
             ):
                 self.breaks.append(NodeFailed(node))
                 # An outage that began only after the slot does not explain why the task has not run.
-                is_refused = output in self._telemetry.dropped and not restarted
+                is_refused = self._telemetry.is_dropped(output) and not restarted
                 if is_refused or not self.detector.was_out(node, task.issued_s, task.end_s):
                     self.breaks += MissedSlot(task), MissingInputs(task)
                 return
@@ -204,7 +204,7 @@ class Timetable:
         if not self._patience_s or not self._fleet.is_station(task.node):
             return False
         output, node, by_s = task.output, task.node, task.end_s + self._patience_s
-        if output in self._telemetry.dropped or self.detector.was_out(node, task.issued_s, by_s):
+        if self._telemetry.is_dropped(output) or self.detector.was_out(node, task.issued_s, by_s):
             return False
         if output in self._telemetry.made:
             is_whole = len(self._holders.pieces(node, output)) == self.counts[output]

@@ -312,7 +312,7 @@ class JobController:
         for holder, word in self._copies.sightings(node, plan, self.record.start_s).items():
             self._commands.send(holder, word)
         self._retakes.reported(report.cloudy, plan)
-        self._reviews.reported(event, plan, has_turned_up=self._attempts.revival.has_turned_up(node, plan))
+        self._reviews.reported(event, plan, has_turned_up=self._attempts.revival.notice_turned_up(node, plan))
         return True
 
     # While the job is under way

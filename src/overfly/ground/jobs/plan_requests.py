@@ -54,11 +54,11 @@ class PlanRequests:
         # Avoid nodes that are merely suspected, except those that hold the job's data or have its steps waiting.
         in_use = {copy.node for copy in progress.copies}
         in_use |= {task.node for task in basis.tasks if task.output.step in progress.waiting}
-        if not self.precautions.trusts_trail(live.plan, progress):
+        self.precautions.learn(live, self.planned_around, progress)
+        if not self.precautions.trusts_trail:
             progress = replace(progress, trail=())
         avoid = (self._state.to_avoid() - in_use).union(
-            leaving,
-            self.precautions.to_avoid(live, self.planned_around, progress, is_lenient=asked.is_lenient),
+            leaving, self.precautions.to_avoid(progress, is_lenient=asked.is_lenient)
         )
         contacts = self._state.detector.broken_contacts(from_s)
         broken = frozenset(c for c in contacts if avoid.isdisjoint((c.witness, c.peer)))

@@ -21,25 +21,25 @@ class Precautions:
         """The satellites that are avoided while their stores hold more than this."""
         self._guessed: set[tuple[Output, str]] = set()
         """The copies in relays' trails that repairs have been offered."""
-        self._is_trail_gone = False
+        self.trusts_trail = True
         self._errors_overlooked = 1
         """So many errors that may pass cause no node to be avoided. After the first, the same node is the cheapest."""
 
-    def to_avoid(self, live: LiveJob, blamed: set[str], progress: Progress, *, is_lenient: bool) -> set[str]:
-        """Return the nodes to do without, now that those in `blamed` have broken the plan.
+    def learn(self, live: LiveJob, blamed: set[str], progress: Progress) -> None:
+        """Note which guesses of the job's plan have proved wrong, before a planner is given its `progress`.
 
-        With `is_lenient`, those that could not read a scene are not among them for that.
+        The nodes in `blamed` have broken it. Once one relay has lacked its trail, others are likely to be as full.
         """
         self._note_silent(live, blamed)
         self._note_full(live.plan)
-        failing = set() if is_lenient else self._failing()
-        return {
-            *self._silent_s,
-            *self._full_mb,
-            *self._unable(progress),
-            *self._telemetry.holders.stranded,
-            *failing,
-        }
+        guessed = (copy for copy in live.plan.copies if (copy.output, copy.node) in self._guessed)
+        self.trusts_trail = self.trusts_trail and not any(map(self._was_shed, guessed))
+        self._guessed.update((copy.output, copy.node) for _, copy in progress.trail)
+
+    def to_avoid(self, progress: Progress, *, is_lenient: bool) -> set[str]:
+        """Return the nodes to do without. With `is_lenient`, failing to read a scene is no reason for that."""
+        failing, stranded = set() if is_lenient else self._failing(), self._telemetry.holders.stranded
+        return {*self._silent_s, *self._full_mb, *self._unable(progress), *stranded, *failing}
 
     def _unable(self, progress: Progress) -> set[str]:
         """Return the stations that could not read the product, unless the plan may need the pieces that they have."""
@@ -74,16 +74,6 @@ class Precautions:
         """Return the nodes to avoid because they could not read a scene, which may be so only on their hosts."""
         failed_on = self._telemetry.failed_on
         return set(failed_on.values()) if len(failed_on) > self._errors_overlooked else set()
-
-    def trusts_trail(self, plan: Plan, progress: Progress) -> bool:
-        """Return whether a repair may count on the trail in `progress`.
-
-        It may not once a relay has lacked a copy that `plan` took from there. Others are likely to be as full.
-        """
-        guessed = (copy for copy in plan.copies if (copy.output, copy.node) in self._guessed)
-        self._is_trail_gone = self._is_trail_gone or any(map(self._was_shed, guessed))
-        self._guessed.update((copy.output, copy.node) for _, copy in progress.trail)
-        return not self._is_trail_gone
 
     def _was_shed(self, copy: Copy) -> bool:
         report = self._telemetry.satellites.get(copy.node)

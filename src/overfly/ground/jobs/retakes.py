@@ -41,6 +41,8 @@ class Retakes:
         for look in live.looks:
             self._looks.setdefault(look.capture.output.step, {})[look.capture.output] = look
             telemetry.cloudy[look.capture.output] = look.cloud_percent
+            if all(task.output != look.capture.output for task in live.plan.tasks):
+                telemetry.called_off.add(look.capture.output)
 
     def reported(self, cloudy: Collection[tuple[Output, float]], plan: Plan) -> None:
         """Take in a satellite's verdicts. One may come after a repair has replaced its capture."""

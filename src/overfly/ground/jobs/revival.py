@@ -16,12 +16,9 @@ from collections.abc import Collection, Iterable, Mapping
 from msgspec.structs import replace
 
 from overfly.ground.estimation.fleet_state import FleetState
-from overfly.ground.estimation.telemetry import JobTelemetry
+from overfly.ground.estimation.telemetry import NO_ATTEMPT, JobTelemetry
 from overfly.ground.records.schema import MAX_REVIVABLE_BYTES, encode
 from overfly.model.plan import Output, Plan, Task
-
-_NO_ATTEMPT = 0
-"""The attempt number of a step that has yet to be planned. Real attempts count from 1."""
 
 
 class Revival:
@@ -39,6 +36,7 @@ class Revival:
     def inherit(self, tasks: Iterable[Task], rescued: dict[str, int]) -> None:
         """Note that earlier leaders have replaced these tasks, and have `rescued` those attempts."""
         self._inherited, self.rescued = {task.output: task for task in tasks}, rescued
+        self._telemetry.called_off.update(self._inherited)
 
     def chosen(self, outputs: Iterable[Output]) -> None:
         """Note that a new plan has these attempts."""
@@ -69,6 +67,7 @@ class Revival:
         """Note that a repair has replaced these tasks."""
         for task in tasks:
             self._tasks[task.output], self._given_up_s[task.output] = task, self._state.now_s
+            self._telemetry.called_off.add(task.output)
 
     def forget(self, outputs: Iterable[Output]) -> None:
         """Note that these attempts are superseded. Neither they nor anything made from them can be revived."""
@@ -81,8 +80,8 @@ class Revival:
         wait_s = self._state.fleet.policy.repair.revive_s
         return output in self._tasks and self._state.now_s < self._given_up_s[output] + wait_s
 
-    def has_turned_up(self, node: str, plan: Plan) -> bool:
-        """Return whether the latest report of `node` is the first to show the whole output of a replaced attempt."""
+    def notice_turned_up(self, node: str, plan: Plan) -> bool:
+        """Note which replaced attempts the latest report of `node` makes whole. Return whether any is new."""
         held = self._telemetry.holders.has_what(node)
         found = self._whole(held, self._tasks).difference(self._found, (task.output for task in plan.tasks))
         self._found |= found
@@ -106,14 +105,12 @@ class Revival:
         tasks: dict[str, Task] = {}
         for task in plan.tasks:
             step, inputs = task.output.step, tuple(tasks[source.step].output for source in task.inputs)
-            unplanned = replace(task, output=replace(task.output, attempt=_NO_ATTEMPT), inputs=inputs)
+            unplanned = replace(task, output=replace(task.output, attempt=NO_ATTEMPT), inputs=inputs)
             earlier = attempts.get(step, task if inputs == task.inputs else None) or unplanned
             if earlier.target and task.target:
                 earlier = replace(earlier, target=replace(earlier.target, outline=task.target.outline))
             tasks[step] = earlier
         outputs = {task.output for task in tasks.values()}
-        # No satellite has a command for the tasks that are put back. They count only by the outputs that exist.
-        self._telemetry.dropped |= outputs.difference(task.output for task in plan.tasks)
         return replace(
             plan,
             tasks=tuple(tasks.values()),

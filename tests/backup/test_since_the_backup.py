@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from overfly.backup.lost_folders import Leftovers, find_leftovers
 from overfly.backup.restore import Restored, restore_fleet
 from overfly.backup.take import take_backup
-from overfly.dtn.store import Held
+from overfly.dtn.index import Held
 from overfly.ground.products.parts import output_of, parts_of, place_of, put_product, read_part
 from overfly.ground.records.archive import ArchivedJob, Segment, append_segment, segment_in, summaries_in
 from overfly.ground.records.carrying_over import entries_of

@@ -8,7 +8,7 @@ from pathlib import Path
 from typer.testing import CliRunner
 
 from overfly.cli.app import app
-from overfly.dtn.store import Held
+from overfly.dtn.index import Held
 from overfly.model import codec
 from overfly.model.bundles import Piece
 from overfly.model.messages import EXPIRY_S

@@ -8,8 +8,9 @@ from msgspec.structs import replace
 
 from overfly.dtn.bookings import Bookings
 from overfly.dtn.custody import Custody
+from overfly.dtn.index import Held
 from overfly.dtn.links import Links
-from overfly.dtn.store import Held, Store
+from overfly.dtn.store import Store
 from overfly.model.bundles import Bundle, CustodySignal, DataBundle, SourceRoute
 from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND
@@ -123,6 +124,9 @@ class Node:
     def saved(self, output: Output) -> None:
         pass
 
+    def send_spares(self, holdings: object) -> None:
+        self._transcript.append("sent spares")
+
     def detoured(self, detour: Detour) -> None:
         self.detours.append(detour)
         self._transcript.append("reported a detour" if detour.arrival_s else "reported no way on")
@@ -156,7 +160,7 @@ def with_a_trail() -> Node:
 @pytest.mark.parametrize("blamed", [None, A, C])
 def test_a_relay_sheds_its_trail_in_time_unless_it_has_come_to_doubt_a_holder(blamed: str | None) -> None:
     b = with_a_trail()
-    b.custody.suspect({blamed: b.now_s} if blamed else {})
+    b.custody.copies.suspect({blamed: b.now_s} if blamed else {})
     b.now_s += FLEET.policy.transfers.trail_s
     b.custody.spare_storage.make_room(0)
     assert b.did() == ([] if blamed else ["released"])

@@ -6,8 +6,8 @@ from unittest.mock import Mock
 
 import pytest
 
+from overfly.dtn.index import Held
 from overfly.dtn.proofs import is_genuine
-from overfly.dtn.store import Held
 from overfly.ground.records.schema import JOB, decode_record
 from overfly.model import codec
 from overfly.model.errors import InputError

@@ -11,8 +11,9 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from overfly.dtn.index import Held
 from overfly.dtn.proofs import Warrantor, is_genuine, matches_digest
-from overfly.dtn.store import Held, is_intact
+from overfly.dtn.store import is_intact
 from overfly.ground.products.parts import label_of, products_in, read_part
 from overfly.ground.records.schema import JOB, LIVE, decode_live, decode_record
 from overfly.model import codec

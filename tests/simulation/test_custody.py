@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from overfly.dtn.store import Held
+from overfly.dtn.index import Held
 from overfly.model.bundles import CustodySignal, DataBundle, SourceRoute
 from overfly.model.messages import (
     BELIEVE_S,

@@ -320,7 +320,7 @@ def test_a_station_that_sends_a_product_on_after_its_job_has_ended_keeps_nothing
         with patch.object(stage.ground_control.jobs, "may_tell_end", return_value=False):  # Word is lost.
             station.handle(Resend("a", sites=stage.world.fleet.sites))
             stage.run(60)
-    assert station.custody.has_copied(product)
+    assert station.custody.copies.has_copied(product)
     answer.resolve(True)
-    assert not station.custody.has_copied(product)
+    assert not station.custody.copies.has_copied(product)
     stage.keeps_every_promise()

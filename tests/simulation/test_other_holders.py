@@ -87,7 +87,7 @@ def test_a_spare_gives_way_only_for_three_sound_keepers_that_come_before_its_hol
     for keeper in keepers:
         hear(stage, "s-007", keeper, BELIEVE_S + 1 if (trouble, keeper) == ("old word", "s-001") else 1)
     if trouble == "blame":
-        core.custody.suspect({"s-001": stage.now_s})
+        core.custody.copies.suspect({"s-001": stage.now_s})
     stage.world.machines["s-007"].transmit = lambda *_: None
     spare = SourceRoute("s-006", "s-007", (Hop("s-007", 0, 90, 100),), 110, 90, detours=1, spare=True)
     ((piece, data),) = cut(Output("y", "cap", 1), b"1", 1, 100, {"cap": 1}, 9e4)

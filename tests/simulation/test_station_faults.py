@@ -5,7 +5,8 @@ from typing import Any
 
 import pytest
 
-from overfly.dtn.store import Held, Store
+from overfly.dtn.index import Held
+from overfly.dtn.store import Store
 from overfly.workloads.faults import Fault
 from tests.simulation.stage import Stage, chain, job
 

@@ -217,7 +217,7 @@ def _memory(machine: Machine) -> dict[str, object]:
         "pieces": core.store.jobs,
         "jobs": core.jobs(),
         "transits": [*custody._waiting, *custody._unconfirmed],
-        "counts of copies": custody._copied,
+        "counts of copies": custody.copies._copied,
     }
     if isinstance(core, Worker):
         memory["tasks"] = [output for unit in core._units() for output in unit.pending]

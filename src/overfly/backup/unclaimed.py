@@ -16,7 +16,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from overfly.dtn.store import Held, is_intact
+from overfly.dtn.index import Held
+from overfly.dtn.store import is_intact
 from overfly.model import codec
 from overfly.model.bundles import Piece
 from overfly.model.decoding import UNDECODABLE

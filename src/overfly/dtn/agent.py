@@ -9,8 +9,9 @@ from overfly.contacts.routes import Router
 from overfly.dtn.bookings import Bookings
 from overfly.dtn.custody import Custody, CustodyOwner
 from overfly.dtn.forwarding import Forwarder
+from overfly.dtn.index import Held
 from overfly.dtn.links import Links
-from overfly.dtn.store import Held, Store
+from overfly.dtn.store import Store
 from overfly.model.bundles import Bundle, ControlBundle, DataBundle
 from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND, Fleet

@@ -17,17 +17,19 @@ transit, and a signal for a replaced transit is ignored.
 
 import math
 from abc import abstractmethod
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from functools import partial
-from typing import NamedTuple, Protocol
+from typing import Protocol
 
 from msgspec.structs import replace
 
 from overfly.dtn.hold_ups import log_hold_up
+from overfly.dtn.index import Held
 from overfly.dtn.links import Links
+from overfly.dtn.second_copies import SecondCopies
 from overfly.dtn.spare_storage import SpareStorage
-from overfly.dtn.store import Held, Store
+from overfly.dtn.store import Store
 from overfly.model.bundles import CustodySignal, DataBundle, Piece, SourceRoute
 from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND, Fleet
@@ -107,13 +109,6 @@ class Transit:
         return self.source_route.route[0]
 
 
-class _Copy(NamedTuple):
-    """A copy of a piece that a peer has confirmed, and that is now at one of the `nodes` on its route."""
-
-    nodes: tuple[str, ...]
-    at_s: float
-
-
 class Custody:
     def __init__(self, host: Host, fleet: Fleet, links: Links, store: Store, owner: CustodyOwner) -> None:
         self._host = host
@@ -123,18 +118,14 @@ class Custody:
         self._owner = owner
         self._on_ground = fleet.is_station(host.name)
         self._storage_mb = fleet.capabilities[host.name].storage_mb
-        self._boot_s = host.now()
         self.sequence = 0
         """The number of the last data bundle that was sent."""
         self._waiting: list[Transit] = []
         self._first_opens_s = math.inf
         """The earliest start of any contact that a queued piece is waiting for. `review` does nothing before then."""
         self._unconfirmed: dict[int, Transit] = {}
-        self._copied: dict[Output, dict[int, _Copy]] = {}
-        """The latest copy of each piece that this node keeps and has sent."""
-        self._saved: set[Output] = set()
-        self.spare_storage = SpareStorage(host, fleet, store, self.doubts)
-        self._blamed_s: dict[str, float] = {}
+        self.copies = SecondCopies(host, fleet, links, store, owner.saved, owner.send_spares)
+        self.spare_storage = SpareStorage(host, fleet, store, self.copies.doubts)
         self._missed: dict[str, set[tuple[str, float]]] = {}
         """For each job, the failed contacts that have been logged for it, each as its peer and its start."""
 
@@ -191,45 +182,13 @@ class Custody:
             held.source_routes = [
                 route
                 for route in held.source_routes
-                if all(self._blamed_s.get(hop.to, 0.0) <= route.issued_s for hop in route.route)
+                if not any(self.copies.is_blamed(hop.to, route.issued_s) for hop in route.route)
             ]
             self._rest(held)
 
-    def suspect(self, blamed_s: Mapping[str, float]) -> None:
-        """Record that each node in `blamed_s` may have lost the data that it held before the time given for it."""
-        for node, at_s in blamed_s.items():
-            self._blamed_s[node] = max(at_s, self._blamed_s.get(node, at_s))
-
-    def doubts(self, node: str, since_s: float) -> bool:
-        """Return whether `node` may have lost data since `since_s`, for all that this node knows or has forgotten."""
-        return since_s < max(self._boot_s, self._links.missed_s.get(node, 0.0), self._blamed_s.get(node, 0.0))
-
-    def has_word_of_loss(self, held: Held) -> bool:
-        """Return whether this node has been told of the loss of a node on which it counts for a copy of `held`."""
-        if held.relayed_from:
-            return self._is_blamed(*held.relayed_from)
-        copy = self._copied.get(held.piece.output, {}).get(held.piece.index)
-        if copy is None or copy.at_s < held.other_holder_s:
-            copy = _Copy((held.other_holder,), held.other_holder_s)
-        return any(self._is_blamed(node, copy.at_s) for node in copy.nodes)
-
-    def counts_on(self, held: Held) -> set[str]:
-        """Return the nodes at which this one expects a copy of `held`. There are none once it is known to be alone."""
-        copy = self._copied.get(held.piece.output, {}).get(held.piece.index)
-        return {held.other_holder, *(copy.nodes[-1:] if copy else ())} if held.other_holder else set()
-
-    def _is_blamed(self, node: str, since_s: float) -> bool:
-        return since_s < self._blamed_s.get(node, -math.inf)
-
-    def has_copied(self, output: Output) -> bool:
-        """Return whether a peer has confirmed a copy of any piece of `output` that this node keeps."""
-        return output in self._copied
-
     def forget(self, job: str) -> None:
         self._missed.pop(job, None)
-        for output in [output for output in self._copied if output.job == job]:
-            del self._copied[output]
-            self._saved.discard(output)
+        self.copies.forget(job)
 
     def review(self) -> None:
         """Send or reroute the waiting pieces whose contact has opened or failed."""
@@ -293,7 +252,7 @@ class Custody:
             journey = piece.output, piece.number, detour.destination, detour.issued_s
             self._owner.detoured(Detour(*journey, self._host.now(), None, (*detour.avoid, self._host.name)))
         if source_route.origin != self._host.name:
-            self._count_origin(held, source_route, peer)
+            self.copies.count_origin(held, source_route, peer)
         self.spare_storage.remove_from_trail(held)
         # A spare that a planned route passes through stays for longer than that route has reserved.
         if self._is_reserved(source_route) and (onward is None or not held.resting):
@@ -307,18 +266,6 @@ class Custody:
         else:
             self.keep_if_needed(held)
             self.forward([self._transit(held, onward)])
-
-    def _count_origin(self, held: Held, source_route: SourceRoute, peer: str) -> None:
-        """Note that the origin has a piece that has just come too, unless it has failed since it sent the piece."""
-        origin, issued_s = source_route.origin, source_route.issued_s
-        if origin != peer and (
-            self._is_blamed(origin, issued_s) or self._links.is_still_unreachable(origin, issued_s)
-        ):
-            held.seen_alone()
-        else:
-            held.seen(origin, self._host.now())
-        if origin != peer:
-            held.relayed_from = origin, issued_s
 
     def _reserved_route(self, piece: Piece, detour: SourceRoute) -> SourceRoute | None:
         """Return the route that a repair has since reserved for `piece` from here to the same destination, if any.
@@ -438,7 +385,7 @@ class Custody:
             job, hop = transit.held.job, transit.hop
             if self._links.has_failed(hop) and self._is_new_miss(job, hop):
                 self._host.log("failure", kind="missed_contact", about=[hop.to, self._host.name], jobs=[job])
-                self.suspect({hop.to: self._host.now()})
+                self.copies.suspect({hop.to: self._host.now()})
 
     def _is_new_miss(self, job: str, hop: Hop) -> bool:
         missed = self._missed.setdefault(job, set())
@@ -465,7 +412,7 @@ class Custody:
         held.source_routes = [r for r in held.source_routes if r is not source_route and not r.spare]
         held.seen(peer, self._host.now())
         if held.resting:
-            self._count_copy(held, source_route)
+            self.copies.count(held, source_route)
         elif source_route.spare:
             return  # The piece is only passing through, and carries on along its route.
         elif not self._origin_holds(source_route, peer):
@@ -478,10 +425,8 @@ class Custody:
 
     def _origin_holds(self, source_route: SourceRoute, peer: str) -> bool:
         """Return whether the route's origin counts as a holder of the piece, in addition to this node and `peer`."""
-        return source_route.origin not in (peer, self._host.name) and not self._suspects_origin(source_route)
-
-    def _suspects_origin(self, source_route: SourceRoute) -> bool:
-        return self.doubts(source_route.origin, source_route.issued_s)
+        origin = source_route.origin
+        return origin not in (peer, self._host.name) and not self.copies.doubts(origin, source_route.issued_s)
 
     def _rest(self, held: Held) -> None:
         self._store.verify(held.piece.output)
@@ -492,38 +437,6 @@ class Custody:
         self._store.relabel(held)
         self._host.disk.sync()
         self._owner.arrived(held)
-
-    def _count_copy(self, held: Held, source_route: SourceRoute) -> None:
-        """Count a confirmed copy, and call its output saved if every piece has one that is in no doubt.
-
-        A piece whose copy may have been lost meanwhile gets a spare, and the output is saved once that is confirmed.
-        """
-        output = held.piece.output
-        if output not in self._copied and not self._on_ground:
-            self._write_other_holder(held)
-        copied = self._copied.setdefault(output, {})
-        copied[held.piece.index] = _Copy(tuple(hop.to for hop in source_route.route), held.other_holder_s)
-        if output in self._saved or len(copied) < held.piece.count or self._store.label(output) is None:
-            return
-        if lost := [i for i, copy in copied.items() if any(self.doubts(n, copy.at_s) for n in copy.nodes)]:
-            for index in lost:
-                del copied[index]
-            self._owner.send_spares(
-                (Holding(output, tuple(dict.fromkeys(i // held.piece.fragments for i in lost))),)
-            )
-        else:
-            self._saved.add(output)
-            self._host.log("saved", job=output.job, step=output.step, attempt=output.attempt)
-            self._owner.saved(output)
-
-    def _write_other_holder(self, held: Held) -> None:
-        """Put a piece's other holder on disk, so that its output is known after a restart to have left this node.
-
-        The routes that start here stay unwritten, as in `send`.
-        """
-        relayed = [route for route in held.source_routes if route.origin != self._host.name]
-        self._store.relabel(replace(held, source_routes=relayed))
-        self._host.disk.sync()
 
     def _is_worthwhile(self, source_route: SourceRoute, route: Route) -> bool:
         """Return whether a piece should take the detour `route` instead of waiting for ground control to replan.

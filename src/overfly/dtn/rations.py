@@ -1,8 +1,9 @@
 """Keeps made-up pieces from using up a node's disk or memory.
 
-A node cannot tell a made-up piece from a real one, and must not delete a real one. So it charges what each piece really
-takes to an *account*, and refuses more once that has too much *beside what is still free*. No fixed number would do,
-since a product may be as large as the disks. The sender of a piece that is refused keeps it.
+A relay takes pieces on trust, and a maker that has been taken over can sign outputs of any size. No real piece may be
+deleted for those. So a node charges what each piece really takes to an *account*, and refuses more once that has too
+much *beside what is still free*. No fixed number would do, since a product may be as large as the disks. The sender of
+a piece that is refused keeps it.
 
 - A satellite has an account for each sender, so that it goes on serving the others.
 - A station has one for all, since honest nodes pass made-up pieces on to it. When that one is getting full, it asks the

@@ -11,7 +11,8 @@ from collections import defaultdict
 from collections.abc import Callable
 from typing import NamedTuple
 
-from overfly.dtn.store import Held, Store
+from overfly.dtn.index import Held
+from overfly.dtn.store import Store
 from overfly.model.bundles import SourceRoute
 from overfly.model.fleet import Fleet
 from overfly.model.ports import Host

@@ -23,66 +23,17 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 
 import google_crc32c
 
+from overfly.dtn.index import Held, Index
 from overfly.dtn.proofs import is_genuine, matches_digest
 from overfly.dtn.rations import Charge, Rations, label_bytes
 from overfly.model import codec
 from overfly.model.bundles import Piece, SourceRoute
-from overfly.model.codec import Extensible
 from overfly.model.errors import Unreadable
 from overfly.model.fleet import Settings
 from overfly.model.identity import JobId
-from overfly.model.messages import Holding, Sighting
 from overfly.model.plan import Output
 from overfly.model.ports import PIECES, SPOOLS, UNCLAIMED, Host, call_next_turn
 from overfly.model.real_sizes import WHOLE_BYTES
-
-
-class Held(Extensible, array_like=True, eq=False):
-    """A piece in this node's store. One that is not `resting`, and has no route to go on, is in the trail."""
-
-    key: str
-    piece: Piece
-    resting: bool
-    """Whether this node keeps the piece until its job no longer needs it, instead of only relaying it."""
-    source_routes: list[SourceRoute]
-    """One route for each destination for which this node has custody of the piece."""
-    other_holder: str = ""
-    other_holder_s: float = 0.0
-    """When `other_holder` was last known to have the piece too. Until there is one, this is when the piece was made."""
-    relayed_from: tuple[str, float] | None = None
-    """The origin and when its transfer was planned, while the latest word of another copy is that a relay brought this.
-
-    That shows only that the origin had the piece then. It may have been lost while the piece was on its way.
-    """
-    charge: Charge | None = None
-    """What the piece really takes, if another node has sent it."""
-
-    def seen(self, holder: str, at_s: float) -> None:
-        """Note that another node had the piece at `at_s`."""
-        if at_s >= self.other_holder_s:
-            self.other_holder, self.other_holder_s, self.relayed_from = holder, at_s, None
-
-    def seen_alone(self) -> None:
-        """Note that no other node is known to have the piece."""
-        self.other_holder, self.other_holder_s = "", -math.inf
-
-    @property
-    def is_as_made(self) -> bool:
-        """Whether the piece was made here, and there has been no word of another holder, nor that it has none."""
-        return not self.other_holder and self.other_holder_s > -math.inf
-
-    @property
-    def is_in_trail(self) -> bool:
-        return not self.resting and not self.source_routes
-
-    @property
-    def job(self) -> str:
-        return self.piece.output.job
-
-    def ends_with(self, job: JobId) -> bool:
-        """Return whether the piece is of `job`, or of a forgotten job that had its key before it."""
-        return self.job == job.key and self.piece.output.era <= job.era
-
 
 _decode = codec.decoder(Held)
 _SCRUB_BYTES = 8_000_000
@@ -94,7 +45,6 @@ _MORE_READS = 3
 """How often a piece whose bytes were wrong is read again before it is deleted."""
 _FORGED = "a piece is not as its maker signed it"
 _USUAL = Settings()
-_NO_PIECES: dict[int, Held] = {}
 
 
 def size_mb_of(label: bytes) -> float:
@@ -106,18 +56,6 @@ def is_intact(piece: Piece, data: bytes) -> bool:
     return bool(google_crc32c.value(data) == piece.crc32c)
 
 
-def holdings_of(pieces: Iterable[Held]) -> tuple[Holding, ...]:
-    """Name `pieces` as their plans do. A planned piece is named only if all its fragments are there."""
-    lacking: dict[Output, dict[int, int]] = {}
-    for piece in (held.piece for held in pieces):
-        numbers = lacking.setdefault(piece.output, {})
-        numbers[piece.number] = numbers.get(piece.number, piece.fragments) - 1
-    named = {
-        output: sorted(n for n, lack in numbers.items() if lack <= 0) for output, numbers in lacking.items()
-    }
-    return tuple(Holding(output, tuple(numbers)) for output, numbers in named.items() if numbers)
-
-
 def log_span(
     host: Host, event: str, output: Output, offset_mb: float, size_mb: float, **more: object
 ) -> None:
@@ -126,7 +64,7 @@ def log_span(
     host.log(event, job=job, step=step, attempt=attempt, offset_mb=offset_mb, size_mb=size_mb, **more)
 
 
-class Store:
+class Store(Index):
     def __init__(
         self,
         host: Host,
@@ -139,6 +77,7 @@ class Store:
         settings: Settings = _USUAL,
     ) -> None:
         """`on_readable` is called when a piece that could not be read can be again, `on_back` if it was set aside."""
+        super().__init__()
         self._host, self._on_ground = host, on_ground
         self._disk, self._settings = host.disk, settings
         self._on_corrupt, self._on_readable, self._on_back = on_corrupt, on_readable, on_back
@@ -148,7 +87,6 @@ class Store:
         self._unreadable: set[Held] = set()
         self._aside: dict[tuple[Output, int], Held] = {}
         self._serial = 0
-        self.jobs: dict[str, dict[Output, dict[int, Held]]] = {}
         self.rations = Rations(host, self.jobs, on_ground=on_ground)
         self.used_mb = 0.0
         self._found: list[Held] = []
@@ -171,25 +109,6 @@ class Store:
         self.rations.load()
         self._log_runs("kept", self._found)
 
-    def pieces(self, output: Output) -> dict[int, Held]:
-        outputs = self.jobs.get(output.job)
-        return outputs.get(output, _NO_PIECES) if outputs else _NO_PIECES
-
-    def of_job(self, job: str) -> list[Held]:
-        return [held for pieces in self.jobs.get(job, {}).values() for held in pieces.values()]
-
-    def ending_with(self, job: JobId) -> list[Held]:
-        return [held for held in self.of_job(job.key) if held.ends_with(job)]
-
-    def seal(self, job: str) -> bytes:
-        """Return the seal that a piece of `job` bears, or no bytes if there is none."""
-        outputs = self.jobs.get(job, {}).values()
-        return next((held.piece.seal for pieces in outputs for held in pieces.values()), b"")
-
-    def size_mb(self, job: str) -> float:
-        outputs = self.jobs.get(job, {}).values()
-        return sum(len(pieces) * next(iter(pieces.values())).piece.size_mb for pieces in outputs)
-
     def found_mb(self) -> dict[str, float]:
         """Return, by job, how much of what was on the disk at the start is still there."""
         self._found = [held for held in self._found if self.holds(held)]
@@ -197,45 +116,6 @@ class Store:
         for held in self._found:
             sizes_mb[held.job] = sizes_mb.get(held.job, 0.0) + held.piece.size_mb
         return sizes_mb
-
-    def everything(self) -> list[Held]:
-        return [held for job in self.jobs for held in self.of_job(job)]
-
-    def resting(self, output: Output) -> set[int]:
-        """Return the numbers of the planned pieces of `output` that this node keeps whole."""
-        kept = holdings_of(held for held in self.pieces(output).values() if held.resting)
-        return set(kept[0].pieces) if kept else set()
-
-    def among(self, holdings: Iterable[Holding]) -> list[Held]:
-        """Return the pieces here that `holdings` name, and the fragments of those."""
-        found: dict[Held, None] = {}
-        for holding in holdings:
-            here, numbers = self.pieces(holding.output), set(holding.pieces)
-            found.update((here[i], None) for i in sorted(here) if here[i].piece.number in numbers)
-        return list(found)
-
-    def resting_among(self, holdings: Iterable[Holding]) -> list[Held]:
-        """Return those of the pieces in `holdings` that this node keeps."""
-        return [held for held in self.among(holdings) if held.resting]
-
-    def note_sightings(self, sightings: Iterable[Sighting]) -> None:
-        for sighting in sightings:
-            for held in self.resting_among(sighting.holdings):
-                held.seen(sighting.holder, sighting.at_s)
-
-    def holdings(self, job: str) -> tuple[Holding, ...]:
-        """Return the pieces of `job` that this node keeps, by output. Ground control may plan transfers from these.
-
-        Pieces that are only being relayed are left out.
-        """
-        return holdings_of(held for held in self.of_job(job) if held.resting)
-
-    def label(self, output: Output) -> Piece | None:
-        """Return the metadata of the first piece of `output` if this node keeps all its pieces, and otherwise None."""
-        pieces = self.pieces(output)
-        if 0 in pieces and len(pieces) == pieces[0].piece.count and all(h.resting for h in pieces.values()):
-            return pieces[0].piece
-        return None
 
     def add(self, parts: Sequence[tuple[Piece, bytes]]) -> list[Held]:
         """Write the pieces of an output that this node made to disk, mark them to be kept here, and return them."""
@@ -345,9 +225,6 @@ class Store:
     def relabel(self, held: Held) -> None:
         self._disk.relabel(PIECES, held.key, codec.encode(held))
 
-    def holds(self, held: Held) -> bool:
-        return self.pieces(held.piece.output).get(held.piece.index) is held
-
     def read(self, held: Held) -> bytes | None:
         """Return the piece's bytes, or None if they cannot be read. If they are damaged, release it too."""
         try:
@@ -438,10 +315,6 @@ class Store:
     def _release_aside(self, held: Held) -> None:
         self._log_runs("released", [held], why="corrupt")
         self._delete(held)
-
-    def received_bytes(self, output: Output) -> int:
-        """Return the real size of the pieces of `output` that other nodes have sent."""
-        return sum(held.charge.data_bytes for held in self.pieces(output).values() if held.charge)
 
     def read_whole(self, output: Output, most_bytes: float = WHOLE_BYTES) -> bytes | None:
         """Return the output's bytes, or None if a piece is missing or corrupt, or they are over `most_bytes`."""

@@ -14,7 +14,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from overfly.contacts.plan import ContactPlan
-from overfly.dtn.store import Held
+from overfly.dtn.index import Held
 from overfly.ground.network import messages as msg
 from overfly.ground.network.lag import LagWatch
 from overfly.ground.network.line import Line
@@ -71,21 +71,21 @@ class ComputingStation(StationCore, Worker):
             case msg.Order():
                 self.obey(message.telecommand)
             case msg.Heartbeat():
-                self.custody.suspect({message.station: message.boot_s})
+                self.custody.copies.suspect({message.station: message.boot_s})
                 self._lag.note(message.sent_s + SKEW_S)
                 super().handle(message)
             case msg.AskTurn():
                 self._answer_turn(message)
             case msg.TurnAnswer():
                 if held_there := self.line.answered(message):
-                    self.custody.suspect(self.membership.silent_since_s())
+                    self.custody.copies.suspect(self.membership.silent_since_s())
                     peer = held_there.source_route.route[0].to
                     self.custody.signal(peer, CustodySignal(accepted=(held_there.sequence,)))
             case msg.LinePiece() if not self.has_waited_out_a_freeze(message.sent_s):
                 bundle = DataBundle(message.piece, message.source_route, message.data, message.sequence)
                 self._take(message.station, bundle)
             case msg.LineSignal():
-                self.custody.suspect(self.membership.silent_since_s())
+                self.custody.copies.suspect(self.membership.silent_since_s())
                 self.custody.signal(message.station, message.signal)
             case msg.Resend():
                 self._spread(self._product_pieces(message.job), message.sites)
@@ -209,13 +209,13 @@ class ComputingStation(StationCore, Worker):
 
         A leader would say so. While there is none, a station believes in that holder no longer than a satellite does.
         """
-        self.custody.suspect(self.membership.silent_since_s())
+        self.custody.copies.suspect(self.membership.silent_since_s())
         now_s = self.host.now()
         since_s = now_s - LEADERLESS_S
         is_unled = self.boot_s < since_s and self.membership.is_leaderless_since(since_s)
         for held in self.store.everything():
             is_unheard_of = is_unled and held.other_holder_s < now_s - BELIEVE_S
-            if (is_unheard_of or self.custody.has_word_of_loss(held)) and Worker.wants(
+            if (is_unheard_of or self.custody.copies.has_word_of_loss(held)) and Worker.wants(
                 self, held.piece.output
             ):
                 self.send_spares((Holding(held.piece.output, (held.piece.number,)),))

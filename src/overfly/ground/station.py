@@ -9,7 +9,8 @@ from msgspec.structs import replace
 
 from overfly.contacts.plan import ContactPlan
 from overfly.dtn.agent import Agent
-from overfly.dtn.store import Held, is_intact
+from overfly.dtn.index import Held
+from overfly.dtn.store import is_intact
 from overfly.ground.network import messages as msg
 from overfly.ground.network.border import vetted
 from overfly.ground.network.calls import Calls

@@ -36,8 +36,9 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from overfly.dtn.custody import MAX_DETOURS, Custody
+from overfly.dtn.index import Held
 from overfly.dtn.links import Links
-from overfly.dtn.store import Held, Store
+from overfly.dtn.store import Store
 from overfly.model.bundles import ControlBundle, DataBundle, SourceRoute
 from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND, Fleet
@@ -94,7 +95,9 @@ class CopyKeeper:
 
     def surplus(self, release: Release, assignment: Assignment) -> list[Held]:
         """Return the pieces that may be deleted on the order `release`. The job's state here is `assignment`."""
-        is_in_doubt = any(self._custody.doubts(node, since_s) for node, since_s in release.keepers.items())
+        is_in_doubt = any(
+            self._custody.copies.doubts(node, since_s) for node, since_s in release.keepers.items()
+        )
         if is_in_doubt or (assignment.command and assignment.command.revision > release.revision):
             return []
         sent = {(t.output, i) for t in assignment.under_way(self._host.now()) for i in t.pieces}
@@ -167,7 +170,7 @@ class CopyKeeper:
         has_lost_touch = self._has_lost_touch()
         wanting, in_doubt = list[Held](), list[Held]()
         for held in self._store.everything():
-            if held.other_holder_s < now_s - BELIEVE_S or self._custody.has_word_of_loss(held):
+            if held.other_holder_s < now_s - BELIEVE_S or self._custody.copies.has_word_of_loss(held):
                 wanting.append(held)
             elif held.other_holder in self._stations:
                 wanting += [held] if self._lacks_copy_in_orbit(held) else []
@@ -183,7 +186,9 @@ class CopyKeeper:
     def _lacks_copy_in_orbit(self, held: Held) -> bool:
         """Return whether this is a piece of a look whose only other holder is a station that is still believed in."""
         is_believed = held.other_holder_s >= self._host.now() - BELIEVE_S
-        is_at_station = held.other_holder in self._stations and not self._custody.has_word_of_loss(held)
+        is_at_station = held.other_holder in self._stations and not self._custody.copies.has_word_of_loss(
+            held
+        )
         return is_at_station and is_believed and self._is_look(held.piece.output)
 
     def _is_stranded(self, held: Held) -> bool:

@@ -3,9 +3,9 @@
 from collections.abc import Sequence
 
 from overfly.contacts.plan import ContactPlan
+from overfly.dtn.index import Held
 from overfly.dtn.proofs import Maker
 from overfly.dtn.signatures import Signer
-from overfly.dtn.store import Held
 from overfly.imaging.imager import Imager
 from overfly.model.bundles import Bundle, ControlBundle, DataBundle, Piece
 from overfly.model.contact import Contact

@@ -45,6 +45,6 @@ def is_only_here(output: Output, assignment: Assignment, store: Store, custody: 
     """Return whether `output` has never left, and no spare of it has been sent or is waiting to be."""
     return (
         assignment.has_never_left(output)
-        and not custody.has_copied(output)
+        and not custody.copies.has_copied(output)
         and not any(held.source_routes for held in store.pieces(output).values())
     )

@@ -17,7 +17,8 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
 from overfly.dtn.custody import Custody
-from overfly.dtn.store import Held, Store
+from overfly.dtn.index import Held
+from overfly.dtn.store import Store
 from overfly.model import codec
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.fleet import Fleet
@@ -85,7 +86,7 @@ class OtherHolders:
                 continue
             known = self._known.setdefault(held, _Known())
             if known.asked_s < now_s - ASK_AGAIN_S and (is_stale or known.to_ask):
-                peers = known.to_ask.union(self._custody.counts_on(held) if is_stale else ())
+                peers = known.to_ask.union(self._custody.copies.counts_on(held) if is_stale else ())
                 for peer in filter(self.is_other_satellite, sorted(peers)):
                     questions[peer].append(held)
                 known.to_ask, known.asked_s = set(), now_s
@@ -104,7 +105,7 @@ class OtherHolders:
         except (Implausible, *UNDECODABLE) as error:
             self._host.reject("control_bundle", "a relay", str(error))
             return
-        if self._custody.doubts(sender, word.at_s):
+        if self._custody.copies.doubts(sender, word.at_s):
             return
         for held in self._among(word.kept):
             self._note(held, sender, min(word.at_s, now_s), word.others)
@@ -121,7 +122,7 @@ class OtherHolders:
     def _note(self, held: Held, sender: str, at_s: float, others: tuple[str, ...]) -> None:
         known = self._known.setdefault(held, _Known())
         known.kept_s[sender] = max(at_s, known.kept_s.get(sender, at_s))
-        if sender in self._custody.counts_on(held):
+        if sender in self._custody.copies.counts_on(held):
             held.seen(sender, at_s)
         earlier = {other for other in others[: self._enough] if other < self._host.name}
         if held.resting and len(earlier) + (sender < self._host.name) >= self._enough:
@@ -134,7 +135,9 @@ class OtherHolders:
         kept_s = self._known[held].kept_s if held in self._known else {}
         since_s = self._host.now() - BELIEVE_S
         return [
-            name for name, at_s in kept_s.items() if at_s >= since_s and not self._custody.doubts(name, at_s)
+            name
+            for name, at_s in kept_s.items()
+            if at_s >= since_s and not self._custody.copies.doubts(name, at_s)
         ]
 
     def _among(self, holdings: Iterable[Holding]) -> list[Held]:

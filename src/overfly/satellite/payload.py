@@ -21,9 +21,9 @@ from overfly.model.plan import Target, Task
 from overfly.model.ports import SatelliteHost, StepCall, WorkerHost, start_early
 from overfly.orbits.sky import Sky
 from overfly.satellite.attitude import Attitude
-from overfly.satellite.battery import Supply
 from overfly.satellite.booked_order import Execution
 from overfly.satellite.spool import Spool
+from overfly.satellite.supply import Supply
 
 TaskOutput = bytes | Spool
 """A task's bytes, either in memory or being written to the disk."""

@@ -15,8 +15,8 @@ from typing import NamedTuple
 from overfly.contacts.plan import ContactPlan
 from overfly.dtn.agent import Agent
 from overfly.dtn.hold_ups import log_hold_up
+from overfly.dtn.index import Held, holdings_of
 from overfly.dtn.proofs import Maker
-from overfly.dtn.store import Held, holdings_of
 from overfly.imaging.imager import cloud_in
 from overfly.imaging.registry import BUILT_IN
 from overfly.model.bundles import Piece, SourceRoute
@@ -51,11 +51,12 @@ from overfly.model.plan import Output, Task, Transfer
 from overfly.model.ports import WorkerHost
 from overfly.model.real_sizes import fragments_for
 from overfly.satellite.assignment import Assignment
-from overfly.satellite.battery import Battery, Supply
+from overfly.satellite.battery import Battery
 from overfly.satellite.booked_order import Execution
 from overfly.satellite.eviction import evictable, is_only_here
 from overfly.satellite.payload import Processor, TaskOutput
 from overfly.satellite.processors import Processors
+from overfly.satellite.supply import Supply
 from overfly.satellite.unit import Unit
 
 SWEEP_S = 120
@@ -143,7 +144,7 @@ class Worker(Agent):
             case NoteSightings():
                 self.store.note_sightings(telecommand.sightings)
             case SuspectCopies():
-                self.custody.suspect(telecommand.lost)
+                self.custody.copies.suspect(telecommand.lost)
                 self.send_spares_unasked()
             case EndJobs():
                 for job in telecommand.jobs:
@@ -167,7 +168,7 @@ class Worker(Agent):
         self.host.log("ordered", job=command.job, revision=command.revision, **assignment.news_in(command))
         assignment.follow(command)
         self.held_up(command.job)
-        self.custody.suspect(command.blamed)
+        self.custody.copies.suspect(command.blamed)
         assignment.dropped.update(task.output for task in command.tasks if task.issued_s < self.boot_s)
         assignment.expect(s for s in command.transfers if s.issued_s >= self.boot_s)
         # A repair may book a piece's old slots again. That is a new transfer, and the slots have room for only one.

@@ -7,7 +7,8 @@ import hashlib
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from overfly.dtn.store import Held, Store
+from overfly.dtn.index import Held
+from overfly.dtn.store import Store
 from overfly.ground.products.parts import is_same, output_of
 from overfly.model.fleet import Settings
 from overfly.model.future import spawn

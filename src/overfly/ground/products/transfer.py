@@ -7,7 +7,8 @@ queue gigabytes for a slow site. Bytes that are too few for that are sent in pla
 import math
 from collections.abc import Callable, Sequence
 
-from overfly.dtn.store import Held, Store
+from overfly.dtn.index import Held
+from overfly.dtn.store import Store
 from overfly.ground.network import messages as msg
 from overfly.ground.network.calls import Calls
 from overfly.model.fleet import Settings

@@ -8,7 +8,8 @@ from collections.abc import Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 
-from overfly.dtn.store import Held, is_intact
+from overfly.dtn.index import Held
+from overfly.dtn.store import is_intact
 from overfly.model import codec
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError, Unavailable

@@ -9,8 +9,8 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
+from overfly.dtn.index import Held
 from overfly.dtn.proofs import Maker, Sums, Warrantor
-from overfly.dtn.store import Held
 from overfly.model import codec
 from overfly.model.errors import Unreadable
 from overfly.model.ports import PIECES

@@ -1,0 +1,125 @@
+"""What a node believes of the other copies of its pieces: which were confirmed, and which nodes may have lost theirs.
+
+An output is *saved* once every piece has a confirmed copy that is in no doubt. A node is in doubt if ground control has
+blamed it, if it has missed a contact with this one, or if this one has restarted and so may have forgotten either.
+"""
+
+import math
+from collections.abc import Callable, Mapping
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from overfly.dtn.index import Held
+from overfly.dtn.links import Links
+from overfly.dtn.store import Store
+from overfly.model.bundles import SourceRoute
+from overfly.model.fleet import Fleet
+from overfly.model.messages import Holding
+from overfly.model.plan import Output
+from overfly.model.ports import Host
+
+
+class _Copy(NamedTuple):
+    """A copy of a piece that a peer has confirmed, and that is now at one of the `nodes` on its route."""
+
+    nodes: tuple[str, ...]
+    at_s: float
+
+
+class SecondCopies:
+    def __init__(
+        self,
+        host: Host,
+        fleet: Fleet,
+        links: Links,
+        store: Store,
+        on_saved: Callable[[Output], None],
+        send_spares: Callable[[tuple[Holding, ...]], None],
+    ) -> None:
+        self._host, self._links, self._store = host, links, store
+        self._on_saved, self._send_spares = on_saved, send_spares
+        self._on_ground, self._boot_s = fleet.is_station(host.name), host.now()
+        self._blamed_s: dict[str, float] = {}
+        self._copied: dict[Output, dict[int, _Copy]] = {}
+        """The latest copy of each piece that this node keeps and has sent."""
+        self._saved: set[Output] = set()
+
+    def suspect(self, blamed_s: Mapping[str, float]) -> None:
+        """Record that each node in `blamed_s` may have lost the data that it held before the time given for it."""
+        for node, at_s in blamed_s.items():
+            self._blamed_s[node] = max(at_s, self._blamed_s.get(node, at_s))
+
+    def doubts(self, node: str, since_s: float) -> bool:
+        """Return whether `node` may have lost data since `since_s`, for all that this node knows or has forgotten."""
+        return since_s < max(self._boot_s, self._links.missed_s.get(node, 0.0), self._blamed_s.get(node, 0.0))
+
+    def has_word_of_loss(self, held: Held) -> bool:
+        """Return whether this node has been told of the loss of a node on which it counts for a copy of `held`."""
+        if held.relayed_from:
+            return self.is_blamed(*held.relayed_from)
+        copy = self._copied.get(held.piece.output, {}).get(held.piece.index)
+        if copy is None or copy.at_s < held.other_holder_s:
+            copy = _Copy((held.other_holder,), held.other_holder_s)
+        return any(self.is_blamed(node, copy.at_s) for node in copy.nodes)
+
+    def counts_on(self, held: Held) -> set[str]:
+        """Return the nodes at which this one expects a copy of `held`. There are none once it is known to be alone."""
+        copy = self._copied.get(held.piece.output, {}).get(held.piece.index)
+        return {held.other_holder, *(copy.nodes[-1:] if copy else ())} if held.other_holder else set()
+
+    def is_blamed(self, node: str, since_s: float) -> bool:
+        return since_s < self._blamed_s.get(node, -math.inf)
+
+    def has_copied(self, output: Output) -> bool:
+        """Return whether a peer has confirmed a copy of any piece of `output` that this node keeps."""
+        return output in self._copied
+
+    def forget(self, job: str) -> None:
+        for output in [output for output in self._copied if output.job == job]:
+            del self._copied[output]
+            self._saved.discard(output)
+
+    def count_origin(self, held: Held, source_route: SourceRoute, peer: str) -> None:
+        """Note that the origin has a piece that has just come too, unless it has failed since it sent the piece."""
+        origin, issued_s = source_route.origin, source_route.issued_s
+        if origin != peer and (
+            self.is_blamed(origin, issued_s) or self._links.is_still_unreachable(origin, issued_s)
+        ):
+            held.seen_alone()
+        else:
+            held.seen(origin, self._host.now())
+        if origin != peer:
+            held.relayed_from = origin, issued_s
+
+    def count(self, held: Held, source_route: SourceRoute) -> None:
+        """Count a confirmed copy, and call its output saved if every piece has one that is in no doubt.
+
+        A piece whose copy may have been lost meanwhile gets a spare, and the output is saved once that is confirmed.
+        """
+        output = held.piece.output
+        if output not in self._copied and not self._on_ground:
+            self._write_other_holder(held)
+        copied = self._copied.setdefault(output, {})
+        copied[held.piece.index] = _Copy(tuple(hop.to for hop in source_route.route), held.other_holder_s)
+        if output in self._saved or len(copied) < held.piece.count or self._store.label(output) is None:
+            return
+        if lost := [i for i, copy in copied.items() if any(self.doubts(n, copy.at_s) for n in copy.nodes)]:
+            for index in lost:
+                del copied[index]
+            self._send_spares(
+                (Holding(output, tuple(dict.fromkeys(i // held.piece.fragments for i in lost))),)
+            )
+        else:
+            self._saved.add(output)
+            self._host.log("saved", job=output.job, step=output.step, attempt=output.attempt)
+            self._on_saved(output)
+
+    def _write_other_holder(self, held: Held) -> None:
+        """Put a piece's other holder on disk, so that its output is known after a restart to have left this node.
+
+        The routes that start here stay unwritten, as in `Custody.send`.
+        """
+        relayed = [route for route in held.source_routes if route.origin != self._host.name]
+        self._store.relabel(replace(held, source_routes=relayed))
+        self._host.disk.sync()

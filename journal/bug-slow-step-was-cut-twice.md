@@ -13,4 +13,4 @@
 **Cost.** Up to three more searches for such a repair, and longer slots, for which a late job may wait an orbit. Of 54 other simulated jobs of that kind, three fail where four did, and none that did not.
 Of the 50 that are delivered either way, 17 come later, by up to two hours, and 8 sooner, by as much.
 
-**Still open.** Those three are still cut twice. `test_an_idle_fleet_without_crosslinks_delivers_a_job_that_is_cut_short_twice` is expected to fail for one of them.
+Those three were still cut twice, until [the idle time was booked too](slots-after-a-cut.md).

@@ -9,7 +9,7 @@ from overfly.model.fleet import Fleet
 from overfly.planning.problem.objective import Objective, marginal_cost, objective_for
 from overfly.planning.problem.prices import Prices
 from overfly.planning.problem.problem import Problem
-from overfly.planning.routing.search import Network, network_for
+from overfly.planning.routing.network import Network, network_for
 from overfly.planning.routing.transfers import route_batches
 from overfly.resources.timelines import Ints, Timelines, undo
 

@@ -14,7 +14,8 @@ from numpy.typing import NDArray
 from overfly.planning.candidates.opportunities import BLOCK_BATCHES, Load, all_blocks, can_store, finish
 from overfly.planning.problem.objective import Objective, latency_cost
 from overfly.planning.problem.prices import Prices
-from overfly.planning.routing.search import EVERYWHERE, Network, search
+from overfly.planning.routing.network import Network
+from overfly.planning.routing.search import EVERYWHERE, search
 from overfly.planning.routing.transfers import route_batches, totals
 from overfly.planning.tier import DOWNLINK_S, PROCESSORS, STORAGE
 from overfly.resources.timelines import NEVER, Ints, Timelines, undo

@@ -16,16 +16,8 @@ from overfly.planning.candidates.overflights import Overflights
 from overfly.planning.problem.objective import Objective
 from overfly.planning.problem.prices import Prices, priced_s
 from overfly.planning.problem.stations import PROCESSING
-from overfly.planning.routing.search import (
-    AIRTIME,
-    ARRIVAL,
-    CONTACT,
-    EVERYWHERE,
-    PAID,
-    SLOWEST,
-    Network,
-    search,
-)
+from overfly.planning.routing.network import AIRTIME, ARRIVAL, CONTACT, PAID, SLOWEST, Network
+from overfly.planning.routing.search import EVERYWHERE, search
 from overfly.planning.routing.transfers import route_batches, totals
 from overfly.planning.tier import CAMERAS, PROCESSORS, STORAGE
 from overfly.resources.kinds import CAMERA, PROCESSOR, STORE, parts_of

@@ -7,21 +7,15 @@ The satellite must have word of the pass in time to point for it. A source has t
 the first batch that it receives.
 """
 
-from __future__ import annotations
-
-from typing import TYPE_CHECKING
-
 import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
 from overfly.contacts.table import first_row_from
+from overfly.planning.routing.network import Network
 from overfly.resources import timelines as tl
 from overfly.resources.kinds import TRANSMITTER
 from overfly.resources.timelines import NEVER, Timelines, first_gap, try_reserve
-
-if TYPE_CHECKING:
-    from overfly.planning.routing.search import Network
 
 
 @njit(cache=True)

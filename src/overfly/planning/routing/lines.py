@@ -8,20 +8,15 @@ kept for repairs and urgent jobs. It is the same part on all lines, so that they
 lost products need the lines, most of each period is kept from all new jobs in the same way.
 """
 
-from __future__ import annotations
-
 import math
-from typing import TYPE_CHECKING
 
 from numba import njit
 
+from overfly.planning.problem.stations import Stations
+from overfly.planning.routing.network import Network
 from overfly.resources import timelines as tl
 from overfly.resources.kinds import LINE_IN, LINE_OUT
 from overfly.resources.timelines import NEVER, Timelines, first_gap_among, reserve_first_gap
-
-if TYPE_CHECKING:
-    from overfly.planning.problem.stations import Stations
-    from overfly.planning.routing.search import Network
 
 LINE = NEVER
 """What stands in place of a row of the contact table, for a hop over a line."""

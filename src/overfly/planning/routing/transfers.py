@@ -11,8 +11,7 @@ from numpy.typing import NDArray
 from overfly.planning.problem.stations import BOOKING, PASSING, RECEIVING, SENDING
 from overfly.planning.routing.booking import can_lengthen, is_opening, reserve_pass
 from overfly.planning.routing.lines import LINE, first_line_slot, line_time_s, reserve_line
-from overfly.planning.routing.search import (
-    ANY_NEIGHBOUR,
+from overfly.planning.routing.network import (
     ARRIVAL,
     CONTACT,
     KEY,
@@ -21,9 +20,8 @@ from overfly.planning.routing.search import (
     Network,
     airtime_s,
     last_end_s,
-    lateness,
-    search,
 )
+from overfly.planning.routing.search import ANY_NEIGHBOUR, lateness, search
 from overfly.resources import timelines as tl
 from overfly.resources.kinds import STORE, TRANSMITTER, parts_of
 from overfly.resources.timelines import NEVER, Ints, Timelines, first_gap, try_reserve, undo

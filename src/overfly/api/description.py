@@ -143,6 +143,9 @@ def _typed(description: Schema) -> Schema:
     kinds = [ErrorBody, *(kind for kind in sent if kind and not isinstance(kind, str))]
     schemas, named = msgspec.json.schema_components(kinds, ref_template="#/components/schemas/{name}")
     schema_of = dict(zip(kinds, schemas, strict=True))
+    bodies = [call.body for call in _CALLS.values() if call.body and not isinstance(call.body, str)]
+    for name in named.keys() - msgspec.json.schema_components(bodies)[1].keys():
+        named[name].pop("additionalProperties", None)  # A later release may add fields to any answer.
     named["Job"]["examples"] = [_EXAMPLE_JOB]
     description.setdefault("components", {}).setdefault("schemas", {}).update(named)
 

@@ -13,6 +13,7 @@ from overfly.api.access import OBSERVERS_TOO, holder_of
 from overfly.api.replies import as_json, respond, respond_with_json
 from overfly.contacts.plan import ContactPlan, ContactTable
 from overfly.ground.site import SiteCore
+from overfly.model.codec import decode_json
 from overfly.model.fleet import Fleet
 from overfly.model.overview import Overview
 from overfly.orbits.doubts import doubts, out_of_orbit, out_of_reach
@@ -20,7 +21,6 @@ from overfly.orbits.ephemeris import KNOT_S, Propagator
 from overfly.orders.resolution import resolutions_m
 
 INTERVAL_S = 600
-_decode_overview = msgspec.json.Decoder(Overview).decode
 
 
 def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
@@ -77,7 +77,9 @@ def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
     async def performance() -> Response:
         """Get the declared and the observed figures of each op and each kind of link."""
         answer = await awaited(site.operators.overview())
-        return as_json(200, _decode_overview(answer.body).performance) if answer.body else respond(answer)
+        return (
+            as_json(200, decode_json(answer.body, Overview).performance) if answer.body else respond(answer)
+        )
 
     @routes.get("/doubts", dependencies=[OBSERVERS_TOO])
     async def list_doubts() -> Response:

@@ -126,6 +126,17 @@ def test_unknown_fields_excuse_no_malformed_data(body: object) -> None:
     assert not isinstance(caught.value, UnknownKind)
 
 
+@pytest.mark.parametrize("written", [3, 4, 5])
+def test_a_later_release_reads_every_format_that_has_a_stamp(
+    monkeypatch: pytest.MonkeyPatch, written: int
+) -> None:
+    class Place(Spot, frozen=True):
+        """No decoder has been made for it yet."""
+
+    monkeypatch.setattr(codec, "FORMAT", 4)
+    assert codec.decode(codec.encode_bare((written, None, ["peak"])), Place) == Place("peak")
+
+
 def test_data_without_a_stamp_is_refused() -> None:
     with pytest.raises(msgspec.ValidationError):
         codec.decode(codec.encode_bare(Spot("peak")), Spot)

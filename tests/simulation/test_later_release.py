@@ -8,7 +8,7 @@ from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
 from overfly.dtn.signatures import satellite_key
-from overfly.dtn.wire.bundles import Codec
+from overfly.dtn.wire.bundles import Codec, WireError
 from overfly.ground.network import messages as msg
 from overfly.ground.records.schema import JOB, LIVE, decode_live
 from overfly.model import codec
@@ -102,6 +102,21 @@ def test_a_relay_passes_unknown_fields_on(bundle: Any) -> None:
     relayed = Codec(FLEET, B).decode(Codec(FLEET, A).encode(bundle, B, 60))
     arrived = Codec(FLEET, A).decode(Codec(FLEET, B).encode(relayed, A, 61))
     assert additions(parts(arrived)) >= 2 and encode_bare(parts(arrived)) == encode_bare(parts(bundle))
+
+
+@pytest.mark.parametrize("part", ["piece", "source_route", "envelope"])
+def test_a_relay_takes_no_label_whose_unknown_fields_would_fill_its_memory(part: str) -> None:
+    def stuffed(value: Struct) -> Any:
+        return codec.decode(codec.encode([*later(value), bytes(10_000)]), type(value))
+
+    bundle = data_bundle()
+    bundle = (
+        stuffed(control_bundle())
+        if part == "envelope"
+        else replace(bundle, **{part: stuffed(getattr(bundle, part))})
+    )
+    with pytest.raises(WireError, match="unknown fields are too long"):
+        Codec(FLEET, B).decode(Codec(FLEET, A).encode(bundle, B, 60))
 
 
 def test_a_request_of_an_unknown_kind_is_declined_and_any_other_message_is_skipped(tmp_path: Path) -> None:

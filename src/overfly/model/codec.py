@@ -37,6 +37,7 @@ from overfly.model.identity import Era
 
 FORMAT = 3
 """The number of the format that this release writes. Each release that adds to the format raises it by one."""
+_FIRST_STAMPED_FORMAT = 3
 
 _MOST_UNKNOWN_FIELDS = 64
 
@@ -101,7 +102,7 @@ def decode(data: bytes | memoryview, kind: type[T]) -> T: ...
 @overload
 def decode(data: bytes | memoryview, kind: object) -> Any: ...
 def decode(data: bytes | memoryview, kind: object) -> Any:
-    """Decode what `encode` wrote, in this release or a later one. Raise one of `UNDECODABLE` if it is no `kind`."""
+    """Decode what `encode` wrote, in this release or any other. Raise one of `UNDECODABLE` if it is no `kind`."""
     try:
         return _stamped_decoder(kind)(data)[2]
     except ValidationError:
@@ -168,7 +169,7 @@ def _with_stamp(value: object) -> tuple[int, Era | None, object]:
 
 
 def _stamped(kind: Any) -> object:
-    return tuple[Annotated[int, msgspec.Meta(ge=FORMAT)], Era | None, kind]
+    return tuple[Annotated[int, msgspec.Meta(ge=_FIRST_STAMPED_FORMAT)], Era | None, kind]
 
 
 @cache

@@ -12,6 +12,7 @@ from collections.abc import Iterable
 from msgspec.structs import astuple
 
 from overfly.model.bundles import SEAL_BYTES, Piece, SourceRoute
+from overfly.model.codec import Extensible, encode_bare
 from overfly.model.fields import is_name
 from overfly.model.fleet import GROUND, Fleet
 from overfly.model.job import Delivery
@@ -26,6 +27,10 @@ LONGEST_S = 2.0**31
 LARGEST_COUNT = 2**31
 MAX_HOPS = 500
 """No route has more hops, and none avoids more nodes. Honest ones have a few, and relays keep them in memory."""
+STOP_BYTES = 250
+"""The most that a hop, or a node to avoid, takes in a label."""
+_OTHER_BYTES = 1000
+"""The most that the rest of a label takes, with any fields that this release does not know."""
 _PROOF_BYTES = 2000
 """This is enough for a piece among `LARGEST_COUNT`, of an output among `MAX_STEPS`."""
 
@@ -86,6 +91,12 @@ def check_source_route(fleet: Fleet, source_route: SourceRoute) -> None:
     check_times(source_route.issued_s)
     check_counts(source_route.detours)
     require(source_route.route, "the route is empty")
+    check_size(source_route, STOP_BYTES * (len(source_route.route) + len(source_route.avoid)))
+
+
+def check_size(label: Extensible, known_bytes: int) -> None:
+    """Limit a later release's fields, which a holder keeps unread and does not charge to their sender."""
+    require(len(encode_bare(label)) <= known_bytes + _OTHER_BYTES, "its unknown fields are too long")
 
 
 def check_piece(piece: Piece) -> None:
@@ -103,6 +114,7 @@ def check_piece(piece: Piece) -> None:
     require(len(piece.seal) <= SEAL_BYTES, "a seal is too long")
     _check_lineage(piece.lineage, piece.output.step)
     require(piece.lineage[piece.output.step] == piece.output.attempt, "the lineage is another attempt's")
+    check_size(piece, len(encode_bare((piece.output.job, piece.output.step, piece.lineage))) + _PROOF_BYTES)
 
 
 def check_delivery(delivery: Delivery) -> None:

@@ -25,10 +25,12 @@ from overfly.model.codec import Extensible
 from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
 from overfly.model.vetting import (
+    STOP_BYTES,
     Implausible,
     check_nodes,
     check_piece,
     check_route,
+    check_size,
     check_source_route,
     check_times,
 )
@@ -117,6 +119,7 @@ class Codec:
             check_nodes(self._fleet, (bundle.source, bundle.destination, *bundle.avoid), or_ground=True)
             check_route(self._fleet, bundle.route, bundle.avoid)
             check_times(bundle.expires_s, or_never=True)
+            check_size(bundle, STOP_BYTES * (len(bundle.route) + len(bundle.avoid)))
         except Implausible as error:
             raise WireError(f"envelope: {error}") from None
         return replace(bundle, body=body)

@@ -1,6 +1,6 @@
 # One door for old data
 
-**The problem.** Eleven modules knew something of an earlier version. A folder in format 1 was refused while any satellite held an output, so an upgrade
+**The problem.** Fifteen modules knew something of an earlier version. A folder in format 1 was refused while any satellite held an output, so an upgrade
 needed a drained fleet. Format 3 puts a stamp on every stored value, so every label and every job record of formats 1 and 2 has to change.
 
 **The choice.** `runtime/migrations` rewrites a folder in place when it is first started. Each step tells by the value itself whether that is old, and replaces it atomically.

@@ -63,7 +63,7 @@ def sample(world: World) -> dict[str, float]:
     stations = [machines[station.name] for station in fleet.stations]
     records = world.cluster.changed("", 0)
     leaders = [machines[site].core.leader for site in fleet.sites if machines[site].core.leader]
-    ledgers_kb = reachable_kb(leader.committer.ledger for leader in leaders)
+    ledgers_kb = reachable_kb(leader.sequencer.committer.ledger for leader in leaders)
     return {
         "memory: satellites, kB each": reachable_kb(m.core for m in satellites) / len(satellites),
         "memory: stations, kB in all": reachable_kb(m.core for m in stations) - ledgers_kb,

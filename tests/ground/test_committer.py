@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from overfly.ground.committer import Committer
+from overfly.ground.sequencer.committer import Committer
 from overfly.ground.term import Term
 from overfly.model.plan import Plan, PlanChange, Reservations
 from tests.fleets import small, small_contacts

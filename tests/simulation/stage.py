@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from overfly.dtn.signatures import Signer
-from overfly.ground.leader.leader import Leader
+from overfly.ground.leader import Leader
 from overfly.ground.network.messages import Downlinked
 from overfly.model.incident import MAX_LISTED, Incident
 from overfly.model.job import Answer
@@ -112,7 +112,7 @@ class Stage(Trial):
 
     def incidents(self) -> tuple[Incident, ...]:
         """What the leader would show an operator."""
-        return self.ground_control.incidents.listed(MAX_LISTED).incidents
+        return self.ground_control.sequencer.incidents.listed(MAX_LISTED).incidents
 
     def downlink(self, telemetry: Telemetry) -> None:
         """Hand the leader telemetry that the test has made up."""

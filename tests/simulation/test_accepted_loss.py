@@ -143,7 +143,7 @@ def test_a_lying_station_takes_no_key_after_an_accepted_loss(tmp_path: Path) -> 
     until_admitted(stage, "b", not_before_s=3600)
     liar = stage.world.fleet.stations[-1].name
     stage.run(600)
-    for seal in (b"", stage.ground_control.jobs.controllers["b"].live.seal):
+    for seal in (b"", stage.ground_control.shard.jobs.controllers["b"].live.seal):
         stage.ground_control.handle(StationReport(liar, "unused", stage.now_s, (), seal=seal))
     stage.run(600)
     assert stage.ask(stage.leader(), "status", "unused").code == 404
@@ -193,7 +193,10 @@ def lose_the_archive(stage: Stage) -> None:
 def test_a_report_of_a_forgotten_job_does_not_fail_it_while_a_site_has_its_product(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain(), shape="dense")
     stage.until("booked")
-    seal, station = stage.ground_control.jobs.controllers["a"].live.seal, stage.world.fleet.stations[-1].name
+    seal, station = (
+        stage.ground_control.shard.jobs.controllers["a"].live.seal,
+        stage.world.fleet.stations[-1].name,
+    )
     until_archived(stage)
     lose_the_archive(stage)
     assert give_up_archive(stage)

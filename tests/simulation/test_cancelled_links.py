@@ -39,7 +39,7 @@ def test_the_saving_raises_the_charge_that_satellites_report(tmp_path: Path) -> 
     def charge_wh(policy: str) -> float:
         stage = Stage(tmp_path / policy[-3:], chain(), shape="flight", policy=policy)
         stage.run(5000)
-        return sum(level.charge_wh for level in stage.ground_control.committer.flight.levels())
+        return sum(level.charge_wh for level in stage.ground_control.sequencer.committer.flight.levels())
 
     assert charge_wh(POLICY) > charge_wh("energy.spare_share = 0.0") + 10
 

@@ -8,8 +8,8 @@ import pytest
 
 from overfly.ground.jobs.copies import Copies
 from overfly.ground.jobs.events import NodeChanged
-from overfly.ground.jobs.runner import JobRunner
 from overfly.ground.network.messages import Downlinked, Message, StationReport
+from overfly.ground.shard.runner import JobRunner
 from overfly.ground.uplink import Uplinks
 from overfly.model.messages import (
     Release,
@@ -52,7 +52,7 @@ def test_a_leader_that_wakes_deposed_sends_no_order_that_was_due(
     with monkeypatch.context() as patch:
         old.term.is_open = True  # It has not found out yet.
         patch.setattr(Copies, "release_orders", lambda *_: {maker: order})
-        old.jobs.handle(old.jobs.controllers["a"], NodeChanged(maker))
+        old.shard.jobs.handle(old.shard.jobs.controllers["a"], NodeChanged(maker))
     stage.run(1800)
     assert not stage.all("released", node=maker, step="cap")
 

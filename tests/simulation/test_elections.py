@@ -8,12 +8,12 @@ from pathlib import Path
 import pytest
 
 from overfly.ground import turns
-from overfly.ground.estimation import fleet_state
+from overfly.ground.estimation import job_notes
 from overfly.ground.jobs.collection import Collection
-from overfly.ground.leader import leader as leading
-from overfly.ground.leader.leader import Leader
+from overfly.ground.leader import Leader
 from overfly.ground.network import messages as msg
 from overfly.ground.records.schema import LEADER, LIVE
+from overfly.ground.sequencer import sequencer as leading
 from overfly.ground.station import StationCore
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
@@ -189,7 +189,7 @@ def test_a_backlog_of_products_is_forwarded_and_confirmed_a_few_jobs_at_a_time(
         tell(station, to, message)
 
     monkeypatch.setattr(StationCore, "tell", note)
-    monkeypatch.setattr(fleet_state, "RESEND_GAP_WALL_S", 0.1)
+    monkeypatch.setattr(job_notes, "RESEND_GAP_WALL_S", 0.1)
     stage = Stage(tmp_path, *(chain(f"j{i}", size_mb=100) for i in range(30)), shape="dense")
     with monkeypatch.context() as patch:
         patch.setattr(Collection, "delivery", lambda _: None)

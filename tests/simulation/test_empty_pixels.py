@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from overfly.ground.admission.unservable import refusal_unplanned
+from overfly.ground.sequencer.admission.unservable import refusal_unplanned
 from overfly.imaging import operations
 from overfly.imaging.camera import photograph
 from overfly.imaging.grid import MIN_PIXELS, Grid

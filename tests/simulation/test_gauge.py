@@ -16,6 +16,6 @@ def test_a_restart_in_the_shadow_costs_no_charge(tmp_path: Path, kind: Kind) -> 
         if is_struck:
             stage.strike(kind, *(satellite.name for satellite in stage.world.fleet.satellites), for_s=1)
         stage.run(1500)
-        return sum(level.charge_wh for level in stage.ground_control.committer.flight.levels())
+        return sum(level.charge_wh for level in stage.ground_control.sequencer.committer.flight.levels())
 
     assert charge_wh(is_struck=True) == pytest.approx(charge_wh(is_struck=False), abs=1)

@@ -5,12 +5,13 @@ from pathlib import Path
 
 import pytest
 
-from overfly.ground.admission import admissions
-from overfly.ground.committer import Committer
 from overfly.ground.jobs.controller import JobController
-from overfly.ground.jobs.vacating import Vacating
-from overfly.ground.leader import leader
 from overfly.ground.records.schema import VACATING, decode_live
+from overfly.ground.sequencer import sequencer
+from overfly.ground.sequencer.admission import admissions
+from overfly.ground.sequencer.committer import Committer
+from overfly.ground.sequencer.vacating import Vacating
+from overfly.ground.shard import admitting
 from overfly.ground.uplink import Uplinks
 from overfly.model.job import Job
 from overfly.model.ports import UNCLAIMED
@@ -110,13 +111,13 @@ def played_out(stage: Stage, terms: int) -> Stage:
     stage.run(9 * 3600)
     assert len(stage.all("elected")) == terms and stage.record("b").status == "delivered"
     assert "planted" in stage.all("failure", kind="internal_error", jobs=["a"])[0]["detail"]
-    assert not stage.ground_control.committer.ledger.held
+    assert not stage.ground_control.sequencer.committer.ledger.held
     assert not any(machine.core.store.jobs for machine in stage.world.machines.values())
     return stage
 
 
 @pytest.mark.parametrize(
-    ("owner", "name"), [(leader, "decode_live"), (Committer, "adopt"), (JobController, "__init__")]
+    ("owner", "name"), [(sequencer, "decode_live"), (Committer, "adopt"), (JobController, "__init__")]
 )
 def test_a_job_that_a_new_leader_cannot_take_on_fails_with_that_reason(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, owner: object, name: str
@@ -166,7 +167,7 @@ def test_a_job_that_is_saved_and_cannot_be_started_fails(
 def test_a_job_that_has_a_plan_and_cannot_be_saved_is_refused(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    raise_for_a(monkeypatch, admissions, "fingerprint")
+    raise_for_a(monkeypatch, admitting, "fingerprint")
     stage = played_out(Stage(tmp_path, chain("a"), chain("b", lon=20)), 1)
     assert "an error in Overfly itself (RecursionError)" in stage.all("refused", job="a")[0]["reason"]
 

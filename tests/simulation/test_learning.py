@@ -6,8 +6,8 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from overfly.ground.leader.learning import Learning
 from overfly.ground.records.schema import LEARNED
+from overfly.ground.sequencer.learning import Learning
 from overfly.model import codec
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
@@ -75,7 +75,7 @@ def test_what_was_learned_is_not_applied_to_a_figure_that_has_since_been_correct
         path.read_text().replace("mb_per_s = 12", "mb_per_s = 8" if is_corrected else "mb_per_s = 12")
     )
     leader.state.fleet = load_fleet(path)
-    successor = Learning(stage.world.machines[stage.leader()], leader.state, leader.writer)
+    successor = Learning(stage.world.machines[stage.leader()], leader.state, leader.sequencer.writer)
     successor.recover(stage.world.cluster.get(LEARNED))
     cost, time = leader.state.fleet.ops["cloud_mask"], leader.state.performance.step_time["cloud_mask"]
     assert cost.mb_per_s / time.booked == pytest.approx(8)
@@ -91,7 +91,7 @@ def test_what_an_earlier_version_learned_is_not_applied_to_figures_that_it_did_n
     leader, entry = stage.ground_control, stage.world.cluster.get(LEARNED)
     saved = codec.decode(entry.value, dict)
     del saved["declared"]
-    successor = Learning(stage.world.machines[stage.leader()], leader.state, leader.writer)
+    successor = Learning(stage.world.machines[stage.leader()], leader.state, leader.sequencer.writer)
     successor.recover(replace(entry, value=upgraded_records({LEARNED: codec.encode_bare(saved)})[LEARNED]))
     assert leader.state.performance.step_time["cloud_mask"].booked == 1
 
@@ -103,7 +103,7 @@ def booked_after(folder: Path, change: Callable[[Fleet], Fleet]) -> float:
     stage.run(stage.ground_control.state.fleet.policy.learning.save_gap_s + 5)
     leader = stage.ground_control
     leader.state.fleet = change(leader.state.fleet)
-    successor = Learning(stage.world.machines[stage.leader()], leader.state, leader.writer)
+    successor = Learning(stage.world.machines[stage.leader()], leader.state, leader.sequencer.writer)
     successor.recover(stage.world.cluster.get(LEARNED))
     return leader.state.performance.step_time["cloud_mask"].booked
 

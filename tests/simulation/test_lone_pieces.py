@@ -5,8 +5,8 @@ from pathlib import Path
 import pytest
 
 from overfly.dtn.pacing import Pacer
-from overfly.ground.jobs.loans import LEASE_S
 from overfly.ground.records.schema import LOAN_OWNER
+from overfly.ground.sequencer.loans import LEASE_S
 from overfly.ground.station import StationCore
 from overfly.model.bundles import DataBundle
 from overfly.model.plan import Reservations
@@ -45,7 +45,7 @@ def full_passes(monkeypatch: pytest.MonkeyPatch) -> None:
 
 
 def lent_mb(stage: Stage) -> dict[str, float]:
-    ledger, fleet = stage.ground_control.committer.ledger, stage.world.fleet
+    ledger, fleet = stage.ground_control.sequencer.committer.ledger, stage.world.fleet
     loans = (
         row
         for owner, held in ledger.held.items()
@@ -58,7 +58,7 @@ def lent_mb(stage: Stage) -> dict[str, float]:
 
 def book_all_but(stage: Stage, free_mb: float) -> None:
     """Book what is left of every store, as jobs would whose data is still to come."""
-    committer, fleet = stage.ground_control.committer, stage.world.fleet
+    committer, fleet = stage.ground_control.sequencer.committer, stage.world.fleet
     ledger, rows = committer.ledger, []
     for satellite in fleet.satellites:
         node = fleet.index[satellite.name]
@@ -95,10 +95,10 @@ def test_booked_room_is_not_lent_and_what_comes_free_goes_to_the_lone_piece(tmp_
     stage = with_a_lone_piece(tmp_path)
     book_all_but(stage, SIZE_MB / 2)
     stage.run(8 * UNANSWERED_S)
-    ledger = stage.ground_control.committer.ledger
+    ledger = stage.ground_control.sequencer.committer.ledger
     assert stage.holders("a", "cap") == {HOLDER}
     assert lent_mb(stage) and all(ledger.free_mb(node, stage.now_s) < 2 for node in lent_mb(stage))
-    stage.ground_control.committer.release([Reservations("others")])
+    stage.ground_control.sequencer.committer.release([Reservations("others")])
     stage.until("stored", **{"from": HOLDER})
 
 

@@ -196,7 +196,7 @@ def test_a_station_keeps_a_pass_that_its_satellite_cannot_be_told_to_give_up(
 def test_the_last_outage_that_there_is_room_for_can_be_announced_again(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("overfly.ground.leader.admin.MAX_OUTAGES", 1)
+    monkeypatch.setattr("overfly.ground.sequencer.admin.MAX_OUTAGES", 1)
     stage = Stage(tmp_path, chain())
     stage.until("booked")
     outages = [PlannedOutage(stage.world.fleet.names[0], from_s, 60) for from_s in (1e6, 1e6, 2e6)]

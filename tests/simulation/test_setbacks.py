@@ -6,10 +6,10 @@ from typing import Any
 
 import pytest
 
-from overfly.ground.jobs.runner import JobRunner
 from overfly.ground.network.first_try import ThisTry
 from overfly.ground.network.messages import Arrival, StationReport
 from overfly.ground.records.writer import FencedWriter
+from overfly.ground.shard.runner import JobRunner
 from overfly.model.job import Answer, Delivery
 from overfly.runs.calls import Call
 from tests.simulation.stage import STEP_S, SUBMITTED_S, Stage, chain, job
@@ -86,7 +86,7 @@ def test_a_client_cannot_have_waited_since_long_before_the_trouble_began(
 ) -> None:
     stage = after_a_short_reboot(tmp_path, 2500, after_s)
     assert bool(naming(stage)) == is_at_risk
-    assert after_s < stage.ground_control.jobs.controllers["a"].live.unseen_s < after_s + 700
+    assert after_s < stage.ground_control.shard.jobs.controllers["a"].live.unseen_s < after_s + 700
 
 
 def test_a_job_with_little_time_to_spare_is_not_named_for_a_wait_that_it_never_had(tmp_path: Path) -> None:
@@ -99,7 +99,7 @@ def test_a_job_is_named_for_a_wait_that_its_client_says_it_had(tmp_path: Path) -
     stage.strike("reboot", *stage.world.fleet.sites, for_s=3000)
     booked = stage.until("booked")
     assert [(event["kind"], event["t"]) for event in naming(stage)] == [("admission_held_up", booked["t"])]
-    controller = stage.ground_control.jobs.controllers["a"]
+    controller = stage.ground_control.shard.jobs.controllers["a"]
     assert controller.record.start_s - controller.live.unseen_s == pytest.approx(SUBMITTED_S, abs=2)
     assert stage.keeps_every_promise().figures["late"] == 1
 
@@ -290,7 +290,7 @@ def test_a_repair_keeps_the_slots_of_pieces_that_a_radio_has_queued(tmp_path: Pa
     stage.until("replanned")
     new, slot_s = stage.plan("a"), int(last.route[0].start_s)
     assert last not in new.transfers and new.command_routes[last.source].route[-1].end_s < slot_s
-    describe = stage.ground_control.committer.ledger.describe
+    describe = stage.ground_control.sequencer.committer.ledger.describe
     slots = {r for r in describe(old.reservations) if r.start_s == slot_s and r.purpose == "transmit"}
     assert slots and slots <= set(describe(new.reservations))
 

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from overfly.ground.committer import Committer
+from overfly.ground.sequencer.committer import Committer
 from overfly.model.errors import Unavailable
 from overfly.model.fleet_file import load_fleet
 from overfly.model.future import Future
@@ -199,7 +199,7 @@ def test_new_jobs_that_wait_for_a_slow_repair_keep_no_other_repair_waiting(
     monkeypatch.setattr(SimulatedPlanners, "duration_s", duration_s)
     monkeypatch.setattr(Committer, "commit", conflict)
     stage.strike("dropout", stage.plan("a").tasks[0].node)
-    while not (conflicts and stage.ground_control.planners.backlog_s > 200):
+    while not (conflicts and stage.ground_control.sequencer.planners.backlog_s > 200):
         stage.run(100)
     stage.strike("dropout", stage.plan("b").tasks[0].node)
     stage.run(10_000)

@@ -20,7 +20,7 @@ FITS_MB = 2000
 
 
 def booked_mb(stage: Stage, node: str, at_s: float | None = None) -> float:
-    ledger, at_s = stage.ground_control.committer.ledger, at_s or stage.now_s
+    ledger, at_s = stage.ground_control.sequencer.committer.ledger, at_s or stage.now_s
     reservations = ledger.describe(ledger.held.get("a", Reservations("a")))
     now = (r for r in reservations if r.resource == f"{node}/store/0" and r.start_s <= at_s < r.end_s)
     return sum(reservation.share for reservation in now) * stage.world.fleet.plannable_storage_mb(node)
@@ -37,7 +37,7 @@ def test_a_repair_books_room_for_an_attempt_that_was_given_up_and_has_turned_up(
     stage.strike("reboot", maker, for_s=900)
     stage.until("replanned")
     stage.until("kept", node=maker)
-    telemetry = stage.ground_control.jobs.controllers["a"].telemetry
+    telemetry = stage.ground_control.shard.jobs.controllers["a"].telemetry
     while not telemetry.satellites[maker].boot_s:
         stage.run(1)
     capture = stage.plan("a").tasks[0]

@@ -233,7 +233,7 @@ def test_hours_of_idleness_before_the_sites_restart_are_not_taken_for_work(tmp_p
     stage.strike("reboot", *fleet_of("large-battery").sites, for_s=20)
     stage.run(1)
     stage.until("elected")
-    assert min(level.charge_wh for level in stage.ground_control.committer.flight.levels()) > 1800
+    assert min(level.charge_wh for level in stage.ground_control.sequencer.committer.flight.levels()) > 1800
 
 
 @pytest.fixture

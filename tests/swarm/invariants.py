@@ -94,14 +94,14 @@ class Invariants:
 
     def _watch_leader(self, machine: Machine) -> None:
         leader = machine.core.leader
-        term = leader.writer.term
+        term = leader.sequencer.writer.term
         state = term, self._changes
         if term != self._world.cluster.get(LEADER).revision:
             self._mismatches[term] += 1
             if self._mismatches[term] > CHECKS_TO_CATCH_UP:
                 self._flag("one-leader", f"{machine.name} still leads, in a term that is over")
         elif state != self._agreed:
-            if _equal(leader.committer.ledger, self._ledger) and _equal(
+            if _equal(leader.sequencer.committer.ledger, self._ledger) and _equal(
                 self._world.replicas._planners[machine.name].ledger, self._ledger
             ):
                 self._agreed = state
@@ -228,8 +228,8 @@ def _memory(machine: Machine) -> dict[str, object]:
         memory["data for its line"] = core.line.queue
     memory["mentions"] = core._repeat_s
     if isinstance(core, SiteCore) and core.leader:
-        timelines = core.leader.committer.ledger.timelines
-        memory["admissions"] = core.leader.admissions.submissions.open
+        timelines = core.leader.sequencer.committer.ledger.timelines
+        memory["admissions"] = core.leader.shard.submissions.open
         memory["reservations"] = ["in the ledger"] * bool(timelines.busy.any() or timelines.level.any())
     return memory
 

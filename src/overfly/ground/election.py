@@ -22,7 +22,7 @@ touch with, both ways.
 from collections.abc import Callable
 from typing import NamedTuple
 
-from overfly.ground.leader.leader import Leader
+from overfly.ground.leader import Leader
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import HeardClaim, Heartbeat
 from overfly.ground.records.schema import LEADER
@@ -131,14 +131,12 @@ class Election:
 
     async def _confirm(self, leader: Leader) -> None:
         frozen_s = self._host.frozen_s
-        await leader.writer.check()
+        await leader.sequencer.writer.check()
         if (
             self._host.frozen_s == frozen_s
         ):  # An answer that has waited out a pause says nothing of the present.
             # After so long without a confirmation of its term, what the stations had told a leader is about to expire.
-            if self._host.now() > leader.term.confirmed_s + LEADER_WALL_S * self._host.speed:
-                leader.term.resumed_s = self._host.now()
-            leader.term.confirmed_s = self._host.now()
+            leader.term.confirm(self._host.now(), LEADER_WALL_S * self._host.speed)
 
     async def _campaign(self) -> None:
         name, entry = self._host.name, await self._host.records.get(LEADER)
@@ -168,7 +166,7 @@ class Election:
             raise
         self._leader, self.recovering_term = leader, 0
         self._outreach_wall_s = OUTREACH_WALL_S
-        self._host.log("elected", term=term, jobs=len(leader.jobs.controllers))
+        self._host.log("elected", term=term, jobs=len(leader.sequencer.jobs.saved))
         self._send_heartbeat()
 
     def _has_lapsed(self, holder: str, term: int) -> bool:

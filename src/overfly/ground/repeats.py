@@ -1,4 +1,4 @@
-"""Builds the API's answers to resubmitting an existing job and to cancelling an ended one."""
+"""What is said of a job from its record alone: to a repeated submission, to a late cancellation, and of its end."""
 
 from overfly.model.job import Answer, Job, JobRecord
 from overfly.model.job_format import fingerprint
@@ -17,3 +17,19 @@ def answer_cancel(record: JobRecord) -> Answer:
     if record.status == "cancelled":
         return Answer(200, record)
     return Answer(409, record, f"job {record.key!r} cannot be cancelled: it has ended as {record.status}")
+
+
+def end_fields(record: JobRecord) -> dict[str, object]:
+    """Return the fields of the event that logs a job's end."""
+    if (delivery := record.delivery) is None:
+        return {"reason": record.reason} if record.status == "failed" else {}
+    wait_s = (record.ended_s or 0) - record.start_s
+    return {
+        "attempts": delivery.attempts,
+        "sha256": delivery.sha256,
+        "priority": record.priority,
+        "owner": record.owner,
+        "submitted_s": record.submitted_s,
+        "era": record.era,
+        "wait_s": wait_s,
+    }

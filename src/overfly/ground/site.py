@@ -7,8 +7,7 @@ from msgspec.structs import replace
 from overfly.contacts.plan import ContactPlan
 from overfly.ground.computing import ComputingStation
 from overfly.ground.election import Election
-from overfly.ground.leader.leader import Leader
-from overfly.ground.leader.vitals import Vitals
+from overfly.ground.leader import Leader
 from overfly.ground.network import messages as msg
 from overfly.ground.network.calls import UNSURE
 from overfly.ground.products.scrubber import Scrubber
@@ -19,6 +18,7 @@ from overfly.ground.records.catalogue import Catalogue
 from overfly.ground.records.registry import Registry
 from overfly.ground.records.schema import HEAD, head_of
 from overfly.ground.records.strays import expect_products_back
+from overfly.ground.sequencer.vitals import Vitals
 from overfly.ground.service.jobs import JobService
 from overfly.ground.service.operators import OperatorService
 from overfly.ground.station import StationCore
@@ -60,7 +60,9 @@ class SiteCore(StationCore):
         """How long the oldest request has waited for a planner, here or by asking again and again."""
         if self.leader is None:
             return 0
-        return max(self.leader.planners.backlog_s, self.leader.admissions.submissions.turned_away_s)
+        return max(
+            self.leader.sequencer.planners.backlog_s, self.leader.sequencer.admissions.intake.backlog_s
+        )
 
     @property
     def nodes_down(self) -> int:
@@ -70,16 +72,16 @@ class SiteCore(StationCore):
     @property
     def damage_reports(self) -> int:
         """How many damaged disks have been reported to this site since it began to lead."""
-        return self.leader.incidents.damage_reports if self.leader else 0
+        return self.leader.sequencer.incidents.damage_reports if self.leader else 0
 
     @property
     def performance(self) -> tuple[Comparison, ...]:
         """The declared and the observed figures, if this site leads."""
-        return self.leader.learning.comparisons() if self.leader else ()
+        return self.leader.sequencer.learning.comparisons() if self.leader else ()
 
     @property
     def vitals(self) -> Vitals:
-        return self.leader.vitals() if self.leader else Vitals()
+        return self.leader.sequencer.vitals() if self.leader else Vitals()
 
     @property
     def open_jobs(self) -> int | None:
@@ -123,7 +125,7 @@ class SiteCore(StationCore):
         spawn(sweep_for_ever(self.host, self.products, self.archive))
 
     def jobs(self) -> list[str]:
-        return list(self.leader.jobs.controllers) if self.leader else super().jobs()
+        return list(self.leader.sequencer.jobs.saved) if self.leader else super().jobs()
 
     def handle(self, message: msg.Message) -> None:
         super().handle(message)
@@ -149,11 +151,11 @@ class SiteCore(StationCore):
             return replace(
                 beat, claim=self._election.recovering_term, heard_claim=self._election.heard_claim()
             )
-        term, detector = self.leader.writer.term, self.leader.state.detector
+        term, detector = self.leader.sequencer.writer.term, self.leader.state.detector
         beat = replace(
             beat,
-            jobs=len(self.leader.jobs.controllers),
-            undecided_s=self.leader.admissions.submissions.undecided_s,
+            jobs=len(self.leader.sequencer.jobs.saved),
+            undecided_s=self.leader.sequencer.undecided_s,
         )
         return replace(beat, term=term, down=detector.down, claim=term, suspicions=detector.suspicions())
 

@@ -24,7 +24,8 @@ class Term:
     resumed_s: float = -math.inf
     """When they last did so after a long gap, in which the leader was paused or cut off and may have missed news."""
     hearings_s: tuple[float, ...] = ()
-    """When this leader and earlier ones began to listen while a job was overdue: see `leader/hearings.py`."""
+    """When this leader and earlier ones began to listen while a job was overdue: see `sequencer/hearings.py`."""
+    on_change: Callable[[], None] = lambda: None
     _timers: dict[object, Callable[[], None]] = field(default_factory=dict)
 
     @property
@@ -32,9 +33,25 @@ class Term:
         """Since when the leader has taken in news without a break."""
         return max(self.since_s, self.resumed_s)
 
+    def begin(self, now_s: float) -> None:
+        self.since_s = self.confirmed_s = now_s
+        self.on_change()
+
+    def confirm(self, now_s: float, long_gap_s: float) -> None:
+        """Note that the records have just confirmed that this site leads."""
+        if now_s > self.confirmed_s + long_gap_s:
+            self.resumed_s = now_s
+        self.confirmed_s = now_s
+        self.on_change()
+
+    def note_hearings(self, hearings_s: tuple[float, ...]) -> None:
+        self.hearings_s = hearings_s
+        self.on_change()
+
     def resign(self) -> None:
         self.is_open = False
         self._timers.clear()
+        self.on_change()
 
     def at(self, clock: Clock, time_s: float, callback: Callable[[], None]) -> None:
         """Set a timer that ends with the term. One on the clock itself would keep the whole leader in memory."""

@@ -48,7 +48,7 @@ class CommandRouter:
 
     def with_charges(self, satellite: str, telecommand: Telecommand) -> Telecommand:
         """Add to a command the reports of the charge on which its plan may rest."""
-        charges = self._state.charges(satellite)
+        charges = self._state.charges.of(satellite)
         return (
             replace(telecommand, charges=charges)
             if charges and isinstance(telecommand, Execute)

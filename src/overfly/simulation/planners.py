@@ -9,8 +9,8 @@ slow planning by starting its plans later, which adds some seconds to every job'
 
 from collections.abc import Callable, Sequence
 
-from overfly.ground.planner_queue import workers_wanted
 from overfly.ground.site import SiteCore
+from overfly.ground.workers import workers_wanted
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future
 from overfly.model.job import CAPTURE

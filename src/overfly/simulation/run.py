@@ -16,7 +16,7 @@ from typing import NamedTuple
 import psutil
 
 from overfly.contacts.plan import ContactPlan
-from overfly.ground.planner_queue import workers_wanted
+from overfly.ground.workers import workers_wanted
 from overfly.imaging.imager import check_ops
 from overfly.imaging.registry import not_installed
 from overfly.model.fleet import Fleet

@@ -141,7 +141,7 @@ def test_a_site_whose_confirmation_is_in_doubt_is_asked_again_at_once_and_only_o
     job.at(1020)
     job.on(job.received(STATION, DELIVERY))
     job.at(1021)
-    job.state.blame([STATION])
+    job.state.notes.blame([STATION])
     assert "resend to station" in job.on(job.received(SITE, DELIVERY))
     assert "resend to station" not in job.on(job.received(SITE, DELIVERY))
     assert job.on(job.received(STATION, DELIVERY)) == ["save delivered"]
@@ -156,7 +156,7 @@ def test_a_run_of_blames_has_only_the_confirming_sites_asked_and_only_a_few_time
             tick % 3
         ]
         job.at(1020.05 + tick / 10)
-        job.state.blame([LEADER, STATION, SITE])
+        job.state.notes.blame([LEADER, STATION, SITE])
         job.on(report)
         asked += (action for action in job.actions if isinstance(action, SendToStation))
     assert [action.station for action in asked] == [STATION, SITE] * 2

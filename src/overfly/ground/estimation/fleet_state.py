@@ -1,18 +1,18 @@
-"""The leader's estimate of the fleet: which nodes are down, which are suspected, and which have planned outages.
+"""A read-only view of the fleet: which nodes are down, which are suspected, and which have planned outages.
 
-The leader updates it from telemetry and heartbeats. Everything else only reads it.
+The sequencer has one, and each shard a replica. Only the changes in `stream/changes.py` alter them.
 
 A leader that was paused or cut off hears nothing, and may have been deposed. So silence counts against a station, and
 missing news against a plan, only while the records confirm that this site leads. Nor does news count as missing
 while it may be waiting to be read, or a leader that has fallen behind would repair sound plans, and fall further.
 """
 
-from collections.abc import Iterable
-
 from overfly.contacts.energy import REFILL_BINS
 from overfly.contacts.plan import ContactPlan
 from overfly.ground.estimation.cancelled import CancelledLinks
+from overfly.ground.estimation.charges import Charges
 from overfly.ground.estimation.failure_detector import FailureDetector
+from overfly.ground.estimation.job_notes import JobNotes
 from overfly.ground.estimation.outages import Outages
 from overfly.ground.estimation.slips import Slips
 from overfly.ground.estimation.stores import StoreReports
@@ -23,14 +23,8 @@ from overfly.model.messages import ON_TIME_S
 from overfly.model.performance import Performance
 from overfly.model.plan import Plan
 from overfly.model.ports import Host
-from overfly.model.timeouts import BEAT_WALL_S, REST_WALL_S, SILENT_WALL_S
+from overfly.model.timeouts import BEAT_WALL_S, SILENT_WALL_S
 from overfly.resources.timelines import BIN_S
-
-RESEND_GAP_WALL_S = 2 * REST_WALL_S
-"""Jobs take turns this far apart to ask for confirmations of their products.
-
-A confirmation counts only while it is fresh. If a backlog of products all asked at once, every answer would be stale.
-"""
 
 
 class FleetState:
@@ -49,11 +43,10 @@ class FleetState:
         self.performance = Performance()
         """How steps and links have been seen to perform. It is replaced, never changed, as telemetry comes in."""
         self.slips = Slips()
-        self._charges: dict[str, dict[float, tuple[float, float]]] = {}
-        """Each satellite's last report of its charge, by the start after which it was made."""
-        self._blamed_s: dict[str, float] = {}
-        """When each node was last blamed for the setback of any job."""
-        self._resent_s = 0.0
+        self.charges = Charges()
+        self.planners_are_behind = False
+        self.notes = JobNotes(host)
+        """What the jobs of one shard note for each other. It is the only part that they write, and is not published."""
 
     @property
     def now_s(self) -> float:
@@ -81,20 +74,6 @@ class FleetState:
         """Return the satellites whose batteries may not have been full since their hosts restarted."""
         since_s = max(now_s - 2 * REFILL_BINS * BIN_S, 0)
         return frozenset(s.name for s in self.fleet.satellites if self.detector.boot_s(s.name) > since_s)
-
-    def note_charge(self, satellite: str, boot_s: float, at_s: float, charge_wh: float) -> bool:
-        """Keep a report to send back. One from before the latest start stays, since a plan may just have used it.
-
-        Return whether it is the first after a new start, and there is one from before.
-        """
-        reports = self._charges.get(satellite, {})
-        has_restarted = boot_s > max(reports, default=boot_s)
-        reports[boot_s] = max(reports.get(boot_s, (at_s, charge_wh)), (at_s, charge_wh))
-        self._charges[satellite] = dict(sorted(reports.items())[-2:])
-        return has_restarted
-
-    def charges(self, satellite: str) -> tuple[tuple[float, float], ...]:
-        return tuple(self._charges.get(satellite, {}).values())
 
     def patience_s(self, plan: Plan, due_s: float) -> float:
         """Return how far the plan's work on the ground may be behind its slots. It is 0 unless a station lags."""
@@ -126,11 +105,6 @@ class FleetState:
         """Convert wall time to mission seconds."""
         return seconds * self._host.speed
 
-    def book_resend(self, from_s: float) -> float:
-        """Return the first time from `from_s` at which a job may ask the stations to confirm its product again."""
-        self._resent_s = max(from_s, self._resent_s + self.wall(RESEND_GAP_WALL_S))
-        return self._resent_s
-
     def unreachable_stations(self) -> set[str]:
         """Return the stations whose heartbeats are missing, and were already when this site surely still led."""
         if self.now_s < self.wall(SILENT_WALL_S):
@@ -160,13 +134,9 @@ class FleetState:
             self.unreachable_stations().union(self.detector.suspected, broken, self.stores.overfull)
         )
 
-    def blame(self, nodes: Iterable[str]) -> None:
-        """Note that these nodes have been blamed for a job's setback."""
-        self._blamed_s.update(dict.fromkeys(nodes, self.now_s))
-
     def doubts(self, node: str, since_s: float) -> bool:
         """Return whether `node` may have lost its disk: it has since restarted, missed a contact or been blamed."""
-        return since_s < max(self.detector.troubled_s(node), self._blamed_s.get(node, 0))
+        return since_s < max(self.detector.troubled_s(node), self.notes.blamed_s(node))
 
     def troubled_since(self, nodes: frozenset[str], time_s: float) -> set[str]:
         """Return the nodes that have restarted, missed a contact or been unreachable since `time_s`.

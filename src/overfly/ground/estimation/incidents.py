@@ -16,9 +16,8 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from overfly.ground.estimation.fleet_state import FleetState
-from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.model.incident import Failure, Incident, Incidents, State
-from overfly.model.messages import MissedContact, Report, Telemetry
+from overfly.model.messages import MissedContact
 from overfly.model.ports import Host
 
 KEPT = 1000
@@ -207,27 +206,19 @@ class IncidentLog:
             self._take(_Sign(Failure(kind, (node,), witness, noticed_s, self._host.now()), (), noticed_s))
 
     def setback(self, kind: str, about: list[str], job: str, from_s: float) -> None:
-        """Add a setback that the leader itself has found, and log its `failure` event.
+        """Add a setback that the leader itself has found.
 
         Its cause has struck since `from_s`, when the job's client may first have tried.
         """
         name, now_s = self._host.name, self._host.now()
-        self._host.log("failure", kind=kind, about=about, jobs=[job])
         if kind in _OWN_CAUSE:
             return self.alarm(kind, about, [job], name, now_s)
         self._take(_Sign(Failure(kind, tuple(about), name, now_s, now_s), (job,), from_s))
 
-    def report(self, telemetry: Telemetry, report: Report, known: JobTelemetry, from_s: float) -> None:
-        """Add the detours and dropped steps in a report that are not known already."""
-        node, now_s = telemetry.node, self._host.now()
-        if report.on_plan or (node in known.satellites and known.satellites[node].at_s >= telemetry.at_s):
-            return
-        detours = {detour.about: detour.at_s for detour in report.detours if known.is_new(detour)}
-        failures = [Failure("detour", about, node, at_s, now_s) for about, at_s in detours.items()]
-        if not known.dropped.issuperset(report.dropped):
-            failures.append(Failure("step_dropped", (node,), node, telemetry.at_s, now_s))
+    def reported(self, failures: Iterable[Failure], job: str, from_s: float) -> None:
+        """Add the detours and dropped steps that a node has reported of a job."""
         for failure in failures:
-            self._take(_Sign(failure, (report.job,), from_s))
+            self._take(_Sign(failure, (job,), from_s))
 
     def tick(self) -> None:
         """Make incidents of the failures that have stayed unexplained, and log what has changed."""

@@ -18,16 +18,16 @@ class StoreReports:
     def __init__(self) -> None:
         self._latest: dict[str, _StoreReport] = {}
         self.overfull: set[str] = set()
-        """The satellites that hold much data for which nothing is reserved: see `jobs/vacating.py`."""
+        """The satellites that hold much data for which nothing is reserved: see `sequencer/vacating.py`."""
         self.lone: dict[str, LonePieces] = {}
-        """The satellites that have or need something for lone pieces: see `jobs/loans.py`."""
+        """The satellites that have or need something for lone pieces: see `sequencer/loans.py`."""
 
     def add(self, telemetry: Telemetry) -> bool:
         """Take in a report. Return False, and ignore it, if a later one has overtaken it."""
         last = self._latest.get(telemetry.node)
         if last is not None and last.at_s >= telemetry.at_s:
             return False
-        self._latest[telemetry.node] = _StoreReport(telemetry.at_s, telemetry.stored_mb)
+        self._latest[telemetry.node] = _StoreReport(telemetry.at_s, dict(telemetry.stored_mb))
         if telemetry.lone:
             self.lone[telemetry.node] = telemetry.lone
         else:

@@ -13,6 +13,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from overfly.ground.estimation.holders import Holders
+from overfly.model.incident import Failure
 from overfly.model.messages import Detour, DetourKey, Report, Run, StepError, Telemetry
 from overfly.model.plan import Output
 
@@ -147,6 +148,17 @@ class JobTelemetry:
             node: frozenset[str]().union(*(paths.get(node, ()) for paths in every)) for node in silent
         }
         return {node: nodes for node, nodes in carriers.items() if nodes}
+
+    def new_failures(self, telemetry: Telemetry, report: Report, now_s: float) -> tuple[Failure, ...]:
+        """Return the detours and dropped steps in a report that has not been taken in yet, unless they are known."""
+        node = telemetry.node
+        if report.on_plan or (node in self.satellites and self.satellites[node].at_s >= telemetry.at_s):
+            return ()
+        detours = {detour.about: detour.at_s for detour in report.detours if self.is_new(detour)}
+        failures = [Failure("detour", about, node, at_s, now_s) for about, at_s in detours.items()]
+        if not self.dropped.issuperset(report.dropped):
+            failures.append(Failure("step_dropped", (node,), node, telemetry.at_s, now_s))
+        return tuple(failures)
 
     def is_new(self, detour: Detour) -> bool:
         known = self.detours.get(detour.key)

@@ -9,9 +9,9 @@ from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs import actions as act
 from overfly.ground.jobs.commands import Commands
-from overfly.ground.jobs.unfollowed import end_fields
 from overfly.ground.network.messages import Ended
 from overfly.ground.records.schema import LiveJob
+from overfly.ground.repeats import end_fields
 from overfly.model.job import JobRecord
 from overfly.model.messages import (
     EXPIRY_S,

@@ -99,7 +99,7 @@ class Collection:
         elif not is_behind:
             self._confirmations.hurry_if_doubted()
         if is_due or self.resend_s == math.inf:
-            self.resend_s = state.book_resend(now_s + state.wall(ROUND_WALL_S))
+            self.resend_s = state.notes.book_resend(now_s + state.wall(ROUND_WALL_S))
 
     def _undergo(self, change: Change) -> None:
         self.phase = TRANSITIONS[self.phase][change]

@@ -14,6 +14,7 @@ from enum import Enum, auto
 
 from msgspec.structs import replace
 
+from overfly.ground.bugs import Bug
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.holders import Holders
 from overfly.ground.estimation.job_estimate import JobEstimate
@@ -34,7 +35,6 @@ from overfly.ground.jobs.replanning import Decision, GiveUp, Replanner
 from overfly.ground.jobs.retakes import Retakes
 from overfly.ground.jobs.reviews import Reviews
 from overfly.ground.jobs.setbacks import Setbacks
-from overfly.ground.jobs.unfollowed import reason_for
 from overfly.ground.network.messages import StationReport
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.uplink import CommandRouter
@@ -228,7 +228,7 @@ class JobController:
             self._drained_s = max(state.now_s, self.live.plan.delivery_s)
             self._enter(State.DRAINING, act.AnswerCancellations(), act.MarkLogged())
         elif self._errors >= policy.max_errors and state.now_s >= overdue_s:
-            self._fail(reason_for(error))
+            self._fail(Bug.of(error).reason)
         else:
             self._reviews.put_off(state.now_s + policy.min_gap_s)
             self._enter(State.FOLLOWING, act.SetTimer(state.now_s + policy.min_gap_s, self._timer))

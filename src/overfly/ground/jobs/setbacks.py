@@ -51,7 +51,7 @@ class Setbacks:
         if entry not in self._logged:
             self._logged.add(entry)
             self._actions.append(LogFailure(kind, sorted(about)))
-            self._state.blame(about)
+            self._state.notes.blame(about)
             nodes = ", ".join(sorted(about)) or "no known node"
             self.latest = f"{kind} about {nodes}, logged by {self._state.site} at {self._state.now_s:.0f} s"
 

@@ -8,7 +8,6 @@ import math
 from dataclasses import dataclass, field
 
 from overfly.ground.estimation.outages import read_outages
-from overfly.ground.leader.admin import FRESH_WALL_S
 from overfly.ground.network.calls import Calls
 from overfly.ground.network.messages import (
     Announce,
@@ -22,6 +21,7 @@ from overfly.ground.network.messages import (
 from overfly.ground.network.tickets import IsWaiting, always_waiting
 from overfly.ground.records.schema import PAUSE, pause_of
 from overfly.ground.records.trail import search
+from overfly.ground.sequencer.admin import FRESH_WALL_S
 from overfly.ground.service.entry_points import answered
 from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet

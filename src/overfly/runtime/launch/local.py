@@ -16,7 +16,7 @@ from typing import Any
 
 import uvloop
 
-from overfly.ground.planner_queue import workers_wanted
+from overfly.ground.workers import workers_wanted
 from overfly.imaging.imager import check_ops
 from overfly.model.errors import OverflyError
 from overfly.model.fleet import Fleet

@@ -24,9 +24,9 @@ from overfly.api.backups import backup_routes
 from overfly.api.metrics import Metrics
 from overfly.api.operators import operator_routes
 from overfly.contacts.plan import ContactPlan
-from overfly.ground.planner_queue import workers_wanted
 from overfly.ground.site import SiteCore, site_core, station_core
 from overfly.ground.station import StationCore
+from overfly.ground.workers import workers_wanted
 from overfly.model.errors import Unavailable
 from overfly.model.timeouts import ROUND_WALL_S, STUCK_WALL_S
 from overfly.planning.moves import Proposer

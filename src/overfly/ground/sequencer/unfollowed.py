@@ -12,38 +12,19 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from overfly.ground.committer import Committer
+from overfly.ground.bugs import Bug
 from overfly.ground.estimation.fleet_state import FleetState
-from overfly.ground.jobs.vacating import Vacating
-from overfly.ground.pass_schedule import PassSchedule
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.records.writer import Deposed, FencedWriter
+from overfly.ground.repeats import end_fields
+from overfly.ground.sequencer.committer import Committer
+from overfly.ground.sequencer.pass_schedule import PassSchedule
+from overfly.ground.sequencer.vacating import Vacating
 from overfly.model.history import JobHistory
 from overfly.model.job import Job, JobRecord
 from overfly.model.messages import EXPIRY_S
 from overfly.model.plan import Reservations
 from overfly.model.ports import Host, sleep
-
-
-def reason_for(error: Exception) -> str:
-    """Return what a client is told of a job that has failed for a bug."""
-    return f"ground control could not follow it, for an error in Overfly itself ({type(error).__name__})"
-
-
-def end_fields(record: JobRecord) -> dict[str, object]:
-    """Return the fields of the event that logs a job's end."""
-    if (delivery := record.delivery) is None:
-        return {"reason": record.reason} if record.status == "failed" else {}
-    wait_s = (record.ended_s or 0) - record.start_s
-    return {
-        "attempts": delivery.attempts,
-        "sha256": delivery.sha256,
-        "priority": record.priority,
-        "owner": record.owner,
-        "submitted_s": record.submitted_s,
-        "era": record.era,
-        "wait_s": wait_s,
-    }
 
 
 @dataclass(eq=False)
@@ -55,13 +36,13 @@ class Unfollowed:
     _vacating: Vacating
     _passes: PassSchedule
 
-    async def end(self, record: JobRecord, live: LiveJob | None, error: Exception) -> None:
+    async def end(self, record: JobRecord, live: LiveJob | None, bug: Bug) -> None:
         """See a job to its end. `live` is None if it could not be read."""
         key, policy = record.key, self._state.fleet.policy.repair
         overdue_s = min(record.expected_s + policy.overdue_s, record.due_s + policy.grace_s)
         if not record.ended:
             await self._sleep_until(overdue_s)
-            record = replace(record, status="failed", reason=reason_for(error), ended_s=self._host.now())
+            record = replace(record, status="failed", reason=bug.reason, ended_s=self._host.now())
             history = JobHistory(record, live.job if live else Job(key, ()), (), (), ())
             await self._writer.end(history, record.due_s)
         self._host.log(record.status, job=key, **end_fields(record))

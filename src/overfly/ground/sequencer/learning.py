@@ -7,11 +7,12 @@ learned again, so it is in no backup, and nothing waits for it to be saved.
 import math
 from collections.abc import Iterator
 
-from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.performance import PerformanceEstimator
 from overfly.ground.estimation.slips import Slips
 from overfly.ground.records.schema import LEARNED, encode
 from overfly.ground.records.writer import FencedWriter
+from overfly.ground.sequencer.keeper import FleetKeeper
+from overfly.ground.stream.changes import Learned, SlipsRecalled
 from overfly.model import codec
 from overfly.model.codec import Extensible
 from overfly.model.messages import Telemetry
@@ -33,7 +34,7 @@ class _Saved(Extensible):
 class Learning:
     """The only writer of `state.performance`, for one term."""
 
-    def __init__(self, host: SiteHost, state: FleetState, writer: FencedWriter) -> None:
+    def __init__(self, host: SiteHost, state: FleetKeeper, writer: FencedWriter) -> None:
         self._host, self._state, self._writer = host, state, writer
         self._policy = state.fleet.policy.learning
         self._estimator = PerformanceEstimator()
@@ -45,17 +46,18 @@ class Learning:
         """Begin with what the last leader had learned, which is in `entry`, unless a figure has been changed since."""
         if entry:
             saved = codec.decode(entry.value, _Saved)
-            self._estimator, self._state.slips, self._drifted = saved.estimator, saved.slips, saved.drifted
+            self._estimator, self._drifted = saved.estimator, saved.drifted
+            self._state.publish(SlipsRecalled(saved.slips))
             figures = self._declared().items()
             if any(saved.declared.get(key, figure) != figure for key, figure in figures):
                 self._estimator = PerformanceEstimator()
-        self._state.performance = self._estimator.performance(self._state.fleet)
+        self._state.publish(Learned(self._estimator.performance(self._state.fleet)))
 
     def heard(self, telemetry: Telemetry) -> None:
         if telemetry.steps or telemetry.links:
             self._measured_s = self._host.now()
             self._estimator.add(telemetry.steps, telemetry.links, self._policy.memory)
-            self._state.performance = self._estimator.performance(self._state.fleet)
+            self._state.publish(Learned(self._estimator.performance(self._state.fleet)))
 
     async def watch(self) -> None:
         """Review the alarms and save what has changed, for as long as this site leads."""
@@ -108,7 +110,7 @@ class Learning:
         is_idle = self._host.now() > self._measured_s + self._policy.forget_s
         if is_idle and not self._estimator.is_within(self._policy.far_off):
             self._estimator = PerformanceEstimator()
-            self._state.performance = self._estimator.performance(self._state.fleet)
+            self._state.publish(Learned(self._estimator.performance(self._state.fleet)))
 
     def _review_drift(self) -> None:
         """Raise the alarm for each mean that has left its figure, and end it once the mean is halfway back."""

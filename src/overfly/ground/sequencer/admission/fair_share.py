@@ -11,7 +11,7 @@ Only work that is still ahead counts, so the rule limits an analyst's backlog an
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from overfly.ground.estimation.usage import ANTENNAS, CROSSLINKS, PROCESSORS, Usage, Use
+from overfly.ground.sequencer.admission.usage import ANTENNAS, CROSSLINKS, PROCESSORS, Usage, Use
 from overfly.model.fleet import Fleet
 from overfly.model.job import CAPTURE, Job
 from overfly.orbits.sky import Sky

@@ -3,29 +3,31 @@
 import heapq
 import math
 from collections import deque
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable
 from enum import IntEnum
 from functools import partial
 from itertools import count
 from statistics import fmean
-from typing import NamedTuple, Protocol
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from overfly.ground.committer import Committer
-from overfly.ground.estimation.fleet_state import FleetState
-from overfly.ground.lead_time import LeadTime
 from overfly.ground.records.schema import refusal_for_size
+from overfly.ground.sequencer.committer import Committer
+from overfly.ground.sequencer.keeper import FleetKeeper
+from overfly.ground.sequencer.lead_time import LeadTime
+from overfly.ground.stream import messages as said
+from overfly.ground.stream.changes import PlannersBehind
+from overfly.ground.stream.link import Link
 from overfly.model.errors import Unavailable
-from overfly.model.fleet import Fleet
 from overfly.model.future import Future
 from overfly.model.job import Job
-from overfly.model.plan import Plan, PlanChange, PlanRequest, Proposal, Refusal
+from overfly.model.plan import PlanChange, PlanRequest, Proposal, Refusal
 from overfly.model.ports import SiteHost
 from overfly.model.timeouts import LEADER_WALL_S, SAMPLE_WALL_S, TICK_WALL_S
 from overfly.planning import refusals
 
-MakeRequest = Callable[[float], PlanRequest]
+MakeRequest = Callable[[float], Awaitable[PlanRequest]]
 """A function that builds a `PlanRequest`, given the plan's start time. It is called anew for each try at planning."""
 
 
@@ -38,16 +40,6 @@ _SLACK = 1.5
 _TURNS_AVERAGED = 16
 _MOVES_TAKE = 2
 """Planning the moves is allowed this many times as long as the try that found the jobs in the way."""
-
-
-class OtherJobs(Protocol):
-    """The jobs that may make way for an urgent one. `jobs/movable.py` implements this."""
-
-    def slack_s(self) -> dict[str, float]: ...
-
-    def requests(self, jobs: Iterable[str], from_s: float) -> tuple[PlanRequest, ...]: ...
-
-    def accept(self, plans: Sequence[Plan]) -> bool: ...
 
 
 class Priority(IntEnum):
@@ -75,15 +67,9 @@ class _Unsent(NamedTuple):
     """For how long this site had been paused by then, in all."""
 
 
-def workers_wanted(fleet: Fleet) -> int:
-    """Return how many planner workers a leader should have. A larger fleet has more jobs and repairs to plan."""
-    policy = fleet.policy.queue
-    return max(policy.min_workers, math.ceil(len(fleet.satellites) / policy.satellites_per_worker))
-
-
 class PlannerQueue:
-    def __init__(self, host: SiteHost, state: FleetState, committer: Committer) -> None:
-        self._host = host
+    def __init__(self, host: SiteHost, state: FleetKeeper, link: Link, committer: Committer) -> None:
+        self._host, self._link = host, link
         self._state = state
         self._committer = committer
         self._policy = state.fleet.policy.queue
@@ -126,7 +112,7 @@ class PlannerQueue:
         by_s: float = math.inf,
         *,
         may_overbook: bool = True,
-        others: OtherJobs | None = None,
+        may_move: bool = False,
         is_wanted: Callable[[], bool] = lambda: True,
     ) -> PlanChange | Refusal:
         """Queue for a planner, and return a plan that delivers by `by_s`, or a `Refusal`.
@@ -136,8 +122,8 @@ class PlannerQueue:
 
         A plan is committed only at a moment when it `is_wanted`, and is otherwise made again.
 
-        If `others` are given, some of them may be moved. The caller must then give them their new plans before it
-        awaits anything, and save all the plans in one write.
+        If the job `may_move` others, those that it does are held. Their shard must get their new plans with this one,
+        and have them all saved in one write.
         """
         await self._take_turn(priority)
         self._began_s.append(began_s := self._host.now())
@@ -148,11 +134,11 @@ class PlannerQueue:
                 kind,
                 make_request,
                 by_s,
-                others,
                 over,
                 is_wanted,
                 commit=priority != Priority.DRY_RUN,
                 may_overbook=may_overbook,
+                may_move=may_move,
             )
         finally:
             self._began_s.remove(began_s)
@@ -183,12 +169,12 @@ class PlannerQueue:
         kind: tuple[Priority, int],
         make_request: MakeRequest,
         by_s: float,
-        others: OtherJobs | None,
         over: Future[None],
         is_wanted: Callable[[], bool],
         *,
         commit: bool,
         may_overbook: bool,
+        may_move: bool,
     ) -> PlanChange | Refusal:
         host, outages, ledger = self._host, self._state.outages, self._committer.ledger
         # The rest of the guard is for a write that is slower than expected.
@@ -202,9 +188,9 @@ class PlannerQueue:
                 await self._give_way()
             if not self._state.term.is_open:
                 break
-            asked_s, others = host.now(), others if tries < _TRIES_WITH_MOVES or survey.refusal else None
-            request = make_request(
-                asked_s + max(self._lead.lead_s(kind, planning_s), moves_take_s if others else 0)
+            asked_s, may_move = host.now(), may_move and (tries < _TRIES_WITH_MOVES or bool(survey.refusal))
+            request = await make_request(
+                asked_s + max(self._lead.lead_s(kind, planning_s), moves_take_s if may_move else 0)
             )
             flight = self._committer.flight
             keeps_slack = host.is_in_cluster and flight.limits.batteries and request.progress is None
@@ -217,7 +203,7 @@ class PlannerQueue:
                 without_slack=flight.state() if keeps_slack else None,
                 restarted=self._state.unsure_of_charge(asked_s) if keeps_slack else frozenset(),
             )
-            request = _with_others(request, others, survey) if others else request
+            request = await self._with_others(request, survey) if may_move else request
             proposal = await host.planners.plan(request)
             needs_s = _SLACK * (host.now() - asked_s)
             if self._lead.is_slow(planning_s) and not self._lead.is_slow(needs_s) and not was_held_up:
@@ -259,7 +245,7 @@ class PlannerQueue:
                 continue
             elif not may_overbook and ledger.would_overbook([plan.reservations], request.now_s):
                 return Refusal("its data would take storage that other jobs have reserved")
-            elif self._may_move(change.moved, others, request.now_s) and self._committer.commit(change):
+            elif await self._commit(change, request.now_s, is_wanted):
                 unsent = _Unsent(host.now(), request.now_s, host.frozen_s)
                 self._unsent.update((new.job, unsent) for new in change.plans)
                 return change
@@ -271,12 +257,33 @@ class PlannerQueue:
                 self._right_of_way.append(over)
         raise Unavailable("the planners could not keep up")
 
-    def _may_move(self, moved: Sequence[Plan], others: OtherJobs | None, from_s: float) -> bool:
-        """Return whether the jobs that a worker has moved are still free to move, and have room for their data."""
-        if others is None or not moved:
-            return not moved
-        reservations = [plan.reservations for plan in moved]
-        return others.accept(moved) and not self._committer.ledger.would_overbook(reservations, from_s)
+    async def _with_others(self, request: PlanRequest, survey: Proposal) -> PlanRequest:
+        """Add to `request` the jobs that `survey` found in its way or, if there are none, all that may be moved."""
+        moves = said.AskMoves(survey.in_the_way, request.now_s)
+        if survey.in_the_way and (found := (await self._link.ask(moves)).requests):
+            in_the_way = tuple(
+                replace(other, avoid=other.avoid | request.avoid, performance=request.performance)
+                for other in found
+            )
+            return replace(request, in_the_way=in_the_way, unaided_s=survey.delivery_s)
+        return replace(request, slack_s=(await self._link.ask(said.AskSlack())).slack_s)
+
+    async def _commit(self, change: PlanChange, from_s: float, is_wanted: Callable[[], bool]) -> bool:
+        """Commit a change, unless it conflicts, or a job that it moves is no longer free to or lacks room."""
+        if not change.moved:
+            return self._committer.commit(change)
+        if not (await self._link.ask(said.Hold(change.moved))).is_yes:
+            return False
+        committer, is_committed = self._committer, False
+        try:
+            is_overbooked = committer.ledger.would_overbook(
+                [plan.reservations for plan in change.moved], from_s
+            )
+            is_committed = is_wanted() and not is_overbooked and committer.commit(change)
+        finally:
+            if not is_committed:
+                self._link.send(said.LetGo(tuple(plan.job for plan in change.moved)))
+        return is_committed
 
     def _note_turn(self, took_s: float) -> None:
         """A turn that made no plan says nothing of the next, and one that waited out a fault says little."""
@@ -297,7 +304,12 @@ class PlannerQueue:
             heapq.heappush(self._waiting, waiting)
             self.repairs += waiting.is_repair
             self._lend_turns()
+        self._say_if_behind()
         return turn
+
+    def _say_if_behind(self) -> None:
+        if self.is_behind != self._state.planners_are_behind:
+            self._state.publish(PlannersBehind(self.is_behind))
 
     def _end_turn(self) -> None:
         self._planning -= 1
@@ -307,6 +319,7 @@ class PlannerQueue:
 
     def _begin_turn(self, waiting: _Waiting) -> None:
         self._planning, self.repairs = self._planning + 1, self.repairs - waiting.is_repair
+        self._say_if_behind()
         self._host.at(self._host.now(), partial(waiting.turn.resolve, None))
 
     async def _give_way(self) -> None:
@@ -326,14 +339,3 @@ class PlannerQueue:
     @property
     def at_once(self) -> int:
         return max(self._policy.min_workers, self._host.planners.workers)
-
-
-def _with_others(request: PlanRequest, others: OtherJobs, survey: Proposal) -> PlanRequest:
-    """Add to `request` the jobs that `survey` found in its way or, if there are none, all that may be moved."""
-    if in_the_way := others.requests(survey.in_the_way, request.now_s):
-        in_the_way = tuple(
-            replace(other, avoid=other.avoid | request.avoid, performance=request.performance)
-            for other in in_the_way
-        )
-        return replace(request, in_the_way=in_the_way, unaided_s=survey.delivery_s)
-    return replace(request, slack_s=others.slack_s())

@@ -19,10 +19,11 @@ import numpy as np
 
 from overfly.contacts.routes import Reach
 from overfly.contacts.table import senders
-from overfly.ground.committer import Committer
-from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.records.schema import CANCELLED
 from overfly.ground.records.writer import FencedWriter
+from overfly.ground.sequencer.committer import Committer
+from overfly.ground.sequencer.keeper import FleetKeeper
+from overfly.ground.stream.changes import LinksCancelled
 from overfly.ground.uplink import Uplinks
 from overfly.model import codec
 from overfly.model.contact import StandingLink
@@ -38,7 +39,7 @@ class Savings:
     """The only writer of `state.cancelled`, for one term."""
 
     def __init__(
-        self, host: SiteHost, state: FleetState, writer: FencedWriter, committer: Committer, uplinks: Uplinks
+        self, host: SiteHost, state: FleetKeeper, writer: FencedWriter, committer: Committer, uplinks: Uplinks
     ) -> None:
         self._host, self._state, self._writer = host, state, writer
         self._committer, self._uplinks, self._policy = committer, uplinks, state.fleet.policy.energy
@@ -46,7 +47,8 @@ class Savings:
     async def recover(self) -> None:
         if self._state.fleet.power and (entry := await self._host.records.get(CANCELLED)):
             links, nodes = codec.decode(entry.value, list[StandingLink]), self._state.fleet.index
-            self._state.cancelled.add([k for k in links if k.a in nodes and k.b in nodes], self._host.now())
+            known = tuple(link for link in links if link.a in nodes and link.b in nodes)
+            self._state.publish(LinksCancelled(known, self._host.now()))
 
     async def watch(self) -> None:
         """Review the crosslinks as their time draws near, for as long as this site leads."""
@@ -57,7 +59,7 @@ class Savings:
             reach = self._uplinks.router.reach(reviewed_s)
             chosen: list[StandingLink] = []
             for link in self._worth_cancelling(reach, from_s, reviewed_s):
-                state.cancelled.add([link], now_s)
+                state.publish(LinksCancelled((link,), now_s))
                 chosen.append(link)
             if chosen:
                 await self._writer.write({CANCELLED: codec.encode(state.cancelled.links)})

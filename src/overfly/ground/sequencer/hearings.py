@@ -25,7 +25,8 @@ class Hearings:
         self._noted_s = -math.inf
 
     def recover(self, entry: Entry | None) -> None:
-        self._state.term.hearings_s = codec.decode(entry.value, tuple[float, ...]) if entry else ()
+        hearings_s = codec.decode(entry.value, tuple[float, ...]) if entry else ()
+        self._state.term.note_hearings(hearings_s)
 
     def note(self, records: Iterable[JobRecord]) -> None:
         """Note the present hearing, unless that has been done. `records` are those of the live jobs."""
@@ -34,5 +35,5 @@ class Hearings:
             return
         self._noted_s, heard_s = term.listening_s, term.listening_s + state.wall(policy.listen_wall_s)
         if any(not record.ended and record.due_s + policy.grace_s < heard_s for record in records):
-            term.hearings_s = (*term.hearings_s[-policy.max_hearings :], term.listening_s)
+            term.note_hearings((*term.hearings_s[-policy.max_hearings :], term.listening_s))
             term.spawn(partial(self._writer.write, {HEARINGS: encode(term.hearings_s)}))

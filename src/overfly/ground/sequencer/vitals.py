@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from msgspec import Struct
 
 from overfly.ground.estimation.fleet_state import FleetState
-from overfly.ground.jobs.controller import JobController
+from overfly.ground.sequencer.live_jobs import SavedJob
 
 OVERDUE_AFTER_S = 300
 """Telemetry that is younger than this is not overdue, whatever the plans say. So a busy fleet's plans are not read."""
@@ -25,7 +25,7 @@ class Vitals(Struct, frozen=True):
 
 
 def vitals_of(
-    state: FleetState, jobs: Iterable[JobController], heard_s: float, backed_up_s: float, *, is_paused: bool
+    state: FleetState, jobs: Iterable[SavedJob], heard_s: float, backed_up_s: float, *, is_paused: bool
 ) -> Vitals:
     """Work out the vitals. `heard_s` is when any satellite's telemetry last came."""
     now_s, heard_s = state.now_s, max(heard_s, state.term.since_s)

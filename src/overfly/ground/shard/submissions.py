@@ -18,12 +18,12 @@ import math
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
-from overfly.ground.admission.intake import Overloaded
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.network.first_try import CLIENT_LISTENS_WALL_S
 from overfly.ground.network.messages import Admit, HungUp
 from overfly.ground.network.tickets import Decisions
-from overfly.ground.records.writer import FencedWriter
+from overfly.ground.stream.link import Link
+from overfly.ground.stream.messages import Confirm, Wanted
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.job import Answer, Job
@@ -34,6 +34,7 @@ from overfly.model.timeouts import LEADER_WALL_S
 
 @dataclass
 class _Try:
+    key: str
     until_s: float
     """When its site stops waiting for the answer, or when its client hung up."""
 
@@ -67,16 +68,17 @@ class Submissions:
         self,
         clock: Clock,
         state: FleetState,
-        writer: FencedWriter,
+        link: Link,
+        term: int,
         decide: Callable[[Submission, float], Awaitable[Answer]],
     ) -> None:
         """`decide` admits or refuses a job, given the time of this try."""
-        self._clock, self._state, self._writer, self._decide = clock, state, writer, decide
+        self._clock, self._state, self._link, self._decide = clock, state, link, decide
         self.open: dict[str, Submission] = {}
         """By key: the submissions that are being decided, or whose client may try again."""
         self._seen: set[tuple[str, str, float]] = set()
         """The tries that came promptly and may come again, each as its key, its site and when that received it."""
-        self._refusals = Decisions(writer.term)
+        self._refusals = Decisions(term)
         self._refused_s = self._clock.now()
         """When any job was last refused.
 
@@ -86,8 +88,6 @@ class Submissions:
         """The tries that have no answer yet, by their site and call."""
         self._crowded_s = -math.inf, -math.inf
         """Since when sites have been turning tries away by themselves, and when one last said so."""
-        self._turned_away_s = math.inf, -math.inf
-        """The first try of the oldest job that has just been turned away, and when it was."""
 
     async def answer(self, request: Admit) -> Answer:
         """Answer one try, which a site has passed on."""
@@ -95,21 +95,19 @@ class Submissions:
             crowded_s = max(request.received_s - request.crowded_since_s, self._crowded_for_s())
             self._crowded_s = request.received_s - crowded_s, self._clock.now()
         call = request.caller, request.call_id
-        waiting = self._tries[call] = _Try(request.until_s)
+        waiting = self._tries[call] = _Try(request.job.key, request.until_s)
         try:
             return await self._answer(request, waiting)
         finally:
             self._tries.pop(call, None)
 
     def hung_up(self, word: HungUp) -> None:
-        if waiting := self._tries.get((word.caller, word.call_id)):
+        if (waiting := self._tries.get((word.caller, word.call_id))) and waiting.key in self.open:
             waiting.until_s = min(waiting.until_s, self._clock.now())
+            self._say_wanted(self.open[waiting.key])
 
-    @property
-    def turned_away_s(self) -> float:
-        """How long the oldest of the jobs that are being turned away has been asking."""
-        first_s, last_s = self._turned_away_s
-        return last_s - first_s if self._is_listening(last_s) else 0
+    def _say_wanted(self, submission: Submission) -> None:
+        self._link.send(Wanted(submission.job.key, submission.wanted_until_s))
 
     def _crowded_for_s(self) -> float:
         """Return for how long sites may have turned a client away. It is taken to get through within its retries."""
@@ -133,10 +131,11 @@ class Submissions:
             if is_again:
                 self._note_retry(earlier, site, received_s)
                 earlier.tries = [*(one for one in earlier.tries if one.until_s > received_s), waiting]
+                self._say_wanted(earlier)
             await earlier.decided
             if is_again and earlier.refusal:
                 # This try may have come after another leader admitted the job.
-                await self._writer.check()
+                await self._link.ask(Confirm())
                 return earlier.refusal
         submission = self.open[job.key] = Submission(
             job, who, first_s, request.tried_s, crowded_s, [waiting], (site, received_s), shared_until_s
@@ -150,12 +149,9 @@ class Submissions:
             if answer.code == 409:
                 submission.refusal, self._refused_s = answer, self._clock.now()
                 self._refusals.note(job.key)
-            may_come_again = submission.refusal is not None and not self._is_listening(received_s)
+            was_unheard = submission.refusal is not None and not self._is_listening(received_s)
+            may_come_again = answer.code == 503 or was_unheard
             return answer
-        except Overloaded:
-            if (now_s := self._clock.now()) - first_s >= self.turned_away_s:
-                self._turned_away_s = first_s, now_s
-            raise
         finally:
             first_tries, now_s = self._state.membership.first_tries, self._clock.now()
             if may_come_again and came_promptly:

@@ -1,6 +1,6 @@
 """Holds each analyst to their token's quota, to a fair share of the fleet, and to a fair share of the planners.
 
-Only the leader admits jobs, and `estimation/usage.py` has its totals. A job counts against the quota from the moment
+Only the leader admits jobs, and `usage.py` has its totals. A job counts against the quota from the moment
 that it passes the check, so requests that are planned side by side cannot exceed it together.
 
 An analyst's requests wait in a queue of their own, and only a few at a time go on to the planners' queue. So a flood
@@ -8,12 +8,13 @@ delays its sender, and takes turns with everybody else.
 """
 
 from collections import deque
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager, nullcontext
 from dataclasses import dataclass
 from functools import partial
 
-from overfly.ground.admission.fair_share import FairShare
-from overfly.ground.estimation.usage import Usage
+from overfly.ground.sequencer.admission.fair_share import FairShare
+from overfly.ground.sequencer.admission.usage import Usage
 from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future
@@ -71,24 +72,19 @@ class AnalystLimits:
         self._requests: dict[str, _Requests] = {}
         self._dry_runs, self._checks = _Queue(clock, at_once=1), _Queue(clock, at_once=1)
 
-    async def submission(
-        self, who: Principal, job: Job, received_s: float, admit: Callable[[float], Awaitable[Answer]]
-    ) -> Answer:
-        """Wait in the analyst's own queue, check their limits, and return what `admit` makes of the job's start.
+    @asynccontextmanager
+    async def turn(self, who: Principal, key: str) -> AsyncIterator[None]:
+        """Wait in the analyst's own queue, and keep a turn in it. An operator has no queue."""
+        async with nullcontext() if who.quota is None else self._requests_of(who).queue:
+            yield
+            if not self._usage.has_plan(key):
+                self._usage.discount(key)
 
-        Raise `OverLimit` if the job would exceed a limit. Operators skip both the queue and the check.
-        """
-        if who.quota is None:
-            return await admit(await self._start_of(job, received_s))
-        async with self._requests_of(who).queue:
-            start_s = await self._start_of(job, received_s)
+    async def count(self, who: Principal, job: Job, start_s: float) -> None:
+        """Count a job against its analyst's quota, or raise `OverLimit`. If its turn brings no plan, that is undone."""
+        if who.quota is not None:
             await self._check(who.name, who.quota, job, start_s)
             self._usage.count(who.name, job)
-            try:
-                return await admit(start_s)
-            finally:
-                if not self._usage.has_plan(job.key):
-                    self._usage.discount(job.key)
 
     async def dry_run(
         self, who: Principal, job: Job, received_s: float, quote: Callable[[float], Awaitable[Answer]]

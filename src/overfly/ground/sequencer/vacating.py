@@ -21,12 +21,15 @@ from collections.abc import Callable, Container, Iterable
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
-from overfly.ground.committer import Committer
-from overfly.ground.estimation.fleet_state import FleetState
-from overfly.ground.jobs.loans import Loans
+from overfly.ground.bugs import Bug
 from overfly.ground.records.schema import HEAD, VACATING, LiveJob, head_of, read_all
 from overfly.ground.records.writer import FencedWriter
+from overfly.ground.sequencer.committer import Committer
+from overfly.ground.sequencer.keeper import FleetKeeper
+from overfly.ground.sequencer.loans import Loans
+from overfly.ground.stream.changes import StoreJudged, StoreReported
 from overfly.ground.uplink import Uplinks
 from overfly.model.identity import Era, JobId
 from overfly.model.messages import (
@@ -63,7 +66,7 @@ class Vacating:
     """The ended jobs that still have storage reserved."""
 
     def __init__(
-        self, host: SiteHost, state: FleetState, writer: FencedWriter, committer: Committer, uplinks: Uplinks
+        self, host: SiteHost, state: FleetKeeper, writer: FencedWriter, committer: Committer, uplinks: Uplinks
     ) -> None:
         self._host, self._state, self._committer, self._uplinks = host, state, committer, uplinks
         self._writer, self._ledger = writer, committer.ledger
@@ -71,7 +74,7 @@ class Vacating:
         self._answers_due_s: dict[str, float] = {}
         self._loans = Loans(state, writer, committer, uplinks)
 
-    async def recover(self, log_error: Callable[[str, Exception], None]) -> None:
+    async def recover(self, log_bug: Callable[[str, Bug], None]) -> None:
         """Reserve the storage that the records say was not yet vacated under the last leader.
 
         An entry that raises counts as empty, and so is deleted.
@@ -86,7 +89,7 @@ class Vacating:
                 self._jobs[key] = self._unvacated(reservations, {}, era)
                 self._committer.release([reservations])
             except Exception as error:
-                log_error(key, error)
+                log_bug(key, Bug.of(error))
                 self._jobs[key] = self._unvacated(Reservations(key), {}, era)
 
     async def close(self, live: LiveJob, expires_s: float) -> None:
@@ -106,7 +109,7 @@ class Vacating:
     def heard(self, telemetry: Telemetry, open_jobs: Container[str]) -> list[str]:
         """Take in a satellite's report on its store. Return the closed jobs that it holds without a reservation."""
         state, node = self._state, telemetry.node
-        if not state.stores.add(telemetry):
+        if not state.publish(StoreReported(replace(telemetry, reports=()))):
             return []
         strays = [
             key
@@ -114,11 +117,13 @@ class Vacating:
             if key not in open_jobs and not (key in self._jobs and node in self._jobs[key].since_s)
         ]
         spare_mb = state.fleet.capabilities[node].storage_mb - state.fleet.plannable_storage_mb(node)
-        state.stores.overfull.discard(node)
+        is_overfull = False
         stuck_mb = telemetry.found_mb | {key: telemetry.stored_mb[key] for key in strays}
         if sum(stuck_mb.values()) > spare_mb:
             unreserved_mb = sum(max(0, mb - self._reserved_mb(key, node)) for key, mb in stuck_mb.items())
-            state.stores.overfull.update([node] if unreserved_mb > spare_mb else [])
+            is_overfull = unreserved_mb > spare_mb
+        if is_overfull != (node in state.stores.overfull):
+            state.publish(StoreJudged(node, is_overfull))
         return strays
 
     def _reserved_mb(self, key: str, node: str) -> float:

@@ -7,15 +7,8 @@ from functools import partial
 
 from msgspec import json
 
-from overfly.contacts.plan import ContactPlan
-from overfly.ground.admission.admissions import Admissions
-from overfly.ground.committer import Committer
-from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.incidents import IncidentLog
 from overfly.ground.estimation.outages import MARGIN_S, MAX_OUTAGES, key_of
-from overfly.ground.jobs.events import OutageAnnounced
-from overfly.ground.jobs.runner import JobRunner
-from overfly.ground.leader.learning import Learning
 from overfly.ground.network.messages import (
     Announce,
     AskIncidents,
@@ -28,6 +21,14 @@ from overfly.ground.network.messages import (
 from overfly.ground.network.tickets import Decisions
 from overfly.ground.records.schema import BACKED_UP, PAUSE, pause_of
 from overfly.ground.records.writer import FencedWriter
+from overfly.ground.sequencer.admission.admissions import Admissions
+from overfly.ground.sequencer.committer import Committer
+from overfly.ground.sequencer.keeper import FleetKeeper
+from overfly.ground.sequencer.learning import Learning
+from overfly.ground.sequencer.pass_schedule import PassSchedule
+from overfly.ground.stream.changes import OutageAdded, OutageRemoved
+from overfly.ground.stream.link import Link
+from overfly.ground.stream.messages import OutageAnnounced
 from overfly.model import codec
 from overfly.model.errors import Outdated
 from overfly.model.future import Future
@@ -50,17 +51,22 @@ class Admin:
     def __init__(
         self,
         host: SiteHost,
-        state: FleetState,
+        state: FleetKeeper,
+        link: Link,
         writer: FencedWriter,
-        contacts: ContactPlan,
         committer: Committer,
         incidents: IncidentLog,
-        jobs: JobRunner,
+        passes: PassSchedule,
         learning: Learning,
         admissions: Admissions,
     ) -> None:
-        self._host, self._state, self._writer, self._contacts = host, state, writer, contacts
-        self._committer, self._incidents, self._jobs, self._learning = committer, incidents, jobs, learning
+        self._host, self._state, self._link, self._writer = host, state, link, writer
+        self._committer, self._incidents, self._passes, self._learning = (
+            committer,
+            incidents,
+            passes,
+            learning,
+        )
         self._overview = Answer(200)
         self._made_s = -math.inf
         self._admissions = admissions
@@ -105,7 +111,7 @@ class Admin:
                 async with self._in_turn(change, _ADMISSION, ADMISSION_VERSION) as version:
                     pause = await self._set_pause(change.reason, change.by, version)
                 if pause is not None:  # Answer once the jobs that were being planned have been decided.
-                    await self._admissions.submissions.settled()
+                    await self._admissions.settled()
                 return Answer(200, body=json.encode(AdmissionStatus(pause)))
 
     @asynccontextmanager
@@ -143,8 +149,8 @@ class Admin:
             tuple(node for node in state.detector.suspected if node not in down),
             tuple(int(time_s) if time_s >= 0 else None for time_s in heard_s),
             tuple(outage for outage in state.outages if outage.until_s > now_s),
-            load_of(fleet, self._contacts, self._committer.ledger, now_s),
-            self._jobs.passes.between(now_s, now_s + CARRYING_AHEAD_S),
+            load_of(fleet, state.contacts, self._committer.ledger, now_s),
+            self._passes.between(now_s, now_s + CARRYING_AHEAD_S),
             performance=self._learning.comparisons(),
             batteries=self._committer.flight.levels(),
         )
@@ -180,15 +186,15 @@ class Admin:
         outages, now_s = self._state.outages, self._host.now()
         for old in [old for old in outages if old.until_s + MARGIN_S < now_s]:
             await self._writer.write({}, (key_of(old),))
-            outages.remove(old)
+            self._state.publish(OutageRemoved(old))
         if sum(key_of(other) != key_of(outage) for other in outages) >= MAX_OUTAGES:
             await self._writer.write(version)
             return Answer(409, reason=f"{MAX_OUTAGES} outages are planned already; remove some")
         act = Act(self._host.now(), by, "outage_planned", outage.node, _span_of(outage))
         await self._writer.enact(act, version | {key_of(outage): codec.encode(outage)})
-        outages.add(outage)
+        self._state.publish(OutageAdded(outage))
         self._host.log("outage_planned", about=[outage.node], from_s=outage.from_s, for_s=outage.for_s)
-        self._jobs.tell_dependents(outage.node, OutageAnnounced())
+        self._link.send(OutageAnnounced(outage.node))
         return Answer(201)
 
     async def _withdraw(self, node: str, from_s: float | None, by: str, version: dict[str, bytes]) -> Answer:
@@ -199,7 +205,7 @@ class Admin:
         for outage in meant:
             act = Act(self._host.now(), by, "outage_withdrawn", node, _span_of(outage))
             await self._writer.enact(act, version, (key_of(outage),))
-            self._state.outages.remove(outage)
+            self._state.publish(OutageRemoved(outage))
         self._host.log("outage_withdrawn", about=[node])
         return Answer(200)
 

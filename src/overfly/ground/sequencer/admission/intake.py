@@ -12,11 +12,12 @@ from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from overfly.ground.admission.limits import PLANNED_AT_ONCE
-from overfly.ground.planner_queue import PlannerQueue
+from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.sequencer.admission.limits import PLANNED_AT_ONCE
+from overfly.ground.sequencer.planner_queue import PlannerQueue
 from overfly.model.errors import Unavailable
-from overfly.model.policy import QueuePolicy
 from overfly.model.principal import Principal
+from overfly.model.timeouts import SILENT_WALL_S
 
 _FIRST_REQUEST = 1.5
 """How many times as long as others the only request of its sender may wait."""
@@ -24,10 +25,6 @@ _FIRST_REQUEST = 1.5
 
 class Busy(Unavailable):
     """A request would wait too long for a planner."""
-
-
-class Overloaded(Busy):
-    """It would wait in the queue that everybody shares, and not only in its analyst's own."""
 
 
 class _Requests:
@@ -46,12 +43,20 @@ class _Requests:
 
 
 class Intake:
-    def __init__(self, planners: PlannerQueue, policy: QueuePolicy) -> None:
-        self._planners, self._policy = planners, policy
+    def __init__(self, state: FleetState, planners: PlannerQueue) -> None:
+        self._state, self._planners, self._policy = state, planners, state.fleet.policy.queue
         self._all, self._urgent = _Requests(), _Requests()
+        self._turned_away_s = math.inf, -math.inf
+        """The first try of the oldest request that the shared queue has just turned away, and when it did."""
+
+    @property
+    def backlog_s(self) -> float:
+        """How long the oldest of the requests that the shared queue is turning away has been asking."""
+        first_s, last_s = self._turned_away_s
+        return last_s - first_s if self._state.now_s <= last_s + self._state.wall(SILENT_WALL_S) else 0
 
     @contextmanager
-    def place(self, who: Principal, *, is_urgent: bool = False) -> Iterator[None]:
+    def place(self, who: Principal, first_s: float, *, is_urgent: bool = False) -> Iterator[None]:
         """Hold a place in the queue, or raise `Busy`. Two rounds of plans always fit, so that no planner is idle."""
         planners, ahead = self._planners, self._urgent if is_urgent else self._all
         rounds, own = max(2, self._policy.wait_wall_s / planners.turn_wall_s), ahead.of_sender[who.name]
@@ -59,7 +64,9 @@ class Intake:
             raise Busy
         room = rounds * planners.at_once * (1 if own else _FIRST_REQUEST)
         if ahead.shared + (0 if is_urgent else planners.repairs) >= room:
-            raise Overloaded
+            if self._state.now_s - first_s >= self.backlog_s:
+                self._turned_away_s = first_s, self._state.now_s
+            raise Busy
         counts = {self._all, ahead}
         for requests in counts:
             requests.count(who, 1)

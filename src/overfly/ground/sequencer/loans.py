@@ -15,10 +15,10 @@ import math
 
 from msgspec.structs import replace
 
-from overfly.ground.committer import Committer
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.records.schema import LOAN, LOAN_OWNER, Lent, decode_lent, read_all
 from overfly.ground.records.writer import FencedWriter
+from overfly.ground.sequencer.committer import Committer
 from overfly.ground.uplink import Uplinks
 from overfly.model import codec
 from overfly.model.messages import (

@@ -1,1 +1,0 @@
-"""Ground control: the part of a control site that runs only while that site leads."""

@@ -1,0 +1,307 @@
+"""Gives each new job its turn and its first plan, or refuses it, and answers dry runs.
+
+A job gets a plan only if that meets its deadline. Its shard then has both written, and only then is it acknowledged. A
+dry run takes the same path, and stops short of the commit.
+
+While admission is paused, every new job is refused. Sending an admitted job again is still answered with its record.
+"""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+from itertools import islice
+from statistics import median_high
+
+from msgspec.structs import replace
+
+from overfly.ground.bugs import Bug
+from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.network.calls import BUSY
+from overfly.ground.records.writer import Deposed, FencedWriter
+from overfly.ground.sequencer.admission.dry_runs import DryRuns
+from overfly.ground.sequencer.admission.intake import Busy, Intake
+from overfly.ground.sequencer.admission.limits import AnalystLimits, OverLimit
+from overfly.ground.sequencer.admission.unservable import refusal_unplanned
+from overfly.ground.sequencer.committer import Committer
+from overfly.ground.sequencer.live_jobs import LiveJobs
+from overfly.ground.sequencer.loans import for_lone_pieces
+from overfly.ground.sequencer.planner_queue import MakeRequest, PlannerQueue, Priority
+from overfly.ground.stream import messages as said
+from overfly.ground.stream.link import Link
+from overfly.model.errors import Unavailable
+from overfly.model.future import Future, spawn
+from overfly.model.history import Revision
+from overfly.model.job import CAPTURE, Answer, Job, Quote
+from overfly.model.pause import Pause
+from overfly.model.plan import PlanChange, PlanRequest, Refusal, Reservations
+from overfly.model.ports import SiteHost
+from overfly.model.principal import Principal
+from overfly.model.timeouts import FROZEN_WALL_S, SILENT_WALL_S
+from overfly.planning import refusals
+from overfly.planning.headroom import Admission
+
+_JOBS_SAMPLED = 500
+"""When storage will be free is judged by so many of the oldest jobs, to bound the leader's work."""
+
+
+@dataclass
+class _Turn:
+    """A submission that has its place in the queue."""
+
+    who: Principal
+    first_s: float
+    wanted_until_s: float
+    begun: Future[bool] = field(default_factory=Future)
+    ended: Future[None] = field(default_factory=Future)
+
+
+class Admissions:
+    def __init__(
+        self,
+        host: SiteHost,
+        state: FleetState,
+        link: Link,
+        writer: FencedWriter,
+        committer: Committer,
+        planners: PlannerQueue,
+        jobs: LiveJobs,
+    ) -> None:
+        self._host, self._state, self._writer, self._committer = host, state, writer, committer
+        self._planners, self._jobs = planners, jobs
+        self._limits, self.intake = AnalystLimits(host, state.fleet, jobs.usage), Intake(state, planners)
+        self.pause: Pause | None = None
+        """The pause that is in the records, if any."""
+        self._turns: dict[str, _Turn] = {}
+        self._dry_runs, self._tries = 0, DryRuns(host, state)
+        link.serve(said.TakeTurn, self._take_turn)
+        link.serve(said.PlanJob, self._plan_job)
+        link.serve(said.Refuse, self._refuse_as_asked)
+        link.hear(said.Wanted, self._wanted)
+        link.hear(said.Withdraw, self._withdraw)
+        link.hear(said.EndTurn, lambda word: self._turns.pop(word.key).ended.resolve(None))
+
+    async def settled(self) -> None:
+        """Wait until every submission that has a place now has been decided."""
+        for turn in list(self._turns.values()):
+            await turn.ended
+
+    # Submissions
+
+    async def _take_turn(self, asked: said.TakeTurn) -> said.Verdict:
+        turn = _Turn(asked.who, asked.first_s, asked.wanted_until_s)
+
+        async def hold() -> None:
+            try:
+                with self.intake.place(asked.who, asked.first_s, is_urgent=asked.is_urgent):
+                    self._turns[asked.key] = turn
+                    async with self._limits.turn(asked.who, asked.key):
+                        turn.begun.resolve(True)
+                        await turn.ended
+            except Busy:
+                turn.begun.resolve(False)
+
+        spawn(hold())
+        return said.Verdict(await turn.begun)
+
+    def _wanted(self, word: said.Wanted) -> None:
+        if turn := self._turns.get(word.key):
+            turn.wanted_until_s = word.until_s
+
+    def _withdraw(self, word: said.Withdraw) -> None:
+        self._committer.release([Reservations(word.key)])
+        self._planners.note_withdrawn(word.key)
+
+    async def _plan_job(self, asked: said.PlanJob) -> said.Outcome | said.Refused:
+        job, turn = asked.job, self._turns[asked.job.key]
+        found: PlanChange | Refusal | OverLimit
+        try:
+            self._check_open()
+            await self._limits.count(turn.who, job, asked.start_s)
+            found = await self._plan_by_deadline(asked, turn)
+        except OverLimit as over:
+            found = over
+        except (Deposed, Unavailable):
+            raise
+        except Exception as error:
+            found = self._refusal_for(Bug.of(error), job.key)
+        return (
+            said.Outcome(found)
+            if isinstance(found, PlanChange)
+            else await self._refuse(job.key, job.priority, found)
+        )
+
+    def _plan_by_deadline(self, asked: said.PlanJob, turn: _Turn) -> Future[PlanChange | Refusal]:
+        """Plan a new job, or refuse it as soon as it has waited past its deadline, when no plan can be committed.
+
+        If this leader stopped meanwhile, the next would not know of the wait, and would admit a job that is late.
+        A job that is refused so no longer counts against its analyst's share of the planners, so it is planned no more.
+
+        Nor is one whose client has left. One that is slow to plan may be without a try for as long as it has taken.
+        """
+        host, fleet, job = self._host, self._state.fleet, asked.job
+        priority = Priority.URGENT if job.priority == "urgent" else Priority.ROUTINE
+        outcome: Future[PlanChange | Refusal] = Future()
+        began_s = math.inf
+
+        async def request(from_s: float) -> PlanRequest:
+            nonlocal began_s
+            began_s = min(began_s, now_s := host.now())
+            grace_s = max(self._state.wall(SILENT_WALL_S), now_s - began_s)
+            if outcome.done or now_s > turn.wanted_until_s + grace_s:
+                raise Unavailable("nobody waits for the job")
+            return replace(self._request(job, asked.start_s, asked.due_s, from_s), era=asked.era)
+
+        def is_wanted() -> bool:
+            return not outcome.done and host.now() < turn.wanted_until_s
+
+        async def plan() -> None:
+            try:
+                change = await self._plan(priority, job, asked.start_s, request, is_wanted)
+            except Exception as error:
+                return outcome.fail(error)
+            outcome.resolve(change)
+
+        def set_timer() -> None:
+            if not outcome.done:
+                refusal = Refusal(refusals.PLANNED_TOO_LATE)
+                host.at(asked.due_s + fleet.settings.command_guard_s, partial(outcome.resolve, refusal))
+
+        spawn(plan())
+        # The planner has a better reason for a deadline that was hopeless from the start, and is usually quick.
+        host.at(turn.first_s + self._state.wall(FROZEN_WALL_S), set_timer)
+        return outcome
+
+    async def _refuse_as_asked(self, asked: said.Refuse) -> said.Refused:
+        refusal = self._refusal_for(asked.bug, asked.key) if asked.bug else asked.refusal
+        assert refusal is not None
+        return await self._refuse(asked.key, asked.priority, refusal)
+
+    async def _refuse(self, key: str, priority: str, why: Refusal | OverLimit) -> said.Refused:
+        # A deposed leader's ledger is out of date, and the key may be in use by now.
+        await self._writer.check()
+        reason = why.reason if isinstance(why, Refusal) else str(why)
+        self._host.log("refused", job=key, priority=priority, reason=reason)
+        return said.Refused(self._refusal(why))
+
+    # Dry runs
+
+    async def dry_run(self, job: Job, received_s: float, who: Principal) -> Answer:
+        """Answer with what the job would get if it were submitted now."""
+        return await self._tries.answer(
+            job, received_s, who.name, partial(self._dry_run, job, received_s, who)
+        )
+
+    async def _dry_run(self, job: Job, received_s: float, who: Principal) -> Answer:
+        try:
+            self._check_open()
+            with self.intake.place(who, received_s):
+                return await self._limits.dry_run(who, job, received_s, partial(self._quote, job))
+        except OverLimit as over:
+            return self._refusal(over)
+        except Busy:
+            return BUSY
+        except (Deposed, Unavailable):
+            raise
+        except Exception as error:
+            return self._refusal(self._refusal_for(Bug.of(error), job.key))
+
+    async def _quote(self, job: Job, start_s: float) -> Answer:
+        policy, due_s = self._state.fleet.policy, start_s + job.deadline_s
+        if self._dry_runs >= policy.queue.max_dry_runs:
+            raise Busy
+
+        async def request(from_s: float) -> PlanRequest:
+            return self._request(job, start_s, due_s, from_s)
+
+        self._dry_runs += 1
+        try:
+            change = await self._plan(Priority.DRY_RUN, job, start_s, request)
+        finally:
+            self._dry_runs -= 1
+        if isinstance(change, Refusal):
+            return self._refusal(change)
+        plan, now_s = change.plan, self._host.now()
+        admission = Admission(await request(now_s), self._committer.ledger, policy.admission)
+        captures = [task for task in plan.tasks if task.op == CAPTURE]
+        revision = Revision(plan.revision, now_s, plan.delivery_s, "admitted")
+        quote = Quote(
+            start_s,
+            due_s,
+            first_capture_s=min(task.start_s for task in captures),
+            expected_s=plan.delivery_s,
+            earliest_deadline_s=admission.earliest_deadline_s(plan.delivery_s),
+            satellites=tuple(sorted({task.node for task in captures})),
+            likely_by_s=self._state.slips.likely_by_s(revision, start_s),
+            nodes={task.output.step: task.node for task in plan.tasks},
+            stations=tuple(sorted(filter(self._state.fleet.is_station, {task.node for task in plan.tasks}))),
+        )
+        return Answer(200, quote=quote)
+
+    # Both
+
+    def _check_open(self) -> None:
+        if self.pause is not None:
+            raise OverLimit(
+                "paused",
+                f"an operator has paused admission ({self.pause.reason}). Submit the job again once it is resumed",
+            )
+
+    def _request(self, job: Job, start_s: float, due_s: float, from_s: float) -> PlanRequest:
+        state = self._state
+        avoid = state.to_avoid() | state.stores.crowded_out()
+        share = state.fleet.policy.stations.repair_share if state.membership.behind_with_repairs() else 0
+        return PlanRequest(
+            job, from_s, start_s, due_s, avoid, performance=state.performance, repair_share=share
+        )
+
+    def _refusal_for(self, bug: Bug, key: str) -> Refusal:
+        """Log a bug that one job has met, and refuse that job. Its client's next try would end the next leader too."""
+        self._host.log(
+            "failure", kind="internal_error", about=[self._host.name], jobs=[key], detail=bug.detail
+        )
+        return Refusal(f"an error in Overfly itself ({bug.name}); the control site's log says more")
+
+    async def _plan(
+        self,
+        priority: Priority,
+        job: Job,
+        start_s: float,
+        request: MakeRequest,
+        is_wanted: Callable[[], bool] = lambda: True,
+    ) -> PlanChange | Refusal:
+        if refusal := await refusal_unplanned(job, self._state.fleet, start_s, self._host):
+            return refusal
+        outcome = await self._planners.plan(
+            priority, job, request, may_move=job.priority == "urgent", is_wanted=is_wanted
+        )
+        return for_lone_pieces(outcome, self._state) if isinstance(outcome, Refusal) else outcome
+
+    def _storage_wait_s(self) -> float:
+        """Return how long it will be until half of the jobs under way have ended and their storage is free.
+
+        The ledger cannot tell, since it holds storage until the data expires.
+        """
+        now_s, jobs = self._host.now(), islice(self._jobs.saved.values(), _JOBS_SAMPLED)
+        ends_s = [job.live.plan.delivery_s for job in jobs if job.record.start_s <= now_s]
+        return (
+            max(0, median_high(ends_s or [0]) - now_s) + 2 * self._state.fleet.policy.transfers.vacate_check_s
+        )
+
+    def _refusal(self, why: Refusal | OverLimit) -> Answer:
+        if isinstance(why, OverLimit):
+            return Answer(409, reason=f"refused: {why}", limit=why.limit)
+        answer = Answer(409, reason=f"refused: {why.reason}", earliest_deadline_s=why.earliest_deadline_s)
+        wait_s = why.retry_after_s
+        # An idle fleet will have no more room later.
+        if wait_s is None and why.lack == "room" and self._committer.ledger.held:
+            wait_s = self._storage_wait_s()
+        if wait_s is None:
+            return answer
+        minutes = max(1, math.ceil(wait_s / 60))
+        return replace(
+            answer,
+            reason=f"{answer.reason}; submit it again in {minutes} min",
+            retry_after_s=60.0 * minutes,
+            retry_after_wall_s=math.ceil(60 * minutes / self._state.wall(1)),
+        )

@@ -1,0 +1,147 @@
+"""Makes the writes that the jobs' controllers ask for, and keeps what the records say of each live job.
+
+Whatever follows from a saved plan for the whole fleet is brought up to date here: the booked passes, the analysts'
+usage, and the lead time.
+"""
+
+from collections import Counter
+from dataclasses import dataclass
+from functools import partial
+
+from overfly.ground.bugs import Bug
+from overfly.ground.estimation.incidents import IncidentLog
+from overfly.ground.records.schema import LiveJob
+from overfly.ground.records.writer import Deposed, FencedWriter
+from overfly.ground.sequencer.admission.usage import Usage
+from overfly.ground.sequencer.committer import Committer
+from overfly.ground.sequencer.keeper import FleetKeeper
+from overfly.ground.sequencer.pass_schedule import PassSchedule
+from overfly.ground.sequencer.planner_queue import PlannerQueue
+from overfly.ground.sequencer.unfollowed import Unfollowed
+from overfly.ground.sequencer.vacating import Vacating
+from overfly.ground.stream import messages as said
+from overfly.ground.stream.changes import Slipped
+from overfly.ground.stream.link import Link
+from overfly.model.errors import Unavailable
+from overfly.model.job import JobRecord
+from overfly.model.messages import EXPIRY_S
+from overfly.model.ports import SiteHost
+from overfly.model.trail import Act
+
+
+@dataclass(slots=True)
+class SavedJob:
+    record: JobRecord
+    live: LiveJob
+    is_set_back: bool
+
+
+class LiveJobs:
+    def __init__(
+        self,
+        host: SiteHost,
+        state: FleetKeeper,
+        link: Link,
+        writer: FencedWriter,
+        committer: Committer,
+        planners: PlannerQueue,
+        incidents: IncidentLog,
+        passes: PassSchedule,
+        vacating: Vacating,
+    ) -> None:
+        self._host, self._state, self._link, self._writer = host, state, link, writer
+        self._planners, self._incidents, self._passes, self._vacating = planners, incidents, passes, vacating
+        self.saved: dict[str, SavedJob] = {}
+        """The jobs that have a controller, as they were last written."""
+        self.usage = Usage(state.fleet, committer.ledger)
+        self._unfollowed = Unfollowed(host, state, writer, committer, vacating, passes)
+        self._errors: Counter[str] = Counter()
+        link.serve(said.Save, self._save)
+        link.serve(said.SaveEnd, self._save_end)
+        link.serve(said.MarkLogged, lambda asked: writer.mark_logged(asked.key))
+        link.serve(said.Close, self._close)
+        link.serve(said.Confirm, lambda _: writer.check())
+        link.hear(said.SetBack, self._set_back)
+        link.hear(said.Evidence, lambda word: incidents.reported(word.failures, word.key, word.from_s))
+        link.hear(said.Erred, lambda word: self.log_bug(word.key, word.bug))
+        link.hear(said.Unfollow, self._unfollow)
+
+    def inherit(self, record: JobRecord, live: LiveJob, *, is_logged: bool) -> None:
+        """Take on a job of an earlier term, and hand it to its shard."""
+        self._follow(record, live)
+        self._link.send(said.Inherited(record, live, is_logged))
+
+    def leave_unfollowed(self, record: JobRecord, live: LiveJob | None, bug: Bug) -> None:
+        """See to the end of a job that is in the records, and that `bug` keeps from having a controller."""
+        self.log_bug(record.key, bug)
+        self._state.term.spawn(partial(self._unfollowed.end, record, live, bug))
+
+    def log_bug(self, key: str, bug: Bug) -> None:
+        """Log a bug that one job has met, unless enough of that job's have been logged to show it."""
+        site = self._host.name
+        self._errors[key] += 1
+        if self._errors[key] <= self._state.fleet.policy.repair.max_errors:
+            self._host.log("failure", kind="internal_error", about=[site], jobs=[key], detail=bug.detail)
+            self._incidents.alarm("internal_error", [site], [key], site, self._host.now())
+
+    def _follow(self, record: JobRecord, live: LiveJob) -> None:
+        job = self.saved.setdefault(record.key, SavedJob(record, live, record.setback is not None))
+        job.live = live
+        try:
+            self._passes.follow(live.plan)
+            self.usage.follow(record, live.job, live.plan)
+        except Exception as error:
+            self.log_bug(record.key, Bug.of(error))
+
+    def _unfollow(self, word: said.Unfollow) -> None:
+        job = self.saved.pop(word.key)
+        self.usage.forget(word.key)
+        self.usage.discount(word.key)
+        self.leave_unfollowed(job.record, job.live, word.bug)
+
+    def _set_back(self, word: said.SetBack) -> None:
+        self.saved[word.key].is_set_back = True
+        self._incidents.setback(word.kind, list(word.about), word.key, word.from_s)
+
+    async def _save(self, asked: said.Save) -> None:
+        await self._writer.save(*((job.record, job.live) for job in asked.jobs))
+        for job in asked.jobs:
+            record = job.record
+            if record.key not in self.saved:
+                self._host.log(
+                    "admitted",
+                    job=record.key,
+                    priority=record.priority,
+                    owner=record.owner,
+                    submitted_s=record.submitted_s,
+                    era=record.era,
+                )
+            if job.live:
+                self._follow(record, job.live)
+                self._planners.note_saved(record.key)
+            self.saved[record.key].record = record
+
+    async def _save_end(self, asked: said.SaveEnd) -> None:
+        record, act = asked.history.record, None
+        if record.status == "cancelled":
+            whose = f"the job of {record.owner}" if record.owner else ""
+            act = Act(self._state.now_s, asked.cancelled_by, "job_cancelled", record.key, whose)
+        await self._writer.end(asked.history, asked.earliest_due_s, act)
+        self.saved[record.key].record = record
+        self.usage.discount(record.key)
+        self._state.publish(Slipped(record, asked.history.revisions))
+
+    async def _close(self, asked: said.Close) -> said.Verdict:
+        job = self.saved[key := asked.key]
+        try:
+            await self._vacating.close(job.live, job.record.due_s + EXPIRY_S)
+        except (Deposed, Unavailable):
+            raise
+        except Exception as error:
+            self.log_bug(key, Bug.of(error))  # The job has ended, and only keeps its reservations.
+            return said.Verdict(False)
+        self._passes.forget(key)
+        self.usage.forget(key)
+        self._errors.pop(key, None)
+        del self.saved[key]
+        return said.Verdict(True)

@@ -1,0 +1,47 @@
+"""Has the new plans made and committed that the jobs' controllers ask for."""
+
+from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.records.schema import refusal_for_size
+from overfly.ground.sequencer.committer import Committer
+from overfly.ground.sequencer.live_jobs import LiveJobs
+from overfly.ground.sequencer.planner_queue import PlannerQueue, Priority
+from overfly.ground.stream import messages as said
+from overfly.ground.stream.link import Link
+from overfly.model.plan import PlanChange, PlanRequest
+from overfly.planning.problem.storage import HeldStorage
+
+
+class Repairs:
+    def __init__(
+        self, state: FleetState, link: Link, committer: Committer, planners: PlannerQueue, jobs: LiveJobs
+    ) -> None:
+        self._state, self._link, self._committer = state, link, committer
+        self._planners, self._jobs = planners, jobs
+        link.serve(said.PlanRepair, self._plan)
+        link.serve(said.ExtendStorage, self._extend_storage)
+        link.hear(said.Revert, lambda word: committer.adopt([jobs.saved[word.key].live.plan]))
+
+    async def _plan(self, asked: said.PlanRepair) -> said.Outcome:
+        async def request(from_s: float) -> PlanRequest:
+            return (await self._link.ask(said.AskRepair(asked.key, from_s))).requests[0]
+
+        job = self._jobs.saved[asked.key].live.job
+        found = await self._planners.plan(
+            Priority.DRY_RUN if asked.is_trial else Priority.REPAIR,
+            job,
+            request,
+            asked.by_s,
+            may_overbook=asked.may_overbook,
+            may_move=job.priority == "urgent" and not asked.is_trial,
+        )
+        return said.Outcome(found) if isinstance(found, PlanChange) else said.Outcome(refusal=found)
+
+    async def _extend_storage(self, asked: said.ExtendStorage) -> said.Outcome:
+        state, committer = self._state, self._committer
+        plan = HeldStorage(
+            state.fleet, committer.ledger, asked.progress, state.now_s, asked.until_s
+        ).extended()
+        if too_large := refusal_for_size(plan):
+            return said.Outcome(refusal=too_large)
+        committer.adopt([plan])
+        return said.Outcome(PlanChange(plan))

@@ -1,0 +1,268 @@
+"""Builds the sequencer for one term, rebuilds what it owns from the records, and answers calls about the fleet."""
+
+import math
+from collections.abc import Callable
+
+from msgspec import json
+
+from overfly.contacts.plan import ContactPlan
+from overfly.contacts.routes import Router
+from overfly.ground.bugs import Bug
+from overfly.ground.estimation.incidents import IncidentLog
+from overfly.ground.estimation.outages import read_outages
+from overfly.ground.network import messages as msg
+from overfly.ground.network.membership import BEAT_WALL_S, Membership
+from overfly.ground.network.tickets import Decisions, Ticket
+from overfly.ground.records.archive import giving_up
+from overfly.ground.records.registry import Registry
+from overfly.ground.records.schema import (
+    BACKED_UP,
+    FLIGHT,
+    HEAD,
+    HEARINGS,
+    LEARNED,
+    LIVE,
+    PAUSE,
+    LiveJob,
+    decode_live,
+    encode,
+    head_of,
+    read_all,
+)
+from overfly.ground.records.writer import FencedWriter
+from overfly.ground.sequencer.admin import Admin
+from overfly.ground.sequencer.admission.admissions import Admissions
+from overfly.ground.sequencer.committer import Committer
+from overfly.ground.sequencer.hearings import Hearings
+from overfly.ground.sequencer.keeper import FleetKeeper
+from overfly.ground.sequencer.learning import Learning
+from overfly.ground.sequencer.live_jobs import LiveJobs
+from overfly.ground.sequencer.pass_schedule import PassSchedule
+from overfly.ground.sequencer.planner_queue import PlannerQueue
+from overfly.ground.sequencer.repairs import Repairs
+from overfly.ground.sequencer.savings import Savings
+from overfly.ground.sequencer.vacating import Vacating
+from overfly.ground.sequencer.vitals import Vitals, vitals_of
+from overfly.ground.sequencer.watch import FleetWatch
+from overfly.ground.stream import messages as said
+from overfly.ground.stream.changes import OutageAdded
+from overfly.ground.stream.link import Link
+from overfly.ground.uplink import CommandRouter, Uplinks
+from overfly.model import codec
+from overfly.model.errors import Unavailable
+from overfly.model.fleet import Fleet
+from overfly.model.job import Answer, JobRecord
+from overfly.model.plan import Plan
+from overfly.model.ports import SiteHost, next_turn, sleep
+from overfly.model.real_sizes import job_bytes
+from overfly.model.trail import TOPICS, Act, count_key
+from overfly.resources.flight import FlightMemory
+
+JOBS_PER_READ = 250
+"""How many live jobs a new leader loads in one read of the records.
+
+That is about 2 MB, which must arrive within the store's time limit. Smaller reads would be slower, since each takes two
+round trips.
+"""
+JOBS_PER_TURN = 50
+"""A new leader rebuilds this many jobs before it lets other work run, such as its heartbeats."""
+FLIGHT_GAP_S = 120
+"""The records hear of the batteries this often, even if no job ends."""
+
+
+SequencerCall = msg.DryRun | msg.AskBudgets | msg.GiveUpArchive | msg.OperatorMessage
+
+
+class Sequencer:
+    def __init__(
+        self,
+        host: SiteHost,
+        fleet: Fleet,
+        contacts: ContactPlan,
+        router: Router,
+        membership: Membership,
+        registry: Registry,
+        tell: Callable[[str, msg.Message], None],
+        term: int,
+        to_shard: Callable[[codec.Message], None],
+    ) -> None:
+        self._host, self._registry = host, registry
+        self.state = state = FleetKeeper(host, fleet, contacts, membership, to_shard)
+        self.term, self.link = state.term, (link := Link(state.term, to_shard))
+        self.writer = writer = FencedWriter(host.records, term)
+        self.incidents = incidents = IncidentLog(host, state)
+        self.learning = Learning(host, state, writer)
+        self.committer = committer = Committer(fleet, contacts, host.planners, self.term, host.now)
+        writer.legacy = self._flight_entry
+        self.planners = planners = PlannerQueue(host, state, link, committer)
+        uplinks = Uplinks(host, CommandRouter(router, state), tell)
+        self._savings = Savings(host, state, writer, committer, uplinks)
+        self.passes = passes = PassSchedule(host, term, tell)
+        self._vacating = vacating = Vacating(host, state, writer, committer, uplinks)
+        self.jobs = jobs = LiveJobs(
+            host, state, link, writer, committer, planners, incidents, passes, vacating
+        )
+        self._repairs = Repairs(state, link, committer, planners, jobs)
+        self.admissions = Admissions(host, state, link, writer, committer, planners, jobs)
+        self._hearings = Hearings(state, writer)
+        self.watch = FleetWatch(
+            host,
+            state,
+            link,
+            writer,
+            committer.flight,
+            uplinks,
+            incidents,
+            self.learning,
+            self._hearings,
+            passes,
+            vacating,
+            jobs.saved,
+        )
+        self._admin = Admin(
+            host, state, link, writer, committer, incidents, passes, self.learning, self.admissions
+        )
+        self._acceptances = Decisions(term)
+        self._budgeted = -math.inf, b""
+        self.undecided_s = math.inf
+        """When the earliest submission began whose client may still be trying, as of the last heartbeat."""
+        link.hear(said.Undecided, lambda word: setattr(self, "undecided_s", word.since_s))
+
+    async def recover(self) -> None:
+        """Rebuild the ledger from the records, and hand the live jobs to their shard.
+
+        This comes before any planning, so that no resource is reserved twice.
+
+        This waits for nothing but the records, so it either makes progress or raises `Unavailable`. The election
+        relies on that. An exception about one job costs that job alone: see `unfollowed.py`.
+        """
+        lives: dict[str, LiveJob | None] = {}
+        errors: dict[str, Bug] = {}
+        async for entry in read_all(self._host.records, LIVE, JOBS_PER_READ):
+            lives[key := entry.key.removeprefix(LIVE)] = None
+            try:
+                live = lives[key] = decode_live(entry.value)
+                self._check_fleet(live.plan)
+                self.committer.adopt([live.plan])
+            except Unavailable:
+                raise
+            except Exception as error:
+                errors[key] = Bug.of(error)
+            if len(lives) % JOBS_PER_TURN == 0:
+                await next_turn(self._host)
+        await self._vacating.recover(self.jobs.log_bug)
+        records = await self._read_records(list(lives))
+        unlogged = await self._registry.unlogged(records)
+        for outage in await read_outages(self._host.records):
+            self.state.publish(OutageAdded(outage))
+        learned, pause, backed_up, hearings, *counts = await self._host.records.get_many(
+            [LEARNED, PAUSE, BACKED_UP, HEARINGS, *map(count_key, TOPICS)]
+        )
+        self.learning.recover(learned)
+        self._admin.recover(pause, backed_up)
+        self._hearings.recover(hearings)
+        self.writer.continue_trail(counts)
+        await self._savings.recover()
+        await self._recover_flight()
+        for record in records:
+            if (known := lives[record.key]) is None or record.key in errors:
+                self.jobs.leave_unfollowed(record, known, errors[record.key])
+            else:
+                self.jobs.inherit(record, known, is_logged=record.ended and record.key not in unlogged)
+            if len(self.jobs.saved) % JOBS_PER_TURN == 0:
+                await next_turn(self._host)
+        self.term.begin(self._host.now())
+        self.passes.begin()
+        self.link.send(said.Begin())
+        self.term.spawn(self.watch.watch)
+        self.term.spawn(self._vacating.watch)
+        self.term.spawn(self.learning.watch)
+        self.term.spawn(self._savings.watch)
+        self.term.spawn(self._keep_flight_recent)
+
+    async def _read_records(self, keys: list[str]) -> list[JobRecord]:
+        """Return the records of these live jobs. One that cannot be read is left as it is, since it may have ended."""
+        try:
+            records = [record for record in await self._registry.records(keys) if record]
+            assert len(records) == len(keys), "a job's two records are written together"
+        except Unavailable:
+            raise
+        except Exception as error:
+            if (half := len(keys) // 2) > 0:
+                return await self._read_records(keys[:half]) + await self._read_records(keys[half:])
+            self.jobs.log_bug(keys[0], Bug.of(error))
+            return []
+        return records
+
+    async def _recover_flight(self) -> None:
+        """Take up what the satellites have spent, and where they have pointed, for plans that are gone."""
+        flight = self.committer.flight
+        if not flight.limits.memory_s:
+            return
+        entry = await self._host.records.get(FLIGHT)
+        boot_s = min(self.state.membership.live_product_sites().values(), default=0)
+        flight.recall(codec.decode(entry.value, FlightMemory) if entry else None, boot_s)
+
+    async def _keep_flight_recent(self) -> None:
+        """Write what is known of the batteries again and again, so that no later leader takes idle time for work."""
+        await self.writer.save_legacy()
+        while self.state.fleet.power:
+            await sleep(self._host, max(FLIGHT_GAP_S, self.state.wall(BEAT_WALL_S)))
+            if not self.term.is_open:
+                break
+            await self.writer.save_legacy()
+
+    def _flight_entry(self) -> dict[str, bytes]:
+        memory = self.committer.flight.memory()
+        return {FLIGHT: encode(memory)} if memory else {}
+
+    def _check_fleet(self, plan: Plan) -> None:
+        """Raise `Unavailable` if `plan` relies on something that the fleet no longer has. No site can then lead."""
+        known = self.committer.ledger.known_part(plan.reservations)
+        if known is not plan.reservations or not self.state.fleet.index.keys() >= plan.nodes():
+            reason = (
+                f"the fleet has changed while the job {plan.job} was under way; start all hosts with their earlier "
+                "bundles, and let the jobs end first"
+            )
+            self._host.log("failure", kind="fleet_changed", about=[], jobs=[], reason=reason)
+            raise Unavailable(reason)
+
+    def vitals(self) -> Vitals:
+        jobs, is_paused = self.jobs.saved.values(), self.admissions.pause is not None
+        return vitals_of(
+            self.state, jobs, self.watch.telemetry_s, self._admin.backed_up_s, is_paused=is_paused
+        )
+
+    async def answer(self, call: SequencerCall) -> Answer:
+        match call:
+            case msg.DryRun():
+                return await self.admissions.dry_run(call.job, call.received_s, call.who)
+            case msg.AskBudgets():
+                return Answer(200, body=self._budgets())
+            case msg.GiveUpArchive():
+                return await self._give_up_archive(call.by, call.ticket)
+            case _:
+                return await self._admin.answer(call)
+
+    def _budgets(self) -> bytes:
+        """Return how many bytes each open job may have at a station: see `dtn/rations.py`.
+
+        They are worked out at most once in a heartbeat, however often they are asked for.
+        """
+        state = self.state
+        if state.now_s >= self._budgeted[0] + state.wall(BEAT_WALL_S):
+            plans = ((key, job.live.plan) for key, job in self.jobs.saved.items())
+            self._budgeted = state.now_s, encode({key: job_bytes(state.fleet, plan) for key, plan in plans})
+        return self._budgeted[1]
+
+    async def _give_up_archive(self, by: str, ticket: Ticket | None) -> Answer:
+        """Accept the loss of the segments that no site has, if there are any. Nothing else is given up."""
+        self._acceptances.check(ticket, HEAD)
+        self._acceptances.note(HEAD)
+        entry, now_s = await self._host.records.get(HEAD), self._host.now()
+        lost = await self._registry.archive.find_lost(head_of(entry))
+        if entry is not None and lost:
+            act = Act(now_s, by, "loss_accepted", detail=f"segments of the archive given up: {len(lost)}")
+            await self.writer.enact_if(act, giving_up(head_of(entry), lost), entry)
+            self._host.log("loss_accepted", about=[], segments=len(lost))
+        return Answer(200, body=json.encode({"accepted": bool(lost)}))

@@ -1,0 +1,1 @@
+"""A shard: the part of a leader that takes its jobs' submissions and runs their controllers."""

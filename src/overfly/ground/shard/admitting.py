@@ -1,0 +1,152 @@
+"""Decides a submission: finds its job in the records, or has the sequencer plan it, and saves it with that plan."""
+
+from functools import partial
+from typing import NamedTuple
+
+from overfly.ground.bugs import Bug
+from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.network.calls import BUSY
+from overfly.ground.records.registry import Registry
+from overfly.ground.records.schema import LiveJob
+from overfly.ground.records.strays import seal_of
+from overfly.ground.repeats import answer_repeat
+from overfly.ground.shard.runner import JobRunner
+from overfly.ground.shard.submissions import Submission
+from overfly.ground.stream import messages as said
+from overfly.ground.stream.link import Link
+from overfly.model.codec import encode
+from overfly.model.history import Revision
+from overfly.model.job import Answer, Job, JobRecord
+from overfly.model.job_format import fingerprint
+from overfly.model.plan import Plan, Refusal
+from overfly.model.ports import SiteHost
+from overfly.orbits.light import start_in_turns
+
+
+class _Times(NamedTuple):
+    """When a job starts and is due, and the rest as in `LiveJob`."""
+
+    start_s: float
+    due_s: float
+    waits_for_captures: bool
+    put_off_s: float
+    deliver_by_s: float
+    """The deadline for its first plan, which makes up for any wait that no fault explains."""
+
+
+class _Unseen(NamedTuple):
+    """How long a client had waited before the leader heard of its job, and how much of that faults explain."""
+
+    in_all_s: float
+    by_faults_s: float
+    held_up_by: tuple[str, ...]
+
+
+class Admitting:
+    def __init__(
+        self, host: SiteHost, state: FleetState, link: Link, registry: Registry, jobs: JobRunner
+    ) -> None:
+        self._host, self._state, self._link, self._registry, self._jobs = host, state, link, registry, jobs
+
+    async def decide(self, submission: Submission, received_s: float) -> Answer:
+        """Answer a submission, given the time of this try."""
+        job, is_urgent = submission.job, submission.job.priority == "urgent"
+        if job.key in self._jobs.controllers and (answer := await self._answer_known(submission)):
+            return answer
+        turn = said.TakeTurn(
+            job.key, submission.who, is_urgent, submission.first_s, submission.wanted_until_s
+        )
+        if (await self._link.ask(turn)).is_yes:
+            try:
+                answer = await self._answer_known(submission) or await self._admit(submission, received_s)
+            except Exception:  # Not `finally`, which also runs when an ended term is collected as garbage.
+                self._link.send(said.EndTurn(job.key))
+                raise
+            self._link.send(said.EndTurn(job.key))
+            return answer
+        asked_s, share = received_s - submission.first_s, self._state.fleet.policy.queue.refuse_after_share
+        if asked_s <= share * job.deadline_s * (2 if is_urgent else 1):
+            return BUSY
+        overloaded = Refusal("ground control has more jobs than it can plan", retry_after_s=asked_s)
+        return await self._answer_known(submission) or await self._refuse(job, overloaded)
+
+    async def _answer_known(self, submission: Submission) -> Answer | None:
+        record = await self._registry.shown(submission.job.key)
+        return answer_repeat(record, submission.job, submission.who) if record else None
+
+    async def _admit(self, submission: Submission, received_s: float) -> Answer:
+        job = submission.job
+        try:
+            times = await self._times(submission, received_s)
+        except Exception as error:
+            return await self._refuse(job, bug=Bug.of(error))
+        found = await self._link.ask(said.PlanJob(job, times.start_s, times.deliver_by_s, self._registry.era))
+        if isinstance(found, said.Refused):
+            return found.answer
+        assert found.change is not None
+        try:
+            record, live = self._entries(submission, found.change.plan, times)
+            encode((record, live))
+        except Exception as error:
+            self._link.send(said.Withdraw(job.key))
+            await self._jobs.admit(found.change.moved)
+            return await self._refuse(job, bug=Bug.of(error))
+        await self._jobs.admit(found.change.moved, (record, live))
+        return Answer(201, record)
+
+    async def _refuse(self, job: Job, refusal: Refusal | None = None, bug: Bug | None = None) -> Answer:
+        return (await self._link.ask(said.Refuse(job.key, job.priority, refusal, bug))).answer
+
+    async def _times(self, submission: Submission, received_s: float) -> _Times:
+        job, first_s = submission.job, submission.first_s
+        start_after = partial(start_in_turns, job, self._state.fleet.epoch, clock=self._host)
+        # Count the wait from this try: the client may have received the first try's refusal and submitted anew.
+        start_s, unseen = await start_after(received_s), self._unseen(submission)
+        if start_s <= received_s + job.not_before_s:
+            due_s, unexplained_s = (
+                first_s + job.not_before_s + job.deadline_s,
+                unseen.in_all_s - unseen.by_faults_s,
+            )
+            return _Times(
+                start_s if start_s > received_s else first_s, due_s, False, 0.0, due_s - unexplained_s
+            )
+        sooner_s = await start_after(max(0.0, first_s - unseen.by_faults_s)) if unseen.held_up_by else start_s
+        return _Times(start_s, due_s := start_s + job.deadline_s, True, max(0.0, start_s - sooner_s), due_s)
+
+    def _unseen(self, submission: Submission) -> _Unseen:
+        """Apply the rule in `network/first_try.py`."""
+        first_s, tried_s = submission.first_s, submission.tried_s
+        possible_s, sites = self._state.membership.first_tries.unseen(first_s)
+        unseen_s = max(possible_s, submission.crowded_s) if tried_s is None else max(0.0, first_s - tried_s)
+        return _Unseen(unseen_s, min(unseen_s, possible_s), sites if unseen_s else ())
+
+    def _entries(self, submission: Submission, plan: Plan, times: _Times) -> tuple[JobRecord, LiveJob]:
+        """Return what the records are to hold of a job that has its first plan."""
+        job, unseen = submission.job, self._unseen(submission)
+        revision = Revision(plan.revision, self._host.now(), plan.delivery_s, "admitted")
+        record = JobRecord(
+            job.key,
+            "accepted",
+            fingerprint(job),
+            job.priority,
+            times.start_s,
+            times.due_s,
+            plan.delivery_s,
+            owner=submission.who.name,
+            submitted_s=submission.first_s,
+            era=plan.era,
+            likely_by_s=self._state.slips.likely_by_s(revision, times.start_s),
+        )
+        live = LiveJob(
+            job,
+            plan,
+            frozenset(plan.nodes()),
+            unseen_s=unseen.in_all_s,
+            held_up_by=unseen.held_up_by,
+            revisions=(revision,),
+            planned_by=self._host.name,
+            waits_for_captures=times.waits_for_captures,
+            put_off_s=times.put_off_s,
+            seal=seal_of(self._host, job.key),
+        )
+        return record, live

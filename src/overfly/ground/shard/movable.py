@@ -1,0 +1,62 @@
+"""Says which jobs may make way for an urgent one, and holds those that do until they have their new plans.
+
+`planning/moves.py` chooses among them, and plans the moves. A job that is held takes no event, so it is still free to
+move when the plan that the sequencer has committed for it arrives.
+"""
+
+from collections.abc import Callable, Mapping
+from functools import partial
+from typing import TypeVar
+
+from overfly.ground.jobs.controller import JobController
+from overfly.ground.jobs.events import Event
+from overfly.ground.records.schema import MAX_MOVED_BYTES, encode
+from overfly.ground.stream import messages as said
+from overfly.ground.stream.link import Link
+
+T = TypeVar("T")
+
+
+class MovableJobs:
+    def __init__(
+        self,
+        link: Link,
+        controllers: Mapping[str, JobController],
+        log_error: Callable[[JobController, Exception], None],
+    ) -> None:
+        self._controllers, self._log_error = controllers, log_error
+        self.held: dict[str, list[Event]] = {}
+        """The jobs that are held, each with the events that have come for it meanwhile."""
+        link.serve(said.AskSlack, self._slack)
+        link.serve(said.AskMoves, self._requests)
+        link.serve(said.Hold, self._hold)
+
+    async def _slack(self, _: said.AskSlack) -> said.Slack:
+        return said.Slack({key: job.slack_s for key in self._controllers if (job := self._may_move(key))})
+
+    async def _requests(self, asked: said.AskMoves) -> said.Requests:
+        movable = filter(None, map(self._may_move, asked.keys))
+        requests = (self._ask(job, lambda job: job.move_request(asked.from_s)) for job in movable)
+        return said.Requests(tuple(request for request in requests if request))
+
+    async def _hold(self, asked: said.Hold) -> said.Verdict:
+        """Hold the jobs if all can take their plans now, and be saved in one write with the urgent job."""
+        plans = asked.plans
+        moves = ((self._may_move(plan.job), partial(JobController.accepts_move, plan=plan)) for plan in plans)
+        jobs = [job for job, accepts in moves if job and self._ask(job, accepts)]
+        if len(jobs) < len(plans) or len(encode((plans, [job.live for job in jobs]))) > MAX_MOVED_BYTES:
+            return said.Verdict(False)
+        self.held.update((plan.job, []) for plan in plans)
+        return said.Verdict(True)
+
+    def _ask(self, job: JobController, question: Callable[[JobController], T]) -> T | None:
+        """Return a job's answer, or None if that raises. Such a job stays where it is, and harms no urgent one."""
+        try:
+            return question(job)
+        except Exception as error:
+            self._log_error(job, error)
+            return None
+
+    def _may_move(self, key: str) -> JobController | None:
+        job = self._controllers.get(key)
+        return job if job and job.may_move and key not in self.held else None

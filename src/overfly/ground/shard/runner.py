@@ -1,0 +1,257 @@
+"""Runs the controllers of a shard's jobs: passes them their events, and carries out their actions.
+
+An exception about one job costs that job alone: see `ground/bugs.py`, `JobController.survive`, and
+`sequencer/unfollowed.py` if the job has no controller.
+"""
+
+from collections.abc import Iterable
+from functools import partial
+
+from overfly.ground.bugs import Bug, RemoteBug
+from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.jobs import actions as act
+from overfly.ground.jobs import events
+from overfly.ground.jobs.controller import JobController, State
+from overfly.ground.records.schema import LiveJob
+from overfly.ground.shard.dependents import Dependents
+from overfly.ground.shard.fence import OrderFence
+from overfly.ground.shard.movable import MovableJobs
+from overfly.ground.stream import messages as said
+from overfly.ground.stream.link import Link
+from overfly.ground.turns import InTurns
+from overfly.ground.uplink import Uplinks
+from overfly.model.errors import Unavailable
+from overfly.model.future import Future
+from overfly.model.job import JobRecord
+from overfly.model.messages import Report, Telemetry
+from overfly.model.plan import Plan
+from overfly.model.ports import SiteHost
+
+_Saves = dict[JobController, act.Save]
+
+
+class JobRunner:
+    def __init__(self, host: SiteHost, state: FleetState, link: Link, uplinks: Uplinks) -> None:
+        self._host, self._state, self._link, self._uplinks = host, state, link, uplinks
+        self.controllers: dict[str, JobController] = {}
+        self.fence = OrderFence(state, link)
+        self._movable = MovableJobs(link, self.controllers, self._log_error)
+        self._dependents = Dependents()
+        self._to_tell = InTurns(host, self._tell)
+        self._endings: dict[str, Future[JobRecord]] = {}
+        self._cancelled_by: dict[str, str] = {}
+        self._repairs: dict[str, act.RequestPlan] = {}
+        """What each job that waits for the planners has asked for."""
+        link.hear(said.Inherited, lambda job: self._add(job.record, job.live, is_logged=job.is_logged))
+        link.hear(
+            said.Begin, lambda _: self.tell_in_turns(self.controllers, events.Started(is_inherited=True))
+        )
+        link.hear(said.NodeChanged, lambda word: self.node_changed(word.node))
+        link.hear(
+            said.OutageAnnounced, lambda word: self._tell_dependents(word.node, events.OutageAnnounced())
+        )
+        link.hear(said.LetGo, lambda word: self._let_go(word.keys))
+        link.serve(said.AskRepair, self._plan_request)
+
+    async def admit(self, moved: Iterable[Plan], *new: tuple[JobRecord, LiveJob]) -> None:
+        """Save a new job, in one write with the new plans of the jobs that make way for it, and start them all."""
+        await self._save(self._move(moved), *new)
+        for record, live in new:
+            if controller := self._add(record, live):
+                self.handle(controller, events.Started())
+
+    def _add(self, record: JobRecord, live: LiveJob, *, is_logged: bool = False) -> JobController | None:
+        """Create and return the controller for a job that is in the records, or None if that raises.
+
+        It does nothing until it gets `Started`.
+        """
+        state = self._state
+        try:
+            controller = JobController(
+                state,
+                self._uplinks.router,
+                lambda: state.planners_are_behind,
+                record,
+                live,
+                is_logged=is_logged,
+            )
+        except Exception as error:
+            self._link.send(said.Unfollow(record.key, Bug.of(error)))
+            return None
+        self._dependents.add(record.key, live.relied_on)
+        self.controllers[record.key], self._endings[record.key] = controller, Future()
+        return controller
+
+    def under_way(self, key: str) -> JobController | None:
+        controller = self.controllers.get(key)
+        return controller if controller and not controller.record.ended else None
+
+    def may_tell_end(self, record: JobRecord) -> bool:
+        """Return whether nodes may hear that a job has ended, and so free its data.
+
+        The end of a job may not be in the event log until its controller has heard that it is written or, if it is
+        inherited, has had its first turn.
+        """
+        controller = self.controllers.get(record.key)
+        return record.ended and not (controller and controller.state in (State.NEW, State.SAVING_END))
+
+    def reported(self, controller: JobController, telemetry: Telemetry, report: Report) -> None:
+        report = controller.credence.of_report(telemetry.node, report)
+        if failures := controller.telemetry.new_failures(telemetry, report, self._host.now()):
+            self._link.send(said.Evidence(report.job, failures, controller.record.submitted_s))
+        self._dependents.add(report.job, (telemetry.node,))
+        self.handle(controller, events.Reported(telemetry, report))
+
+    def node_changed(self, node: str) -> None:
+        self._tell_dependents(node, events.NodeChanged(node))
+
+    def _tell_dependents(self, node: str, event: events.Event) -> None:
+        self.tell_in_turns(self._dependents.jobs(node), event)
+
+    def tell_in_turns(self, keys: Iterable[str], event: events.Event) -> None:
+        """Pass an event to many jobs, a few at a time."""
+        self._to_tell.add((key, event) for key in keys)
+
+    def _tell(self, news: tuple[str, events.Event]) -> None:
+        key, event = news
+        if self._state.term.is_open and (controller := self.controllers.get(key)):
+            self.handle(controller, event)
+
+    def cancel(self, key: str, by: str) -> Future[JobRecord]:
+        """Cancel a job unless it has already ended, and return a future for its final record."""
+        self._cancelled_by.setdefault(key, by)
+        self.handle(self.controllers[key], events.CancelRequested())
+        return self._endings[key]
+
+    def handle(self, controller: JobController, event: events.Event) -> None:
+        if (waiting := self._movable.held.get(controller.record.key)) is not None:
+            waiting.append(event)
+        else:
+            self._perform_all(controller, self._actions_for(controller, event))
+
+    def _actions_for(self, controller: JobController, event: events.Event) -> list[act.Action]:
+        try:
+            return controller.handle(event)
+        except Exception as error:
+            self._log_error(controller, error)
+            if isinstance(event, events.Planned | events.Moved):
+                self._link.send(said.Revert(controller.record.key))
+            return controller.survive(error)
+
+    def _log_error(self, controller: JobController, error: Exception) -> None:
+        self._link.send(said.Erred(controller.record.key, Bug.of(error)))
+
+    def _perform_all(self, controller: JobController, actions: Iterable[act.Action]) -> None:
+        for action in actions:
+            self._perform(controller, action)
+
+    def _perform(self, controller: JobController, action: act.Action) -> None:
+        key, spawn = controller.record.key, self._state.term.spawn
+        match action:
+            case act.SetTimer():
+                fire = partial(self.handle, controller, events.TimerFired(action.serial))
+                self._state.term.at(self._host, action.at_s, fire)
+            case act.SendToSatellite():
+                try:
+                    self._uplinks.send(action.satellite, action.telecommand, action.way)
+                except Exception as error:
+                    self._log_error(controller, error)  # To the job, that is a lost telecommand.
+            case act.SendToStation():
+                self._uplinks.tell(action.station, action.message)
+            case act.IfStillLeading():
+                self.fence.add(partial(self._perform_all, controller, action.actions))
+            case act.Log():
+                self._host.log(action.event, job=key, **action.fields)
+            case act.LogFailure():
+                first_try_s = controller.record.submitted_s - controller.live.unseen_s
+                self._host.log("failure", kind=action.kind, about=action.about, jobs=[key])
+                self._link.send(said.SetBack(key, action.kind, tuple(action.about), first_try_s))
+            case act.AnswerCancellations():
+                self._endings[key].resolve(controller.record)
+            case act.RequestPlan() | act.ExtendStorage():
+                spawn(partial(self._plan, controller, action))
+            case act.Save():
+                spawn(partial(self._save, {controller: action}))
+            case act.SaveEnd() | act.MarkLogged():
+                spawn(partial(self._write_end, controller, action))
+            case act.Close():
+                spawn(partial(self._close, key))
+
+    # New plans
+
+    async def _plan(self, controller: JobController, asked: act.RequestPlan | act.ExtendStorage) -> None:
+        try:
+            outcome = await self._ask_for_plan(controller, asked)
+        except Unavailable:
+            outcome = said.Outcome()
+        except RemoteBug as error:
+            self._log_error(controller, error)
+            return self._perform_all(controller, controller.survive(error, was_planning=True))
+        if (change := outcome.change) is None:
+            self.handle(controller, events.Planned(outcome.refusal))
+        elif saves := self._move(change.moved) | self._give_plan(controller, events.Planned(change.plan)):
+            await self._save(saves)
+
+    def _ask_for_plan(
+        self, controller: JobController, asked: act.RequestPlan | act.ExtendStorage
+    ) -> Future[said.Outcome]:
+        if isinstance(asked, act.ExtendStorage):
+            return self._link.ask(said.ExtendStorage(asked.progress, asked.until_s))
+        # The looks that a job may settle for stay where they are, and would only stay longer without a plan.
+        keeps_looks = controller.live.job.if_cloudy == "deliver_best" and bool(controller.telemetry.cloudy)
+        self._repairs[key := controller.record.key] = asked
+        return self._link.ask(
+            said.PlanRepair(key, asked.by_s, asked.is_trial, controller.is_set_back or keeps_looks)
+        )
+
+    async def _plan_request(self, asked: said.AskRepair) -> said.Requests:
+        return said.Requests(
+            (self.controllers[asked.key].plan_request(self._repairs[asked.key], asked.from_s),)
+        )
+
+    def _move(self, plans: Iterable[Plan]) -> _Saves:
+        """Give the jobs that have made way their new plans, and return the writes that they ask for."""
+        saves: _Saves = {}
+        for plan in plans:
+            saves |= self._give_plan(self.controllers[plan.job], events.Moved(plan))
+            self._let_go([plan.job])
+        return saves
+
+    def _let_go(self, keys: Iterable[str]) -> None:
+        for key in keys:
+            for event in self._movable.held.pop(key, ()):
+                self.handle(self.controllers[key], event)
+
+    def _give_plan(self, controller: JobController, event: events.Planned | events.Moved) -> _Saves:
+        """Pass a controller its new plan, and carry out its actions up to the write of that plan, which is returned."""
+        actions = self._actions_for(controller, event)
+        saves = [action for action in actions if isinstance(action, act.Save)]
+        self._perform_all(controller, (action for action in actions if not isinstance(action, act.Save)))
+        return {controller: saves[0]} if saves else {}
+
+    # Writes
+
+    async def _save(self, saves: _Saves, *new: tuple[JobRecord, LiveJob]) -> None:
+        """Write what these controllers have asked for, and any `new` job, in one transaction."""
+        jobs = *((save.record, save.live) for save in saves.values()), *new
+        await self._link.ask(said.Save(tuple(said.Saving(record, live) for record, live in jobs)))
+        for controller, save in saves.items():
+            if save.live:
+                self._dependents.add(save.record.key, save.live.relied_on)
+            self.handle(controller, events.Saved(save.record, save.live or controller.live))
+
+    async def _write_end(self, controller: JobController, action: act.SaveEnd | act.MarkLogged) -> None:
+        record = controller.record
+        if isinstance(action, act.SaveEnd):
+            record, by = action.history.record, self._cancelled_by.get(record.key, "")
+            await self._link.ask(said.SaveEnd(action.history, action.earliest_due_s, by))
+        else:
+            await self._link.ask(said.MarkLogged(record.key))
+        self.handle(controller, events.Saved(record, controller.live))
+
+    async def _close(self, key: str) -> None:
+        if (await self._link.ask(said.Close(key))).is_yes:
+            self._dependents.forget(key)
+            self._cancelled_by.pop(key, None)
+            self._repairs.pop(key, None)
+            del self.controllers[key], self._endings[key]

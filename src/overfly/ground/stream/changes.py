@@ -1,0 +1,160 @@
+"""The changes to what is known of the fleet. A `FleetState` changes in no other way.
+
+The sequencer applies each to its own state and sends it to the shard, which applies it to a replica. So the two go
+through the same states, and a shard has every change that came before any other message that it gets.
+"""
+
+from typing import Generic, TypeVar
+
+from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.estimation.slips import Slips
+from overfly.model.codec import Message
+from overfly.model.contact import StandingLink
+from overfly.model.history import Revision
+from overfly.model.job import JobRecord
+from overfly.model.messages import MissedContact, Telemetry
+from overfly.model.outage import PlannedOutage
+from overfly.model.performance import Performance
+
+_Effect = TypeVar("_Effect")
+
+
+class Change(Message, Generic[_Effect], frozen=True):
+    def apply(self, state: FleetState) -> _Effect:
+        raise NotImplementedError
+
+
+class TermChanged(Change[None], frozen=True):
+    """The fields of the sequencer's `Term`."""
+
+    since_s: float
+    is_open: bool
+    confirmed_s: float
+    resumed_s: float
+    hearings_s: tuple[float, ...]
+
+    def apply(self, state: FleetState) -> None:
+        term = state.term
+        term.since_s, term.confirmed_s, term.resumed_s = self.since_s, self.confirmed_s, self.resumed_s
+        term.hearings_s = self.hearings_s
+        if not self.is_open:
+            term.resign()
+
+
+class Heard(Change[bool], frozen=True):
+    node: str
+    boot_s: float
+    at_s: float
+
+    def apply(self, state: FleetState) -> bool:
+        return state.detector.hear(self.node, self.boot_s, self.at_s)
+
+
+class Missed(Change[list[str]], frozen=True):
+    witness: str
+    miss: MissedContact
+
+    def apply(self, state: FleetState) -> list[str]:
+        return state.detector.suspect(self.witness, self.miss)
+
+
+class OverdueGivenUp(Change[list[str]], frozen=True):
+    at_s: float
+
+    def apply(self, state: FleetState) -> list[str]:
+        return state.detector.give_up_overdue(self.at_s)
+
+
+class ChargeReported(Change[bool], frozen=True):
+    satellite: str
+    boot_s: float
+    at_s: float
+    charge_wh: float
+
+    def apply(self, state: FleetState) -> bool:
+        return state.charges.add(self.satellite, self.boot_s, self.at_s, self.charge_wh)
+
+
+class StoreReported(Change[bool], frozen=True):
+    telemetry: Telemetry
+    """It comes without its reports on jobs."""
+
+    def apply(self, state: FleetState) -> bool:
+        return state.stores.add(self.telemetry)
+
+
+class StoreJudged(Change[None], frozen=True):
+    satellite: str
+    is_overfull: bool
+
+    def apply(self, state: FleetState) -> None:
+        (state.stores.overfull.add if self.is_overfull else state.stores.overfull.discard)(self.satellite)
+
+
+class OutageAdded(Change[None], frozen=True):
+    outage: PlannedOutage
+
+    def apply(self, state: FleetState) -> None:
+        state.outages.add(self.outage)
+
+
+class OutageRemoved(Change[None], frozen=True):
+    outage: PlannedOutage
+
+    def apply(self, state: FleetState) -> None:
+        state.outages.remove(self.outage)
+
+
+class LinksCancelled(Change[None], frozen=True):
+    links: tuple[StandingLink, ...]
+    at_s: float
+
+    def apply(self, state: FleetState) -> None:
+        state.cancelled.add(self.links, self.at_s)
+
+
+class Learned(Change[None], frozen=True):
+    performance: Performance
+
+    def apply(self, state: FleetState) -> None:
+        state.performance = self.performance
+
+
+class SlipsRecalled(Change[None], frozen=True):
+    slips: Slips
+
+    def apply(self, state: FleetState) -> None:
+        state.slips = Slips(list(self.slips.first), list(self.slips.later))
+
+
+class Slipped(Change[None], frozen=True):
+    record: JobRecord
+    revisions: tuple[Revision, ...]
+
+    def apply(self, state: FleetState) -> None:
+        state.slips.add(self.record, self.revisions)
+
+
+class PlannersBehind(Change[None], frozen=True):
+    are_behind: bool
+
+    def apply(self, state: FleetState) -> None:
+        state.planners_are_behind = self.are_behind
+
+
+AnyChange = (
+    TermChanged
+    | Heard
+    | Missed
+    | OverdueGivenUp
+    | ChargeReported
+    | StoreReported
+    | StoreJudged
+    | OutageAdded
+    | OutageRemoved
+    | LinksCancelled
+    | Learned
+    | SlipsRecalled
+    | Slipped
+    | PlannersBehind
+)

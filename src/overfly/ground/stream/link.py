@@ -1,0 +1,69 @@
+"""One end of the stream between the sequencer and a shard.
+
+Messages arrive whole, once and in the order in which they were sent, and may take any time. Within one process they
+take none. A *notice* has no reply. A `Request` gets one, which fails with `Unavailable` if the other end cannot be sure
+or no longer leads, and with `RemoteBug` if it has met a bug.
+"""
+
+from collections.abc import Awaitable, Callable
+from itertools import count
+from typing import Any, TypeVar
+
+from overfly.ground.bugs import Bug, RemoteBug
+from overfly.ground.records.writer import Deposed
+from overfly.ground.stream.messages import Asked, Replied, Request, Result
+from overfly.ground.term import Term
+from overfly.model.codec import Message
+from overfly.model.errors import Unavailable
+from overfly.model.future import Future, spawn
+
+_Notice = TypeVar("_Notice", bound=Message)
+_Request = TypeVar("_Request", bound=Request[Any])
+_Result = TypeVar("_Result", bound=Result)
+
+
+class Link:
+    def __init__(self, term: Term, send: Callable[[Message], None]) -> None:
+        self._term, self.send = term, send
+        self._handlers: dict[type, Callable[[Any], Any]] = {}
+        self._serial = count()
+        self._pending: dict[int, Future[Any]] = {}
+
+    def hear(self, kind: type[_Notice], handle: Callable[[_Notice], object]) -> None:
+        """Have `handle` take the notices of one kind."""
+        self._handlers[kind] = handle
+
+    def serve(self, kind: type[_Request], answer: Callable[[_Request], Awaitable[Result]]) -> None:
+        """Have `answer` reply to the requests of one kind."""
+        self._handlers[kind] = answer
+
+    def ask(self, request: Request[_Result]) -> Future[_Result]:
+        call, reply = next(self._serial), Future[_Result]()
+        self._pending[call] = reply
+        self.send(Asked(call, request))
+        return reply
+
+    def receive(self, message: Message) -> None:
+        match message:
+            case Asked():
+                spawn(self._reply(message))
+            case Replied(bug=Bug() as bug):
+                self._pending.pop(message.call).fail(RemoteBug(bug))
+            case Replied(is_unsure=True):
+                self._pending.pop(message.call).fail(Unavailable())
+            case Replied():
+                self._pending.pop(message.call).resolve(message.result)
+            case _:
+                self._handlers[type(message)](message)
+
+    async def _reply(self, asked: Asked) -> None:
+        reply = Replied(asked.call, is_unsure=True)
+        try:
+            reply = Replied(asked.call, await self._handlers[type(asked.request)](asked.request))
+        except Deposed:
+            self._term.resign()
+        except Unavailable:
+            pass
+        except Exception as error:
+            reply = Replied(asked.call, bug=Bug.of(error))
+        self.send(reply)

@@ -1,0 +1,156 @@
+"""The sequencer and its shard work as they would in two processes: they share nothing, and their messages take time."""
+
+import gc
+from collections import Counter
+from enum import Enum
+from pathlib import Path
+from types import FunctionType, ModuleType
+from typing import get_args
+
+import pytest
+from msgspec import Struct
+
+from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.sequencer.committer import Committer
+from overfly.ground.stream import messages as said
+from overfly.model.outage import PlannedOutage
+from overfly.model.principal import Principal, Quota
+from tests.simulation import test_internal_errors as bugs
+from tests.simulation.stage import Stage, chain
+from tests.simulation.test_moves import CROWD, URGENT_S, crowded, everything_went_as_last_booked, moved_jobs
+from tests.simulation.test_outages import answer
+from tests.simulation.test_quotas import Services, later, outcomes
+from tests.swarm.apart import keep_apart
+
+Patch = pytest.MonkeyPatch
+
+
+@pytest.fixture
+def sent(monkeypatch: Patch) -> Counter[type]:
+    return keep_apart(monkeypatch.setattr)
+
+
+def contents(state: FleetState) -> list[object]:
+    term, parts = state.term, (state.detector, state.outages, state.cancelled, state.stores, state.charges)
+    times = term.since_s, term.is_open, term.confirmed_s, term.resumed_s, term.hearings_s
+    state.detector.broken_contacts(state.now_s)  # That drops those which are over.
+    return [*map(vars, parts), state.performance, state.slips, state.planners_are_behind, times]
+
+
+def test_jobs_are_repaired_and_taken_over_across_the_stream(tmp_path: Path, sent: Counter[type]) -> None:
+    stage = Stage(tmp_path, chain("a"), chain("b", lon=20), chain("c", not_before_s=3000))
+    stage.strike("dropout", stage.until("captured", job="a")["node"], for_s=3000)
+    stage.until("replanned", job="a")
+    outage = PlannedOutage(stage.plan("c").tasks[0].node, stage.now_s + 600, 6000)
+    assert answer(stage, stage.world.machines[stage.leader()].core.operators.announce(outage)).code == 201
+    stage.until("replanned", job="c")
+    stage.strike("reboot", stage.leader(), for_s=60)
+    stage.until("elected")
+    assert stage.keeps_every_promise().figures["delivered"] == 3
+    assert {said.Inherited, said.AskRepair, said.OutageAnnounced, said.SetBack, said.Close} <= sent.keys()
+
+
+def test_an_urgent_job_moves_others_across_the_stream(tmp_path: Path, sent: Counter[type]) -> None:
+    everything_went_as_last_booked(crowded(tmp_path))
+    assert sent[said.AskSlack] and sent[said.AskMoves] and sent[said.Hold]
+
+
+def test_a_job_that_is_cancelled_while_it_is_held_is_moved_first(tmp_path: Path, monkeypatch: Patch) -> None:
+    sent, stage = keep_apart(monkeypatch.setattr, delay_wall_s=0.005), crowded(tmp_path)
+    stage.run(URGENT_S)
+    shard = stage.ground_control.shard
+    while not shard.jobs._movable.held:
+        stage.run(0.1)
+    ending = shard.jobs.cancel(key := next(iter(shard.jobs._movable.held)), "test")
+    stage.until("admitted", job="urgent")
+    stage.run(60)
+    assert key in moved_jobs(stage) and ending.result().status == "cancelled"
+    assert sent[said.Hold] == 1 and not shard.jobs._movable.held
+
+
+def test_jobs_go_on_if_their_move_is_not_committed(
+    tmp_path: Path, monkeypatch: Patch, sent: Counter[type]
+) -> None:
+    commit = Committer.commit
+    monkeypatch.setattr(
+        Committer, "commit", lambda committer, change: not change.moved and commit(committer, change)
+    )
+    stage = crowded(tmp_path)
+    assert stage.keeps_every_promise().figures["delivered"] == CROWD + 1
+    assert sent[said.LetGo] and not moved_jobs(stage)
+
+
+def test_quotas_hold_across_the_stream(tmp_path: Path, sent: Counter[type]) -> None:
+    stage, eve = Services(tmp_path), Principal("eve", "analyst", Quota(jobs=5))
+    assert outcomes(stage.submit(eve, later("e", 20))) == {201: 5, "jobs": 15}
+    assert sent[said.TakeTurn] == sent[said.EndTurn] == 21
+
+
+def test_a_bug_in_the_shard_refuses_its_job_and_frees_its_plan(
+    tmp_path: Path, monkeypatch: Patch, sent: Counter[type]
+) -> None:
+    bugs.test_a_job_that_has_a_plan_and_cannot_be_saved_is_refused(tmp_path, monkeypatch)
+    assert sent[said.Withdraw] == sent[said.Refuse] == 1
+
+
+def test_the_replica_of_the_fleet_is_as_the_sequencers_own(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, *(chain(f"j{i}", lon=40 * i - 160) for i in range(8)))
+    for kind in ("dropout", "reboot", "blackout"):
+        stage.strike(kind, stage.until("captured")["node"], for_s=900)
+        stage.until("replanned")
+        leader = stage.ground_control
+        assert contents(leader.shard.state) == contents(leader.sequencer.state)
+    assert leader.shard.state.detector.suspected
+
+
+def mutable_parts(root: object, stops: set[int]) -> dict[int, object]:
+    """Return the lists, dicts, sets and objects that can be reached from `root`, but not by way of `stops` or code."""
+    found: dict[int, object] = {}
+    seen, waiting = set(stops), [root]
+    while waiting:
+        if id(thing := waiting.pop()) in seen or isinstance(thing, type | ModuleType | Enum):
+            continue
+        seen.add(id(thing))
+        if (isinstance(thing, Struct) and thing.__struct_config__.frozen) or hasattr(thing, "__wrapped__"):
+            continue
+        if isinstance(thing, FunctionType):
+            waiting += thing.__closure__ or ()
+            continue
+        is_own = type(thing).__module__.startswith("overfly") and not isinstance(thing, tuple)
+        if is_own or isinstance(thing, list | dict | set):
+            found[id(thing)] = thing
+        waiting += gc.get_referents(thing)
+    return found
+
+
+def test_no_controller_can_reach_anything_mutable_of_the_sequencers(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain("a"), chain("b", lon=20))
+    stage.strike("dropout", stage.until("captured", job="a")["node"], for_s=3000)
+    stage.until("replanned")
+    leader, site = stage.ground_control, stage.world.machines[stage.leader()].core
+    given = (
+        leader,
+        site,
+        site.host,
+        site.host.records,
+        leader.state.contacts,
+        site.router,
+        site.membership,
+        site.registry,
+        site.archive,
+        site.fleet,
+    )
+    ours, theirs = (mutable_parts(half, set(map(id, given))) for half in (leader.shard, leader.sequencer))
+    assert id(leader.shard.jobs.controllers["a"]) in ours and id(leader.sequencer.committer.ledger) in theirs
+    assert [ours[shared] for shared in ours.keys() & theirs.keys()] == []
+
+
+def test_every_kind_of_message_has_one_end_that_takes_it(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain())
+    stage.until("booked")
+    ends = {"sequencer": said.ToSequencer, "shard": said.ToShard}
+    taken = {end: set(getattr(stage.ground_control, end).link._handlers) for end in ends}
+    requests = set(said.Request.__subclasses__())
+    for end, kinds in ends.items():
+        assert taken[end] - requests == set(get_args(kinds)) - {said.Asked, said.Replied}
+    assert requests <= taken["sequencer"] ^ taken["shard"]

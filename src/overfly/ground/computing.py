@@ -109,7 +109,7 @@ class ComputingStation(StationCore, Worker):
     def leader_changed(self) -> None:
         super().leader_changed()
         for job in Worker.jobs(self):
-            self._report_soon(job)
+            self._outbox.report(job)
 
     def _stop(self, job: JobId) -> bool:
         if has_stopped := super()._stop(job):
@@ -121,12 +121,12 @@ class ComputingStation(StationCore, Worker):
         """Stop a job that has expired. Its pieces stay until the leader says that it has ended, so ask that."""
         self._stop(job)
         if job.key in self.store.jobs:
-            self._report_soon(job.key)
+            self._outbox.report(job.key)
 
     def _report_pieces(self, job: str) -> None:
         self._unreported.discard(job)
         if job in self.store.jobs:
-            self._report_soon(job)
+            self._outbox.report(job)
 
     # Pieces
 
@@ -153,7 +153,7 @@ class ComputingStation(StationCore, Worker):
 
     def _note_stored(self, output: Output) -> None:
         if self.store.label(output) is not None:
-            self._report_soon(output.job)
+            self._outbox.report(output.job)
         elif output.job not in self._unreported:
             self._unreported.add(output.job)
             self.host.at(self.host.now() + REPORT_PIECES_S, partial(self._report_pieces, output.job))

@@ -4,8 +4,9 @@ import math
 from collections.abc import Iterable, Set
 from dataclasses import dataclass, field
 
+from overfly.model.identity import FIRST_ERA
 from overfly.model.job import unneeded_steps
-from overfly.model.messages import Command, Detour, DetourKey, Holding, StepError
+from overfly.model.messages import Command, Detour, DetourKey, Holding, Report, StepError
 from overfly.model.plan import Output, Task, Transfer
 
 UNDER_WAY_S = 1200
@@ -103,6 +104,27 @@ class Assignment:
         for transfer in (t for t in self.under_way(now_s) if t not in planned):
             pieces.setdefault(transfer.output, set()).update(transfer.pieces)
         return tuple(Holding(output, tuple(sorted(pieces[output]))) for output in sorted(pieces))
+
+    def report(self, job: str, now_s: float) -> Report:
+        """Return what this alone tells of the job. The store and the units have the rest."""
+        command = self.command
+        return Report(
+            job,
+            revision=command.revision if command else 0,
+            on_plan=not (self.set_back or self.dropped),
+            held=(),
+            runs=(),
+            saved=tuple(sorted(self.saved)),
+            dropped=tuple(sorted(self.dropped)),
+            detours=tuple(self.detours.values()),
+            errors=tuple(self.errors),
+            cloudy=tuple(self.cloudy.items()),
+            oversize_mb=self.oversize_mb.copy(),
+            cut_short_s=self.cut_short_s.copy(),
+            backing=self.backing(now_s),
+            seal=command.seal if command else b"",
+            era=command.era if command else FIRST_ERA,
+        )
 
     def expect(self, transfers: Iterable[Transfer]) -> None:
         """Make `transfers` the ones that wait to be sent, leaving out any that were already handed to custody."""

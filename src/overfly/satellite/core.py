@@ -39,6 +39,8 @@ from overfly.satellite.worker import SWEEP_S, Worker
 
 _ALARMS = "alarms"
 _FIRST_SHOWING_S = 600
+_CHARGE_GAP_S = 300
+"""In a cluster the charge is reported this often, since ground control keeps slack for all the time since."""
 
 
 class SatelliteCore(Worker):
@@ -47,6 +49,11 @@ class SatelliteCore(Worker):
     def __init__(self, host: SatelliteHost, fleet: Fleet, contacts: ContactPlan) -> None:
         battery = Battery(host, fleet, contacts) if fleet.capabilities[host.name].power else None
         super().__init__(host, fleet, contacts, battery)
+        if battery:
+            self.bookings.pay, battery.is_idle = battery.take_pass, lambda: not self.jobs()
+            battery.waiting_tasks = self.waiting_tasks
+            if host.is_in_cluster:
+                host.at(host.now() + _CHARGE_GAP_S, self._keep_reporting_charge)
         self._copies = CopyKeeper(
             host, fleet, self.links, self.store, self.custody, self._has_never_left, self._is_look
         )
@@ -56,12 +63,12 @@ class SatelliteCore(Worker):
             self.store,
             self.custody.spare_storage,
             lambda: sum(self._stored_mb().values()),
-            self._send_telemetry_soon,
+            self._outbox.send_soon,
         )
         self._others = OtherHolders(host, fleet, self.store, self.custody, self.forwarder.send)
         self._signer = Signer(host, on_ground=False)
         self._camera = Unit(host, Camera(host, fleet, Imager(fleet), self._supply, self))
-        self._damaged_s = float(host.disk.label(_ALARMS, "damaged") or "-inf")
+        self._outbox.damaged_s = float(host.disk.label(_ALARMS, "damaged") or "-inf")
         self._sure = SureTime(host, longest_gap_s=2 * SWEEP_S)
         self.store.expiry_clock = self._sure.now
 
@@ -73,6 +80,10 @@ class SatelliteCore(Worker):
         if self.host.witness.sealed:
             self._show_marks_after(_FIRST_SHOWING_S)
 
+    def _keep_reporting_charge(self) -> None:
+        self.report_charge()
+        self.host.at(self.host.now() + _CHARGE_GAP_S, self._keep_reporting_charge)
+
     def _show_marks_after(self, wait_s: float) -> None:
         """Repeat the telemetry of a start, ever more seldom, for the marks that it carries (`Witnessing`).
 
@@ -80,7 +91,7 @@ class SatelliteCore(Worker):
         """
 
         def show() -> None:
-            self._send_telemetry_soon()
+            self._outbox.send_soon()
             self._show_marks_after(2 * wait_s)
 
         self.host.at(self.host.now() + wait_s, show)
@@ -116,7 +127,7 @@ class SatelliteCore(Worker):
         is_in_time = self.host.now() < contact.start_s - self.fleet.pointing_s
         if self._battery and is_in_time and not self.links.is_cancelled(contact.peer, contact.start_s):
             self.links.cancel(contact)
-            self._battery.save(contact, self._send_telemetry_soon)
+            self._battery.save(contact, self._outbox.send_soon)
             self.forwarder.review()
             self.custody.review()
 
@@ -125,17 +136,17 @@ class SatelliteCore(Worker):
 
     def timed(self, contact: Contact, rate_share: float) -> None:
         is_pass = self.fleet.is_station(contact.peer)
-        self._contacts.append(LinkMeasurement("pass" if is_pass else "crosslink", rate_share))
+        self._outbox.links.append(LinkMeasurement("pass" if is_pass else "crosslink", rate_share))
 
     def report_missed_contact(self, missed: MissedContact) -> None:
-        self._missed_contacts.append(missed)
-        self._send_telemetry_soon()
+        self._outbox.missed_contacts.append(missed)
+        self._outbox.send_soon()
 
     def report_damage(self, reason: str) -> None:
         super().report_damage(reason)
-        self._damaged_s = self.host.now()
-        self.host.disk.put(_ALARMS, "damaged", str(self._damaged_s).encode(), b"")
-        self._send_telemetry_soon()
+        self._outbox.damaged_s = self.host.now()
+        self.host.disk.put(_ALARMS, "damaged", str(self._outbox.damaged_s).encode(), b"")
+        self._outbox.send_soon()
 
     # Copies
 
@@ -151,7 +162,7 @@ class SatelliteCore(Worker):
         for held in self.custody.spare_storage.spares():
             if self._others.is_surplus(held) and not self.needs(held.piece):
                 self.store.release([held])
-                self._report_soon(held.job)
+                self._outbox.report(held.job)
                 return True
         return False
 
@@ -166,7 +177,7 @@ class SatelliteCore(Worker):
         self, contact: Contact, unsent: Sequence[ControlBundle | DataBundle], *, broken: bool
     ) -> None:
         if not broken and self._copies.note_unsent(unsent):
-            self._send_telemetry_soon()
+            self._outbox.send_soon()
         super().link_down(contact, unsent, broken=broken)
 
     def link_up(self, contact: Contact) -> None:

@@ -7,10 +7,10 @@ already.
 
 import math
 from abc import abstractmethod
-from collections import deque
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from functools import partial
-from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from overfly.contacts.plan import ContactPlan
 from overfly.dtn.agent import Agent
@@ -22,7 +22,7 @@ from overfly.imaging.registry import BUILT_IN
 from overfly.model.bundles import Piece, SourceRoute
 from overfly.model.errors import OverflyError, SceneUnreadable
 from overfly.model.fleet import Fleet
-from overfly.model.identity import FIRST_ERA, Era, JobId
+from overfly.model.identity import JobId
 from overfly.model.messages import (
     EXPIRY_S,
     ON_TIME_S,
@@ -33,7 +33,6 @@ from overfly.model.messages import (
     Holding,
     Loan,
     LonePieces,
-    MissedContact,
     NoteSightings,
     Poll,
     Release,
@@ -46,14 +45,16 @@ from overfly.model.messages import (
     Telecommand,
     Telemetry,
 )
-from overfly.model.performance import LinkMeasurement, StepMeasurement
+from overfly.model.performance import StepMeasurement
 from overfly.model.plan import Output, Task, Transfer
 from overfly.model.ports import WorkerHost
 from overfly.model.real_sizes import fragments_for
 from overfly.satellite.assignment import Assignment
 from overfly.satellite.battery import Battery
 from overfly.satellite.booked_order import Execution
-from overfly.satellite.eviction import evictable, is_only_here
+from overfly.satellite.ended_jobs import EndedJobs
+from overfly.satellite.eviction import Eviction
+from overfly.satellite.outbox import Outbox
 from overfly.satellite.payload import Processor, TaskOutput
 from overfly.satellite.processors import Processors
 from overfly.satellite.supply import Supply
@@ -65,31 +66,12 @@ REMIND_S = 1800
 """The interval at which a job is reported again, in case the telecommand that ended it was lost."""
 WAITING_S = 2 * 3600
 """A job with nothing in the store, and no slot this soon, is only waiting. The periodic work skips it."""
-REMEMBER_END_S = 3 * 3600
-"""Commands and pieces of an ended job are refused for this long."""
-REMEMBER_LAST_END_S = 72 * 3600
-"""Commands that were planned before a job's end are refused for this long. One can take many hours to come."""
 MIN_OVERRUN_S = 1800
 """How long a plug-in must have run past its step's planned end before it may be stopped for delaying its job."""
 LOGGED_CHARACTERS = 4000
 """The most of a step's error that is logged. An exception may hold all of its input."""
 ERROR_CHARACTERS = 300
-TELEMETRY_DELAY_S = 2
-"""Telemetry waits this long, so that events that come together leave in one control bundle."""
-REPEAT_ALARM_S = 6 * 3600
-MEASUREMENTS = 8
-"""Telemetry has at most this many measurements of steps, and as many of contacts."""
 _ROUNDING = 1e-12
-
-_CHARGE_GAP_S = 300
-"""In a cluster the charge is reported this often, since ground control keeps slack for all the time since."""
-
-
-class _End(NamedTuple):
-    """When this node last heard that a key's job had ended, and the era of that job."""
-
-    at_s: float = -math.inf
-    era: Era = FIRST_ERA
 
 
 class Worker(Agent):
@@ -102,20 +84,13 @@ class Worker(Agent):
         count = fleet.capabilities[host.name].processors
         self._battery = battery
         self._supply = Supply(host, self._battery, self)
-        if self._battery:
-            self.bookings.pay, self._battery.is_idle = self._battery.take_pass, lambda: not self.jobs()
-            self._battery.waiting_tasks = self.waiting_tasks
-            if host.is_in_cluster:
-                host.at(host.now() + _CHARGE_GAP_S, self._keep_reporting_charge)
         self._processors = Processors(host, Processor(host, fleet, self.store, self._supply, self), count)
         self._assignments: dict[str, Assignment] = {}
-        self._ends: dict[str, _End] = {}
-        self._to_report: dict[str, None] = {}
-        self._missed_contacts: list[MissedContact] = []
-        self._steps: deque[StepMeasurement] = deque(maxlen=MEASUREMENTS)
-        self._contacts: deque[LinkMeasurement] = deque(maxlen=MEASUREMENTS)
-        self._telemetry_due = False
-        self._damaged_s = -math.inf
+        self._ended = EndedJobs(host)
+        self._outbox = Outbox(host, self._describe, lambda telemetry: self.send_to_ground(telemetry))
+        self._eviction = Eviction(
+            host, fleet, self.custody, self.store, self._assignments, self._is_being_read, self._outbox.report
+        )
         self._spooling: set[Output] = set()
 
     def start(self) -> None:
@@ -123,7 +98,7 @@ class Worker(Agent):
         for job in self.store.jobs:
             self.report_setback(job)
         if self.boot_s > 0:
-            self._send_telemetry_soon()
+            self._outbox.send_soon()
         self.custody.resume()
         self._sweep(0)
 
@@ -149,15 +124,15 @@ class Worker(Agent):
             case EndJobs():
                 for job in telecommand.jobs:
                     self._end(job)
-                self._send_telemetry_soon()
+                self._outbox.send_soon()
             case Poll() | Loan():
-                self._send_telemetry_soon()
+                self._outbox.send_soon()
 
     def _accept(self, command: Command) -> None:
         """Replace the job's tasks and transfers with those in `command`, unless it is a duplicate or out of date."""
-        if self._has_ended(command.job_id) or self._is_from_before_its_end(command):
+        if self._ended.refuses(command):
             return
-        self._report_soon(command.job)
+        self._outbox.report(command.job)
         if (old := self._assignment(command.job).command) is not None:
             if (old.era, old.revision) >= (command.era, command.revision):
                 return
@@ -190,18 +165,6 @@ class Worker(Agent):
         if command.blamed:
             self.send_spares_unasked()
 
-    def _has_ended(self, job: JobId) -> bool:
-        """Return whether the job has lately ended."""
-        return self.host.now() - self._ended_s(job) < REMEMBER_END_S
-
-    def _is_from_before_its_end(self, command: Command) -> bool:
-        issued_s = [task.issued_s for task in command.tasks] + [t.issued_s for t in command.transfers]
-        return max(issued_s, default=0) <= self._ended_s(command.job_id)
-
-    def _ended_s(self, job: JobId) -> float:
-        end = self._ends.get(job.key, _End())
-        return end.at_s if job.era <= end.era else -math.inf
-
     def _is_waiting(self, transfer: Transfer) -> bool:
         """Return whether the job's latest command has `transfer`, and its pieces have not been handed to custody."""
         assignment = self._assignments.get(transfer.output.job)
@@ -215,7 +178,7 @@ class Worker(Agent):
             for held in (held for held in surplus if not self._is_being_read(held.piece.output)):
                 self._give_up_routes(held)
                 self.store.release([held])
-            self._report_soon(job)
+            self._outbox.report(job)
 
     def _end(self, job: JobId) -> None:
         """Stop the job's tasks, and release all its pieces."""
@@ -227,9 +190,9 @@ class Worker(Agent):
         key, assignment = job.key, self._assignments.get(job.key)
         if assignment and assignment.command and assignment.command.era > job.era:
             return False
-        self._ends[key] = _End(self.host.now(), max(job.era, self._ends.get(key, _End()).era))
+        self._ended.add(job)
         self._assignments.pop(key, None)
-        self._to_report.pop(key, None)
+        self._outbox.jobs.pop(key, None)
         self._cancel(key)
         self.custody.forget(key)
         return True
@@ -307,7 +270,7 @@ class Worker(Agent):
     def _stored(self, task: Task, assignment: Assignment) -> None:
         output = task.output
         if self._has_done_all_like(task):
-            self._report_soon(output.job)
+            self._outbox.report(output.job)
         self._send_ready(assignment, output)
         self._processors.advance()
 
@@ -334,12 +297,8 @@ class Worker(Agent):
             about = [self.host.name]
             log_hold_up(self.host.log, "slow_step", about, [output.job], output, start=execution.start_s)
 
-    def _keep_reporting_charge(self) -> None:
-        self.report_charge()
-        self.host.at(self.host.now() + _CHARGE_GAP_S, self._keep_reporting_charge)
-
     def report_charge(self) -> None:
-        self._send_telemetry_soon()
+        self._outbox.send_soon()
 
     def waiting_tasks(self) -> Iterable[Task]:
         return (task for unit in self._units() for task in unit.pending.values())
@@ -370,9 +329,9 @@ class Worker(Agent):
         self.host.log("failure", kind="cloudy", about=[], jobs=[job], **found, cloud_percent=percent)
         assignment.cloudy[source] = percent
         assignment.dropped.add(task.output)
-        if is_only_here(source, assignment, self.store, self.custody):
+        if self._eviction.is_only_here(source, assignment):
             if percent >= limit.keep_below_percent:
-                self._free([source])
+                self._eviction.free([source])
             else:  # The job may settle for it, and no plan saves it.
                 self.send_spares(holdings_of(self.store.pieces(source).values()))
         self.report_setback(job)
@@ -386,38 +345,10 @@ class Worker(Agent):
     # The store
 
     def make_room(self, job: str, size_mb: float, ending: Task | None = None) -> bool:
-        """Return whether the store has `size_mb` free for `job`, after evicting outputs if that frees enough.
-
-        If an output here is larger than was booked, it is logged as holding up the jobs that go without.
-        """
-        self.custody.spare_storage.give_way(size_mb)
-        max_used_mb = self.fleet.capabilities[self.host.name].storage_mb - size_mb
-        if self.store.used_mb > max_used_mb:
-            oversize = next(
-                (held.piece.output for held in self.store.everything() if held.piece.is_oversize), None
-            )
-            outputs = dict.fromkeys(evictable(self._assignments, self.store, self.custody, job, ending))
-            sizes_mb = {
-                o: sum(h.piece.size_mb for h in self.store.pieces(o).values())
-                for o in outputs
-                if not self._is_being_read(o)
-            }
-            if self.store.used_mb - sum(sizes_mb.values()) <= max_used_mb:
-                for output, held_mb in sizes_mb.items():
-                    if held_mb and self.store.used_mb > max_used_mb:
-                        self._free([output])
-                        self._report_soon(output.job)
-            if oversize and self.store.used_mb > max_used_mb:
-                log_hold_up(self.host.log, "large_output", [self.host.name], [job], oversize)
-        return self.store.used_mb <= max_used_mb
+        return self._eviction.make_room(job, size_mb, ending)
 
     def has_spare_room(self, size_mb: float) -> bool:
         return self.custody.spare_storage.make_room(size_mb)
-
-    def _free(self, outputs: Iterable[Output]) -> None:
-        for output in outputs:
-            if not self._is_being_read(output):
-                self.store.release(self.store.pieces(output).values())
 
     def _is_being_read(self, output: Output) -> bool:
         return bool(self._processors.reading(output))
@@ -465,7 +396,7 @@ class Worker(Agent):
         return job in self._assignments and self._assignments[job].held_up_s > slot_s
 
     def wants(self, output: Output) -> bool:
-        return not self._has_ended(output.job_id)
+        return not self._ended.has_lately_ended(output.job_id)
 
     def needs(self, piece: Piece) -> bool:
         assignment = self._assignments.get(piece.output.job)
@@ -477,14 +408,14 @@ class Worker(Agent):
 
     def kept(self, held: Held) -> None:
         """Report the copy, so that a repair can use it and this node is told when the job ends."""
-        self._report_soon(held.job)
+        self._outbox.report(held.job)
 
     def saved(self, output: Output) -> None:
         assignment = self._assignment(output.job)
         assignment.saved.add(output)
-        self._free(assignment.unneeded())
+        self._eviction.free(assignment.unneeded())
         if output.replaces_another or assignment.is_off_plan:
-            self._report_soon(output.job)
+            self._outbox.report(output.job)
 
     def detoured(self, detour: Detour) -> None:
         job = detour.output.job
@@ -530,46 +461,29 @@ class Worker(Agent):
         return None
 
     def measured(self, step: StepMeasurement) -> None:
-        self._steps.append(step)
+        self._outbox.steps.append(step)
 
     def report_setback(self, job: str) -> None:
         """Record that the job has deviated from its plan on this satellite, and report that in the next telemetry."""
         self._assignment(job).set_back = True
-        self._report_soon(job)
+        self._outbox.report(job)
 
     def report_lateness(self, job: str) -> None:
-        self._report_soon(job)
+        self._outbox.report(job)
 
-    def _report_soon(self, job: str) -> None:
-        self._to_report[job] = None
-        self._send_telemetry_soon()
-
-    def _send_telemetry_soon(self) -> None:
-        if not self._telemetry_due:
-            self._telemetry_due = True
-            self.host.at(self.host.now() + TELEMETRY_DELAY_S, self._send_telemetry)
-
-    def _send_telemetry(self) -> None:
+    def _describe(self, jobs: Collection[str]) -> Telemetry:
         overdue = self._overdue()
-        reports = tuple(self._report(job, overdue=job in overdue) for job in self._to_report)
-        telemetry = Telemetry(
+        return Telemetry(
             self.host.name,
             self.boot_s,
             self.host.now(),
-            reports,
-            tuple(self._missed_contacts),
-            self._damaged_s if self.host.now() < self._damaged_s + REPEAT_ALARM_S else None,
-            self._stored_mb(),
-            self.store.found_mb(),
-            steps=tuple(self._steps),
-            links=tuple(self._contacts),
+            tuple(self._report(job, overdue=job in overdue) for job in jobs),
+            missed_contacts=(),
+            stored_mb=self._stored_mb(),
+            found_mb=self.store.found_mb(),
             charge_wh=self._battery.charge_wh() if self._battery else None,
             lone=self._lone_pieces(),
         )
-        self._steps.clear()
-        self._contacts.clear()
-        self._telemetry_due, self._to_report, self._missed_contacts = False, {}, []
-        self.send_to_ground(telemetry)
 
     def _report(self, job: str, *, overdue: bool) -> Report:
         assignment = self._assignment(job)
@@ -577,22 +491,13 @@ class Worker(Agent):
         soon_s = self.host.now() + ON_TIME_S
         runs = [Run(o, soon_s if o in self._spooling else end_s) for o, end_s in assignment.made.items()]
         runs += self._runs(job)
-        return Report(
-            job,
-            revision=assignment.command.revision if assignment.command else 0,
-            on_plan=not (assignment.set_back or assignment.dropped or overdue),
+        report = assignment.report(job, self.host.now())
+        return replace(
+            report,
+            on_plan=report.on_plan and not overdue,
             held=self.store.holdings(job),
             runs=tuple(runs),
-            saved=tuple(sorted(assignment.saved)),
-            dropped=tuple(sorted(assignment.dropped)),
-            detours=tuple(assignment.detours.values()),
-            errors=tuple(assignment.errors),
-            cloudy=tuple(assignment.cloudy.items()),
-            oversize_mb=assignment.oversize_mb.copy(),
-            cut_short_s=assignment.cut_short_s.copy(),
-            backing=assignment.backing(self.host.now()),
-            seal=assignment.command.seal if assignment.command else self.store.seal(job),
-            era=assignment.command.era if assignment.command else FIRST_ERA,
+            seal=report.seal if assignment.command else self.store.seal(job),
             behind=tuple(self._processors.behind(job, runs)),
             sending=tuple(
                 Sending(held.piece.output, held.piece.number, source_route.route[-1].end_s)
@@ -641,24 +546,22 @@ class Worker(Agent):
         self.host.at(now_s + SWEEP_S, lambda: self._sweep(count + 1))
         if count % SWEEPS_PER_SCRUB == 0:
             self.store.scrub()
-            self._ends = {
-                key: end for key, end in self._ends.items() if now_s - end.at_s < REMEMBER_LAST_END_S
-            }
+            self._ended.forget_old()
         self._stop_hopeless_plug_ins()
         self.custody.spare_storage.make_room(0)
         overdue, sure_s = self._overdue(), self.store.expiry_clock()
         for job in sorted({*self._active_jobs(), *self.store.jobs}):
             assignment = self._assignment(job)
             dated = assignment.command or next((held.piece for held in self.store.of_job(job)), None)
-            if dated is None and job not in self._to_report:
+            if dated is None and job not in self._outbox.jobs:
                 del self._assignments[job]
                 self.custody.forget(job)
             elif dated is not None and sure_s > dated.expires_s:
                 self._end(dated.job_id)
             elif now_s - assignment.reported_s > REMIND_S or job in overdue:
-                self._report_soon(job)
+                self._outbox.report(job)
             elif not assignment.has_reported and self._relays_detour(job):
-                self._report_soon(job)  # Ground control can tell of a loss only those that it knows of.
+                self._outbox.report(job)  # Ground control can tell of a loss only those that it knows of.
         self.send_spares_unasked()
         self.forwarder.review()
         self.custody.review()

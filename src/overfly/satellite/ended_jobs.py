@@ -1,0 +1,47 @@
+"""Remembers which jobs have ended, so that a late command or piece does not bring one back."""
+
+import math
+from typing import NamedTuple
+
+from overfly.model.identity import FIRST_ERA, Era, JobId
+from overfly.model.messages import Command
+from overfly.model.ports import Clock
+
+REMEMBER_END_S = 3 * 3600
+"""Commands and pieces of an ended job are refused for this long."""
+REMEMBER_LAST_END_S = 72 * 3600
+"""Commands that were planned before a job's end are refused for this long. One can take many hours to come."""
+
+
+class _End(NamedTuple):
+    """When this node last heard that a key's job had ended, and the era of that job."""
+
+    at_s: float = -math.inf
+    era: Era = FIRST_ERA
+
+
+class EndedJobs:
+    def __init__(self, clock: Clock) -> None:
+        self._clock = clock
+        self._ends: dict[str, _End] = {}
+
+    def add(self, job: JobId) -> None:
+        self._ends[job.key] = _End(self._clock.now(), max(job.era, self._ends.get(job.key, _End()).era))
+
+    def has_lately_ended(self, job: JobId) -> bool:
+        return self._clock.now() - self._ended_s(job) < REMEMBER_END_S
+
+    def refuses(self, command: Command) -> bool:
+        """Return whether the command's job has lately ended, or has ended since all in the command was planned."""
+        issued_s = [task.issued_s for task in command.tasks] + [t.issued_s for t in command.transfers]
+        return self.has_lately_ended(command.job_id) or max(issued_s, default=0) <= self._ended_s(
+            command.job_id
+        )
+
+    def forget_old(self) -> None:
+        now_s = self._clock.now()
+        self._ends = {key: end for key, end in self._ends.items() if now_s - end.at_s < REMEMBER_LAST_END_S}
+
+    def _ended_s(self, job: JobId) -> float:
+        end = self._ends.get(job.key, _End())
+        return end.at_s if job.era <= end.era else -math.inf

@@ -1,4 +1,4 @@
-"""The leader's list of the crosslinks that it has cancelled, which `ground/leader/savings.py` keeps."""
+"""The leader's list of the crosslinks that it has cancelled, which `ground/sequencer/savings.py` keeps."""
 
 from collections.abc import Iterable
 

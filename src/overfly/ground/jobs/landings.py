@@ -12,7 +12,7 @@ bound. A station that comes back after that keeps the product for an operator.
 Those waits can begin again and again, and a station can report a product that never gets to two sites. So all of them
 end `grace_s` after the deadline, but for the `listen_wall_s` in which a product that has just turned up is collected.
 Only if no leader had heard the stations by then does the job get more time, counted from the first *hearing* after it
-(`leader/hearings.py`): `absent_station_s` for silent stations, and `grace_s` for a product that is reported. Those
+(`sequencer/hearings.py`): `absent_station_s` for silent stations, and `grace_s` for a product that is reported. Those
 make up for an outage of ground control, so they count from its end if that was earlier. Any hearing has at least
 `listen_wall_s`, unless there have been `max_hearings` already.
 """

@@ -5,10 +5,10 @@
     live/KEY     the job and its plan, until its end has been logged. A new leader rebuilds everything from these.
     history/KEY    what happened to it, from its end until it is archived.
     unlogged/KEY its earliest possible deadline, from its delivery until that has been logged: see `registry.py`.
-    vacating/KEY its storage that satellites have not reported free, once its plan has gone: see `jobs/vacating.py`.
-    learned      how steps, links and deliveries have been seen to perform: see `leader/learning.py`.
+    vacating/KEY storage that satellites have not reported free, once its plan has gone: see `sequencer/vacating.py`.
+    learned      how steps, links and deliveries have been seen to perform: see `sequencer/learning.py`.
     flight       what the batteries and cameras have done for plans that are gone: see `resources/flight.py`.
-    hearings     when the latest leaders began to listen for overdue jobs' products: see `leader/hearings.py`.
+    hearings     when the latest leaders began to listen for overdue jobs' products: see `sequencer/hearings.py`.
     job.archive  the head: the era of the records, and how many segments the archive has.
     segment/N    the latest segment, until enough sites have it on their disks.
     digest/N     what segment N must be: see `archive.py`.

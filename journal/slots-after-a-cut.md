@@ -16,8 +16,8 @@ Each was played on 129 simulated jobs of two or three slow steps, alone on a fle
 The third has the fewest cuts, but it would use up the slack of a job that is on time, and hold a busy fleet's energy for that long. The last was chosen, since idle time costs its job nothing.
 On 132 other jobs, which played no part in the choice, failures fell from two to one, and the median delivery rose from 16,637 to 17,259 s.
 
-**What is left.** The job that still fails in the first set has three steps, the first of which takes over an hour. One cut uses up its time. That first cut cannot be avoided, since the energy beyond a job's
-slots may be promised to a job of which the satellite has yet to hear. The other was not examined.
+**What is left.** The two jobs that still fail each have three steps, of which the first takes over an hour. After one cut, the hours of sunlight that are left allow no wider slots. That first cut cannot be avoided, since the energy beyond a job's
+slots may be promised to a job of which the satellite has yet to hear.
 
 **Cost.** Up to six more searches for each repair of a job that has had a cut, where a late job had up to nine and others none. Such a job holds longer slots.
 

@@ -37,6 +37,12 @@ def forks(inputs, context): os.fork(); return mosaic(inputs, context)
 def returns_too_much(inputs, context):
     return mosaic(inputs, replace(context, pixels=4_000_000))
 
+def grows(inputs, context):
+    [given] = inputs
+    grid = given.grid.resized(int(3.8 * given.grid.width * given.grid.height))
+    noise = np.random.default_rng(0).integers(1, 256, (grid.height, grid.width, 4), np.uint8)
+    return replace(given, pixels=noise, grid=grid)
+
 def spins(inputs, context):
     while True: pass
 

@@ -5,9 +5,10 @@ from pathlib import Path
 
 import pytest
 
-from overfly.workloads.workload import write_workload
+from overfly.workloads.workload import Submission, write_workload
 from tests.cluster.fleets import PATIENCE_WALL_S, events, overfly, three_site_fleet
 from tests.plug_ins import FAILURES, install, jobs_with, with_ops
+from tests.simulation.stage import job
 
 JOBS = jobs_with(op for bad in FAILURES for op in (bad, "works", "cloud_mask"))
 
@@ -44,6 +45,23 @@ def test_on_real_processes_a_plug_in_fails_only_its_own_job(tmp_path: Path, inpu
     code, said = command("run", *inputs, "--out", tmp_path / "out", "--speed", 120)
     assert code == 0, said
     assert_only_the_troubled_jobs_fail(tmp_path / "out")
+
+
+def test_plug_ins_in_a_row_that_outgrow_a_radio_get_their_product_down(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("PYTHONPATH", install(tmp_path, ["grows"]))
+    fleet, out = three_site_fleet(tmp_path, "byte_scale = 70"), tmp_path / "out"
+    cost = "grows = { mb_per_s = 10, output_ratio = 1, size_limit = 4, time_limit_s = 120 }"
+    fleet.write_text(fleet.read_text().replace("[op]\n", f"[op]\n{cost}\n"))
+    steps = ("cap", "capture"), ("ortho", "orthorectify", "cap"), ("a", "grows", "ortho"), ("b", "grows", "a")
+    asked = job("grown", *steps, size_mb=250, deadline_s=6 * 3600)
+    write_workload(workload := tmp_path / "workload.jsonl", [Submission(10, asked)])
+    code, said = command("run", "--fleet", fleet, "--workload", workload, "--out", out, "--speed", 60)
+    assert code == 0, said
+    assert events(out, "delivered") and not events(out, "failed")
+    assert len({event["offset_mb"] for event in events(out, "stored") if event["step"] == "b"}) > 4
+    assert command("check", out)[0] == 0
 
 
 def test_in_simulation_a_plug_in_fails_only_its_own_job_and_the_same_way_each_time(

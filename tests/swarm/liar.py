@@ -58,20 +58,26 @@ def forged(bundle: DataBundle, how: str, liar: str) -> DataBundle:
 
 @contextmanager
 def keeping_only_what_was_made() -> Iterator[None]:
-    """Fail if a node ever counts as keeping a piece that differs from the one that its maker stored."""
+    """Fail if a node ever counts as keeping a piece that its maker has not signed.
+
+    The maker is whoever signs an output first. If that is the liar, it may sign other versions too.
+    """
     made, proven, holdings = {}, Maker.proven, Store.holdings
 
     def note(maker: Maker, pieces: list[Piece], digests: list[bytes]) -> list[Piece]:
         signed = proven(maker, pieces, digests)
         for piece in signed:
-            made.setdefault((piece.output, piece.index), piece)
+            versions = made.setdefault((piece.output, piece.index), [])
+            if not versions or versions[0].proof.maker_key == piece.proof.maker_key:
+                versions.append(piece)
         return signed
 
     def check(store: Store, job: str) -> tuple[Holding, ...]:
         for held in (held for held in store.of_job(job) if held.resting):
-            true = made.get((held.piece.output, held.piece.index))
-            assert true == held.piece, "a node keeps a changed label"
-            assert matches_digest(true, store.read_unchecked(held)), "a node keeps changed bytes"
+            assert held.piece in made.get((held.piece.output, held.piece.index), ()), (
+                "a changed label is kept"
+            )
+            assert matches_digest(held.piece, store.read_unchecked(held)), "changed bytes are kept"
         return holdings(store, job)
 
     with patch.object(Maker, "proven", note), patch.object(Store, "holdings", check):

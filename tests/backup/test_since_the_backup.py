@@ -12,6 +12,7 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.backup.lost_folders import Leftovers, find_leftovers
+from overfly.backup.mention import Mention, news_in
 from overfly.backup.restore import Restored, restore_fleet
 from overfly.backup.take import take_backup
 from overfly.dtn.index import Held
@@ -209,6 +210,13 @@ def test_a_failed_job_s_product_that_a_station_has_kept_is_set_aside_if_it_is_wh
     fleet = NewFleet(tmp_path, find_leftovers(disks=[tmp_path / "lost"]))
     assert [path.read_bytes() for path in (fleet.data / "products").iterdir()] == [product_of("failed") * 2]
     assert list(fleet.told.set_aside.values()) == ["failed"]
+
+
+@pytest.mark.parametrize("key", ["recent", "under way"])
+def test_an_admission_that_a_cut_off_leader_never_got_committed_does_not_stop_a_restore(key: str) -> None:
+    saved = Api().records
+    first_try = replace(saved[key], status="accepted", ended_s=None, delivery=None, submitted_s=-3)
+    assert news_in([Mention.of_record(Path("old leader"), first_try, b"")], saved, 0) == {}
 
 
 def test_a_folder_without_disks_is_refused_as_disks(tmp_path: Path) -> None:

@@ -34,9 +34,16 @@ class Mention(Struct, frozen=True):
 
     def contradicts(self, saved: JobRecord) -> bool:
         """Return whether this is another job than `saved`, although it has the same id."""
-        is_other_product = saved.delivery is not None and self.sha256 not in ("", saved.delivery.sha256)
-        is_other_time = bool(saved.fingerprint) and self.submitted_s not in (None, saved.submitted_s)
-        return self.record.job_id == saved.job_id and (is_other_product or is_other_time)
+        if self.record.job_id != saved.job_id:
+            return False
+        if saved.fingerprint and self.submitted_s is not None:
+            return self.submitted_s != saved.submitted_s
+        return saved.delivery is not None and self.sha256 not in ("", saved.delivery.sha256)
+
+    @property
+    def may_be_unacknowledged(self) -> bool:
+        """Whether this may be an admission at the end of a cut-off leader's log, which a later try has replaced."""
+        return bool(self.record.fingerprint) and not self.record.ended
 
 
 def news_in(
@@ -51,6 +58,8 @@ def news_in(
     for mention in mentions:
         record, own = mention.record, saved.get(mention.record.key)
         if own is not None and mention.contradicts(own):
+            if mention.may_be_unacknowledged:
+                continue
             raise InputError(
                 f"{mention.source}: has another job under the key {record.key!r} than the backup, so it seems to be "
                 "another fleet's, and nothing was restored; leave it out"

@@ -247,6 +247,20 @@ def test_scarce_room_goes_first_to_a_piece_that_has_lost_a_holder(tmp_path: Path
     assert stage.until("stored", **{"from": "s-000"})["job"] == "x"
 
 
+def test_scarce_room_goes_to_a_piece_whose_holder_is_said_to_be_lost_before_those_that_never_had_one(
+    tmp_path: Path,
+) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=20_000), shape="tight")
+    stage.until("booked")
+    core, output = stage.world.machines["s-000"].core, stage.plan("a").tasks[0].output
+    stage.strike("reboot", *(station.name for station in stage.world.fleet.stations), for_s=4 * 3600)
+    core.store.add(cut(Output("x", "cap", 1), bytes(30), 30, 3000, {"cap": 1}, 9e4))
+    core.store.take(*cut(output, b"1", 1, 100, {"cap": 1}, 9e4)[0], FAR_ORIGIN)
+    core.custody.copies.suspect({FAR_ORIGIN: stage.now_s + 1})
+    core.obey(SendSpares(core.store.holdings("x")))
+    assert stage.until("stored", **{"from": "s-000"})["job"] == "a"
+
+
 def test_a_lone_piece_gets_a_spare_though_other_spares_fill_the_share_of_every_neighbour(
     tmp_path: Path,
 ) -> None:

@@ -102,6 +102,22 @@ def test_booked_room_is_not_lent_and_what_comes_free_goes_to_the_lone_piece(tmp_
     stage.until("stored", **{"from": HOLDER})
 
 
+def test_room_is_lent_before_a_lone_piece_comes_once_the_share_has_been_too_small(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("tests.swarm.trial.text_of", text_of)
+    stage = Stage(tmp_path, chain(not_before_s=86_400), shape="tight")
+    stage.until("booked")
+    core, output = stage.world.machines[HOLDER].core, stage.plan("a").tasks[0].output
+    *others, last = cut(output, bytes(5), 5, 5 * SIZE_MB, {"cap": 1}, 2e5)
+    for piece, data in others:
+        core.custody.spare_storage.add(core.store.take(piece, data, "s-001"))
+    assert not core.borrow_room(last[0], is_lone=False)
+    stage.run(UNANSWERED_S - 1)
+    assert lent_mb(stage)[HOLDER] >= SIZE_MB and core.borrow_room(last[0], is_lone=True)
+    assert not core.borrow_room(last[0], is_lone=False)
+
+
 def test_a_satellite_that_gets_no_answer_keeps_half_of_its_store_free(tmp_path: Path) -> None:
     stage = with_a_lone_piece(tmp_path, count=39)
     fleet = stage.world.fleet

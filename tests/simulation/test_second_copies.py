@@ -22,6 +22,7 @@ from overfly.model.messages import (
 )
 from overfly.model.plan import Hop, Proposal, Refusal
 from overfly.satellite import copies
+from overfly.satellite.borrowing import Borrowing
 from overfly.satellite.core import SatelliteCore
 from overfly.satellite.other_holders import OtherHolders
 from overfly.simulation.planners import SimulatedPlanners
@@ -85,6 +86,7 @@ def test_a_spare_that_no_neighbour_takes_goes_to_a_station_and_is_not_taken_for_
     with monkeypatch.context() as patch:
         let_no_repair_be_found(patch)
         patch.setattr(SpareStorage, "make_room", lambda *_: False)
+        patch.setattr(Borrowing, "admit", lambda *_, **__: False)
         stage.strike("dropout", *stage.holders("a", "cap") - {maker})
         stage.run(2 * HOUR_S)
         assert any(map(stage.world.fleet.is_station, stage.holders("a", "cap")))

@@ -61,8 +61,8 @@ class CustodyOwner(Protocol):
         """Release one spare that is known to have enough other holders, and return whether there was one."""
         return False
 
-    def borrow_room(self, piece: Piece) -> bool:
-        """Return whether a lone piece may be stored although spare storage is full."""
+    def borrow_room(self, piece: Piece, *, is_lone: bool) -> bool:
+        """Return whether a piece may be stored although spare storage is full."""
         return False
 
     @abstractmethod
@@ -327,7 +327,7 @@ class Custody:
             while not (has_room := self.spare_storage.make_room(piece.size_mb)):
                 if not self._owner.give_up_surplus_spare():
                     break
-            return has_room or (data_bundle.source_route.is_lone and self._owner.borrow_room(piece))
+            return has_room or self._owner.borrow_room(piece, is_lone=data_bundle.source_route.is_lone)
         self.spare_storage.give_way(piece.size_mb)
         if self._store.used_mb + piece.size_mb <= self._storage_mb:
             return True

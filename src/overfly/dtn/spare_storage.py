@@ -36,7 +36,7 @@ class SpareStorage:
             fleet.capabilities[host.name].storage_mb,
             fleet.policy.transfers.trail_s,
         )
-        self._capacity_mb = self._storage_mb * fleet.settings.spare_storage_share
+        self.capacity_mb = self._storage_mb * fleet.settings.spare_storage_share
         self._pieces: dict[str, Held] = {}
         """The pieces that take spare storage, by key. Some may have been released since."""
         self._trail: dict[str, _Passed] = {}
@@ -74,7 +74,7 @@ class SpareStorage:
     def make_room(self, size_mb: float) -> bool:
         """Shed the trail until there is room for an unreserved piece of this size. Return whether there is."""
         self._pieces = {key: held for key, held in self._pieces.items() if self._store.holds(held)}
-        spare_mb = self._capacity_mb - sum(held.piece.size_mb for held in self._pieces.values())
+        spare_mb = self.capacity_mb - sum(held.piece.size_mb for held in self._pieces.values())
         return self._shed(size_mb - min(spare_mb, self._storage_mb - self._store.used_mb)) <= 0
 
     def excess_mb(self) -> float:
@@ -82,7 +82,7 @@ class SpareStorage:
         firm = (
             held for key, held in self._pieces.items() if key not in self._trail and self._store.holds(held)
         )
-        return round(sum(held.piece.size_mb for held in firm) - self._capacity_mb, _MB_DIGITS)
+        return round(sum(held.piece.size_mb for held in firm) - self.capacity_mb, _MB_DIGITS)
 
     def give_way(self, size_mb: float) -> None:
         """Shed the trail until the store as a whole has `size_mb` free."""

@@ -272,7 +272,7 @@ class LonePieces(Extensible, frozen=True, array_like=True):
     borrowed_mb: float
     """How much it holds beyond its spare storage."""
     wanted_mb: float
-    """How much it would hold beyond that with the lone pieces that it has refused, or 0 if there are none."""
+    """How large a loan it asks for, in all, or 0 if its spare storage has lately been enough."""
     is_crowded_out: bool
     """Whether its contacts have had no time for lone pieces of its own."""
 

@@ -1,28 +1,32 @@
 """Lets a *lone* piece into this satellite's store when the share that plans leave free is full.
 
 The rest of a store may stand empty and still be booked, and a relay has no command that would say so. Nor can a spare
-be dropped again when the booked piece comes. So the satellite refuses the piece at first, and asks ground control for
-a *loan* of room that no plan has booked: see `ground/jobs/loans.py`. The piece's holder offers it again.
+be dropped again when the booked piece comes. So the satellite needs a *loan* of room that no plan has booked: see
+`ground/sequencer/loans.py`. It asks as soon as its share has been too small for any piece, and for more than it has
+refused, since a holder that is refused may not meet it again for an orbit.
 
-If no answer comes for `UNANSWERED_S`, no leader can be reached, and hardly any new work can reach this satellite
+If an answer is `UNANSWERED_S` overdue, no leader can be reached, and hardly any new work can reach this satellite
 either. It then lets lone pieces in unasked, but only while that leaves half of its store free for the plans that it
-does not know of.
+does not know of. An answer that has come stands for `ANSWER_STANDS_S`, since it has all the room that was not booked.
 """
 
 import math
 from collections.abc import Callable
 
+from overfly.dtn.links import Links
 from overfly.dtn.spare_storage import SpareStorage
 from overfly.dtn.store import Store
 from overfly.model.bundles import Piece
+from overfly.model.fleet import GROUND
 from overfly.model.messages import Loan
 from overfly.model.plan import Output
 from overfly.model.ports import Host
 
 WANT_S = 3600
-"""A loan is asked for a refused piece until it has not been offered for this long."""
+"""A loan is asked for until the share has been enough for this long, and no refused piece counts for longer."""
 ASK_AGAIN_S = 600
 UNANSWERED_S = 1800
+ANSWER_STANDS_S = 2 * 3600
 _UNASKED_SHARE = 0.5
 
 
@@ -33,6 +37,7 @@ class Borrowing:
         self,
         host: Host,
         storage_mb: float,
+        links: Links,
         store: Store,
         spare_storage: SpareStorage,
         taken_mb: Callable[[], float],
@@ -45,12 +50,15 @@ class Borrowing:
             store,
             spare_storage,
         )
-        self._taken_mb, self._send_telemetry = taken_mb, send_telemetry
+        self._links, self._taken_mb, self._send_telemetry = links, taken_mb, send_telemetry
         self._loan = Loan(0, -math.inf)
         self._refused: dict[tuple[Output, int], tuple[float, float]] = {}
         """The size of each lone piece that has found no room, and when that last happened."""
-        self._unanswered_s = self._asked_s = -math.inf
-        """Since when ground control has owed an answer, and when it was last asked."""
+        self._full_s, self._slack_mb = -math.inf, 0.0
+        """When a piece last found the share full, and how much is asked for in case more come."""
+        self._asked_s = -math.inf
+        self._unasked_from_s = -math.inf
+        """From when lone pieces may come in without a loan, unless ground control answers before."""
 
     @property
     def borrowed_mb(self) -> float:
@@ -58,39 +66,47 @@ class Borrowing:
 
     @property
     def wanted_mb(self) -> float:
-        """How large a loan would let the refused pieces in. It is 0 if there are none."""
+        """How large a loan would let the refused pieces in, with slack. It is 0 if none is wanted."""
         refused_mb = sum(size_mb for size_mb, _ in self._refused.values())
-        return max(self._spare_storage.excess_mb() + refused_mb, 0) if refused_mb else 0
+        return self.borrowed_mb + refused_mb + self._slack_mb if self._is_short else 0
+
+    @property
+    def _is_short(self) -> bool:
+        return self._host.now() < self._full_s + WANT_S
 
     @property
     def _expects_word(self) -> bool:
         """Whether a leader would keep answering, as it does while a satellite asks for room or has some."""
-        return bool(self._refused or self.borrowed_mb)
+        return self._is_short or self.borrowed_mb > 0
 
     def lent(self, loan: Loan) -> None:
         """Take in ground control's answer, which may have been overtaken by a later one."""
         self._loan = max(self._loan, loan, key=lambda loan: loan.until_s)
-        self._unanswered_s = self._host.now()
+        self._unasked_from_s = self._host.now() + ANSWER_STANDS_S
 
-    def admit(self, piece: Piece) -> bool:
-        """Return whether a lone piece for which the share has no room may come in. If not, ask for room for it."""
+    def admit(self, piece: Piece, *, is_lone: bool) -> bool:
+        """Return whether a piece for which the share has no room may come in. Ask for room for lone ones anyway."""
         now_s, place = self._host.now(), (piece.output, piece.index)
         if not self._expects_word:
-            self._unanswered_s = now_s
-        is_lent = (
-            now_s < self._loan.until_s
-            and self._spare_storage.excess_mb() + piece.size_mb <= self._loan.size_mb
-        )
-        if (is_lent and self._store.used_mb + piece.size_mb <= self._storage_mb) or (
-            now_s > self._unanswered_s + UNANSWERED_S
-            and self._taken_mb() + piece.size_mb <= _UNASKED_SHARE * self._storage_mb
-        ):
+            down = self._links.find(GROUND, now_s, 0.0, ())
+            round_trip_s = 2 * (down[-1].end_s - now_s) if down else 0
+            self._unasked_from_s = now_s + round_trip_s + UNANSWERED_S
+        self._full_s, self._slack_mb = now_s, max(self._spare_storage.capacity_mb, piece.size_mb)
+        if is_admitted := is_lone and self._has_room(piece.size_mb):
             self._refused.pop(place, None)
             self._send_telemetry()
-            return True
-        self._refused[place] = piece.size_mb, now_s
+        elif is_lone:
+            self._refused[place] = piece.size_mb, now_s
         self.review()
-        return False
+        return is_admitted
+
+    def _has_room(self, size_mb: float) -> bool:
+        now_s, loan = self._host.now(), self._loan
+        if now_s < loan.until_s and self._spare_storage.excess_mb() + size_mb <= loan.size_mb:
+            return self._store.used_mb + size_mb <= self._storage_mb
+        return (
+            now_s > self._unasked_from_s and self._taken_mb() + size_mb <= _UNASKED_SHARE * self._storage_mb
+        )
 
     def review(self) -> None:
         """Forget the pieces that have come or are no longer offered, and ask again for the others."""

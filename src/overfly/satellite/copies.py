@@ -20,13 +20,15 @@ But a station can lose its disk while no site leads, so it is believed no longer
 
 A *spare* has no reservation. It is offered on every contact that comes up, until a peer takes it. It crosses in idle
 link time, into a station or the share of a satellite's store that plans leave free. That room may be scarce, so it
-goes first to the pieces that are known to have lost their other holder, then to those that are known never to have had
-one, and then to the rest, by how long there has been no word. Last come the outputs that show no sign of having left
-the satellite that made them. Most of those want a spare only since a restart has made it unsure of that.
+goes first to the pieces that are said to have lost their other holder, and then to those that are known never to have
+had one, each by how long they have waited. The rest follow, by how long there has been no word. Last come the outputs
+that show no sign of having left the satellite that made them. Most of those want a spare only since a restart has made
+it unsure of that.
 
 A piece that has found no spare for `LONE_S` is *lone*, and comes before new bookings. A peer borrows room for it (see
 `borrowing.py`), so it is offered again to one that has refused it. If contacts end before they have had time for it,
-this satellite says that it is *crowded out*, and gets no new jobs until the piece has left: see `ground/jobs/loans.py`.
+this satellite says that it is *crowded out*, and gets no new jobs until the piece has left: see
+`ground/sequencer/loans.py`.
 """
 
 import math
@@ -152,8 +154,8 @@ class CopyKeeper:
     def review(self) -> None:
         """Offer a spare of each piece that wants one on the contacts that are up, the most in want first."""
         self._never_copied = {h for h in self._never_copied if not h.other_holder and self._store.holds(h)}
-        wanting = self._in_order(self._wanting())
-        self._wants = {held: self._wants.get(held) or _Want(self._host.now()) for held in wanting}
+        self._wants = {held: self._wants.get(held) or _Want(self._host.now()) for held in self._wanting()}
+        wanting = self._in_order(list(self._wants))
         self._offered = {c: self._offered.get(c, {}) for c in self._links.up.values()} if wanting else {}
         for contact in self._offered:
             self._offer(contact, wanting)
@@ -161,9 +163,14 @@ class CopyKeeper:
     def _in_order(self, wanting: list[Held]) -> list[Held]:
         outputs = {held.piece.output for held in wanting}
         last = {o for o in outputs if all(held.is_as_made for held in self._store.pieces(o).values())}
-        return sorted(
-            wanting, key=lambda h: (h.piece.output in last, h.other_holder_s, h in self._never_copied)
-        )
+        return sorted(wanting, key=lambda held: (held.piece.output in last, *self._rank(held)))
+
+    def _rank(self, held: Held) -> tuple[int, float]:
+        if held in self._never_copied:
+            return 1, self._wants[held].since_s
+        if held.other_holder_s == -math.inf or self._custody.copies.has_word_of_loss(held):
+            return 0, self._wants[held].since_s
+        return 2, held.other_holder_s
 
     def _wanting(self) -> list[Held]:
         now_s = self._host.now()

@@ -60,6 +60,7 @@ class SatelliteCore(Worker):
         self._borrowing = Borrowing(
             host,
             fleet.capabilities[host.name].storage_mb,
+            self.links,
             self.store,
             self.custody.spare_storage,
             lambda: sum(self._stored_mb().values()),
@@ -166,8 +167,8 @@ class SatelliteCore(Worker):
                 return True
         return False
 
-    def borrow_room(self, piece: Piece) -> bool:
-        return self._borrowing.admit(piece)
+    def borrow_room(self, piece: Piece, *, is_lone: bool) -> bool:
+        return self._borrowing.admit(piece, is_lone=is_lone)
 
     def _lone_pieces(self) -> LonePieces | None:
         figures = self._borrowing.borrowed_mb, self._borrowing.wanted_mb, self._copies.is_crowded_out

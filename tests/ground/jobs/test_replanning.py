@@ -11,8 +11,10 @@ from overfly.ground.jobs.events import NodeChanged, OutageAnnounced, Started
 from overfly.model.history import Revision
 from overfly.model.messages import (
     Holding,
+    LonePieces,
     MissedContact,
     Run,
+    Telemetry,
 )
 from overfly.model.outage import PlannedOutage
 from overfly.model.plan import Copy, Output, Refusal
@@ -342,3 +344,13 @@ def test_a_third_repair_does_without_a_satellite_that_has_been_silent_since_the_
     assert MERGER in job.controller.plan_request(improve, job.clock.now_s).avoid
     job.state.detector.hear(MERGER, 0, job.clock.now_s)
     assert MERGER not in job.controller.plan_request(improve, job.clock.now_s).avoid
+
+
+def test_a_repair_keeps_off_the_links_that_lone_pieces_wait_for_unless_there_is_none_without_them() -> None:
+    job = Transcript().start()
+    job.at(150)
+    job.state.stores.add(Telemetry(OTHER, 0, 150, (), (), lone=LonePieces(0, 0, is_crowded_out=True)))
+    job.loses(CAMERA)
+    assert OTHER in job.controller.plan_request(job.actions[-1], from_s=155).avoid
+    assert job.planned(NO_ROOM) == ["plan plan_broken"]
+    assert OTHER not in job.controller.plan_request(job.actions[-1], from_s=160).avoid

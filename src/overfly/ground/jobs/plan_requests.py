@@ -51,13 +51,13 @@ class PlanRequests:
         if asked.has_slack and estimate.is_behind and (slack_s := self.slack_s(record, live)):
             estimate = JobEstimate(self._state, basis, self._telemetry, Outlook(leaving, slack_s=slack_s))
         progress = self.progress(live, estimate)
-        # Avoid nodes that are merely suspected, except those that hold the job's data or have its steps waiting.
+        # Avoid nodes that are only suspected or busy, unless they hold the job's data or have its steps waiting.
         in_use = {copy.node for copy in progress.copies}
         in_use |= {task.node for task in basis.tasks if task.output.step in progress.waiting}
         self.precautions.learn(live, self.planned_around, progress)
         if not self.precautions.trusts_trail:
             progress = replace(progress, trail=())
-        avoid = (self._state.to_avoid() - in_use).union(
+        avoid = ((self._state.to_avoid() | self.precautions.crowded_out()) - in_use).union(
             leaving, self.precautions.to_avoid(progress, is_lenient=asked.is_lenient)
         )
         contacts = self._state.detector.broken_contacts(from_s)

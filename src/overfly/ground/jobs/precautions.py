@@ -22,6 +22,7 @@ class Precautions:
         self._guessed: set[tuple[Output, str]] = set()
         """The copies in relays' trails that repairs have been offered."""
         self.trusts_trail = True
+        self._yields_to_lone_pieces = True
         self._errors_overlooked = 1
         """So many errors that may pass cause no node to be avoided. After the first, the same node is the cheapest."""
 
@@ -41,6 +42,10 @@ class Precautions:
         failing, stranded = set() if is_lenient else self._failing(), self._telemetry.holders.stranded
         return {*self._silent_s, *self._full_mb, *self._unable(progress), *stranded, *failing}
 
+    def crowded_out(self) -> frozenset[str]:
+        """Return the satellites whose links are left to their lone pieces, unless no repair can do without them."""
+        return self._state.stores.crowded_out() if self._yields_to_lone_pieces else frozenset()
+
     def _unable(self, progress: Progress) -> set[str]:
         """Return the stations that could not read the product, unless the plan may need the pieces that they have."""
         state, unable = self._state, self._telemetry.unable
@@ -52,8 +57,10 @@ class Precautions:
         return unable if spare and all(spare.issuperset(copy.pieces) for copy in copies) else set()
 
     def relent(self) -> bool:
-        """Allow one more try on the nodes that could not read a scene or the product. Return whether there were any."""
-        if self._failing():
+        """Allow one more try on nodes that are avoided, now that a repair is refused. Return whether there were any."""
+        if self.crowded_out():
+            self._yields_to_lone_pieces = False
+        elif self._failing():
             self._errors_overlooked = len(self._telemetry.failed_on)
         elif (
             self._telemetry.unable or self._telemetry.holders.stranded

@@ -8,7 +8,7 @@ The satellite may draw on a loan only until its `until_s`. So a later report sho
 is freed. What it has taken stays reserved until it reports that free.
 
 A holder whose contacts leave no time for its lone pieces is *crowded out*. No new job is planned on it until they have
-left, so its links empty as the jobs that have booked them end.
+left, nor a repair that can do without it, so its links empty as the plans that have booked them end.
 """
 
 import math

@@ -34,13 +34,13 @@ from overfly.model.identity import JobId
 from overfly.model.plan import Output
 from overfly.model.ports import PIECES, SPOOLS, UNCLAIMED, Host, call_next_turn
 from overfly.model.real_sizes import WHOLE_BYTES
+from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S
 
 _decode = codec.decoder(Held)
 _SCRUB_BYTES = 8_000_000
 """How many bytes a scrub reads before it lets the node's other work run."""
 UNREADABLE_S, UNREADABLE_WALL_S = 1800, 120
 """How long a piece must have been unreadable to be set aside. The longer of the two times applies."""
-_READ_AGAIN_WALL_S, _READ_ASIDE_WALL_S = 0.25, 2.0
 _MORE_READS = 3
 """How often a piece whose bytes were wrong is read again before it is deleted."""
 _FORGED = "a piece is not as its maker signed it"
@@ -264,7 +264,7 @@ class Store(Index):
 
     def _read_soon(self, held: Held, until_s: float) -> None:
         host = self._host
-        host.at(host.now() + _READ_AGAIN_WALL_S * host.speed, lambda: self._read_again(held, until_s))
+        host.at(host.now() + BEAT_WALL_S * host.speed, lambda: self._read_again(held, until_s))
 
     def _read_again(self, held: Held, until_s: float) -> None:
         if self.holds(held) and self.read(held) is not None:
@@ -287,7 +287,7 @@ class Store(Index):
     def _set_aside(self, held: Held) -> None:
         self._aside[held.piece.output, held.piece.index] = held
         host = self._host
-        host.at(host.now() + _READ_ASIDE_WALL_S * host.speed, lambda: self._read_aside(held))
+        host.at(host.now() + CALL_WALL_S * host.speed, lambda: self._read_aside(held))
 
     def _read_aside(self, held: Held) -> None:
         piece = held.piece

@@ -10,7 +10,6 @@ from overfly.dtn.forwarding import address
 from overfly.dtn.proofs import Warrantor
 from overfly.dtn.signatures import Signer
 from overfly.ground.estimation.fleet_state import FleetState
-from overfly.ground.network.membership import BEAT_WALL_S
 from overfly.ground.network.messages import Message, Order, Uplink
 from overfly.model.contact import BrokenContact
 from overfly.model.fleet import GROUND
@@ -21,6 +20,7 @@ from overfly.model.messages import (
 )
 from overfly.model.plan import CommandRoute
 from overfly.model.ports import SiteHost
+from overfly.model.timeouts import BEAT_WALL_S
 
 
 class Awaited(NamedTuple):

@@ -21,9 +21,7 @@ from overfly.ground.network.first_try import FirstTries
 from overfly.ground.network.messages import Heartbeat
 from overfly.model.fleet import Fleet
 from overfly.model.ports import Host
-from overfly.model.timeouts import BEAT_WALL_S as BEAT_WALL_S
-from overfly.model.timeouts import CALL_WALL_S, LEADER_WALL_S, PATIENCE_WALL_S
-from overfly.model.timeouts import SILENT_WALL_S as SILENT_WALL_S
+from overfly.model.timeouts import CALL_WALL_S, LEADER_WALL_S, PATIENCE_WALL_S, SILENT_WALL_S
 
 FIRST_BEAT_WALL_S = CALL_WALL_S + SILENT_WALL_S
 """Two sites that have both been up for this long, and have yet to hear each other, are cut off."""

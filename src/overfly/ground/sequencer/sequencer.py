@@ -11,7 +11,7 @@ from overfly.ground.bugs import Bug
 from overfly.ground.estimation.incidents import IncidentLog
 from overfly.ground.estimation.outages import read_outages
 from overfly.ground.network import messages as msg
-from overfly.ground.network.membership import BEAT_WALL_S, Membership
+from overfly.ground.network.membership import Membership
 from overfly.ground.network.tickets import Decisions, Ticket
 from overfly.ground.records.archive import giving_up
 from overfly.ground.records.registry import Registry
@@ -55,6 +55,7 @@ from overfly.model.job import Answer, JobRecord
 from overfly.model.plan import Plan
 from overfly.model.ports import SiteHost, next_turn, sleep
 from overfly.model.real_sizes import job_bytes
+from overfly.model.timeouts import BEAT_WALL_S
 from overfly.model.trail import TOPICS, Act, count_key
 from overfly.resources.flight import FlightMemory
 

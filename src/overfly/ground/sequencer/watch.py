@@ -10,7 +10,6 @@ from dataclasses import dataclass
 
 from overfly.ground.estimation.incidents import IncidentLog
 from overfly.ground.network import messages as msg
-from overfly.ground.network.membership import BEAT_WALL_S, SILENT_WALL_S
 from overfly.ground.records.writer import FencedWriter
 from overfly.ground.sequencer.hearings import Hearings
 from overfly.ground.sequencer.keeper import FleetKeeper
@@ -28,6 +27,7 @@ from overfly.model.messages import (
     Telemetry,
 )
 from overfly.model.ports import SiteHost, sleep
+from overfly.model.timeouts import BEAT_WALL_S, SILENT_WALL_S
 from overfly.model.vetting import Implausible, check_telemetry
 from overfly.resources.flight import FlightLog
 

@@ -25,6 +25,7 @@ from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError
 from overfly.model.fields import suggestion
 from overfly.model.own_files import refuse_taken
+from overfly.model.timeouts import SAMPLE_WALL_S, SILENT_WALL_S
 from overfly.runs.events import EventLog
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.cluster.credentials import EARLIER, HostBundle
@@ -53,9 +54,7 @@ from overfly.workloads.faults import read_faults, read_variation
 
 STATUS = "status.json"
 RECORD = "record"
-_STATUS_WALL_S = 1.0
 _USAGE_WALL_S = 10.0
-_FOLLOW_WALL_S = 0.1
 
 
 class HostOptions(Struct, frozen=True):
@@ -199,7 +198,7 @@ async def follow_wall_clock(clock: MissionClock, cluster: Cluster) -> None:
     """
     while True:
         clock.align(lambda: cluster.mission_s(time.time()))
-        await asyncio.sleep(_FOLLOW_WALL_S)
+        await asyncio.sleep(SAMPLE_WALL_S)
 
 
 def _deploy(bundle: HostBundle, folders: Folders, names: Sequence[str]) -> Deployment:
@@ -294,7 +293,7 @@ class _HostRun:
                 tasks.create_task(self._log_usage())
                 on_ready(self._status())
                 while True:
-                    await asyncio.sleep(_STATUS_WALL_S)
+                    await asyncio.sleep(SILENT_WALL_S)
                     status = msgspec.json.encode(self._status()) + b"\n"
                     with supervisor.trying_to_write(str(self._data / STATUS)):
                         await asyncio.to_thread(write_with_spare, self._data / STATUS, status)

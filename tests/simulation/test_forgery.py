@@ -4,10 +4,13 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from overfly.dtn import proofs
 from overfly.dtn.agent import Agent
-from overfly.model.bundles import Bundle, DataBundle, SourceRoute
+from overfly.ground.network import messages as msg
+from overfly.ground.station import StationCore
+from overfly.model.bundles import Bundle, CustodySignal, DataBundle, SourceRoute
 from overfly.model.plan import Hop, Output
 from tests.pieces import cut
 from tests.simulation.stage import Stage, chain, diamond
@@ -25,25 +28,28 @@ def _watched() -> Iterator[None]:
 def forging(monkeypatch: pytest.MonkeyPatch, how: str, order: str) -> None:
     """The first node to pass on another's piece changes all that it passes on from then on.
 
-    With "instead" the true piece never comes, and with "before" and "after" both do.
+    With "instead" the true piece never comes, and with "before" and "after" both do. With "silently" the liar also
+    takes each refusal for custody, so that nobody hears of a detour.
     """
     receive, liars = Agent.receive, []
 
     def tampered(core: Agent, peer: str, bundle: Bundle) -> None:
+        if order == "silently" and core.host.name in liars and isinstance(bundle, CustodySignal):
+            bundle = CustodySignal(accepted=bundle.accepted + bundle.refused)
         is_relayed = isinstance(bundle, DataBundle) and bundle.source_route.origin != peer
         if is_relayed and not liars:
             liars.append(peer)
         if not (is_relayed and peer in liars):
             return receive(core, peer, bundle)
         lie = forged(bundle, how, peer)
-        for sent in {"instead": [lie], "before": [lie, bundle], "after": [bundle, lie]}[order]:
+        for sent in {"before": [lie, bundle], "after": [bundle, lie]}.get(order, [lie]):
             receive(core, peer, sent)
 
     monkeypatch.setattr(Agent, "receive", tampered)
 
 
 @pytest.mark.parametrize("shape", ["dense", "ground"])
-@pytest.mark.parametrize("order", ["instead", "before", "after"])
+@pytest.mark.parametrize("order", ["instead", "silently", "before", "after"])
 @pytest.mark.parametrize("how", FORGERIES)
 def test_a_relay_cannot_change_a_product(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, how: str, order: str, shape: str
@@ -54,6 +60,30 @@ def test_a_relay_cannot_change_a_product(
     assert stage.all("rejected", service="store")
     assert b"tampered" not in stage.ask(stage.leader(), "product", "a").body
     assert not stage.all("failure", kind="damaged") and not stage.all("failure", kind="operation_failed")
+
+
+@pytest.mark.parametrize("how", FORGERIES)
+def test_a_plain_station_cannot_change_a_product_that_lands_there(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, how: str
+) -> None:
+    hear = StationCore.hear
+
+    def tampered(core: StationCore, sender: str, encoded: bytes) -> None:
+        if sender == liar and isinstance(message := msg.decode(encoded), msg.Forward):
+            lie = forged(DataBundle(message.piece, None, message.data, 0), how, liar)
+            encoded = msg.encode(replace(message, piece=lie.piece, data=lie.data))
+        hear(core, sender, encoded)
+
+    for lon in range(-180, 180, 30):
+        stage = Stage(tmp_path / str(lon), chain(lon=lon), shape="dense")
+        stage.until("booked")
+        [liar] = {station.name for station in stage.world.fleet.stations if not station.control}
+        if {t.destination for t in stage.plan("a").transfers if t.output.step == "ortho"} == {liar}:
+            break
+    monkeypatch.setattr(StationCore, "hear", tampered)
+    stage.until("rejected", service="store", caller=liar)
+    stage.until("delivered")
+    assert b"tampered" not in stage.ask(stage.leader(), "product", "a").body
 
 
 @pytest.mark.parametrize("how", FORGERIES[1:])

@@ -10,7 +10,6 @@ from msgspec.structs import replace
 from overfly.contacts.plan import ContactPlan
 from overfly.dtn.agent import Agent
 from overfly.dtn.index import Held
-from overfly.dtn.store import is_intact
 from overfly.ground.network import messages as msg
 from overfly.ground.network.border import vetted
 from overfly.ground.network.calls import Calls
@@ -256,7 +255,7 @@ class StationCore(Agent):
         piece, data = forward.piece, forward.data
         if piece.index in self.store.pieces(piece.output) or self.has_waited_out_a_freeze(forward.sent_s):
             return
-        if is_intact(piece, data) and self.store.take(piece, data, forward.station) is not None:
+        if self.store.take(piece, data, forward.station) is not None:
             self._piece_stored(piece.output)
 
     def has_waited_out_a_freeze(self, sent_s: float) -> bool:

@@ -115,3 +115,19 @@ def test_a_node_verifies_an_output_once_and_a_relay_does_not(tmp_path: Path) -> 
     for route, signatures in ((onward, 0), (None, 2)):
         assert all(store.take(*part, "s-001", route) for part in cut(X, bytes(90), 9, 90, {"cap": 1}, 9e4))
         assert proofs._verifies.cache_info().misses == signatures
+
+
+def test_a_forged_piece_that_claims_to_be_small_gets_the_true_one_no_room_in_a_full_store(
+    tmp_path: Path,
+) -> None:
+    stage = Stage(tmp_path, chain())
+    stage.run(10)
+    core, storage_mb = stage.world.machines["s-000"].core, stage.world.fleet.capabilities["s-000"].storage_mb
+    core.store.add(cut(Output("y", "cap", 1), b"1", 1, storage_mb - 60, {"cap": 1}, 9e4))
+    [(piece, data)] = cut(X, b"the true pixels", 1, 100, {"cap": 1}, 9e4)
+    peer = next(peer for peer in core.links.up if not stage.world.fleet.is_station(peer))
+    route = SourceRoute(peer, "s-003", (Hop("s-000", 0, 10, 11), Hop("s-003", 9000, 9000, 9001)), 9001, 5)
+    core.receive(peer, forged(true := DataBundle(piece, route, data, 10**6), "label", peer))
+    assert core.store.pieces(X)
+    core.receive(peer, true)
+    assert core.store.used_mb <= storage_mb

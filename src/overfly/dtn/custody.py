@@ -232,6 +232,8 @@ class Custody:
         A stored piece is then forwarded along its route, or kept here if this is its last hop.
         """
         piece, data, source_route = data_bundle.piece, data_bundle.data, data_bundle.source_route
+        if piece.index in self._store.pieces(piece.output):
+            self._store.verify(piece.output)  # A forged piece has not paid for the true one's room.
         is_last_hop = source_route.destination == self._host.name or len(source_route.route) < 2
         onward = (
             None if self._on_ground or is_last_hop else replace(source_route, route=source_route.route[1:])

@@ -16,9 +16,10 @@ from overfly.contacts.plan import ContactPlan
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
 from overfly.model.job import CAPTURE, Job
-from overfly.model.plan import Plan, Refusal
-from overfly.planning.planner import warm_up
-from overfly.planning.refusals import Breakdown, breakdown
+from overfly.model.plan import Plan
+from overfly.model.refusals import Refusal
+from overfly.planning.diagnosis import Breakdown, breakdown
+from overfly.planning.warm_up import warm_up
 from overfly.studies.paper import Outcome, plan_workload
 from overfly.workloads.workload import read_workload
 

@@ -11,7 +11,8 @@ from benchmarks.alternatives.placement import Placement
 from benchmarks.alternatives.tasking import Request
 from overfly.contacts.plan import ContactPlan
 from overfly.model.fleet import Fleet
-from overfly.model.plan import PlanRequest, Refusal, Reservations
+from overfly.model.plan import PlanRequest, Reservations
+from overfly.model.refusals import Refusal
 from overfly.planning.planner import Planner
 
 HOP_COST_S = 180

@@ -124,7 +124,7 @@ def test_each_kind_of_answer_reaches_the_client_whole() -> None:
             for service.answer in (
                 Answer(201, RECORD),
                 Answer(200, body=b"II*\0"),
-                Answer(409, reason="refused: no camera is free", earliest_deadline_s=12000),
+                Answer(409, reason="refused: no camera is free", earliest_deadline_s=12000, is_refusal=True),
                 Answer(409, RECORD, "it has already ended"),
                 Answer(503, reason="ask again"),
             ):
@@ -135,7 +135,9 @@ def test_each_kind_of_answer_reaches_the_client_whole() -> None:
 
 def test_a_refusal_for_a_passing_load_says_when_to_come_back() -> None:
     async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
-        service.answer = Answer(409, reason="refused: busy", retry_after_s=420, retry_after_wall_s=4)
+        service.answer = Answer(
+            409, reason="refused: busy", retry_after_s=420, retry_after_wall_s=4, is_refusal=True
+        )
         async with session.post(f"{url}/v1/jobs", json={"key": "k"}) as response:
             assert (response.status, response.headers["Retry-After"]) == (409, "4")
             assert (await response.json())["retry_after_s"] == 420

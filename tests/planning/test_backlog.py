@@ -5,10 +5,10 @@ from functools import cache
 import pytest
 from msgspec.structs import replace
 
-from overfly.model.plan import Plan, PlanRequest, Refusal
+from overfly.model.plan import Plan, PlanRequest
 from overfly.model.policy import AdmissionPolicy, CostPolicy, Policy
+from overfly.model.refusals import Obstacle, Refusal
 from overfly.planning.problem.backlog import Backlog
-from overfly.planning.refusals import CONGESTED, OVERCOMMITTED
 from tests.fleets import kestrel, kestrel_contacts
 from tests.planning.bench import HOUR_S, Bench, tiled
 
@@ -74,7 +74,7 @@ def test_plans_take_less_crosslink_time_as_the_backlog_grows() -> None:
 
 def test_a_long_backlog_refuses_the_jobs_that_would_add_most_to_it() -> None:
     refusal = congested().submit(LARGE, avoid=DOWN)
-    assert isinstance(refusal, Refusal) and refusal.reason == CONGESTED
+    assert isinstance(refusal, Refusal) and refusal.cause is Obstacle.CONGESTED
     congested().admit(SMALL, avoid=DOWN)
     congested().admit(replace(LARGE, priority="urgent"), avoid=DOWN)
     assert isinstance(
@@ -103,7 +103,7 @@ def test_in_an_overcommitted_fleet_only_a_repair_that_is_late_anyway_must_wait(i
     progress = bench.after_loss(plan, lost, now_s)
     answer = bench.ask(PlanRequest(job, now_s, 0, 6 * HOUR_S, DOWN | lost, progress))
     assert isinstance(answer, Refusal) == is_late
-    assert not is_late or (answer.reason == OVERCOMMITTED and answer.retry_after_s > 0)
+    assert not is_late or (answer.cause is Obstacle.OVERCOMMITTED and answer.retry_after_s > 0)
 
 
 def test_a_study_can_put_off_admission_control() -> None:

@@ -1,5 +1,6 @@
 """Plans keep the flight limits, are refused in their name, and use each satellite's own hardware."""
 
+import math
 from functools import cache
 from itertools import pairwise
 
@@ -13,7 +14,8 @@ from overfly.model.fleet import Fleet, OpCost
 from overfly.model.fleet_file import parse_fleet
 from overfly.model.job import Job, Step
 from overfly.model.messages import ON_TIME_S
-from overfly.model.plan import Plan, PlanRequest, Refusal, Reservations, Task
+from overfly.model.plan import InTheWay, Plan, PlanRequest, Reservations, Task
+from overfly.model.refusals import Refusal
 from overfly.planning.moves import Proposer
 from overfly.planning.planner import Planner
 from overfly.resources.flight import FlightLog
@@ -258,7 +260,10 @@ def test_a_repair_keeps_a_capture_within_the_longest_turn_and_moves_no_job_for_i
     (before,), (kept,) = plans["bystander"].tasks, plans["urgent"].tasks
     assert before.node == kept.node
     repair = replace(
-        requests["urgent"], now_s=kept.start_s - 100, in_the_way=(requests["movable"],), flight=log.state()
+        requests["urgent"],
+        now_s=kept.start_s - 100,
+        moves=InTheWay((requests["movable"],), math.inf),
+        flight=log.state(),
     )
     proposal = proposer.propose(repair)
     assert proposal.plan.tasks == (kept,) and not proposal.moved

@@ -10,8 +10,9 @@ from msgspec.structs import replace
 from overfly.contacts.plan import ContactPlan
 from overfly.model.fleet import Fleet
 from overfly.model.job import Job, Step
-from overfly.model.plan import Plan, Refusal
+from overfly.model.plan import Plan
 from overfly.model.policy import Policy, StationPolicy
+from overfly.model.refusals import Refusal
 from tests.fleets import small, small_ground
 from tests.planning.bench import HOUR_S, Bench, dags, tiled
 from tests.planning.test_moves import Crowd

@@ -4,7 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.model.performance import Factor, Performance
-from overfly.model.plan import Plan, PlanRequest, Refusal
+from overfly.model.plan import Plan, PlanRequest
+from overfly.model.refusals import Refusal
 from overfly.planning.headroom import Admission
 from overfly.planning.planner import Planner
 from overfly.resources.ledger import Ledger

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from overfly.model.fleet import Fleet
 from overfly.model.job import Job
-from overfly.model.plan import Plan, PlanRequest, Proposal
+from overfly.model.plan import InTheWay, Movable, Plan, PlanRequest, Proposal
 from overfly.planning.headroom import Admission
 from overfly.planning.moves import Proposer
 from overfly.resources import timelines as tl
@@ -25,7 +25,7 @@ class Crowd(Bench):
         self.plans = {key: self.admit(job) for key, job in self.jobs.items()}
         self.proposer = Proposer(fleet, small_contacts())
         self.proposer.ledger.apply([plan.reservations for plan in self.plans.values()])
-        self.survey = self.propose(replace(URGENT, slack_s=dict.fromkeys(self.plans, HOUR_S)))
+        self.survey = self.propose(replace(URGENT, moves=Movable(dict.fromkeys(self.plans, HOUR_S))))
 
     def propose(self, request: PlanRequest) -> Proposal:
         ledger = self.proposer.ledger
@@ -42,7 +42,7 @@ class Crowd(Bench):
 
     def move(self, slack_s: float) -> Proposal:
         others = tuple(self.request(key, slack_s) for key in self.survey.in_the_way)
-        return self.propose(replace(URGENT, in_the_way=others, unaided_s=self.survey.delivery_s))
+        return self.propose(replace(URGENT, moves=InTheWay(others, self.survey.delivery_s)))
 
     def check(self, proposal: Proposal, slack_s: float) -> None:
         """Check that the moved jobs and the urgent one have valid plans that fit together."""

@@ -9,8 +9,9 @@ from msgspec.structs import replace
 
 from overfly.contacts.plan import ContactPlan
 from overfly.model.job import Job, Step
-from overfly.model.plan import Plan, PlanRequest, Refusal
-from overfly.planning import planner, refusals
+from overfly.model.plan import Plan, PlanRequest
+from overfly.model.refusals import Refusal
+from overfly.planning import diagnosis, planner
 from overfly.planning.placement.draft import Draft
 from overfly.planning.tier import first_span_s
 from overfly.resources.timelines import BIN_S, BINS, FULL, HOLD, Row, to_array
@@ -189,15 +190,15 @@ def test_the_breakdown_accounts_for_the_whole_wait() -> None:
     job = tiled("j", 7)
     plan = planner.Planner(small(), small_contacts()).plan(PlanRequest(job, 100, 100, 3 * HOUR_S))
     assert isinstance(plan, Plan)
-    parts = refusals.breakdown(small(), job, plan, 100)
+    parts = diagnosis.breakdown(small(), job, plan, 100)
     assert min(parts) >= 0 and sum(parts) == pytest.approx(plan.delivery_s - 100)
 
 
 def test_warming_up_leaves_no_search_to_be_compiled_for_the_first_job() -> None:
     script = """
-from overfly.planning import planner
+from overfly.planning.warm_up import warm_up
 from overfly.planning.candidates.opportunities import find_offloads, find_on_board
-planner.warm_up()
+warm_up()
 assert find_on_board.signatures and find_offloads.signatures
 """
     subprocess.run([sys.executable, "-c", script], check=True)
@@ -210,7 +211,7 @@ import sys
 from numba.core.dispatcher import Dispatcher
 from overfly.model.performance import Factor, Performance
 from overfly.model.plan import PlanRequest
-from overfly.planning.planner import warm_up
+from overfly.planning.warm_up import warm_up
 from tests.fleets import EXAMPLES, small_ground
 from tests.planning.bench import Bench, tiled
 

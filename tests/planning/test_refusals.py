@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from overfly.contacts.plan import ContactPlan
 from overfly.model.fleet_file import parse_fleet
-from overfly.model.plan import Plan, PlanRequest, Refusal
-from overfly.planning import refusals
+from overfly.model.plan import Plan, PlanRequest
+from overfly.model.refusals import Obstacle, Refusal
 from tests.fleets import small
 from tests.planning.bench import Bench, tiled
 from tests.swarm.fleets import SHAPES
@@ -27,7 +27,7 @@ def test_the_horizon_is_blamed_only_if_the_deadline_lies_beyond_it(hours: int) -
 def test_an_idle_fleet_does_not_blame_the_capacity_that_it_keeps() -> None:
     """The objective of an urgent job finds a plan that is in time, and that needs nothing which is kept."""
     answer = Bench().submit(replace(tiled("a", 8, lat=-44, lon=-3), deadline_s=1740))
-    assert isinstance(answer, Plan) or (answer.reason, answer.retry_after_s) == (refusals.NO_MARGIN, None)
+    assert isinstance(answer, Plan) or (answer.cause, answer.retry_after_s) == (Obstacle.MARGIN, None)
 
 
 @pytest.mark.parametrize(("tiles", "size_mb"), [(1, 2000), (2, 900), (2, 1000), (4, 400)])
@@ -80,5 +80,5 @@ def test_a_search_that_the_policy_ends_early_does_not_blame_kept_capacity_alone(
     job = tiled("a", 2, size_mb=30_000, hours=31, lat=-5, lon=-160)
     assert isinstance(Bench().submit(job), Plan)
     refusal = with_one_short_tier().submit(job)
-    assert refusals.RESERVED in refusal.reason and "`search.horizons_s`" in refusal.reason
-    assert refusal.lack == "room"
+    assert refusal.cause is Obstacle.RESERVE and "`search.horizons_s`" in refusal.reason
+    assert refusal.is_for_room

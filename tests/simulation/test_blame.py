@@ -10,9 +10,10 @@ from overfly.ground.sequencer.planner_queue import PlannerQueue
 from overfly.model.job import Delivery
 from overfly.model.job_format import parse_job
 from overfly.model.messages import Detour, MissedContact, Report, Run, Telemetry
-from overfly.model.plan import Plan, PlanRequest, Refusal
+from overfly.model.plan import Plan, PlanRequest
 from overfly.model.policy import RepairPolicy
 from overfly.model.principal import FIRST_OPERATOR
+from overfly.model.refusals import Obstacle, Refusal
 from overfly.planning.planner import Planner
 from overfly.runs.calls import Call
 from overfly.satellite.core import SatelliteCore
@@ -135,7 +136,7 @@ def test_one_search_that_finds_nothing_does_not_fail_a_job_that_is_long_overdue(
 ) -> None:
     stage = Stage(tmp_path, chain(deadline_s=700), shape="dense")
     stage.until("ordered")
-    plan, refusals = PlannerQueue.plan, [Refusal("the stores are full")]
+    plan, refusals = PlannerQueue.plan, [Refusal(Obstacle.STORAGE)]
 
     async def refuse_once(queue: PlannerQueue, *asked: object, **more: object) -> Plan | Refusal:
         return refusals.pop() if refusals else await plan(queue, *asked, **more)
@@ -189,7 +190,7 @@ def test_good_news_takes_no_planner_while_they_are_behind(
     stage.strike("blackout", stage.until("captured")["node"], for_s=900)
     stage.keeps_every_promise()
     assert stage.all("replanned")
-    assert any(request.afresh for request in requests) != behind
+    assert any(request.aim == "improve" for request in requests) != behind
 
 
 def test_a_leader_that_lost_its_records_but_was_never_silent_is_blamed_for_a_late_job(
@@ -209,7 +210,7 @@ def test_a_leader_that_lost_its_records_but_was_never_silent_is_blamed_for_a_lat
 def refuse_once(stage: Stage, monkeypatch: pytest.MonkeyPatch, planning_s: float) -> None:
     with monkeypatch.context() as patch:
         patch.setattr("overfly.simulation.planners.PLANNING_S", planning_s)
-        patch.setattr(Planner, "plan", lambda *_: Refusal("no room just now"))
+        patch.setattr(Planner, "plan", lambda *_: Refusal(Obstacle.STORAGE))
         stage.ask(stage.leader(), "submit", "b", chain("b"))
         stage.run(600)
     assert stage.all("refused", job="b")
@@ -237,7 +238,7 @@ def test_a_try_that_has_only_waited_at_the_leader_shows_no_trouble(
     leader = stage.until("booked")["node"]
     with monkeypatch.context() as patch:
         patch.setattr("overfly.simulation.planners.PLANNING_S", 150)
-        patch.setattr(Planner, "plan", lambda *_: Refusal("no room just now"))
+        patch.setattr(Planner, "plan", lambda *_: Refusal(Obstacle.STORAGE))
         stage.world.call(leader, Call("submit", "b", chain("b")))
         stage.run(1)
         stage.ask(leader, "submit", "b", chain("b", lon=20))
@@ -280,7 +281,7 @@ def test_a_held_up_try_does_not_make_the_leader_forget_one_that_it_saw(
     first_try_s = stage.now_s
     with monkeypatch.context() as patch:
         patch.setattr("overfly.simulation.planners.PLANNING_S", 1500)
-        patch.setattr(Planner, "plan", lambda *_: Refusal("no room just now"))
+        patch.setattr(Planner, "plan", lambda *_: Refusal(Obstacle.STORAGE))
         stage.ask(leader, "submit", "b", chain("b"))
         stage.until("refused")
         stage.run(300)
@@ -311,7 +312,7 @@ def test_a_slow_refusal_that_was_heard_brings_no_capture_forward(
     trial = Trial(tmp_path, "dense", [Submission(200, job), Submission(2200, job)])
     with monkeypatch.context() as patch:
         patch.setattr("overfly.simulation.planners.PLANNING_S", 150)
-        patch.setattr(Planner, "plan", lambda *_: Refusal("no room just now"))
+        patch.setattr(Planner, "plan", lambda *_: Refusal(Obstacle.STORAGE))
         trial.run(1000)
     assert trial.judge().problems == []
     assert trial.record("a").due_s == pytest.approx(200 + 3000 + 10_800, abs=5)

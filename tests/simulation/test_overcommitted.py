@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from overfly.planning.refusals import CONGESTED, OVERCOMMITTED
+from overfly.model.refusals import Obstacle, Refusal
 from tests.simulation.stage import Stage, job
 from tests.swarm.jobs import Json
 
@@ -24,10 +24,13 @@ def test_late_jobs_wait_or_fail_with_a_reason_and_the_fleet_recovers(tmp_path: P
 
     refusal = stage.ask(stage.leader(), "submit", "more", far_apart("more", lon=0) | {"deadline_s": 30_000})
     assert refusal.code == 409 and refusal.retry_after_s > 0
-    assert refusal.reason == f"refused: {CONGESTED}; submit it again in {refusal.retry_after_s / 60:.0f} min"
+    assert (
+        refusal.reason
+        == f"refused: {Refusal(Obstacle.CONGESTED).reason}; submit it again in {refusal.retry_after_s / 60:.0f} min"
+    )
 
     stage.keeps_every_promise()
     set_back = {key for event in stage.all("failure") for key in event["jobs"]}
-    assert parked["reason"] == OVERCOMMITTED
+    assert parked["reason"] == Refusal(Obstacle.OVERCOMMITTED).reason
     assert {event["job"] for event in (*stage.all("parked"), *stage.all("failed"))} <= set_back
     assert any(stage.record(event["job"]).status == "delivered" for event in stage.all("parked"))

@@ -20,7 +20,8 @@ from overfly.model.messages import (
     decode_telecommand,
     encode,
 )
-from overfly.model.plan import Hop, Proposal, Refusal
+from overfly.model.plan import Hop, Proposal
+from overfly.model.refusals import Obstacle, Refusal
 from overfly.satellite import copies
 from overfly.satellite.borrowing import Borrowing
 from overfly.satellite.core import SatelliteCore
@@ -46,7 +47,7 @@ def long_wait(size_mb: float = 1200) -> Json:
 
 def let_no_repair_be_found(patch: pytest.MonkeyPatch) -> None:
     refusal: Future[Proposal] = Future()
-    refusal.resolve(Proposal.of(Refusal("the stores are full")))
+    refusal.resolve(Proposal.of(Refusal(Obstacle.STORAGE)))
     patch.setattr(SimulatedPlanners, "plan", lambda *_: refusal)
 
 

@@ -13,8 +13,8 @@ from overfly.model.job import Quote
 from overfly.model.plan import PlanChange, PlanRequest
 from overfly.model.policy import QueuePolicy
 from overfly.model.principal import FIRST_OPERATOR
+from overfly.model.refusals import Obstacle, Refusal
 from overfly.model.timeouts import FROZEN_WALL_S, LEADER_WALL_S, PATIENCE_WALL_S
-from overfly.planning import refusals
 from overfly.simulation import planners, records
 from overfly.simulation.planners import SimulatedPlanners
 from overfly.workloads.faults import Fault
@@ -149,7 +149,7 @@ def test_a_slow_job_that_others_keep_overtaking_is_refused(tmp_path: Path, monke
     stage = Stage(tmp_path, chain(deadline_s=43_200))
     plan_for_seven_seconds(stage, monkeypatch)
     monkeypatch.setattr(Committer, "commit", lambda *_: False)
-    assert stage.until("refused")["reason"] == refusals.OVERTAKEN
+    assert stage.until("refused")["reason"] == Refusal(Obstacle.OVERTAKEN).reason
 
 
 def test_new_jobs_wait_for_a_slow_repair_that_they_keep_overtaking(
@@ -293,7 +293,7 @@ def test_a_job_that_was_refused_as_it_waited_takes_no_planner_afterwards(
 
     monkeypatch.setattr(SimulatedPlanners, "duration_s", duration_s)
     stage.keeps_every_promise()
-    assert refusals.PLANNED_TOO_LATE in stage.all("refused", job="a")[0]["reason"]
+    assert Refusal(Obstacle.PLANNED_TOO_LATE).reason in stage.all("refused", job="a")[0]["reason"]
     assert "a" not in planned
 
 

@@ -5,8 +5,9 @@ from pathlib import Path
 import pytest
 
 from overfly.dtn.signatures import Signer
-from overfly.model.plan import Output, Refusal, Reservations, Task
+from overfly.model.plan import Output, Reservations, Task
 from overfly.model.policy import RepairPolicy
+from overfly.model.refusals import Obstacle, Refusal
 from overfly.planning.planner import Planner
 from overfly.satellite.core import SatelliteCore
 from overfly.workloads.faults import Fault
@@ -55,7 +56,7 @@ def test_a_job_that_waits_for_a_repair_keeps_its_room(
     stage = Stage(tmp_path, chain(deadline_s=20_000), shape="dense")
     maker = stage.until("captured")["node"]
     with monkeypatch.context() as patch:
-        patch.setattr(Planner, "plan", lambda *_: Refusal("no room just now"))
+        patch.setattr(Planner, "plan", lambda *_: Refusal(Obstacle.STORAGE))
         stage.strike("reboot", maker, for_s=20)
         for _ in range(4):
             stage.run(3000)
@@ -97,7 +98,9 @@ def test_a_step_is_not_placed_again_on_a_satellite_that_stranded_pieces_have_fil
     mask = stage.plan("a").tasks[-1]
     stage.run(mask.start_s + 1 - stage.now_s)
     core = stage.world.machines[mask.node].core
-    monkeypatch.setattr("overfly.satellite.worker.evictable", lambda *_: ())  # As if the capture were saved.
+    monkeypatch.setattr(
+        "overfly.satellite.eviction.Eviction._evictable", lambda *_: ()
+    )  # As if the capture were saved.
     room_mb = stage.world.fleet.satellite.storage_mb - core.store.used_mb
     core.store.add(cut(Output("stranded", "cap", 1), b"1", 1, room_mb - 1, {"cap": 1}, 99_000))
     stage.until("delivered")

@@ -235,8 +235,5 @@ class Answer(Extensible, frozen=True):
     retry_after_s: float | None = None
     """With a refusal for a load that will pass: how long to wait before submitting the job again."""
     retry_after_wall_s: int | None = None
-
-    @property
-    def is_refusal(self) -> bool:
-        """Whether a job was refused admission, which leaves its key free."""
-        return self.code == 409 and (self.reason or "").startswith("refused")
+    is_refusal: bool = False
+    """Whether a job was refused admission, which leaves its key free."""

@@ -19,9 +19,10 @@ import math
 
 from overfly.model.fleet import Fleet
 from overfly.model.job import CAPTURE
-from overfly.model.plan import Plan, PlanRequest, Refusal
+from overfly.model.plan import Plan, PlanRequest
 from overfly.model.policy import AdmissionPolicy
-from overfly.planning import refusals
+from overfly.model.refusals import Obstacle, Refusal, ShortSearch
+from overfly.planning.problem.horizon import beyond_horizon
 from overfly.planning.problem.problem import Problem
 from overfly.resources.ledger import Ledger
 from overfly.resources.timelines import FULL
@@ -79,9 +80,10 @@ def refusal_for_reserve(fleet: Fleet, request: PlanRequest, refusal: Refusal) ->
     Such a job is late because it queues. So if a longer deadline would do, it may as well come back that much later.
     """
     fits_s = refusal.earliest_deadline_s
-    reason = refusals.RESERVED_WITH_LINES if fleet.working_stations else refusals.RESERVED
+    cause = Obstacle.RESERVE_WITH_LINES if fleet.working_stations else Obstacle.RESERVE
     retry_after_s = None if fits_s is None else fits_s - request.job.deadline_s
-    return Refusal(reason, fits_s, retry_after_s, "room", refusal.searched_s)
+    limits = tuple(limit for limit in refusal.circumstances if isinstance(limit, ShortSearch))
+    return Refusal(cause, fits_s, retry_after_s, limits or beyond_horizon(request))
 
 
 def refusal_for_backlog(problem: Problem, plan: Plan) -> Refusal | None:
@@ -103,8 +105,8 @@ def refusal_for_backlog(problem: Problem, plan: Plan) -> Refusal | None:
         return None
     wait_s = problem.backlog.falls_after_s(limit_s)
     if request.progress is None:
-        return Refusal(refusals.CONGESTED, retry_after_s=wait_s, lack="backlog")
+        return Refusal(Obstacle.CONGESTED, retry_after_s=wait_s)
     tolerated_s = request.progress.plan.delivery_s + problem.policy.repair.tolerated_delay_s
     if plan.delivery_s <= max(request.start_s + request.job.deadline_s, tolerated_s):
         return None
-    return Refusal(refusals.OVERCOMMITTED, plan.delivery_s + wait_s - request.start_s, wait_s, "backlog")
+    return Refusal(Obstacle.OVERCOMMITTED, plan.delivery_s + wait_s - request.start_s, wait_s)

@@ -23,7 +23,8 @@ from msgspec.structs import replace
 from overfly.contacts.plan import ContactPlan
 from overfly.contacts.routes import Router
 from overfly.model.fleet import Fleet
-from overfly.model.plan import Plan, PlanRequest, Progress, Proposal, Refusal, Reservations
+from overfly.model.plan import InTheWay, Plan, PlanRequest, Progress, Proposal, Reservations
+from overfly.model.refusals import Refusal
 from overfly.planning.planner import Planner
 from overfly.planning.problem.reopen import without_steps
 from overfly.resources import timelines as tl
@@ -43,23 +44,23 @@ class Proposer:
 
     def propose(self, request: PlanRequest) -> Proposal:
         """Plan the job in `request`, and any jobs that make way for it. The ledger is left as it was."""
-        if request.in_the_way:
-            return self._with_moves(request) or Proposal.of(self._planner.plan(request))
+        if isinstance(moves := request.moves, InTheWay):
+            return self._with_moves(request, moves) or Proposal.of(self._planner.plan(request))
         unaided = Proposal.of(self._planner.plan(request))
         is_slow = unaided.delivery_s - request.start_s > self._policy.quick_s
-        if is_slow and request.slack_s and self._policy.max_jobs:
-            return replace(unaided, in_the_way=self._survey(replace(request, unaided_s=unaided.delivery_s)))
+        if is_slow and moves and moves.slack_s and self._policy.max_jobs:
+            return replace(unaided, in_the_way=self._survey(request, moves.slack_s, unaided.delivery_s))
         return unaided
 
-    def _survey(self, request: PlanRequest) -> tuple[str, ...]:
+    def _survey(self, request: PlanRequest, slack_s: dict[str, float], unaided_s: float) -> tuple[str, ...]:
         """Return the jobs that are worth asking to make way, or none if moving them would gain too little."""
-        movable = sorted(request.slack_s, key=request.slack_s.__getitem__, reverse=True)
-        if (best := self._plan_over(request, set(movable))) is None:
+        movable = sorted(slack_s, key=slack_s.__getitem__, reverse=True)
+        if (best := self._plan_over(request, set(movable), unaided_s)) is None:
             return ()
         plans = [best]
         # Where a job would be refused the fleet is full, and only those with the most slack may find other slots.
-        if request.unaided_s == math.inf and (
-            safer := self._plan_over(request, set(movable[: len(movable) // 3]))
+        if unaided_s == math.inf and (
+            safer := self._plan_over(request, set(movable[: len(movable) // 3]), unaided_s)
         ):
             plans.append(safer)
         jobs = dict.fromkeys(job for plan in plans for job in self._displaced_by(plan))
@@ -67,19 +68,19 @@ class Proposer:
         for plan in plans:
             for row in self._steps(plan):
                 beside = self.ledger.steps_on(row.resource, int(request.now_s), int(plan.delivery_s))
-                jobs |= dict.fromkeys(step.owner for step in beside if step.owner in request.slack_s)
+                jobs |= dict.fromkeys(step.owner for step in beside if step.owner in slack_s)
         return tuple(jobs)[: self._policy.max_jobs]
 
-    def _with_moves(self, request: PlanRequest) -> Proposal | None:
-        """Return a plan that displaces some of `request.in_the_way`, with their new plans, or None if none gains."""
+    def _with_moves(self, request: PlanRequest, in_the_way: InTheWay) -> Proposal | None:
+        """Return a plan that displaces some of the jobs `in_the_way`, with their new plans, or None if none gains."""
         others = {
             other.job.key: replace(other, flight=request.flight, broken=other.broken | request.broken)
-            for other in request.in_the_way
+            for other in in_the_way.requests
         }
-        current = (other.progress.plan for other in request.in_the_way if other.progress)
+        current = (other.progress.plan for other in in_the_way.requests if other.progress)
         movable = {plan.job: plan for plan in current if self.ledger.held.get(plan.job) == plan.reservations}
         for _ in range(self._policy.rounds):
-            if (plan := self._plan_over(request, movable)) is None:
+            if (plan := self._plan_over(request, movable, in_the_way.unaided_s)) is None:
                 break
             answers = self._make_way(plan, others)
             moved = tuple(answer for answer in answers.values() if isinstance(answer, Plan))
@@ -99,10 +100,10 @@ class Proposer:
             }
         return None
 
-    def _plan_over(self, request: PlanRequest, movable: Collection[str]) -> Plan | None:
+    def _plan_over(self, request: PlanRequest, movable: Collection[str], unaided_s: float) -> Plan | None:
         """Plan the job as if the steps of the `movable` jobs that a command can still stop were not reserved.
 
-        Return None unless that is clearly sooner than the job's plan without moves.
+        Return None unless that is clearly sooner than `unaided_s`, when its plan without moves delivers.
         """
         told_s = self._router.from_ground(request.now_s, request.avoid).arrival_s + self._notice_s
         rows = self.ledger.steps_of(movable)
@@ -111,7 +112,7 @@ class Proposer:
             return None
         with self.ledger.ignoring(rows):
             plan = self._planner.plan(request)
-        by_s = request.unaided_s - self._policy.min_gain_s
+        by_s = unaided_s - self._policy.min_gain_s
         return plan if isinstance(plan, Plan) and plan.delivery_s <= by_s else None
 
     def _steps(self, plan: Plan) -> Iterator[tl.Row]:
@@ -143,9 +144,7 @@ class Proposer:
             left = [progress.plan.reservations for progress in progresses]
             trials.enter_context(self.ledger.supposing([*left, plan.reservations]))
             for progress in progresses:
-                request = replace(
-                    others[progress.plan.job], progress=progress, notice_s=self._policy.notice_s
-                )
+                request = replace(others[progress.plan.job], progress=progress, aim="make_way")
                 answer = answers[progress.plan.job] = self._move(request, progress.plan)
                 if isinstance(answer, Plan):
                     trials.enter_context(self.ledger.supposing([answer.reservations]))

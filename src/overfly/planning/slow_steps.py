@@ -15,7 +15,8 @@ from msgspec.structs import replace
 
 from overfly.model.fleet import Fleet
 from overfly.model.performance import Performance
-from overfly.model.plan import Plan, PlanRequest, Refusal
+from overfly.model.plan import Plan, PlanRequest
+from overfly.model.refusals import Refusal
 from overfly.planning.problem.job_graph import JobGraph
 
 _WIDEST_MARGIN = 5

@@ -10,6 +10,7 @@ import zlib
 from collections.abc import Callable, Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from overfly.contacts.energy import HOUR_S, REFILL_BINS, depth_after, limits_of
 from overfly.contacts.plan import ContactPlan
@@ -170,10 +171,11 @@ class FlightLog:
         arrays = self._depths_wh.tobytes(), self._captures.tobytes()
         return FlightState(self._bin * BIN_S, *arrays, tuple(sorted(self.unsure)))
 
-    def state_if_hosts_were_down(self) -> FlightState | None:
+    def state_if_hosts_were_down(self, restarted: frozenset[str]) -> FlightState | None:
         """Return `state`, as if each satellite's host had been down from its last report until now.
 
         The satellite would then take itself to have worked flat out, and a job may be booked before it can say so.
+        Those that are known to have `restarted` already do.
         """
         state, batteries, fleet = self.state(), self.limits.batteries, self._fleet
         if state is None or batteries is None:
@@ -182,7 +184,9 @@ class FlightLog:
         silent_s = self._now() - np.array([self._reported_s.get(name, 0) for name in names])
         assumed_wh = self._depths_wh + self._flat_out_wh(silent_s + BIN_S)
         depths_wh = np.maximum(self._depths_wh, np.minimum(assumed_wh, batteries.worst_depths_wh(self._bin)))
-        return FlightState(state.at_s, depths_wh.tobytes(), state.captures, state.unsure)
+        return replace(
+            state, depths_wh=depths_wh.tobytes(), depths_without_slack_wh=state.depths_wh, restarted=restarted
+        )
 
     def catch_up(self) -> None:
         """Bring `limits` up to the present."""

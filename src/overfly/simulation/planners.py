@@ -14,7 +14,7 @@ from overfly.ground.workers import workers_wanted
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future
 from overfly.model.job import CAPTURE
-from overfly.model.plan import PlanRequest, Proposal, Reservations
+from overfly.model.plan import InTheWay, PlanRequest, Proposal, Reservations
 from overfly.simulation.machine import Machine
 from overfly.simulation.replicas import Change, Replicas
 from overfly.simulation.timeline import NOMINAL_SPEED
@@ -82,9 +82,10 @@ class SimulatedPlanners:
         The time falls towards `PLANNING_S` as more workers become busy, so that the deliberately long estimate does not
         make jobs queue for a worker.
         """
-        captures = sum(step.op == CAPTURE for step in request.job.steps) * (1.5 if request.in_the_way else 1)
+        captures = sum(step.op == CAPTURE for step in request.job.steps)
+        effort = 1.5 if isinstance(request.moves, InTheWay) else 1
         idle_share = 1 - (self._under_way / max(1, self.workers - 1)) ** 2
-        return max(PLANNING_S, PLANNING_PER_CAPTURE_S * captures * self._share * idle_share)
+        return max(PLANNING_S, PLANNING_PER_CAPTURE_S * (captures * effort) * self._share * idle_share)
 
     def pace(self) -> float:
         """Return a factor of at most 1 that shortens the modelled planning time when the planning backlog is long.

@@ -21,7 +21,7 @@ from overfly.imaging.imager import check_ops
 from overfly.imaging.registry import not_installed
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet, with_files_copied
-from overfly.planning.planner import warm_up
+from overfly.planning.warm_up import warm_up
 from overfly.processes.parallel import usable_cores
 from overfly.processes.worker import Worker
 from overfly.runs.analysts import Analysts

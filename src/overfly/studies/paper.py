@@ -13,7 +13,8 @@ from overfly.contacts.plan import ContactPlan
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
 from overfly.model.job import Job
-from overfly.model.plan import Copy, Plan, PlanRequest, Progress, Proposal, Refusal, Reservations
+from overfly.model.plan import Copy, InTheWay, Movable, Plan, PlanRequest, Progress, Proposal, Reservations
+from overfly.model.refusals import Refusal
 from overfly.orbits.light import start_of
 from overfly.planning.moves import Proposer
 from overfly.resources.flight import FlightLog
@@ -94,7 +95,9 @@ def _with_moves(
     routine = {key: outcome for key, outcome in under_way.items() if outcome.job.priority == "routine"}
     due_s = {key: o.start_s + o.job.deadline_s - fleet.policy.moves.margin_s for key, o in routine.items()}
     slack_s = {key: due_s[key] - o.start_s - o.wait_s for key, o in routine.items()}
-    survey = proposer.propose(replace(request, slack_s={key: s for key, s in slack_s.items() if s > 0}))
+    survey = proposer.propose(
+        replace(request, moves=Movable({key: s for key, s in slack_s.items() if s > 0}))
+    )
     if not survey.in_the_way:
         return survey
     others = tuple(
@@ -102,7 +105,7 @@ def _with_moves(
         for o in map(routine.__getitem__, survey.in_the_way)
         if isinstance(o.answer, Plan)
     )
-    return proposer.propose(replace(request, in_the_way=others, unaided_s=survey.delivery_s))
+    return proposer.propose(replace(request, moves=InTheWay(others, survey.delivery_s)))
 
 
 def _on_plan(plan: Plan, fleet: Fleet) -> Progress:

@@ -9,9 +9,8 @@ from msgspec.structs import replace
 from overfly.ground.jobs.controller import State
 from overfly.ground.jobs.events import NodeChanged, Planned, Started, TimerFired
 from overfly.ground.network.messages import Heartbeat
-from overfly.model.plan import Refusal
 from overfly.model.policy import RepairPolicy
-from overfly.planning.refusals import OVERCOMMITTED
+from overfly.model.refusals import Obstacle, Refusal
 from tests.ground.jobs.transcript import LIVE, RECORD, Transcript
 from tests.ground.one_job import DELIVERY, FLEET, MERGER, RELAY, SITE, STATION
 
@@ -55,7 +54,9 @@ def test_a_product_that_lands_while_a_repair_is_refused_is_delivered() -> None:
     job.at(150)
     job.loses(RELAY)
     job.on(job.received(STATION, DELIVERY))
-    assert "save failed" not in job.planned(Refusal(OVERCOMMITTED, 10_800 + 5 * 3600, retry_after_s=2000))
+    assert "save failed" not in job.planned(
+        Refusal(Obstacle.OVERCOMMITTED, 10_800 + 5 * 3600, retry_after_s=2000)
+    )
     assert job.on(job.received(SITE, DELIVERY)) == ["save delivered"]
 
 
@@ -71,7 +72,7 @@ def test_a_product_that_was_on_the_ground_is_waited_for_while_its_station_restar
     while job.clock.now_s < seen_s + 600:
         said = job.timer_fires()
         while job.controller.state is State.PLANNING:
-            said = job.planned(Refusal("no route"))
+            said = job.planned(Refusal(Obstacle.CROSSLINKS))
         assert "save failed" not in said
         if "save downlinking" in said:
             job.saved()
@@ -87,7 +88,7 @@ def while_silent(job: Transcript, silent: Collection[str], until_s: float = math
             job.state.membership.hear(Heartbeat(station, 0, job.clock.now_s))
         said = job.on(TimerFired(job.timer.serial))
         while job.controller.state is State.PLANNING:
-            said = job.on(Planned(Refusal("no route")))
+            said = job.on(Planned(Refusal(Obstacle.CROSSLINKS)))
         if "save failed" in said:
             return job.clock.now_s
     return None
@@ -98,7 +99,7 @@ def made_and_then_lost_from_orbit() -> Transcript:
     job.at(1100)
     job.loses(MERGER)
     while job.controller.state is State.PLANNING:
-        job.planned(Refusal("no route"))
+        job.planned(Refusal(Obstacle.CROSSLINKS))
     return job
 
 

@@ -17,14 +17,14 @@ from overfly.model.messages import (
     Telemetry,
 )
 from overfly.model.outage import PlannedOutage
-from overfly.model.plan import Copy, Output, Refusal
+from overfly.model.plan import Copy, Output
 from overfly.model.policy import RepairPolicy
-from overfly.planning.refusals import OVERCOMMITTED
+from overfly.model.refusals import Obstacle, Refusal
 from tests.ground.jobs.transcript import LIVE, RECORD, Transcript, recapture
 from tests.ground.one_job import CAMERA, CAPTURE, MERGER, OTHER, PLAN, RELAY, SITE, WITNESS, uplink
 
 POLICY = RepairPolicy()
-NO_ROOM = Refusal("the stores are full")
+NO_ROOM = Refusal(Obstacle.STORAGE)
 HOLDS_CAPTURE = {"ran": (Run(CAPTURE, 115),), "holds": (Holding(CAPTURE, (0, 1)),)}
 
 
@@ -52,7 +52,7 @@ def test_a_broken_plan_is_repaired_and_no_command_leaves_before_the_repair_is_sa
     job.at(150)
     assert job.loses(CAMERA) == ["failure plan_broken: camera", "plan plan_broken"]
     request = job.controller.plan_request(job.actions[-1], from_s=155)
-    assert CAMERA in request.avoid and not request.progress.copies and not request.afresh
+    assert CAMERA in request.avoid and not request.progress.copies and request.aim == "deliver"
     assert job.planned(recapture(2, delay_s=1800)) == ["save revision 2"]
     # The merger is told that it has nothing left to do. The camera's command waits for its return.
     assert job.saved() == [
@@ -118,7 +118,7 @@ def test_a_job_without_a_repair_keeps_its_storage_and_tries_again_until_well_pas
     job.timer = replace(job.timer, at_s=10_800 + POLICY.keep_trying_s + 1)
     job.timer_fires()
     assert job.planned(NO_ROOM) == ["save failed"]
-    assert "no new plan could be found (the stores are full)" in job.write.history.record.reason
+    assert f"no new plan could be found ({NO_ROOM.reason})" in job.write.history.record.reason
 
 
 def test_a_new_leader_does_not_log_the_storage_of_a_stalled_job_as_a_plan() -> None:
@@ -263,7 +263,10 @@ def test_a_parked_job_waits_as_long_as_it_is_told() -> None:
     job = Transcript().start()
     job.at(150)
     job.loses(RELAY)
-    assert job.planned(Refusal(OVERCOMMITTED, 12_000, retry_after_s=2000)) == ["log parked", "extend storage"]
+    assert job.planned(Refusal(Obstacle.OVERCOMMITTED, 12_000, retry_after_s=2000)) == [
+        "log parked",
+        "extend storage",
+    ]
     job.planned(replace(PLAN, revision=2, command_routes={}, is_repaired=True))
     assert job.saved()[-1] == "timer 2150"
     assert job.timer_fires()[-1] == "plan plan_broken"
@@ -273,10 +276,12 @@ def test_a_job_that_an_overcommitted_fleet_cannot_finish_fails_at_once() -> None
     job = Transcript().start()
     job.at(150)
     job.loses(RELAY)
-    assert job.planned(Refusal(OVERCOMMITTED, 10_800 + 5 * 3600, retry_after_s=2000)) == ["save failed"]
+    assert job.planned(Refusal(Obstacle.OVERCOMMITTED, 10_800 + 5 * 3600, retry_after_s=2000)) == [
+        "save failed"
+    ]
     assert (
         job.write.history.record.reason
-        == f"{OVERCOMMITTED}, and it would be 5 hours late; set back by {RELAY}"
+        == f"{Refusal(Obstacle.OVERCOMMITTED).reason}, and it would be 5 hours late; set back by {RELAY}"
     )
 
 

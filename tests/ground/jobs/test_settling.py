@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from overfly.ground.jobs.events import Reported
 from overfly.ground.network.messages import StationReport
 from overfly.model.messages import Holding, Run
-from overfly.model.plan import Refusal
+from overfly.model.refusals import Obstacle, Refusal
 from tests.ground.jobs.transcript import LIVE, Transcript, recapture
 from tests.ground.one_job import CAMERA, CAPTURE, FLEET, JOB, PLAN, PRODUCT, STATION
 
@@ -23,7 +23,7 @@ def out_of_looks() -> Transcript:
     heard = job.report(CAMERA, on_plan=False, dropped=(PRODUCT,), cloudy=((CAPTURE, 70),), **has)
     job.state.stores.used_mb = lambda node: FLEET.capabilities[node].storage_mb
     assert job.on(Reported(*heard))[-1] == "plan cloudy"
-    job.planned(Refusal("no access"))
+    job.planned(Refusal(Obstacle.OVERFLIGHTS))
     assert job.actions[-1].settle == {"cap"}
     return job
 

@@ -19,7 +19,8 @@ from overfly.model.messages import (
     SendSpares,
     SuspectCopies,
 )
-from overfly.model.plan import CommandRoute, Output, Plan, Refusal
+from overfly.model.plan import CommandRoute, Output, Plan
+from overfly.model.refusals import Refusal
 from tests.ground.one_job import (
     CAMERA,
     JOB,

@@ -10,7 +10,8 @@ import pytest
 import uvloop
 
 from overfly.aio.bridge import awaited
-from overfly.model.plan import Plan, Refusal, Reservations
+from overfly.model.plan import Plan, Reservations
+from overfly.model.refusals import Refusal
 from overfly.runtime.layout import lay_out_locally
 from overfly.runtime.node import lending
 from overfly.runtime.node.lending import Borrower, Lender
@@ -18,7 +19,7 @@ from overfly.runtime.node.planners import PlannerPool, start_fork_server
 from overfly.runtime.node.terrestrial import Terrestrial
 from tests.credentials import identity_of
 from tests.fleets import small
-from tests.runtime.node.test_planners import EchoPlanner, request
+from tests.runtime.node.test_planners import EchoPlanner, request, saying
 
 SPARE = 2
 
@@ -68,14 +69,14 @@ def with_sites(scenario: Callable[[Sites], Awaitable[None]]) -> None:
 def test_a_change_that_a_lender_missed_is_in_the_replica_that_answers() -> None:
     async def scenario(sites: Sites) -> None:
         sites.pool.apply([Reservations("a", b"a")])
-        assert await sites.replicas() == {Refusal("a")}
+        assert await sites.replicas() == {saying("a")}
         sites.cut = True
         sites.pool.apply([Reservations("b", b"b")])
         sites.pool.apply([Reservations("a")])
         asked = sites.pool.plan(request("k"))
         await until(lambda: sites.pool.workers == 0)
         sites.cut = False
-        assert (await awaited(asked)).answer == Refusal("b")
+        assert (await awaited(asked)).answer == saying("b")
 
     with_sites(scenario)
 
@@ -110,7 +111,7 @@ def test_a_leader_that_can_start_no_worker_borrows_one() -> None:
         sites = Sites(fork_server, held)
         standing_by = asyncio.create_task(sites.borrower.stand_by(["svalbard"]))
         sites.pool.apply([Reservations("a", b"a")])
-        assert await asyncio.wait_for(sites.replicas(), 60) == {Refusal("a")}
+        assert await asyncio.wait_for(sites.replicas(), 60) == {saying("a")}
         standing_by.cancel()
 
     planner: Any = EchoPlanner()

@@ -16,12 +16,17 @@ import uvloop
 from overfly.aio.bridge import awaited
 from overfly.model.errors import Unavailable
 from overfly.model.job import Job
-from overfly.model.plan import Plan, PlanRequest, Progress, Proposal, Refusal, Reservations
-from overfly.planning import refusals
+from overfly.model.plan import Plan, PlanRequest, Progress, Proposal, Reservations
+from overfly.model.refusals import InternalError, Obstacle, Refusal
 from overfly.runtime.node import planners
 from overfly.runtime.node.planners import PlannerPool, start_fork_server
 
 PROGRESS = Progress(Plan("k", 1, (), (), {}, (), 0, Reservations("k")), frozenset(), frozenset(), (), ())
+
+
+def saying(text: str) -> Refusal:
+    """Return an answer that brings `text` back from a worker."""
+    return Refusal(InternalError(text))
 
 
 class EchoPlanner(dict[str, bytes]):
@@ -49,9 +54,9 @@ class EchoPlanner(dict[str, bytes]):
             Path(request.job.key).touch()
             signal.pause()
         if request.job.key == "pid":
-            return Proposal.of(Refusal(str(os.getpid())))
+            return Proposal.of(saying(str(os.getpid())))
         assert request.job.key != "poison"
-        return Proposal.of(Refusal(b" ".join(sorted(filter(None, self.values()))).decode()))
+        return Proposal.of(saying(b" ".join(sorted(filter(None, self.values()))).decode()))
 
 
 def request(key: str, priority: Any = "routine", progress: Progress | None = None) -> PlanRequest:
@@ -76,18 +81,18 @@ def test_every_worker_and_every_replacement_holds_what_is_booked() -> None:
             return {(await awaited(answer)).answer for answer in [pool.plan(request("k")) for _ in range(9)]}
 
         pool.apply([Reservations("old", b"old")])
-        assert await replicas() == {Refusal("old")}
+        assert await replicas() == {saying("old")}
         pool.reset()
         for job, packed in (("a", b"a"), ("b", b"first"), ("c", b"c")):
             pool.apply([Reservations(job, packed)])
         pool.apply([Reservations("b", b"b"), Reservations("c")])
-        assert await replicas() == {Refusal("a b")}
+        assert await replicas() == {saying("a b")}
         for _ in range(3):
             with pytest.raises(Unavailable):
                 await awaited(pool.plan(request("killed")))
-        assert await replicas() == {Refusal("a b")}
-        assert "planner failed" in str(await awaited(pool.plan(request("poison"))))
-        assert await replicas() == {Refusal("a b")}
+        assert await replicas() == {saying("a b")}
+        assert "planner failed" in (await awaited(pool.plan(request("poison")))).answer.reason
+        assert await replicas() == {saying("a b")}
 
     with_pool(3, scenario)
 
@@ -126,11 +131,11 @@ def test_frozen_workers_are_replaced_and_their_requests_answered() -> None:
         pids: set[int] = set()
         while len(pids) < 3:
             answers = [pool.plan(request("pid")) for _ in range(3)]
-            pids.update([int((await awaited(answer)).answer.reason) for answer in answers])
+            pids.update([int((await awaited(answer)).answer.cause.name) for answer in answers])
         for pid in pids:
             os.kill(pid, signal.SIGSTOP)
         answers = [pool.plan(request("k")) for _ in range(3)]
-        assert [(await awaited(answer)).answer for answer in answers] == [Refusal("a")] * 3
+        assert [(await awaited(answer)).answer for answer in answers] == [saying("a")] * 3
 
     with_pool(3, scenario)
 
@@ -138,7 +143,7 @@ def test_frozen_workers_are_replaced_and_their_requests_answered() -> None:
 def test_a_slow_request_keeps_no_other_waiting() -> None:
     async def scenario(pool: PlannerPool) -> None:
         slow = pool.plan(request("endless"))
-        assert (await awaited(pool.plan(request("k")))).answer == Refusal("")
+        assert (await awaited(pool.plan(request("k")))).answer == saying("")
         assert not slow.done
 
     with_pool(1, scenario)
@@ -149,10 +154,10 @@ def test_a_job_that_takes_too_long_to_plan_is_refused_and_a_repair_is_given_long
 ) -> None:
     async def scenario(pool: PlannerPool) -> None:
         repair = pool.plan(request("endless", progress=PROGRESS))
-        assert (await awaited(pool.plan(request("endless")))).answer == Refusal(refusals.TOO_SLOW_TO_PLAN)
+        assert (await awaited(pool.plan(request("endless")))).answer == Refusal(Obstacle.TOO_SLOW_TO_PLAN)
         assert not repair.done
         monkeypatch.setattr(planners, "HUNG_WALL_S", 60)
-        assert (await awaited(pool.plan(request("k")))).answer == Refusal("")
+        assert (await awaited(pool.plan(request("k")))).answer == saying("")
 
     monkeypatch.setattr(planners, "HUNG_WALL_S", 0.5)
     with_pool(2, scenario)
@@ -170,7 +175,7 @@ def test_a_request_whose_worker_stands_still_without_being_stopped_goes_to_anoth
         while not (tmp_path / "asked").exists():
             await asyncio.sleep(0.01)
         monkeypatch.setattr(planners, "FROZEN_WALL_S", 0.5)
-        assert (await awaited(answer)).answer == Refusal("")
+        assert (await awaited(answer)).answer == saying("")
 
     monkeypatch.setattr(planners, "FROZEN_WALL_S", math.inf)
     with_pool(1, scenario)

@@ -105,7 +105,11 @@ class Orders:
             if not did_not_fit(answer):
                 return answer
             refusals.append(answer)
-        return refusals[0] if refusals else Answer(409, reason="refused: its `datetime` has just passed")
+        return (
+            refusals[0]
+            if refusals
+            else Answer(409, reason="refused: its `datetime` has just passed", is_refusal=True)
+        )
 
     async def _dry_run(self, job: Job, who: Principal, start_s: float, until_s: float) -> Quote | Answer:
         """Try one start. While the leader turns that away, as it does when busy with other dry runs, ask again."""

@@ -6,7 +6,8 @@ from overfly.ground.network.messages import StationReport
 from overfly.ground.records.schema import LiveJob
 from overfly.model.job import JobRecord
 from overfly.model.messages import Report, Telemetry
-from overfly.model.plan import Plan, Refusal
+from overfly.model.plan import Plan
+from overfly.model.refusals import Refusal
 
 
 class Started(Struct, frozen=True):

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from typing import assert_never
 
 from overfly.model.messages import StepError
-from overfly.model.plan import Refusal
+from overfly.model.refusals import Refusal
 
 
 @dataclass(frozen=True)

@@ -71,7 +71,7 @@ class PlanRequests:
             due_s,
             avoid,
             progress,
-            afresh=asked.cause == "improved",
+            aim="improve" if asked.cause == "improved" else "deliver",
             broken=broken,
             cloudy_s=self._retakes.cloudy_s(),
         )

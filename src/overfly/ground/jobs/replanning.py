@@ -38,8 +38,9 @@ from overfly.ground.records.schema import LiveJob
 from overfly.model.history import Repair
 from overfly.model.job import JobRecord
 from overfly.model.messages import EXPIRY_S
-from overfly.model.plan import Output, Refusal
-from overfly.planning.planner import HORIZON_S
+from overfly.model.plan import Output
+from overfly.model.refusals import Refusal
+from overfly.planning.problem.horizon import HORIZON_S
 
 
 class GiveUp(NamedTuple):

@@ -34,8 +34,9 @@ from overfly.model.identity import FIRST_ERA, Era
 from overfly.model.job import Job, JobRecord
 from overfly.model.messages import CloudLimit, Loan, Run, StepError
 from overfly.model.pause import Pause
-from overfly.model.plan import Plan, Refusal, Reservations, Task
+from overfly.model.plan import Plan, Reservations, Task
 from overfly.model.ports import PAGE_BYTES, Entry, Records
+from overfly.model.refusals import PlanTooLarge, Refusal
 
 LEADER = "leader"
 JOB = "job/"
@@ -224,12 +225,7 @@ decode_live = codec.decoder(LiveJob)
 def refusal_for_size(plan: Plan) -> Refusal | None:
     """Return a refusal if `plan` is too large for the records. No plan may enter the ledger without this check."""
     size_bytes, most_bytes = len(encode(plan)), MAX_PLAN_BYTES // (2 if plan.revision == 1 else 1)
-    if size_bytes <= most_bytes:
-        return None
-    return Refusal(
-        f"its plan would take {size_bytes:,} bytes of the job records, and may take {most_bytes:,}. A plan repeats the "
-        "job's `key` and a step's `id` for every input and every transfer, so shorten those, or split the job"
-    )
+    return Refusal(PlanTooLarge(size_bytes, most_bytes)) if size_bytes > most_bytes else None
 
 
 def digest_key(number: int) -> str:

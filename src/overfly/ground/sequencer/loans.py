@@ -25,8 +25,9 @@ from overfly.model.messages import (
     SKEW_S,
     Loan,
 )
-from overfly.model.plan import Refusal, Reservations
+from overfly.model.plan import Reservations
 from overfly.model.ports import Records
+from overfly.model.refusals import KeptForLonePieces, Refusal
 from overfly.resources import timelines as tl
 from overfly.resources.kinds import STORE, parts_of
 
@@ -40,12 +41,8 @@ def for_lone_pieces(refusal: Refusal, state: FleetState) -> Refusal:
     """Return a planner's refusal of a new job, with word of any working satellites that were kept from it."""
     if not (count := len(state.stores.crowded_out().difference(state.detector.down))):
         return refusal
-    kept = "1 satellite is" if count == 1 else f"{count} satellites are"
-    return replace(
-        refusal,
-        reason=f"{refusal.reason}, while {kept} kept for repairs, to send data that has no second copy",
-        retry_after_s=refusal.retry_after_s or state.fleet.policy.repair.spare_retry_s,
-    )
+    retry_after_s = refusal.retry_after_s or state.fleet.policy.repair.spare_retry_s
+    return replace(refusal.given(KeptForLonePieces(count)), retry_after_s=retry_after_s)
 
 
 class Loans:

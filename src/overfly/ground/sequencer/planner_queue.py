@@ -22,10 +22,10 @@ from overfly.ground.stream.link import Link
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.job import Job
-from overfly.model.plan import PlanChange, PlanRequest, Proposal, Refusal
+from overfly.model.plan import InTheWay, Movable, PlanChange, PlanRequest, Proposal
 from overfly.model.ports import SiteHost
+from overfly.model.refusals import Obstacle, PlannedOutages, Refusal, SlowPlanning
 from overfly.model.timeouts import LEADER_WALL_S, SAMPLE_WALL_S, TICK_WALL_S
-from overfly.planning import refusals
 
 MakeRequest = Callable[[float], Awaitable[PlanRequest]]
 """A function that builds a `PlanRequest`, given the plan's start time. It is called anew for each try at planning."""
@@ -199,9 +199,9 @@ class PlannerQueue:
                 avoid=request.avoid | will_be_out,
                 broken=request.broken | self._state.cancelled.ahead(asked_s),
                 performance=self._state.performance,
-                flight=flight.state_if_hosts_were_down() if keeps_slack else flight.state(),
-                without_slack=flight.state() if keeps_slack else None,
-                restarted=self._state.unsure_of_charge(asked_s) if keeps_slack else frozenset(),
+                flight=flight.state_if_hosts_were_down(self._state.unsure_of_charge(asked_s))
+                if keeps_slack
+                else flight.state(),
             )
             request = await self._with_others(request, survey) if may_move else request
             proposal = await host.planners.plan(request)
@@ -215,15 +215,14 @@ class PlannerQueue:
                 continue
             if isinstance(plan := proposal.answer, Refusal):
                 if self._lead.is_slow(planning_s):
-                    plan = replace(plan, reason=refusals.after_slow_planning(plan, request.now_s - asked_s))
-                return replace(plan, reason=refusals.for_outages(plan, clashed)) if clashed else plan
+                    plan = plan.given(SlowPlanning(request.now_s - asked_s))
+                return plan.given(PlannedOutages(frozenset(clashed), plan.is_for_load)) if clashed else plan
             if too_large := refusal_for_size(plan):
                 return too_large
             if plan.delivery_s > by_s:
-                return Refusal("no sooner plan could be found")
-            if (
-                not request.in_the_way
-            ):  # Moves take longer than anything else, so they are no measure of the usual.
+                return Refusal(Obstacle.NOTHING_SOONER)
+            # Moves take longer than anything else, so they are no measure of the usual.
+            if not (has_moves := isinstance(request.moves, InTheWay)):
                 self._lead.planned(kind, host.now() - asked_s)
             change = PlanChange(plan, proposal.moved)
             crossed = {node for new in change.plans for node in outages.crossing(new, request.now_s)}
@@ -237,14 +236,14 @@ class PlannerQueue:
             elif not commit:
                 return change
             elif host.now() + self._lead.saving_s > request.now_s + stale_s:
-                if request.in_the_way:
+                if has_moves:
                     moves_take_s = needs_s + self._lead.saving_s
                 else:
                     planning_s = needs_s
             elif not is_wanted():
                 continue
             elif not may_overbook and ledger.would_overbook([plan.reservations], request.now_s):
-                return Refusal("its data would take storage that other jobs have reserved")
+                return Refusal(Obstacle.WOULD_OVERBOOK)
             elif await self._commit(change, request.now_s, is_wanted):
                 unsent = _Unsent(host.now(), request.now_s, host.frozen_s)
                 self._unsent.update((new.job, unsent) for new in change.plans)
@@ -253,7 +252,7 @@ class PlannerQueue:
                 self._lead.is_slow(planning_s) and (conflicts := conflicts + 1) == self._policy.slow_conflicts
             ):
                 if not is_repair:
-                    return Refusal(refusals.OVERTAKEN, retry_after_s=planning_s)
+                    return Refusal(Obstacle.OVERTAKEN, retry_after_s=planning_s)
                 self._right_of_way.append(over)
         raise Unavailable("the planners could not keep up")
 
@@ -265,8 +264,8 @@ class PlannerQueue:
                 replace(other, avoid=other.avoid | request.avoid, performance=request.performance)
                 for other in found
             )
-            return replace(request, in_the_way=in_the_way, unaided_s=survey.delivery_s)
-        return replace(request, slack_s=(await self._link.ask(said.AskSlack())).slack_s)
+            return replace(request, moves=InTheWay(in_the_way, survey.delivery_s))
+        return replace(request, moves=Movable((await self._link.ask(said.AskSlack())).slack_s))
 
     async def _commit(self, change: PlanChange, from_s: float, is_wanted: Callable[[], bool]) -> bool:
         """Commit a change, unless it conflicts, or a job that it moves is no longer free to or lacks room."""

@@ -18,8 +18,9 @@ from overfly.model.codec import encode
 from overfly.model.history import Revision
 from overfly.model.job import Answer, Job, JobRecord
 from overfly.model.job_format import fingerprint
-from overfly.model.plan import Plan, Refusal
+from overfly.model.plan import Plan
 from overfly.model.ports import SiteHost
+from overfly.model.refusals import Obstacle, Refusal
 from overfly.orbits.light import start_in_turns
 
 
@@ -67,7 +68,7 @@ class Admitting:
         asked_s, share = received_s - submission.first_s, self._state.fleet.policy.queue.refuse_after_share
         if asked_s <= share * job.deadline_s * (2 if is_urgent else 1):
             return BUSY
-        overloaded = Refusal("ground control has more jobs than it can plan", retry_after_s=asked_s)
+        overloaded = Refusal(Obstacle.OVERLOADED, retry_after_s=asked_s)
         return await self._answer_known(submission) or await self._refuse(job, overloaded)
 
     async def _answer_known(self, submission: Submission) -> Answer | None:

@@ -15,8 +15,9 @@ from overfly.model.identity import Era
 from overfly.model.incident import Failure
 from overfly.model.job import Answer, Job, JobRecord
 from overfly.model.messages import Telemetry
-from overfly.model.plan import Plan, PlanChange, PlanRequest, Progress, Refusal
+from overfly.model.plan import Plan, PlanChange, PlanRequest, Progress
 from overfly.model.principal import Principal
+from overfly.model.refusals import Refusal
 
 # Results
 

@@ -40,10 +40,7 @@ class Objective(NamedTuple):
 
 def objective_for(problem: Problem, *, in_haste: bool) -> Objective:
     """Return the objective for `problem`. A job that is `in_haste` puts the highest cost on all of its latency."""
-    policy, is_urgent = (
-        problem.policy.costs,
-        problem.request.job.priority == "urgent" or problem.request.is_eager,
-    )
+    policy, is_urgent = problem.policy.costs, problem.is_eager
     importance = (policy.urgent if is_urgent else 1) * (policy.repair if problem.is_repair else 1)
     latency_s = problem.prices.latency_s
     doubling_s = policy.doubling * latency_s

@@ -13,6 +13,7 @@ from overfly.model.fleet import Fleet
 from overfly.model.messages import EXPIRY_S
 from overfly.model.plan import PlanRequest
 from overfly.planning.problem.backlog import Backlog
+from overfly.planning.problem.horizon import horizon_s
 from overfly.planning.problem.job_graph import JobGraph
 from overfly.planning.problem.prices import Prices, congestion, link_price
 from overfly.planning.problem.stations import stations_for
@@ -33,6 +34,8 @@ class Problem:
         graph: JobGraph,
         reach: Reach,
         prices: Prices,
+        *,
+        is_eager: bool,
     ) -> None:
         self.fleet, self.policy, self.contacts, self.ledger = fleet, fleet.policy, contacts, ledger
         self.limits = limits
@@ -42,6 +45,8 @@ class Problem:
         self.ground = len(fleet.names)
         """The node number that stands for any station, as a goal, and as a holder if the lines are not limited."""
         self.now_s, self.uplink_s = math.ceil(request.now_s), request.uplink_s
+        self.last_s = horizon_s(fleet, request)
+        """Nothing is planned after this."""
         self.backlog = Backlog(fleet, ledger, request.avoid, max(request.now_s, request.start_s))
         self.link_price = link_price(self.backlog, self.policy.costs)
         """The cost of one second of link time in this plan, in seconds of latency."""
@@ -50,6 +55,8 @@ class Problem:
         self.is_ahead = request.start_s > self.now_s + self.policy.transfers.far_ahead_s
         """Whether the job starts hours from now."""
         self.is_repair = request.progress is not None
+        self.is_eager = is_eager or request.job.priority == "urgent"
+        """Whether the job weighs time against costs as an urgent one does. That opens no reserve to it."""
         self.has_priority = request.job.priority == "urgent" or self.is_repair
         """Whether the job may use the capacity that is held back from routine jobs. Urgent jobs and repairs may."""
         self.hop_guard_s = math.ceil(fleet.settings.hop_guard_s)
@@ -64,7 +71,8 @@ class Problem:
         arrival_s = np.concatenate(
             (reach.arrival_s[: self.satellites], [request.uplink_s] * len(fleet.stations))
         )
-        arrival_s = np.where(self.usable, arrival_s, np.inf) + request.notice_s
+        notice_s = self.policy.moves.notice_s if request.aim == "make_way" else 0
+        arrival_s = np.where(self.usable, arrival_s, np.inf) + notice_s
         self.commanded_s = np.minimum(np.ceil(arrival_s + fleet.settings.command_guard_s), NEVER - 1).astype(
             np.int64
         )

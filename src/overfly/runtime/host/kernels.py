@@ -6,9 +6,9 @@ from collections.abc import Callable
 from overfly.contacts import energy, routes
 from overfly.imaging import imager
 from overfly.orbits import slew
-from overfly.planning import planner
+from overfly.planning.warm_up import warm_up as warm_up_planner
 
-_WARM_UPS = (planner.warm_up, imager.warm_up, routes.warm_up, energy.warm_up, slew.warm_up)
+_WARM_UPS = (warm_up_planner, imager.warm_up, routes.warm_up, energy.warm_up, slew.warm_up)
 
 
 def warm_up(meanwhile: Callable[[], None] = lambda: None) -> None:

@@ -36,6 +36,7 @@ class _Explanation(msgspec.Struct):
     job: JobRecord | None = None
     reason: str | None = None
     earliest_deadline_s: float | None = None
+    refused: bool = False
 
 
 class HttpTransport:
@@ -78,7 +79,7 @@ class HttpTransport:
         if response.content_type != "application/json":
             return Answer(code, reason=content.decode(errors="replace"))
         said = msgspec.json.decode(content, type=_Explanation)
-        return Answer(code, said.job, said.reason, said.earliest_deadline_s)
+        return Answer(code, said.job, said.reason, said.earliest_deadline_s, is_refusal=said.refused)
 
     async def _confirmed(
         self, method: str, url: URL, body: bytes | None, headers: dict[str, str]

@@ -30,9 +30,9 @@ from overfly.aio.rpc import BlockingChannel, Channel, Message
 from overfly.model import codec
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
-from overfly.model.plan import PlanRequest, Proposal, Refusal, Reservations
+from overfly.model.plan import PlanRequest, Proposal, Reservations
+from overfly.model.refusals import Obstacle, Refusal
 from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, FROZEN_WALL_S, HUNG_WALL_S
-from overfly.planning import refusals
 from overfly.planning.moves import Proposer
 from overfly.processes.forks import fork
 from overfly.runtime.node.frozen import until_frozen, used_ticks
@@ -286,7 +286,7 @@ class PlannerPool:
                 if is_repair:
                     task.outcome.fail(Unavailable("the planner worker hung"))
                 else:
-                    task.outcome.resolve(Proposal.of(Refusal(refusals.TOO_SLOW_TO_PLAN)))
+                    task.outcome.resolve(Proposal.of(Refusal(Obstacle.TOO_SLOW_TO_PLAN)))
 
     def _adjust_spares(self, tasks: asyncio.TaskGroup) -> None:
         are_slow = [worker.busy_wall_s >= CALL_WALL_S for worker in self._workers]
@@ -336,8 +336,7 @@ class PlannerPool:
         if worker.task is not None:
             _, _, request, outcome, _ = worker.take_task()
             if has_raised and request.progress is None:
-                reason = "the planner failed on this job; the control site's log says why"
-                outcome.resolve(Proposal.of(Refusal(reason)))
+                outcome.resolve(Proposal.of(Refusal(Obstacle.PLANNER_FAILED)))
             else:
                 outcome.fail(Unavailable("the planner worker died"))
 

@@ -34,11 +34,11 @@ from overfly.model.future import Future, spawn
 from overfly.model.history import Revision
 from overfly.model.job import CAPTURE, Answer, Job, Quote
 from overfly.model.pause import Pause
-from overfly.model.plan import PlanChange, PlanRequest, Refusal, Reservations
+from overfly.model.plan import PlanChange, PlanRequest, Reservations
 from overfly.model.ports import SiteHost
 from overfly.model.principal import Principal
+from overfly.model.refusals import InternalError, Obstacle, Refusal
 from overfly.model.timeouts import FROZEN_WALL_S, SILENT_WALL_S
-from overfly.planning import refusals
 from overfly.planning.headroom import Admission
 
 _JOBS_SAMPLED = 500
@@ -164,7 +164,7 @@ class Admissions:
 
         def set_timer() -> None:
             if not outcome.done:
-                refusal = Refusal(refusals.PLANNED_TOO_LATE)
+                refusal = Refusal(Obstacle.PLANNED_TOO_LATE)
                 host.at(asked.due_s + fleet.settings.command_guard_s, partial(outcome.resolve, refusal))
 
         spawn(plan())
@@ -260,7 +260,7 @@ class Admissions:
         self._host.log(
             "failure", kind="internal_error", about=[self._host.name], jobs=[key], detail=bug.detail
         )
-        return Refusal(f"an error in Overfly itself ({bug.name}); the control site's log says more")
+        return Refusal(InternalError(bug.name))
 
     async def _plan(
         self,
@@ -290,11 +290,13 @@ class Admissions:
 
     def _refusal(self, why: Refusal | OverLimit) -> Answer:
         if isinstance(why, OverLimit):
-            return Answer(409, reason=f"refused: {why}", limit=why.limit)
-        answer = Answer(409, reason=f"refused: {why.reason}", earliest_deadline_s=why.earliest_deadline_s)
+            return Answer(409, reason=f"refused: {why}", limit=why.limit, is_refusal=True)
+        answer = Answer(
+            409, reason=f"refused: {why.reason}", earliest_deadline_s=why.earliest_deadline_s, is_refusal=True
+        )
         wait_s = why.retry_after_s
         # An idle fleet will have no more room later.
-        if wait_s is None and why.lack == "room" and self._committer.ledger.held:
+        if wait_s is None and why.is_for_room and self._committer.ledger.held:
             wait_s = self._storage_wait_s()
         if wait_s is None:
             return answer

@@ -5,8 +5,8 @@ from datetime import timedelta
 from overfly.imaging.extent import MAX_EMPTY_PIXELS_OF_A_JOB, empty_pixels
 from overfly.model.fleet import Fleet
 from overfly.model.job import Job
-from overfly.model.plan import Refusal
 from overfly.model.ports import Clock, next_turn
+from overfly.model.refusals import LateBaseline, Refusal, TooManyEmptyPixels
 
 _STEPS_PER_TURN = 64
 """The site's other work runs after so many steps are counted, each of which may have hundreds of tiles behind it."""
@@ -18,20 +18,13 @@ async def refusal_unplanned(job: Job, fleet: Fleet, start_s: float, clock: Clock
         first_s = max(start_s, step.window_s(fleet.epoch)[0])
         is_own_later = step.baseline_s is not None and step.baseline_s > first_s
         if is_own_later or any(time_s > first_s for *_, time_s in step.baselines):
-            field = "the `baseline_s`" if is_own_later else "one of the `baselines`"
-            first = (fleet.epoch + timedelta(seconds=int(first_s))).isoformat()
-            return Refusal(
-                f"{field} of '{step.id}' may be later than its capture, and a change looks back; "
-                f"give a time before {first}, which is mission second {first_s:.0f}"
-            )
+            first = fleet.epoch + timedelta(seconds=int(first_s))
+            return Refusal(LateBaseline(step.id, is_own_later, first, first_s))
     empty = 0
     for number, pixels in enumerate(empty_pixels(job, fleet), 1):
         empty += round(pixels)
         if number % _STEPS_PER_TURN == 0:
             await next_turn(clock)
     if empty > MAX_EMPTY_PIXELS_OF_A_JOB:
-        return Refusal(
-            f"its steps would go over {empty:,} empty pixels between its tiles, and Overfly allows one job "
-            f"{MAX_EMPTY_PIXELS_OF_A_JOB:,}; join the tiles in one mosaic, after the other steps"
-        )
+        return Refusal(TooManyEmptyPixels(empty, MAX_EMPTY_PIXELS_OF_A_JOB))
     return None

@@ -1,0 +1,148 @@
+"""Searches with growing effort for a schedule that is in time.
+
+1. Captures with a limit on cloud get the quick tier over their clearest looks, and then over more and more of them.
+2. The quick tier searches the next hours, over all looks.
+3. The thorough tiers search wider and wider.
+
+The tiers do not depend on the deadline. So if a job is refused and resubmitted with the longer deadline that the
+refusal suggests, the same plan can be found again.
+"""
+
+import math
+from collections.abc import Collection
+from functools import partial
+
+from overfly.contacts.routes import Router
+from overfly.model.plan import Plan
+from overfly.model.refusals import Cause, Obstacle, Refusal, ShortSearch
+from overfly.orbits.light import allowed_spans
+from overfly.orbits.sky import Sky
+from overfly.planning import diagnosis
+from overfly.planning.assembly import build_plan
+from overfly.planning.candidates.arrivals import Estimates
+from overfly.planning.candidates.clear_looks import clear_looks
+from overfly.planning.candidates.options import list_options
+from overfly.planning.candidates.overflights import Scene, scenes_of
+from overfly.planning.candidates.ranking import rank
+from overfly.planning.headroom import Admission, refusal_for_backlog
+from overfly.planning.placement.aggregator import ScheduleSearch
+from overfly.planning.placement.draft import Draft
+from overfly.planning.placement.second_copies import place_backups
+from overfly.planning.problem.horizon import beyond_horizon
+from overfly.planning.problem.job_graph import Work
+from overfly.planning.problem.problem import Problem
+from overfly.planning.problem.residual import ResidualPlan
+from overfly.planning.tier import Tier, Times, first_span_s
+from overfly.resources.timelines import NEVER
+from overfly.weather.forecast import Forecast
+
+
+class Search:
+    def __init__(self, sky: Sky, weather: Forecast, router: Router) -> None:
+        self._sky, self._weather, self._router = sky, weather, router
+
+    def plan(self, problem: Problem, residual: ResidualPlan | None, tiers: int = NEVER) -> Plan | Refusal:
+        """Plan the whole job, or what `residual` leaves of it, in at most so many `tiers`."""
+        request, graph = problem.request, problem.graph
+        work = residual.work() if residual else Work(graph, graph.position.keys())
+        pipelines = [branch.pipeline for branch in work.branches if branch.pipeline]
+        has_limits = any(pipeline.capture.max_cloud_percent is not None for pipeline in pipelines)
+        for share in problem.policy.cloud.shares if has_limits else ():
+            prefer = partial(clear_looks, self._weather, problem, problem.last_s, share)
+            answer = self._in_tiers(
+                problem, residual, work, scenes_of(self._sky, problem, pipelines, prefer), 1
+            )
+            if isinstance(answer, Plan) and answer.delivery_s <= request.start_s + request.job.deadline_s:
+                return answer
+        return self._in_tiers(problem, residual, work, scenes_of(self._sky, problem, pipelines), tiers)
+
+    def _in_tiers(
+        self, problem: Problem, residual: ResidualPlan | None, work: Work, scenes: list[Scene], tiers: int
+    ) -> Plan | Refusal:
+        """Return the plan of the first tier that meets the deadline, or else a refusal."""
+        request, graph, last_s = problem.request, problem.graph, problem.last_s
+        span_s, windows_s = first_span_s(problem.fleet, 0), dict[str, int]()
+        for scene in scenes:
+            windows_s |= scene.first_windows_s(work.steps, min(span_s + 900, 2 * span_s), last_s)
+        if unseen := [capture for capture, start_s in windows_s.items() if start_s == NEVER]:
+            cause = diagnosis.no_access(graph.job.step[unseen[0]], request, problem.fleet.epoch, last_s)
+            return Refusal(cause, circumstances=beyond_horizon(request))
+        times = _times(problem, work, windows_s.values())
+        largest_parts = problem.parts(problem.smallest_store, graph.largest_need()[1])
+        admission = Admission(request, problem.ledger, problem.policy.admission, largest_parts)
+        late: list[tuple[Plan, Tier]] = []
+        for number in range(min(tiers, len(problem.policy.search.horizons_s))):
+            tier = Tier(problem, number, times, admission.headroom)
+            plan = self._run(tier, work, scenes, residual)
+            if plan and plan.delivery_s <= admission.deliver_by_s:
+                return refusal_for_backlog(problem, plan) or plan
+            late += [(plan, tier)] if plan else []
+            is_hopeless = plan is not None and times.inputs_s > admission.deliver_by_s
+            if is_hopeless or (tier.is_thorough and (plan or tier.limit_s == last_s)):
+                break
+        if not late:
+            return _refusal_without_plan(tier, work, times)
+        plan, tier = min(late, key=lambda tried: tried[0].delivery_s)
+        cause = _why_late(plan, tier, work, times, windows_s.keys())
+        return Refusal(cause, admission.earliest_deadline_s(plan.delivery_s))
+
+    def _run(self, tier: Tier, work: Work, scenes: list[Scene], residual: ResidualPlan | None) -> Plan | None:
+        """Schedule `work` within the limits of `tier`. Return the plan, or None if the work does not fit."""
+        ledger = tier.problem.ledger
+        with ledger.trial():
+            draft = Draft(tier, work, residual)
+            estimates = Estimates(tier, work, list_options(tier, work, scenes))
+            best = ScheduleSearch(draft, work, estimates).best(rank(tier, work, estimates))
+        if best is None:
+            return None
+        placed = {placed.step for placed in best.additions.steps}
+        if residual and (recaptured := placed & work.graph.pipelines.keys() - work.steps):
+            residual = residual.without(recaptured)
+            work = residual.work()
+        with ledger.trial():
+            draft = Draft(tier, work, residual)
+            # The data of a tile that is captured again may need room for longer.
+            if not draft.redo(best.additions):
+                return None
+            backups = place_backups(draft, work, best.delivery_s)
+            return build_plan(draft, self._router, best.delivery_s, backups, residual)
+
+
+def _times(problem: Problem, work: Work, windows_s: Collection[int]) -> Times:
+    """Return the times that frame the search, given when each capture has its first access window."""
+    uplink_s = math.ceil(problem.uplink_s)
+    held_s = (min(holders.values()) for artifact in work.available.values() for holders in artifact.holders)
+    covered_s = max(windows_s, default=uplink_s)
+    from_s = uplink_s if problem.is_repair else min(windows_s)
+    return Times(from_s, covered_s, max(covered_s, 0, *held_s), problem.last_s)
+
+
+def _least_s(problem: Problem, work: Work) -> float:
+    """Return how long the steps would take on idle processors."""
+    return problem.graph.longest_chain_s(work.steps) / problem.greatest_speedup
+
+
+def _refusal_without_plan(tier: Tier, work: Work, times: Times) -> Refusal:
+    """Return the refusal for a search that has ended with `tier`, and has not even found a plan that is late."""
+    problem, request = tier.problem, tier.problem.request
+    least_s, allowed_s = _least_s(problem, work), request.due_s - request.start_s
+    shortage = diagnosis.no_plan(tier.shortages, is_queueing=tier.is_mostly_queueing)
+    cause = diagnosis.for_long_steps(shortage, least_s, times.inputs_s - request.start_s, allowed_s)
+    if not problem.ledger.terminals:
+        cause = diagnosis.without_crosslinks(cause, problem.graph, problem.fleet)
+    if tier.limit_s < min(times.last_s, request.due_s) and least_s <= allowed_s:
+        return Refusal(cause).given(ShortSearch(tier.limit_s - request.start_s))
+    return Refusal(cause, circumstances=beyond_horizon(request))
+
+
+def _why_late(plan: Plan, tier: Tier, work: Work, times: Times, captures: Collection[str]) -> Cause:
+    """Return the cause for refusing the best plan that the search has found."""
+    problem, request, fleet = tier.problem, tier.problem.request, tier.problem.fleet
+    if plan.delivery_s <= request.due_s:
+        return Obstacle.MARGIN
+    parts = diagnosis.breakdown(fleet, request.job, plan, request.start_s)
+    steps = (problem.graph.job.step[capture] for capture in captures)
+    allowed = (allowed_spans(step, fleet.epoch, request.start_s, times.last_s) for step in steps)
+    barred_s = max((spans[0, 0] - request.start_s for spans in allowed if len(spans)), default=0)
+    delay = diagnosis.too_slow(parts, barred_s, times.inputs_s - request.start_s, tier.shortages)
+    return diagnosis.for_long_steps(delay, _least_s(problem, work), math.inf, request.due_s - request.start_s)

@@ -14,16 +14,24 @@ from overfly.model.refusals import Obstacle, Refusal
 NOON = datetime(2027, 1, 1, 12, tzinfo=UTC)
 NO_STORE = r.NoStore("all its steps", 9500, 10_000, 1000)
 FIGURES = {
-    r.NoAccess("a", 10, 20, True): "'a' in daylight (the sun 10 degrees high) at most 20 degrees off nadir within",
+    r.NoAccess(
+        "a", 10, 20, True
+    ): "'a' in daylight (the sun 10 degrees high) at most 20 degrees off nadir within",
     r.WindowOver("a", NOON): "could begin, which is at 2027-01-01T12:00:00+00:00 by",
     r.WindowTooFar("a", NOON): "days from now, which is 2027-01-01T12:00:00+00:00 by",
     r.WindowAfterDeadline("a", NOON): "after the job's deadline, 2027-01-01T12:00:00+00:00;",
-    r.LateBaseline("a", False, NOON, 43_200.2): "before 2027-01-01T12:00:00+00:00, which is mission second 43200",
+    r.LateBaseline(
+        "a", False, NOON, 43_200.2
+    ): "before 2027-01-01T12:00:00+00:00, which is mission second 43200",
     r.LongSteps(12_345.6): "would need 12,346 s",
     NO_STORE: "all at once: 9,500 MB. A satellite has 10,000 MB, of which 1,000 MB is kept",
     r.NoCrosslinks(NO_STORE): "the fleet has no crosslinks, and Overfly books storage for all its steps",
-    r.TooManyPieces(3000, 2000, 0.5): "3,000 pieces at this fleet's `piece_mb` of 0.5, and Overfly plans at most 2,000",
-    r.TooManyEmptyPixels(3000, 2000): "over 3,000 empty pixels between its tiles, and Overfly allows one job 2,000;",
+    r.TooManyPieces(
+        3000, 2000, 0.5
+    ): "3,000 pieces at this fleet's `piece_mb` of 0.5, and Overfly plans at most 2,000",
+    r.TooManyEmptyPixels(
+        3000, 2000
+    ): "over 3,000 empty pixels between its tiles, and Overfly allows one job 2,000;",
     r.PlanTooLarge(3000, 2000): "3,000 bytes of the job records, and may take 2,000.",
     r.InternalError("KeyError"): "an error in Overfly itself (KeyError)",
 }

@@ -6,7 +6,7 @@ from itertools import pairwise
 import pytest
 from msgspec.structs import replace
 
-from overfly.ground.jobs.actions import Log, RequestPlan
+from overfly.ground.jobs.actions import Log, RequestPlan, Terms
 from overfly.ground.jobs.events import NodeChanged, OutageAnnounced, Started
 from overfly.model.history import Revision
 from overfly.model.messages import (
@@ -147,7 +147,7 @@ def test_an_announced_outage_moves_the_job_without_a_failure_and_never_makes_it_
     job = Transcript().start()
     job.state.outages.add(PlannedOutage(MERGER, from_s=420, for_s=600))
     assert job.on(OutageAnnounced()) == ["plan outage"]
-    assert job.actions[-1].by_s < job.controller.record.due_s
+    assert job.actions[-1].terms.by_s < job.controller.record.due_s
     assert job.planned(NO_ROOM) == ["timer 350"]
     assert job.timer_fires() == ["plan outage"]
 
@@ -165,12 +165,12 @@ def test_a_capture_that_turns_up_again_is_tried_first() -> None:
     job.at(400)
     job.state.detector.hear(CAMERA, 0, 400)
     assert job.hears(CAMERA, **HOLDS_CAPTURE)[0] == "spare to camera"  # No plan looks after that attempt.
-    assert (job.actions[-1].basis.tasks[0].output, job.actions[-1].by_s) == (
+    assert (job.actions[-1].terms.basis.tasks[0].output, job.actions[-1].terms.by_s) == (
         CAPTURE,
         2820 - POLICY.min_gain_s,
     )
     job.planned(NO_ROOM)
-    assert job.actions[-1].basis.tasks[0].output.attempt == 2
+    assert job.actions[-1].terms.basis.tasks[0].output.attempt == 2
     assert "plan improved" not in job.planned(NO_ROOM)
 
 
@@ -326,11 +326,11 @@ def test_an_outage_from_before_the_plan_is_no_reason_to_take_a_late_repair() -> 
     for witness in (WITNESS, OTHER):
         job.state.detector.suspect(witness, MissedContact(CAMERA, LIVE.revisions[0].at_s - 1))
     assert job.on(NodeChanged(CAMERA))[-1] == "plan plan_broken"
-    assert job.actions[-1].by_s == RECORD.due_s
+    assert job.actions[-1].terms.by_s == RECORD.due_s
     assert [said.split()[0] for said in job.planned(NO_ROOM)] == ["timer"]
     job.goes_down(CAMERA)
     assert job.timer_fires()[-1] == "plan plan_broken"
-    assert job.actions[-1].by_s == math.inf
+    assert job.actions[-1].terms.by_s == math.inf
 
 
 def test_a_third_repair_does_without_a_satellite_that_has_been_silent_since_the_first() -> None:
@@ -344,7 +344,7 @@ def test_a_third_repair_does_without_a_satellite_that_has_been_silent_since_the_
     assert avoided == [False, False, True]
 
     # Nor does a search for a sooner plan go back to it, until it is heard from.
-    improve = RequestPlan("improved", job.controller.live.plan, [])
+    improve = RequestPlan("improved", [], Terms(job.controller.live.plan))
     job.controller.live = replace(job.controller.live, revisions=LIVE.revisions)
     assert MERGER in job.controller.plan_request(improve, job.clock.now_s).avoid
     job.state.detector.hear(MERGER, 0, job.clock.now_s)

@@ -24,7 +24,7 @@ def out_of_looks() -> Transcript:
     job.state.stores.used_mb = lambda node: FLEET.capabilities[node].storage_mb
     assert job.on(Reported(*heard))[-1] == "plan cloudy"
     job.planned(Refusal(Obstacle.OVERFLIGHTS))
-    assert job.actions[-1].settle == {"cap"}
+    assert job.actions[-1].terms.settle == {"cap"}
     return job
 
 

@@ -62,26 +62,36 @@ class AnswerCancellations(Struct):
     """Tell the clients that are waiting to cancel the job how it has ended."""
 
 
+class Terms(Struct, frozen=True):
+    """What one search for a new plan builds on, and what it must achieve."""
+
+    basis: Plan
+    """The plan whose tasks and data the new one builds on."""
+    by_s: float = math.inf
+    """The latest acceptable delivery time. A plan that delivers later is rejected."""
+    settle: frozenset[str] = frozenset()
+    """The tiles that are to be made from their clearest capture, whatever their limits on cloud."""
+    caution: Literal["slack", "usual", "lenient"] = "usual"
+    """With `slack`, the plan leaves slack after a step that is behind. If `lenient`, it may use nodes that could not
+    read a scene for this job.
+    """
+
+
 class RequestPlan(Struct):
     """Ask the planner for a new plan for the rest of the job. The controller gets the result as a `Planned` event."""
 
     cause: Cause
-    basis: Plan
-    """The plan whose tasks and data the new one builds on."""
     about: list[str]
     """The nodes whose failure or planned outage is the reason for the new plan."""
-    by_s: float = math.inf
-    """The latest acceptable delivery time. A plan that delivers later is rejected."""
-    otherwise: "RequestPlan | None" = None
-    """The request to try next if this one yields no plan."""
-    settle: frozenset[str] = frozenset()
-    """The tiles that are to be made from their clearest capture, whatever their limits on cloud."""
+    terms: Terms
+    fallbacks: tuple[Terms, ...] = ()
+    """The terms to ask for next, in order, if there is no plan on these."""
     is_trial: bool = False
     """Whether this only asks if there is such a plan. The one that comes back is not committed."""
-    is_lenient: bool = False
-    """Whether the plan may use nodes that could not read a scene for this job."""
-    has_slack: bool = False
-    """Whether the plan leaves slack after a step that is behind. If so, `otherwise` asks for one that leaves none."""
+
+    def on(self, terms: Terms, *fallbacks: Terms) -> "RequestPlan":
+        """Return a request for the same reason, on other terms."""
+        return RequestPlan(self.cause, self.about, terms, fallbacks)
 
 
 class ExtendStorage(Struct):

@@ -396,7 +396,7 @@ class JobController:
             return self._decide(decision)
         if asked:
             self._replanner.planned(asked, live)
-            self._save_plan(plan, asked.cause, asked.settle)
+            self._save_plan(plan, asked.cause, asked.terms.settle)
         else:
             self._enter(State.SAVING_STORAGE, self._entries.with_extension(self.record, live, plan))
 

@@ -38,17 +38,17 @@ class PlanRequests:
     ) -> PlanRequest:
         """Build the planner's input for planning the rest of the job from `from_s`.
 
-        It holds the job's estimated progress under the plan `asked.basis`, and the nodes to avoid.
+        It holds the job's estimated progress under the plan `asked.terms.basis`, and the nodes to avoid.
         """
-        lost = live.settled & self.missing(asked.basis) if live.settled else ()
-        basis = self._retakes.basis(asked.basis, live, asked.settle, lost)
+        lost = live.settled & self.missing(asked.terms.basis) if live.settled else ()
+        basis = self._retakes.basis(asked.terms.basis, live, asked.terms.settle, lost)
         leaving = self._state.outages.crossing(basis, self._state.now_s)
         estimate = JobEstimate(self._state, basis, self._telemetry, Outlook(leaving))
         is_broken = asked.cause == "plan_broken" and estimate.is_delayed
         self.planned_around = (
             self._setbacks.causes(estimate, live).difference(leaving) if is_broken else set()
         )
-        if asked.has_slack and estimate.is_behind and (slack_s := self.slack_s(record, live)):
+        if asked.terms.caution == "slack" and estimate.is_behind and (slack_s := self.slack_s(record, live)):
             estimate = JobEstimate(self._state, basis, self._telemetry, Outlook(leaving, slack_s=slack_s))
         progress = self.progress(live, estimate)
         # Avoid nodes that are only suspected or busy, unless they hold the job's data or have its steps waiting.
@@ -58,12 +58,12 @@ class PlanRequests:
         if not self.precautions.trusts_trail:
             progress = replace(progress, trail=())
         avoid = ((self._state.to_avoid() | self.precautions.crowded_out()) - in_use).union(
-            leaving, self.precautions.to_avoid(progress, is_lenient=asked.is_lenient)
+            leaving, self.precautions.to_avoid(progress, is_lenient=asked.terms.caution == "lenient")
         )
         contacts = self._state.detector.broken_contacts(from_s)
         broken = frozenset(c for c in contacts if avoid.isdisjoint((c.witness, c.peer)))
-        is_retake = asked.cause == "cloudy" or asked.settle
-        due_s = min(record.due_s + self._policy.grace_s, asked.by_s if is_retake else math.inf)
+        is_retake = asked.cause == "cloudy" or asked.terms.settle
+        due_s = min(record.due_s + self._policy.grace_s, asked.terms.by_s if is_retake else math.inf)
         return PlanRequest(
             live.job,
             from_s,

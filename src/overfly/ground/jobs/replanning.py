@@ -26,7 +26,7 @@ from overfly.ground.estimation.job_estimate import JobEstimate
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.estimation.timetable import Outlook
 from overfly.ground.jobs import failures
-from overfly.ground.jobs.actions import ExtendStorage, RequestPlan
+from overfly.ground.jobs.actions import ExtendStorage, RequestPlan, Terms
 from overfly.ground.jobs.attempts import Attempts
 from overfly.ground.jobs.copies import Copies
 from overfly.ground.jobs.plan_requests import PlanRequests
@@ -150,7 +150,7 @@ class Replanner:
         self.blamed = sorted(blamed & self._state.detector.down.keys())
         if self.blamed:
             self._setbacks.log("plan_broken", self.blamed, live)
-        return RequestPlan("cloudy", live.plan, self.blamed, self._retakes.by_s(record, live))
+        return RequestPlan("cloudy", self.blamed, Terms(live.plan, self._retakes.by_s(record, live)))
 
     def _if_broken(self, record: JobRecord, live: LiveJob) -> Decision:
         """Request a repair if the plan would deliver late or never, or if an output has lost its second copy.
@@ -171,14 +171,16 @@ class Replanner:
         cause: Repair = "plan_broken" if is_delayed else "copy_lost"
         if not causes and estimate.is_behind:
             self.blamed = []
-            return self._on_time_first(RequestPlan(cause, live.plan, self.blamed), record, live, estimate)
+            return self._on_time_first(
+                RequestPlan(cause, self.blamed, Terms(live.plan)), record, live, estimate
+            )
         # If no new cause is found, keep blaming the nodes that caused the last repair.
         self.blamed = sorted(causes or live.revisions[-1].about)
-        request = RequestPlan(cause, live.plan, self.blamed)
+        request = RequestPlan(cause, self.blamed, Terms(live.plan))
         self._setbacks.log(cause, self.blamed, live)
         captures = sum(task.target is not None for task in live.plan.tasks)
         if is_delayed and self._may_hold(live, causes) and live.plan.delivery_s <= record.due_s:
-            request = replace(request, by_s=record.due_s - live.unseen_s)
+            request = request.on(Terms(live.plan, record.due_s - live.unseen_s))
         elif is_delayed and live.reruns >= self._policy.max_reruns + captures - 1:
             return self._with_rescue(request, live) or GiveUp(failures.OutOfReruns(live.reruns))
         return self._on_time_first(request, record, live, estimate)
@@ -186,22 +188,21 @@ class Replanner:
     def _on_time_first(
         self, request: RequestPlan, record: JobRecord, live: LiveJob, estimate: JobEstimate
     ) -> RequestPlan:
-        """Return requests that end in `request`, and take only those precautions that cost no deadline and no plan.
+        """Return `request` with better terms ahead of its own, whose precautions cost no deadline and no plan.
 
         No slack, or another try where a scene could not be read, is better than a plan that is sure to be late.
         """
-        on_time, may_be_late = replace(request, by_s=record.due_s - live.unseen_s), request.by_s == math.inf
+        last = request.terms
+        on_time, may_be_late = replace(last, by_s=record.due_s - live.unseen_s), last.by_s == math.inf
         wants_slack = estimate.is_behind and self._requests.slack_s(record, live) > 0
-        ways: list[RequestPlan] = []
+        better: list[Terms] = []
         if wants_slack and self._state.now_s < on_time.by_s:
-            ways = [replace(on_time, has_slack=True), on_time]
+            better = [replace(on_time, caution="slack"), on_time]
         if may_be_late and estimate.is_delayed and self._requests.precautions.may_relent_for_time:
-            ways = [*(ways or [on_time]), replace(on_time, is_lenient=True)]
+            better = [*(better or [on_time]), replace(on_time, caution="lenient")]
         if may_be_late and wants_slack:
-            ways.append(replace(request, has_slack=True))
-        for way in reversed(ways):
-            request = replace(way, otherwise=request)
-        return request
+            better.append(replace(last, caution="slack"))
+        return request.on(*better, last)
 
     def _may_hold(self, live: LiveJob, causes: set[str]) -> bool:
         """Return whether all that is known against the nodes in `causes` dates from before the plan was made.
@@ -229,7 +230,7 @@ class Replanner:
             return None
         self._reviews.outage_s = now_s + policy.retry_s
         by_s = max(record.due_s - live.unseen_s - SAFE_MARGIN_S, plan.delivery_s)
-        return RequestPlan("outage", plan, sorted(leaving), by_s)
+        return RequestPlan("outage", sorted(leaving), Terms(plan, by_s))
 
     def _if_good_news(self, record: JobRecord, live: LiveJob) -> Decision:
         """Request a faster plan if a node has come back or a step has run early, and the gain may be worthwhile.
@@ -239,9 +240,10 @@ class Replanner:
         if not self._reviews.take_turn_to_improve(live):
             return None
         plan, policy = live.plan, self._policy
-        request = RequestPlan("improved", plan, self.blamed, plan.delivery_s - policy.min_gain_s)
-        revived = self._attempts.revival.revive(plan)
-        return replace(request, basis=revived, otherwise=request) if revived else request
+        terms = Terms(plan, plan.delivery_s - policy.min_gain_s)
+        if revived := self._attempts.revival.revive(plan):
+            return RequestPlan("improved", self.blamed, replace(terms, basis=revived), (terms,))
+        return RequestPlan("improved", self.blamed, terms)
 
     # The planner's answer
 
@@ -262,16 +264,18 @@ class Replanner:
             return None
         if asked.cause == "outage":
             return self._first_decision(record, live, self._if_good_news)
-        if asked.cause == "improved" or asked.otherwise:
-            return asked.otherwise
-        if asked.cause == "plan_broken" and asked.by_s < math.inf:
+        if asked.fallbacks:
+            return asked.on(*asked.fallbacks)
+        if asked.cause == "improved":
+            return None
+        if asked.cause == "plan_broken" and asked.terms.by_s < math.inf:
             self._reviews.wait(self._policy.retry_s, then_review=True)
             return None
         now_s, stall, is_broken = self._state.now_s, self._stall, asked.cause in ("plan_broken", "cloudy")
         if is_broken and self._requests.precautions.relent():
             return asked
-        if is_broken and not asked.settle:
-            rescue = self._with_rescue(asked, live) if asked.basis is live.plan else None
+        if is_broken and not asked.terms.settle:
+            rescue = self._with_rescue(asked, live) if asked.terms.basis is live.plan else None
             if decision := rescue or self._out_of_looks(asked, record, live):
                 return decision
         stall.since_s = now_s if stall.since_s is None else stall.since_s
@@ -296,7 +300,7 @@ class Replanner:
         revival = self._attempts.revival
         missing = self._requests.missing(live.plan) | self._retakes.too_cloudy(live)
         basis = revival.rescue(live.plan, missing) or revival.revive(live.plan)
-        return replace(asked, basis=basis) if basis else None
+        return asked.on(replace(asked.terms, basis=basis)) if basis else None
 
     def _out_of_looks(self, asked: RequestPlan, record: JobRecord, live: LiveJob) -> Decision:
         """Settle for the best, or give up, if tiles have been too cloudy and no plan can capture them again in time.
@@ -317,12 +321,12 @@ class Replanner:
             return None
         # If nothing else helps, the tiles that are still waiting for a capture are settled for as well.
         every = tiles | retakes.unmet(live) if is_due else tiles
-        for_every = replace(asked, basis=live.plan, by_s=math.inf, settle=every)
+        for_every = Terms(live.plan, settle=every)
         if not tiles:
-            return for_every if every else None
-        for_stuck = replace(asked, by_s=math.inf, settle=tiles)
-        for_stuck = replace(for_stuck, otherwise=None if for_stuck == for_every else for_every)
-        self._settling = Settling(state, retakes, for_stuck, retakes.by_s(record, live))
+            return asked.on(for_every) if every else None
+        for_stuck = Terms(asked.terms.basis, settle=tiles)
+        last_resort = asked.on(for_stuck) if for_stuck == for_every else asked.on(for_stuck, for_every)
+        self._settling = Settling(state, retakes, last_resort, retakes.by_s(record, live))
         return self._settling.next_request()
 
     def _extend_storage(self, record: JobRecord, live: LiveJob) -> ExtendStorage | None:

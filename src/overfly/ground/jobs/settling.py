@@ -18,18 +18,20 @@ class Settling:
     def __init__(self, state: FleetState, retakes: Retakes, last_resort: RequestPlan, by_s: float) -> None:
         """`last_resort` settles for every tile that needs a capture. A plan with a capture must deliver by `by_s`."""
         self._state, self._last_resort, self._by_s = state, last_resort, by_s
-        self._settle = last_resort.settle
+        self._settle = last_resort.terms.settle
         self._untried = list(retakes.cloudiest_first(self._settle))
         self._until_s = state.now_s + state.fleet.policy.cloud.choose_s
 
     def next_request(self) -> RequestPlan:
         """Return the next trial, or else the request that follows from the trials."""
-        request = replace(self._last_resort, by_s=self._by_s, otherwise=self._last_resort)
+        last, terms = (
+            self._last_resort,
+            replace(self._last_resort.terms, by_s=self._by_s, settle=self._settle),
+        )
         # To settle for no tile at all has been refused already.
         if self._untried and len(self._settle) > 1 and self._state.now_s < self._until_s:
-            return replace(request, settle=self._settle - {self._untried[0]}, is_trial=True)
-        is_last_resort = self._settle == self._last_resort.settle
-        return self._last_resort if is_last_resort else replace(request, settle=self._settle)
+            return replace(last.on(replace(terms, settle=self._settle - {self._untried[0]})), is_trial=True)
+        return last if self._settle == last.terms.settle else last.on(terms, last.terms, *last.fallbacks)
 
     def tried(self, *, fits: bool) -> RequestPlan:
         """Take in whether the latest trial has found a plan, and return the next request."""

@@ -201,7 +201,7 @@ class JobRunner:
         keeps_looks = controller.live.job.if_cloudy == "deliver_best" and bool(controller.telemetry.cloudy)
         self._repairs[key := controller.record.key] = asked
         return self._link.ask(
-            said.PlanRepair(key, asked.by_s, asked.is_trial, controller.is_set_back or keeps_looks)
+            said.PlanRepair(key, asked.terms.by_s, asked.is_trial, controller.is_set_back or keeps_looks)
         )
 
     async def _plan_request(self, asked: said.AskRepair) -> said.Requests:

@@ -25,7 +25,8 @@ logs `large_output`, since promise 5 asks for that cause.
 - A station with only some fragments of a spare had nothing to report, so it was never told that the job had ended. It now lists that output with no pieces.
 - Satellites asked each other about planned pieces. Nobody answered for a stray fragment, so it was copied again and again, to eight satellites. They now ask about each fragment.
 
-After that, 359 of 360 seeds held. In the other, a stray fragment stayed on five satellites where three are allowed, since ground control orders only whole pieces deleted.
+After that, 507 of 510 seeds held. In the other three, a fragment stayed on four to six satellites where three are allowed, since ground control orders only whole pieces deleted.
+That costs room until the job ends, and is still open. An order for stray fragments would have to keep the rule that the first two holders by name never delete theirs.
 
 **What it replaced.** The two bounds on what a step may write, the question whether an output will leave its node, the eightfold limit on a station's messages,
 and a line's back-off for pieces that no radio takes. What a step reads is now limited by its host's memory.

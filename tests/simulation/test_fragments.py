@@ -38,8 +38,10 @@ def test_a_station_with_a_stray_fragment_is_told_that_its_job_has_ended(tmp_path
     stage = Stage(tmp_path, chain())
     maker = stage.world.machines[stage.until("computed", step="mask")["node"]].core
     stray = next(held for held in maker.store.of_job("a") if held.piece.fragments > 1)
-    station = stage.world.machines[stage.world.fleet.stations[-1].name].core
-    station.arrived(station.store.take(stray.piece, maker.store.read(stray), maker.host.name))
+    data = maker.store.read(stray)
     stage.until("delivered")
+    stage.run(600)
+    station = stage.world.machines[stage.world.fleet.stations[-1].name].core
+    station.arrived(station.store.take(stray.piece, data, maker.host.name))
     stage.run(3600)
     assert not any(stage.world.machines[s.name].core.store.jobs for s in stage.world.fleet.stations)

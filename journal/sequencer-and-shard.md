@@ -32,4 +32,4 @@ No message is sent from a `finally` around an `await`.
 - Both parts still use their site's `Membership`, its router of contacts, and its reads of the records. A shard's process needs its own, fed with the site's heartbeats.
 - `JobNotes`, which has the nodes that jobs have blamed, belongs to one shard. With several, blame must be published.
 - There is one shard, so messages name no slot and no epoch, and telemetry is not divided by key.
-- `AskSlack` still goes over all of a shard's jobs, for each try at planning an urgent job.
+- `AskSlack` still goes over all of a shard's jobs, a thousand in each turn, for each try at planning an urgent job.

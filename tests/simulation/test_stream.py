@@ -150,7 +150,7 @@ def test_every_kind_of_message_has_one_end_that_takes_it(tmp_path: Path) -> None
     stage.until("booked")
     ends = {"sequencer": said.ToSequencer, "shard": said.ToShard}
     taken = {end: set(getattr(stage.ground_control, end).link._handlers) for end in ends}
-    requests = set(said.Request.__subclasses__())
+    requests = {kind.__name__ for kind in said.Request.__subclasses__()}
     for end, kinds in ends.items():
-        assert taken[end] - requests == set(get_args(kinds)) - {said.Asked, said.Replied}
+        assert taken[end] - requests == {kind.__name__ for kind in get_args(kinds)} - {"Asked", "Replied"}
     assert requests <= taken["sequencer"] ^ taken["shard"]

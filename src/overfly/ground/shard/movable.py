@@ -13,18 +13,22 @@ from overfly.ground.jobs.events import Event
 from overfly.ground.records.schema import MAX_MOVED_BYTES, encode
 from overfly.ground.stream import messages as said
 from overfly.ground.stream.link import Link
+from overfly.model.ports import Clock, next_turn
 
 T = TypeVar("T")
+_JOBS_PER_TURN = 1000
+"""Other work runs after so many jobs have been asked for their slack."""
 
 
 class MovableJobs:
     def __init__(
         self,
+        clock: Clock,
         link: Link,
         controllers: Mapping[str, JobController],
         log_error: Callable[[JobController, Exception], None],
     ) -> None:
-        self._controllers, self._log_error = controllers, log_error
+        self._clock, self._controllers, self._log_error = clock, controllers, log_error
         self.held: dict[str, list[Event]] = {}
         """The jobs that are held, each with the events that have come for it meanwhile."""
         link.serve(said.AskSlack, self._slack)
@@ -32,7 +36,13 @@ class MovableJobs:
         link.serve(said.Hold, self._hold)
 
     async def _slack(self, _: said.AskSlack) -> said.Slack:
-        return said.Slack({key: job.slack_s for key in self._controllers if (job := self._may_move(key))})
+        slack_s = {}
+        for number, key in enumerate(list(self._controllers), 1):
+            if job := self._may_move(key):
+                slack_s[key] = job.slack_s
+            if number % _JOBS_PER_TURN == 0:
+                await next_turn(self._clock)
+        return said.Slack(slack_s)
 
     async def _requests(self, asked: said.AskMoves) -> said.Requests:
         movable = filter(None, map(self._may_move, asked.keys))

@@ -35,7 +35,7 @@ class JobRunner:
         self._host, self._state, self._link, self._uplinks = host, state, link, uplinks
         self.controllers: dict[str, JobController] = {}
         self.fence = OrderFence(state, link)
-        self._movable = MovableJobs(link, self.controllers, self._log_error)
+        self._movable = MovableJobs(host, link, self.controllers, self._log_error)
         self._dependents = Dependents()
         self._to_tell = InTurns(host, self._tell)
         self._endings: dict[str, Future[JobRecord]] = {}

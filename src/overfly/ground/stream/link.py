@@ -25,17 +25,17 @@ _Result = TypeVar("_Result", bound=Result)
 class Link:
     def __init__(self, term: Term, send: Callable[[Message], None]) -> None:
         self._term, self.send = term, send
-        self._handlers: dict[type, Callable[[Any], Any]] = {}
+        self._handlers: dict[object, Callable[[Any], Any]] = {}
         self._serial = count()
         self._pending: dict[int, Future[Any]] = {}
 
     def hear(self, kind: type[_Notice], handle: Callable[[_Notice], object]) -> None:
         """Have `handle` take the notices of one kind."""
-        self._handlers[kind] = handle
+        self._handlers[_tag(kind)] = handle
 
     def serve(self, kind: type[_Request], answer: Callable[[_Request], Awaitable[Result]]) -> None:
         """Have `answer` reply to the requests of one kind."""
-        self._handlers[kind] = answer
+        self._handlers[_tag(kind)] = answer
 
     def ask(self, request: Request[_Result]) -> Future[_Result]:
         call, reply = next(self._serial), Future[_Result]()
@@ -54,12 +54,12 @@ class Link:
             case Replied():
                 self._pending.pop(message.call).resolve(message.result)
             case _:
-                self._handlers[type(message)](message)
+                self._handlers[_tag(message)](message)
 
     async def _reply(self, asked: Asked) -> None:
         reply = Replied(asked.call, is_unsure=True)
         try:
-            reply = Replied(asked.call, await self._handlers[type(asked.request)](asked.request))
+            reply = Replied(asked.call, await self._handlers[_tag(asked.request)](asked.request))
         except Deposed:
             self._term.resign()
         except Unavailable:
@@ -67,3 +67,8 @@ class Link:
         except Exception as error:
             reply = Replied(asked.call, bug=Bug.of(error))
         self.send(reply)
+
+
+def _tag(message: Message | type[Message]) -> object:
+    """A message with fields of a later release is of a subclass, which has the same tag."""
+    return message.__struct_config__.tag

@@ -192,5 +192,5 @@ def test_the_daylight_of_many_captures_is_worked_out_in_turns_and_within_the_lim
     service = stage.world.machines[stage.leader()].core.service
     asked = [service.quote(wide, Principal("eve", "analyst", Quota(0, 0))) for _ in range(8)]
     stage.run(60)
-    assert outcomes([future.result() for future in asked]) == {"jobs": 2, 503: 6}
+    assert outcomes([future.result() for future in asked]) == {"jobs": 2, "queue": 6}
     assert at_once.total() == 2 * len(tiles) and max(at_once.values()) <= 32

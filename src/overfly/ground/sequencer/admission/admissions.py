@@ -20,8 +20,8 @@ from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.network.calls import BUSY
 from overfly.ground.records.writer import Deposed, FencedWriter
 from overfly.ground.sequencer.admission.dry_runs import DryRuns
-from overfly.ground.sequencer.admission.intake import Busy, Intake
-from overfly.ground.sequencer.admission.limits import AnalystLimits, OverLimit
+from overfly.ground.sequencer.admission.intake import Intake
+from overfly.ground.sequencer.admission.limits import AnalystLimits, Busy, OverLimit
 from overfly.ground.sequencer.admission.unservable import refusal_unplanned
 from overfly.ground.sequencer.committer import Committer
 from overfly.ground.sequencer.live_jobs import LiveJobs

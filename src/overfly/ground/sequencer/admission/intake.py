@@ -13,18 +13,13 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from overfly.ground.estimation.fleet_state import FleetState
-from overfly.ground.sequencer.admission.limits import PLANNED_AT_ONCE
+from overfly.ground.sequencer.admission.limits import PLANNED_AT_ONCE, Busy
 from overfly.ground.sequencer.planner_queue import PlannerQueue
-from overfly.model.errors import Unavailable
 from overfly.model.principal import Principal
 from overfly.model.timeouts import SILENT_WALL_S
 
 _FIRST_REQUEST = 1.5
 """How many times as long as others the only request of its sender may wait."""
-
-
-class Busy(Unavailable):
-    """A request would wait too long for a planner."""
 
 
 class _Requests:

@@ -15,7 +15,6 @@ from functools import partial
 
 from overfly.ground.sequencer.admission.fair_share import FairShare
 from overfly.ground.sequencer.admission.usage import Usage
-from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future
 from overfly.model.job import Answer, Job, Limit
@@ -33,6 +32,10 @@ class OverLimit(Exception):
     def __init__(self, limit: Limit, reason: str) -> None:
         super().__init__(reason)
         self.limit = limit
+
+
+class Busy(Exception):
+    """A request would wait too long for a planner."""
 
 
 class _Queue:
@@ -97,7 +100,7 @@ class AnalystLimits:
             return await quote(await self._start_of(job, received_s))
         requests = self._requests_of(who)
         if requests.dry_runs >= MAX_DRY_RUNS:
-            raise Unavailable("this analyst's other dry runs are being planned")
+            raise Busy
         requests.dry_runs += 1
         try:
             start_s = await self._start_of(job, received_s)

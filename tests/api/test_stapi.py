@@ -17,9 +17,10 @@ from overfly.api.replies import segment_of
 from overfly.api.stapi.app import make_stapi
 from overfly.api.stapi.filters import limits_in
 from overfly.api.waiting import IS_WAITING
-from overfly.ground.records.loss import found_again
+from overfly.ground.records.carrying_over import found_again
 from overfly.model.future import Future
 from overfly.model.history import JobHistory, PlacedStep
+from overfly.model.identity import JobId
 from overfly.model.job import Answer, Delivery, Job, Step
 from overfly.model.principal import FIRST_OPERATOR, Principal, Quota
 from overfly.simulation import planners
@@ -250,7 +251,7 @@ def answering(site: Site, answer: JobHistory | Answer) -> None:
 def test_an_order_whose_steps_were_lost_still_says_how_it_ended(
     site: Site, delivery: Delivery | None, code: str
 ) -> None:
-    record, _ = found_again("k", delivery, 7200)
+    record = found_again(JobId("k", 0), delivery, 7200).record
     answering(site, Answer(409, record, "it has no history"))
     order, statuses, page = (
         uvloop.run(site.get(path)) for path in ("orders/k", "orders/k/statuses", "orders")
@@ -271,7 +272,7 @@ def test_an_order_has_the_type_of_its_product_and_the_times_of_its_real_capture(
         Step("all", "mosaic", ("found",)),
         Step("out", "downlink", ("all",)),
     )
-    record = replace(found_again("k", DELIVERY, 7200)[0], submitted_s=0)
+    record = replace(found_again(JobId("k", 0), DELIVERY, 7200).record, submitted_s=0)
     late = PlacedStep("cap", 1, "capture", "a-000", 600, 615, 1, reported_end_s=735)
     answering(site, JobHistory(record, Job("k", steps), (), (late,), ()))
     links = uvloop.run(site.get("orders/k")).json()["links"]
@@ -327,7 +328,9 @@ def test_an_order_states_no_type_for_the_product_of_a_plug_in_that_the_fleet_no_
         Step("all", "mosaic", ("found",)),
         Step("out", "downlink", ("all",)),
     )
-    answering(site, JobHistory(found_again("k", DELIVERY, 7200)[0], Job("k", steps), (), (), ()))
+    answering(
+        site, JobHistory(found_again(JobId("k", 0), DELIVERY, 7200).record, Job("k", steps), (), (), ())
+    )
     links = uvloop.run(site.get("orders/k")).json()["links"]
     assert [link.get("type") for link in links if link["rel"] == "product"] == [None]
 

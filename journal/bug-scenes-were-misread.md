@@ -16,7 +16,14 @@ which does not settle the matter is refused, with the key to add.
   It was wrong both ways. ESA has reprocessed old scenes with the offset, harmonised copies keep their names, and a lone raw scene passed. What settles it is a value: ground that is darker than 0.1 cannot have had 0.1 added.
   A scene with no such ground is refused.
 
-A sensor's band numbers are taken only if every sensor that could have written them gives the same reading. B2 to B5 fit only Landsat 8, and B1 to B4 may only count the bands.
+A sensor's band numbers are taken only if every sensor that could have written them gives the same reading. B1 to B4 may only count the bands.
+
+**A second look.** Of 44 further files, written as providers and their tools write them, 19 gave a wrong picture without a word. Eight still do: each states nothing of the matter, or states it wrongly.
+
+- We had preferred whichever sensor gave a near infrared, which was a guess. Sentinel-2's B2 to B5 were read as Landsat 8, with the red edge for near infrared. Now only `SR_B` or a name tells Landsat.
+- Unnamed bands under a provider's file name were taken for red first, though a stack of B02, B03, B04 and B08 is the commonest of all.
+- The key `bands` hid the file's own names, and with them the check for Sentinel-2's offset.
+- A tag that outlived its offset gave reflectances of -0.07, and a mask in the fourth band was read as near infrared.
 
 **What it cost.** About 400 lines, and a sample of 128 by 128 pixels of each scene at the start. A bright scene without a stated scale, such as one that is all cloud, now needs its key.
 The keys are settings, and no part of a fleet's world, or a data folder whose scenes are now refused could never be opened again.

@@ -29,3 +29,7 @@ With it, none of 144 cases of specks (in either scene or both, 1 to 15%, masked 
 
 **What it cost.** A step of 4,096 pixels takes 1.7 ms, and took 0.5. Roofs are no longer told from clouds: among 5% of specks of 25 m, a product with pixels of 320 m has no data, where it had all.
 Under 65% of small clouds, 117 pixels are left where there were over 1,000. Two scenes without near infrared are no longer compared, since their index was no NDVI.
+
+**What is left.** Only marked pixels are ever doubted, so holes fall more often on change. Under 65% of small clouds over felled fields, 34 pixels are left, and few of them are losses where half of the ground is.
+Each is within the threshold of its value without cloud, which is what the test asks. In textured forest with 20 m scenes and a product of 64 by 64 pixels, 95% had data, a felling of 2 km read -0.62,
+one of 500 m was a hole, and no pixel outside the large one was marked. That run passed `overfly check`, which reads the same scenes.

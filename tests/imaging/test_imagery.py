@@ -17,6 +17,7 @@ from rasterio.warp import transform
 from overfly.audit.products import shot_of
 from overfly.imaging.imager import Imager, check_ops
 from overfly.imaging.raster import Shot
+from overfly.imaging.scenes.bands import COLOURS
 from overfly.imaging.scenes.scene import Scene
 from overfly.model.errors import InputError, OverflyError, SceneUnreadable
 from overfly.model.fleet import Fleet
@@ -103,7 +104,7 @@ def test_green_stands_in_for_a_missing_infrared(tmp_path):
 
 def test_change_compares_with_the_scene_before_the_one_that_is_captured(tmp_path):
     write_scene(tmp_path / "scenes" / "z-2025-06-01.tif", FOREST, FOREST)
-    write_scene(tmp_path / "scenes" / "S2A_20260601T103021_x.tif", FELLED, FOREST)
+    write_scene(tmp_path / "scenes" / "S2A_20260601T103021_x.tif", FELLED, FOREST, descriptions=COLOURS)
     write_scene(tmp_path / "scenes" / "a-2027-01-10.tif", FELLED, FELLED)
     fleet = fleet_of(tmp_path)
     assert ndvi_change(fleet) == pytest.approx([LOSS, 0], abs=0.02)
@@ -185,11 +186,11 @@ def test_small_fields_do_not_change_between_equal_scenes_if_they_are_enlarged(tm
     assert len(gains) > 4000 and np.mean(abs(gains) >= 16) < 0.002
 
 
-@pytest.mark.parametrize("is_felled", [False, True], ids=["equal", "felled"])
-def test_the_ground_between_a_captures_clouds_is_compared_with_the_same_ground(tmp_path, is_felled):
+def gains_between_clouds(tmp_path, cloud_share, *, is_felled):
+    """Return the change of a tile of small fields, of which half were forest."""
     random = np.random.default_rng(1)
     is_green, is_cloud = (
-        np.kron(random.random((66, 66)) < share, np.ones((12, 12))) > 0 for share in (0.5, 0.1)
+        np.kron(random.random((66, 66)) < share, np.ones((12, 12))) > 0 for share in (0.5, cloud_share)
     )
     forest, felled, cloud = (np.reshape(kind, (4, 1, 1)) for kind in (FOREST, FELLED, CLOUD))
     past = np.where(is_green, forest, felled)
@@ -199,7 +200,7 @@ def test_the_ground_between_a_captures_clouds_is_compared_with_the_same_ground(t
         "count": 4,
         "dtype": "uint16",
     }
-    (tmp_path / "scenes").mkdir()
+    (tmp_path / "scenes").mkdir(parents=True)
     for year, planes in ((2025, past), (2026, np.where(is_cloud, cloud, felled if is_felled else past))):
         with rasterio.open(
             tmp_path / "scenes" / f"{year}-06-01.tif", "w", width=792, height=792, **place
@@ -212,7 +213,21 @@ def test_the_ground_between_a_captures_clouds_is_compared_with_the_same_ground(t
         size_mb *= fleet.ops[op].output_ratio
         output = imager.compute(op, [output], size_mb, product=op == "change")
     with rasterio.MemoryFile(output) as memory, memory.open() as file:
-        gains = file.read(4, masked=True).compressed() - 128.0
+        return file.read(4, masked=True) - 128.0
+
+
+@pytest.mark.parametrize("is_felled", [False, True], ids=["equal", "felled"])
+def test_what_is_left_between_dense_clouds_is_as_it_is_without_them(tmp_path, is_felled):
+    gains, truth = (
+        gains_between_clouds(tmp_path / str(share), share, is_felled=is_felled) for share in (0.65, 0)
+    )
+    assert (gains - truth).count() > 20 and abs(gains - truth).max() < 16
+    assert gains.max() < 16 and (is_felled or gains.min() > -16)
+
+
+@pytest.mark.parametrize("is_felled", [False, True], ids=["equal", "felled"])
+def test_the_ground_between_a_captures_clouds_is_compared_with_the_same_ground(tmp_path, is_felled):
+    gains = gains_between_clouds(tmp_path, 0.1, is_felled=is_felled).compressed()
     assert len(gains) > 1000 and np.mean(gains >= 16) < 0.002
     assert np.mean(gains <= -16) > 0.4 if is_felled else np.mean(gains <= -16) < 0.002
 
@@ -322,6 +337,20 @@ def test_bright_ground_shows_no_old_change(tmp_path, side, baseline_s):
     assert len(gains) > 900 and not np.any(abs(gains) >= 16)
 
 
+@pytest.mark.parametrize("baseline_s", [None, -400 * DAY_S])
+@pytest.mark.parametrize(("side", "least_pixels"), [(100, 200), (400, 0)])
+def test_bright_ground_shows_no_old_change_in_a_coarse_product(tmp_path, side, least_pixels, baseline_s):
+    scenes = (FELLED, None), (FOREST, 1), (FOREST, 1)
+    gains = gains_among_specks(tmp_path, *scenes, side=side, baseline_s=baseline_s)
+    assert len(gains) >= least_pixels and not np.any(abs(gains) >= 16)
+
+
+@pytest.mark.parametrize("roofed", [1, 2])
+def test_among_dense_roofs_a_loss_is_never_shown_as_anything_else(tmp_path, roofed):
+    gains = gains_among_specks(tmp_path, *[(FOREST, 1)] * roofed, (FELLED, None), size_mb=20_000)
+    assert len(gains) and np.all(gains <= -16)
+
+
 def test_the_scraps_between_dense_bright_ground_show_no_change(tmp_path):
     gains = gains_among_specks(tmp_path, (FOREST, 1), (FOREST, 1), side=100, share=0.15, size_mb=3000)
     assert not np.any(abs(gains) >= 16)
@@ -343,10 +372,11 @@ def test_small_clouds_are_no_change_between_two_captures_either(tmp_path):
     assert len(gains) > 100 and not np.any(abs(gains) >= 16)
 
 
-def test_a_loss_shows_through_two_cloudy_scenes(tmp_path):
-    scenes = (FOREST, None), (CLOUD, None), (CLOUD, None), (FELLED, None)
+@pytest.mark.parametrize(("seed", "least_pixels"), [(None, 850), (1, 100)])
+def test_a_loss_shows_through_two_cloudy_scenes(tmp_path, seed, least_pixels):
+    scenes = (FOREST, None), (CLOUD, None), (CLOUD, None), (FELLED, seed)
     gains = gains_among_specks(tmp_path, *scenes, side=100)
-    assert len(gains) > 850 and np.all(gains <= -16)
+    assert len(gains) > least_pixels and np.all(gains <= -16)
 
 
 @pytest.mark.parametrize("seeds", [(1, None), (None, 1), (1, 1)])
@@ -390,7 +420,7 @@ def test_change_is_refused_if_there_is_only_one_scene(tmp_path):
         ("undated.tif", FOREST, "uint16", "undated.tif has no date"),
         ("2028-01-01.tif", FOREST, "uint16", "later than the fleet's `epoch`"),
         ("2026-01-01.tif", FOREST[:1], "uint16", "has 1 band"),
-        ("2026-01-01.tif", FOREST, "int32", "of int32, but needs"),
+        ("2026-01-01.tif", FOREST, "int64", "of int64, but needs"),
         ("2026-01-01.tif", None, None, "cannot be read"),
     ],
 )

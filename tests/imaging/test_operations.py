@@ -4,11 +4,12 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from overfly.imaging import terrain
 from overfly.imaging.clouds import cloud_percent, is_cloud
 from overfly.imaging.encoding import decode
 from overfly.imaging.grid import Bounds, Grid, union
 from overfly.imaging.operations import Context, change, cloud_mask, mosaic
-from overfly.imaging.raster import Band, Raster, as_pixels
+from overfly.imaging.raster import Band, Raster, as_pixels, blank
 from overfly.imaging.terrain import Terrain
 from tests.imaging.scenes import FARMLAND, capture, step
 
@@ -139,6 +140,13 @@ def test_a_union_goes_the_short_way_round(spans: list[tuple[int, int]], expected
     assert (area.west, area.east) == expected
 
 
+@pytest.fixture
+def even_ground(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Over even ground without cloud, `change` can tell everywhere."""
+    monkeypatch.setattr(terrain, "_render", lambda grid, *_, **__: blank(grid) + 0x80101810)
+
+
+@pytest.mark.usefixtures("even_ground")
 @pytest.mark.parametrize("apart_deg", [0, 0.02])
 @pytest.mark.parametrize("clouded", [0, 1], ids=["before", "after"])
 def test_change_of_two_captures_has_a_hole_where_either_has_one(clouded: int, apart_deg: float) -> None:
@@ -149,7 +157,7 @@ def test_change_of_two_captures_has_a_hole_where_either_has_one(clouded: int, ap
     tiles[clouded] = with_hole(tiles[clouded], np.s_[20:-20, 20:-20])
     result = change(tiles, Context(tiles[0].words.size, Terrain()))
     assert not result.has_data[25:-25, 30:-30].any()
-    assert result.has_data[:15].any(axis=0).all()
+    assert result.has_data[:15].all()
 
 
 @pytest.mark.parametrize("measured", [0, 1])
@@ -159,15 +167,13 @@ def test_change_of_two_captures_does_not_look_back_where_one_is_no_picture(measu
     assert not change(tiles, Context(tiles[0].words.size, Terrain())).has_data.any()
 
 
+@pytest.mark.usefixtures("even_ground")
 def test_change_looks_back_where_a_tile_overlaps_a_neighbour_that_has_a_hole() -> None:
     lat, lon = FARMLAND
     tiles = [decode(step("orthorectify", capture(lat + 0.18 * row, lon, 15 * row))) for row in (0, 1)]
     clouded = [tiles[0], with_hole(tiles[1], np.s_[:])]
     context = Context(2 * tiles[0].words.size, Terrain())
-    alone = change(tiles[:1], Context(tiles[0].words.size, Terrain())).has_data
-    result, shown = change(clouded, context).has_data, mosaic(clouded, context).has_data
-    overlap = np.flatnonzero(shown.any(axis=1))[:3]
-    assert result[overlap].mean() == pytest.approx(alone[:3].mean(), abs=0.1) and not result[~shown].any()
+    assert (change(clouded, context).has_data == mosaic(clouded, context).has_data).all()
 
 
 def test_change_takes_no_cloud_for_a_loss_though_nothing_has_masked_it() -> None:

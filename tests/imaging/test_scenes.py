@@ -8,6 +8,7 @@ import rasterio
 from rasterio.enums import ColorInterp
 
 from overfly.imaging.imager import check_ops
+from overfly.imaging.scenes.bands import COLOURS
 from overfly.imaging.scenes.scene import Scene
 from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
@@ -81,7 +82,13 @@ def test_bands_are_found_by_their_colours(tmp_path):
         ("own.tif", ["blau", "grün", "rot", "infrarot"]),
         ("own.tif", ["blue", "green", "red", "infrared"]),
         ("own.tif", ["blue", "green", "red", "nir", "red"]),
+        ("own.tif", ["B2", "B3", "B4", "B5"]),
+        ("own.tif", ["B02", "B03", "B04", "B05", "B06", "B07"]),
+        ("own.tif", [f"sur_refl_b0{number}" for number in (1, 2, 3, 4)]),
         ("20260601_103021_12_2451_3B_AnalyticMS_SR.tif", [""] * 4),
+        ("1234567_3423406_2026-06-01_2451_BGRN_SR.tif", [""] * 4),
+        ("T35VLG_20260601T095029_stack.tif", [""] * 4),
+        (SENTINEL, [""] * 4),
     ],
 )
 def test_bands_that_could_be_read_in_two_ways_need_their_key(tmp_path, name, names):
@@ -139,7 +146,8 @@ def test_an_offset_in_a_tag_is_no_loss(tmp_path, stated):
 @pytest.mark.parametrize(
     ("name", "stated"),
     [
-        (SENTINEL, {}),
+        (SENTINEL, {"descriptions": COLOURS}),
+        ("T35VLG_20260601T095029.tif", {"descriptions": COLOURS}),
         ("2026-06-01.tif", {"tags": {"PROCESSING_BASELINE": "05.11"}}),
         ("2026-06-01.tif", {"descriptions": ["B4", "B3", "B2", "B8"]}),
         ("2021-08-01_made_2026.tif", {"descriptions": ["B4", "B3", "B2", "B8"], "scales": [1e-4] * 4}),
@@ -156,6 +164,38 @@ def test_an_offset_that_sentinel_2_may_have_needs_its_key(tmp_path, name, stated
 def test_a_harmonised_scene_of_sentinel_2_needs_no_key(tmp_path):
     write(tmp_path, SENTINEL, tags={"PROCESSING_BASELINE": "05.11"})
     assert shown(tmp_path) == TRUTH
+
+
+def test_naming_the_bands_of_sentinel_2_does_not_settle_its_offset(tmp_path):
+    write(tmp_path, "own.tif", np.add(FELLED, 1000), descriptions=["B4", "B3", "B2", "B8"])
+    with pytest.raises(InputError, match=r"offset = -0\.1"):
+        started(tmp_path, f"bands = {list(COLOURS)}")
+
+
+def test_an_offset_is_not_taken_off_twice(tmp_path):
+    write(tmp_path, "own.tif", FOREST, band_tags={"BOA_ADD_OFFSET": "-1000"})
+    with pytest.raises(InputError, match="offset = 0 if that has been taken off"):
+        started(tmp_path)
+    assert shown(tmp_path, "offset = 0") == [pytest.approx(np.divide(FOREST, 10_000), abs=0.002)]
+
+
+def test_counts_that_span_all_sixteen_bits_need_a_scale(tmp_path):
+    write(tmp_path, "own.tif", np.multiply(FOREST, 6.5535))
+    with pytest.raises(InputError, match="and scale = "):
+        started(tmp_path)
+
+
+def test_counts_of_32_bits_are_read(tmp_path):
+    write(tmp_path, "own.tif", (B, G, R, N, 0), "uint32", descriptions=["B2", "B3", "B4", "B8", "QA60"])
+    assert shown(tmp_path) == TRUTH
+
+
+@pytest.mark.parametrize(("dtype", "scale"), [("float32", 1e-4), ("uint16", 1)])
+def test_a_mask_in_the_fourth_band_is_no_near_infrared(tmp_path, dtype, scale):
+    write(tmp_path, "own.tif", (R * scale, G * scale, B * scale, 1), dtype)
+    with pytest.raises(InputError, match="has a mask in band 4"):
+        started(tmp_path)
+    assert shown(tmp_path, 'bands = ["red", "green", "blue", "mask"]')[0][0] == pytest.approx(R / 10_000)
 
 
 def test_false_colours_are_not_taken_for_true_ones(tmp_path):
@@ -182,7 +222,8 @@ def test_false_colours_are_not_taken_for_true_ones(tmp_path):
 )
 def test_a_scene_has_the_date_of_its_overflight(tmp_path, name, tags):
     tags = {"TIFFTAG_DATETIME": "2026:12:20 10:00:00"} | tags
-    assert str(Scene(write(tmp_path, name, tags=tags, scales=[1e-4] * 4)).date.date()) == "2026-06-01"
+    stated = {"scales": [1e-4] * 4, "descriptions": COLOURS}
+    assert str(Scene(write(tmp_path, name, tags=tags, **stated)).date.date()) == "2026-06-01"
 
 
 @pytest.mark.parametrize(

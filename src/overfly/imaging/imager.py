@@ -257,7 +257,8 @@ def check_ops(fleet: Fleet, *, stand_ins: bool = False) -> None:
                 f"fleet file, [op] {name}: its plug-in cannot be loaded: its import {error}. "
                 "Mend or reinstall that package, or raise its limits."
             ) from None
-    cloud_cover(fleet)
+    if fleet.weather and fleet.weather.grib and (cover := cloud_cover(fleet)):
+        cover.sample()  # Some faults show only in the values.
     if fleet.scenes:
         from overfly.imaging.imagery import Imagery  # loads GDAL, which other fleets can do without
 
@@ -303,7 +304,7 @@ def _surface_of(fleet: Fleet) -> Earth:
 def _averaging_of(fleet: Fleet) -> Callable[[Raster, Grid], Words] | None:
     if not fleet.scenes:
         return None
-    from overfly.imaging.imagery import averaged  # loads GDAL, which other fleets can do without
+    from overfly.imaging.scenes.resampling import averaged  # loads GDAL, which other fleets can do without
 
     return averaged
 

@@ -26,7 +26,6 @@ from overfly.imaging.clouds import is_cloud, without_clouds
 from overfly.imaging.grid import Grid
 from overfly.imaging.raster import Raster, Words, blank
 from overfly.imaging.scenes.resampling import affine_of as affine_of
-from overfly.imaging.scenes.resampling import averaged as averaged
 from overfly.imaging.scenes.scene import INFRARED_TAG, MIXED, UNKNOWN, Scene, unreadable
 from overfly.model.errors import InputError, SceneUnreadable
 from overfly.model.fleet import SceneKeys

@@ -1,7 +1,7 @@
 """Tells which of a scene's bands are red, green, blue and near infrared.
 
 A file says so by its bands' names, or else by their colour interpretation. One that says nothing, and has three or four
-bands, has them in that order.
+bands, has them in that order, unless it is a provider's: they all begin with blue.
 """
 
 import re
@@ -11,7 +11,7 @@ from typing import NamedTuple
 import rasterio
 from rasterio.enums import ColorInterp
 
-from overfly.imaging.scenes.header import LANDSAT_7, LANDSAT_8, PLANET, SENTINEL_2, Header, Unsettled
+from overfly.imaging.scenes.header import LANDSAT_7, LANDSAT_8, SENTINEL_2, Header, Unsettled
 
 COLOURS = ("red", "green", "blue", "nir")
 _WORDS = ("r|red", "g|green", "b|blue", "n|nir|nir0?8|nir1|(nir)?nearinfrared(nir)?|nearir")
@@ -36,21 +36,27 @@ class Bands(NamedTuple):
 
 
 def bands_of(file: rasterio.DatasetReader, header: Header, given: Sequence[str] | None) -> Bands:
-    if given is not None:
-        if len(given) != file.count:
-            raise Unsettled(f"has {file.count} bands, but `bands` names {len(given)}", _KEY)
-        return _named(given, header.sensor, is_whole=True)
     names = [
         text or tags.get("BANDNAME") or tags.get("LONG_NAME") or ""
         for text, tags in zip(file.descriptions, header.band_tags, strict=True)
     ]
+    if given is not None:
+        if len(given) != file.count:
+            raise Unsettled(f"has {file.count} bands, but `bands` names {len(given)}", _KEY)
+        numbers = _named(given, header.sensor, is_whole=True).numbers
+        # The key settles the order, and the file's own names still tell whose counts these are.
+        is_sentinels = tuple(_code(names[number - 1]) for number in numbers) == _CODES[SENTINEL_2][0]
+        return Bands(numbers, header.sensor or (SENTINEL_2 if is_sentinels else None))
     meanings = [meaning.name for meaning in file.colorinterp]
     shown = [band for band in file.indexes if file.colorinterp[band - 1] != ColorInterp.alpha]
     if any(name and not _POSITION.fullmatch(name.lower()) for name in names):
         return _named(names, header.sensor, is_whole=len(shown) == 3)
-    # A TIFF's first three bands are often called red, green and blue by default, so Planet's own order may hide there.
-    if header.sensor == PLANET and meanings[0] != "blue":
-        raise Unsettled("does not name its bands, and Planet's begin with blue", _KEY)
+    # Programs call the first three bands of any stack red, green and blue, so a provider's own order may hide there.
+    is_stated = meanings[0] not in _NO_COLOUR and (
+        len(shown) == 3 or meanings[0] != "red" or "nir" in meanings
+    )
+    if header.sensor and not is_stated and not header.has_esas_tags:
+        raise Unsettled(f"does not name its bands, and those of {header.sensor} begin with blue", _KEY)
     if set(meanings[:3]) <= _NO_COLOUR:
         meanings = [*COLOURS[:3], *meanings[3:]]
     if len(shown) == 4 and meanings[shown[3] - 1] in _NO_COLOUR:
@@ -62,7 +68,7 @@ def bands_of(file: rasterio.DatasetReader, header: Header, given: Sequence[str] 
 
 def _named(names: Sequence[str], sensor: str | None, *, is_whole: bool) -> Bands:
     """Unless `is_whole`, a band that is left over may be the near infrared, under a name that is not known here."""
-    codes = [code[1] if (code := _CODE.search(name.lower())) else "" for name in names]
+    codes = [_code(name) for name in names]
     words = [re.sub("[^a-z0-9]|^(sr|toa)_", "", _without_number(name.lower())) for name in names]
     by_word = [[n for n, word in enumerate(words, 1) if re.fullmatch(form, word)] for form in _WORDS]
     if all(by_word[:3]):
@@ -71,9 +77,13 @@ def _named(names: Sequence[str], sensor: str | None, *, is_whole: bool) -> Bands
         # B1, B2, B3 and so on may only count the bands, unless the file names its sensor.
         only_counts = [name.lower() for name in names] == [f"b{n}" for n in range(1, len(names) + 1)]
         sensors = [sensor] if sensor or only_counts else list(_CODES)
+        if not sensor and any(name.lower().startswith("sr_b") for name in names):
+            sensors = [LANDSAT_7, LANDSAT_8]
         readings = {one: _by_code(codes, one) for one in sensors if one in _CODES}
         readings = {one: found for one, found in readings.items() if found and all(found[:3])}
-        readings = {one: found for one, found in readings.items() if found[3]} or readings
+        # Landsat's B8 is panchromatic, and nobody stacks that in place of its near infrared.
+        if SENTINEL_2 in readings and readings[SENTINEL_2][3]:
+            readings = {one: found for one, found in readings.items() if found[3]}
     if readings:
         found, *others = readings.values()
         is_settled = all(other == found for other in others) and all(len(one) < 2 for one in found)
@@ -81,6 +91,10 @@ def _named(names: Sequence[str], sensor: str | None, *, is_whole: bool) -> Bands
             return Bands([one[0] for one in found if one], None if others else next(iter(readings)))
     listed = ", ".join(name[:24] or "?" for name in names[:16])
     raise Unsettled(f"has the bands {listed}, which does not tell red, green, blue and near infrared", _KEY)
+
+
+def _code(name: str) -> str:
+    return code[1] if (code := _CODE.search(name.lower())) else ""
 
 
 def _without_number(name: str) -> str:

@@ -9,10 +9,10 @@ import rasterio
 
 SENTINEL_2, LANDSAT_8, LANDSAT_7, PLANET = "Sentinel-2", "Landsat 8 or 9", "Landsat 4 to 7", "PlanetScope"
 _SENSORS = {
-    SENTINEL_2: r"S2[A-D]|SENTINEL.?2[A-D]?|MSIL[12][AC]",
+    SENTINEL_2: r"S2[A-D]|SENTINEL.?2[A-D]?|MSIL[12][AC]|T\d\d[A-Z]{3}_\d{8}T\d{6}",
     LANDSAT_8: r"L[CO]0?[89](\d{13}\w{5})?|LANDSAT.?[89]|HLS.L30",
     LANDSAT_7: r"L[ET]0?[457](\d{13}\w{5})?|LANDSAT.?[457]",
-    PLANET: r"ANALYTIC(MS)?",
+    PLANET: r"ANALYTIC(MS)?|BGRN|L15.\d{4}E",
 }
 """The words by which the providers' file names and tags tell the sensor."""
 _SENSOR_TAGS = ("SPACECRAFT_ID", "SPACECRAFT_NAME", "DATATAKE_1_SPACECRAFT_NAME", "PLATFORM", "SATELLITEID")
@@ -40,7 +40,12 @@ class Header(NamedTuple):
         named = [sensor for sensor, words in _SENSORS.items() if has_word(text, words)]
         if named:
             return named[0] if len(named) == 1 else None
-        return SENTINEL_2 if any(self.tag(1, name) for name in _ESAS_TAGS) else None
+        return SENTINEL_2 if self.has_esas_tags else None
+
+    @property
+    def has_esas_tags(self) -> bool:
+        """Whether it has the tags that GDAL passes on from ESA's products, whose bands it puts in the usual order."""
+        return any(self.tag(1, name) for name in _ESAS_TAGS)
 
     def tag(self, band: int, *names: str) -> str | None:
         """Return the first of these tags that the band has, or else the file."""

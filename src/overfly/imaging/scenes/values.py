@@ -9,7 +9,7 @@ import numpy as np
 import rasterio
 
 from overfly.imaging.raster import FULL_REFLECTANCE
-from overfly.imaging.scenes.bands import Bands
+from overfly.imaging.scenes.bands import COLOURS, Bands
 from overfly.imaging.scenes.header import (
     LANDSAT_7,
     LANDSAT_8,
@@ -21,14 +21,16 @@ from overfly.imaging.scenes.header import (
 )
 from overfly.model.fleet import SceneKeys
 
-USUAL_SCALES = {"uint8": 1 / FULL_REFLECTANCE, "uint16": 1e-4, "int16": 1e-4, "float32": 1.0, "float64": 1.0}
+_COUNTS = "uint16", "int16", "uint32", "int32"
+USUAL_SCALES = {"uint8": 1 / FULL_REFLECTANCE, **dict.fromkeys(_COUNTS, 1e-4), "float32": 1.0, "float64": 1.0}
 """The reflectance of one count, in a file that says nothing of it."""
 _SCALE_KEY = "scale = 0.0001, or whatever turns its values into reflectance, and any `offset`"
 _LANDSAT_KEY = "scale = 0.0000275 and offset = -0.2 for Collection 2, Level 2, or else those of its MTL file"
-_COUNTS = "uint16", "int16"
 _SAMPLE_SIDE = 128
 _DARKEST, _BRIGHTEST = 0.03, 255 / FULL_REFLECTANCE
 """No daylit scene is all darker than the first reflectance. The camera shows all above the second as white."""
+_SNOW = 1.5
+"""No band of half a scene is so bright, even over snow or cloud."""
 _NOISE = 0.02
 """How far below 0 the correction for the air can take a dark reflectance."""
 
@@ -104,10 +106,21 @@ def check_values(file: rasterio.DatasetReader, numbers: list[int], codings: list
         return
     values = np.array([row * one.scale + one.offset for row, one in zip(stored, codings, strict=True)])
     low, high = np.percentile(values.min(axis=0), 10), values.max()
-    darkest, brightest = (0, 2) if all(one.has_scale for one in codings) else (_DARKEST, _BRIGHTEST)
-    if low > brightest or high < darkest:
+    has_scale = all(one.has_scale for one in codings)
+    darkest, brightest = (0, 2) if has_scale else (_DARKEST, _BRIGHTEST)
+    if low > brightest or high < darkest or (not has_scale and np.median(values.max(axis=0)) > _SNOW):
         raise Unsettled(
             f"would have reflectances from {low:.3g} to {high:.3g}, where land has 0.02 to 0.5", _SCALE_KEY
+        )
+    if low < -2 * _NOISE and (taken_off := min(one.offset for one in codings)) < 0:
+        raise Unsettled(
+            f"would have reflectances of {low:.3g} with an offset of {taken_off:g}",
+            "offset = 0 if that has been taken off already",
+        )
+    if len(set(numbers)) == len(COLOURS) and np.isin(stored[3], (1, 65_535)).all() and not has_scale:
+        raise Unsettled(
+            f"has a mask in band {numbers[3]}, and no near infrared",
+            'bands = ["red", "green", "blue", "mask"]',
         )
     # Only ground that is darker than the offset shows that none has been added.
     if (offset := codings[0].open_offset) and np.percentile(values.min(axis=0), 2) > offset.size - _NOISE:

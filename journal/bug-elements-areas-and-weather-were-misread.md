@@ -12,8 +12,7 @@ and needs no contact plan. Propagating them for six hours took 68 ms. Old elemen
 so that is turned off. STAPI allows only WGS 84, and its library drops a `crs`, so there it is refused.
 No order may be half as wide as the Earth, so each part is read the short way round. A ring that touches itself is mended, and a bow tie is still refused, since it is usually a box with two corners swapped.
 
-**Weather.** A GRIB file is clear outside its area and repeats outside its times. Both are in the manual and are useful, so they stay, and a fleet states them with the file's bounds as it starts.
-A key to allow them would have been a part of the world, and would have shut users out of their data folders. GDAL opens a reduced Gaussian grid with a width of -1. It is refused, with the command that regrids it.
+**Weather.** For the weather outside a GRIB file, see [its own page](bug-a-limit-on-cloud-passed-without-weather.md). GDAL opens a reduced Gaussian grid with a width of -1. It is refused, with the command that regrids it.
 
 **Contact plans.** Four of HDTN's 28 example plans were refused, each for contacts that do not end after they start. Those are now left out, with a warning.
 

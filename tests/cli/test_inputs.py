@@ -68,16 +68,13 @@ def test_each_scenes_date_bands_and_scale_are_told(tmp_path, capsys):
 
 
 @pytest.mark.parametrize(
-    ("hours", "bounds", "warning"),
-    [
-        ((0, 6), WORLD, None),
-        ((24, 30), WORLD, "`epoch` is outside the `grib` file's times"),
-        ((0, 6), (0, 40, 16, 48), "only the area of latitudes 40 to 48 and longitudes 0 to 16"),
-    ],
+    ("bounds", "area"),
+    [(WORLD, "-90 to 90 and all longitudes"), ((0, 40, 16, 48), "40 to 48 and longitudes 0 to 16")],
 )
-def test_the_weather_outside_a_grib_file_is_told(tmp_path, capsys, hours, bounds, warning):
-    write_grib(tmp_path / "w.grib2", dict.fromkeys(hours, 40), bounds)
+def test_the_times_and_area_of_a_grib_file_are_told(tmp_path, capsys, bounds, area):
+    write_grib(tmp_path / "w.grib2", {24: 40, 30: 40}, bounds)
     tell_inputs(fleet_file(tmp_path, '[weather]\ngrib = "w.grib2"'))
-    told, *doubts = capsys.readouterr().err.splitlines()
-    assert "at 2 times" in told and "40% on average" in told and "repeats" in told
-    assert [warning in line for line in doubts] == ([True] if warning else [])
+    assert capsys.readouterr().err == (
+        "overfly: weather: 40% of cloud on average, at 2 times from 2027-01-05 00:00 to 2027-01-05 06:00, "
+        f"at latitudes {area}\n"
+    )

@@ -17,7 +17,7 @@ from tests.simulation.stage import SUBMITTED_S, Stage, chain, job
 from tests.simulation.test_capture_terms import asking, window
 from tests.swarm.jobs import Json
 from tests.swarm.trial import is_cloudy
-from tests.weather.files import write_grib
+from tests.weather.files import WORLD, write_grib
 
 HOUR_S = 3600
 CLEARS_UP = {0: 100, 2: 100, 3: 0, 12: 0}
@@ -65,6 +65,28 @@ def test_a_cloudy_tile_goes_no_further_and_is_captured_again(tmp_path: Path) -> 
     assert {event["from"] for event in stage.all("stored", step="cap")} == {None}
     assert stage.all("released", step="cap", attempt=1)[0]["t"] < stage.all("replanned")[0]["t"]
     assert {(event["cause"], *event["about"]) for event in stage.all("replanned")} == {("cloudy",)}
+
+
+@pytest.mark.parametrize(
+    ("hours", "bounds", "key"),
+    [
+        ((0, 12), (100, -80, 116, -72), "clear_elsewhere"),
+        ((0, 6), WORLD, "repeats"),
+        ((2, 12), WORLD, "repeats"),
+        ((0, 48), WORLD, "repeats"),
+    ],
+)
+def test_a_limit_on_cloud_needs_weather_or_else_a_key(tmp_path: Path, hours, bounds, key: str) -> None:
+    weather = f'grib = "{write_grib(tmp_path / "w.grib2", dict.fromkeys(hours, 0), bounds)}"'
+    cases = {"refused": (order(), ""), "allowed": (order(), f"\n{key} = true"), "unlimited": (chain(), "")}
+    for name, (asked, more) in cases.items():
+        (tmp_path / name).mkdir()
+        stage = Stage(tmp_path / name, asked, weather=weather + more)
+        if name == "refused":
+            assert f"`{key} = true` under [weather]" in stage.until("refused")["reason"]
+        else:
+            stage.until("delivered")
+        stage.keeps_every_promise()
 
 
 def test_with_a_forecast_no_capture_is_wasted_on_an_overcast_sky(tmp_path: Path) -> None:

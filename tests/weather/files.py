@@ -21,15 +21,19 @@ def write_grib(
     bounds: tuple[float, float, float, float] = WORLD,
     field: tuple[int, int] = CLOUD_COVER,
     level: str = "10 0 0 255 0 0",
+    *,
+    issued: str = "2027-01-04T00:00:00Z",
+    template_number: int = 0,
 ) -> Path:
     """Write a forecast from the test fleets' epoch, on 4 rows by 8 columns. A single number fills the whole grid.
 
     `level` has the type, scale and value of its two surfaces. By default it is the entire atmosphere.
+    A later template's further values follow those.
     """
     west, south, east, north = bounds
     grid = Affine((east - west) / 8, 0, west, 0, (south - north) / 4, north)
     shape = {"height": 4, "width": 8, "count": len(percent_by_hour), "transform": grid}
-    options = {"IDS_REF_TIME": "2027-01-04T00:00:00Z", "PDS_PDTN": "0"}
+    options = {"IDS_REF_TIME": issued, "PDS_PDTN": str(template_number)}
     with rasterio.open("", "w+", driver="MEM", dtype="float32", crs="EPSG:4326", **shape) as memory:
         for band, (hour, percent) in enumerate(percent_by_hour.items(), 1):
             memory.write(np.broadcast_to(np.asarray(percent, np.float32), (4, 8)), band)

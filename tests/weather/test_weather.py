@@ -12,6 +12,7 @@ from overfly.imaging.raster import Shot
 from overfly.model.errors import InputError, OverflyError, SceneUnreadable
 from overfly.model.fleet import Fleet, Weather
 from overfly.model.fleet_file import copy_fleet, load_fleet
+from overfly.runtime.same_world import describe_world
 from overfly.weather.forecast import Forecast
 from overfly.weather.truth import SeededCover, cloud_cover
 from tests.fleets import KESTREL, small
@@ -160,3 +161,45 @@ def test_a_grib_file_on_a_reduced_grid_is_refused_for_that(tmp_path: Path) -> No
     (tmp_path / "w.grib2").write_bytes(data.replace(columns_and_rows, b"\xff" * 4 + columns_and_rows[4:]))
     with pytest.raises(InputError, match="not on a regular grid"):
         cloud_cover(with_weather(grib=str(tmp_path / "w.grib2")))
+
+
+def joined(*files: Path) -> Fleet:
+    (path := files[0].with_name("all.grib2")).write_bytes(b"".join(file.read_bytes() for file in files))
+    return with_weather(grib=str(path))
+
+
+def cover_at_the_epoch(fleet: Fleet) -> float:
+    return float(cloud_cover(fleet).at(LAT[:1], LON[:1], np.zeros(1))[0])
+
+
+def test_of_two_forecasts_for_one_time_the_later_counts(tmp_path: Path) -> None:
+    old = write_grib(tmp_path / "old.grib2", {24: 10, 30: 10}, issued="2027-01-03T00:00:00Z")
+    new = write_grib(tmp_path / "new.grib2", {0: 90, 6: 90})
+    assert cover_at_the_epoch(joined(old, new, new)) == pytest.approx(0.9)
+
+
+def test_an_ensembles_spread_is_no_cover_and_its_members_are_refused(tmp_path: Path) -> None:
+    def field(percent: int, template_number: int, more: str) -> Path:
+        path, level = tmp_path / f"{percent}.grib2", f"10 0 0 255 0 0 {more}"
+        return write_grib(path, {0: percent, 6: percent}, level=level, template_number=template_number)
+
+    assert cover_at_the_epoch(joined(field(7, 2, "2 30"), field(40, 2, "0 30"))) == pytest.approx(0.4)
+    with pytest.raises(InputError, match="as an ensemble has"):
+        cloud_cover(joined(field(7, 1, "3 1 30"), field(40, 1, "3 2 30")))
+
+
+def test_fields_of_another_area_are_not_drawn_on_the_first(tmp_path: Path) -> None:
+    here = write_grib(tmp_path / "here.grib2", {0: 10, 6: 10}, (0, 40, 16, 48))
+    there = write_grib(tmp_path / "there.grib2", {12: 90, 18: 90}, (100, 40, 116, 48))
+    with pytest.raises(InputError, match="more than one grid"):
+        cloud_cover(joined(here, there))
+
+
+def test_fractions_that_are_called_per_cent_are_no_clear_sky(tmp_path: Path) -> None:
+    with pytest.raises(InputError, match="no value above 1"):
+        check_ops(joined(write_grib(tmp_path / "w.grib2", {0: 0.9, 6: 0.6})))
+
+
+def test_the_keys_for_weather_outside_a_grib_file_may_be_added_to_a_fleet_with_data() -> None:
+    allowing = with_weather(seed=1, repeats=True, clear_elsewhere=True)
+    assert describe_world(allowing) == describe_world(with_weather(seed=1))

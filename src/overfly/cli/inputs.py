@@ -35,8 +35,8 @@ def tell_inputs(path: Path) -> "Fleet":
     if fleet.weather and fleet.weather.grib:
         from overfly.weather.grib import GribCover
 
-        for line in GribCover(fleet.weather.grib, fleet.epoch).describe():
-            _say(line)
+        cover = GribCover(fleet.weather.grib, fleet.epoch)
+        _say(f"weather: {cover.sample().mean():.0%} of cloud on average, at {cover}")
     return fleet
 
 

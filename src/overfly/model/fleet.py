@@ -201,6 +201,12 @@ class Weather(Table, frozen=True):
     """The seed from which moving weather is made up."""
     grib: Text | None = None
     """In place of `seed`, a GRIB file with the total cloud cover."""
+    # These two let a study use any week or region. They are off since a limit on cloud would then be judged by weather
+    # that the file does not state. See `journal/bug-a-limit-on-cloud-passed-without-weather.md`.
+    repeats: bool = False
+    """Whether a job may have a limit on cloud outside the file's times, where its weather repeats."""
+    clear_elsewhere: bool = False
+    """Whether a job may have a limit on cloud outside the file's area, where the sky is clear."""
     forecast_skill: Annotated[float, Meta(ge=0, le=0.99)] = 0.7
     """The correlation between the forecast and the true cloud cover, one day ahead. At 0 there is no forecast."""
 

@@ -87,6 +87,14 @@ class LateBaseline(Message, frozen=True):
     first_s: float
 
 
+class NoWeather(Message, frozen=True):
+    """A capture has a limit on cloud at a time, or else a place, that the weather's file lacks. It has only `reach`."""
+
+    capture: str
+    is_for_time: bool
+    reach: str
+
+
 class LongSteps(Message, frozen=True):
     least_s: float
 
@@ -133,6 +141,7 @@ Cause = (
     | WindowTooFar
     | WindowAfterDeadline
     | LateBaseline
+    | NoWeather
     | LongSteps
     | NoStore
     | NoCrosslinks
@@ -306,6 +315,13 @@ def _sentence(cause: Cause) -> str:
             return (
                 f"{field} of '{step}' may be later than its capture, and a change looks back; "
                 f"give a time before {first.isoformat()}, which is mission second {first_s:.0f}"
+            )
+        case NoWeather(capture, is_for_time, reach):
+            lack = "some of the time until its deadline" if is_for_time else "that place"
+            return (
+                f"'{capture}' has a limit on cloud, but the fleet's `grib` file has no weather for {lack}. It has "
+                f"{reach}; order within those, or set `{'repeats' if is_for_time else 'clear_elsewhere'} = true` "
+                "under [weather]"
             )
         case LongSteps(least_s):
             return f"even idle processors would need {least_s:,.0f} s for its steps, which leaves too little time"

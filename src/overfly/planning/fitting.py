@@ -35,7 +35,8 @@ class Fitter:
         self.ledger = Ledger(fleet)
         self.limits = FlightLimits(fleet, contacts, self.ledger, sky)
         self._forecaster = PriceForecaster(sky, self.ledger, fleet.policy.prices)
-        self._search = Search(sky, Forecast(fleet), self._router)
+        self.weather = Forecast(fleet)
+        self._search = Search(sky, self.weather, self._router)
 
     def plan(self, request: PlanRequest, *, is_eager: bool = False) -> Plan | Refusal:
         """Plan the job on exactly the terms of `request`. `is_eager` is as in `Problem`."""

@@ -7,7 +7,7 @@ The world is what plans, stored data and peers depend on:
   value that is in force, since a release that changed their defaults would misread the data.
 
 Everything else may change between starts and differ between hosts: the fleet's name, the satellites' titles,
-`[policy]`, the limits of plug-ins, and the other settings.
+`[policy]`, the limits of plug-ins, where a limit on cloud is allowed, and the other settings.
 """
 
 import hashlib
@@ -23,7 +23,7 @@ WorldDescription = dict[str, str]
 """Each value that defines a world, as text, under its dotted key. A list, such as the satellites, has a checksum."""
 
 _FREE_TO_CHANGE = ("name", "policy", "settings", "scenes")
-_LIMITS_OF_PLUG_INS = (".time_limit_s", ".memory_limit_mb", ".size_limit")
+_LIMITS = (".time_limit_s", ".memory_limit_mb", ".size_limit", "weather.repeats", "weather.clear_elsewhere")
 _CHECKSUM = "sha256:"
 SIDECARS = "overfly.imagery, as its sidecars describe it"
 
@@ -39,7 +39,7 @@ def describe_world(fleet: Fleet) -> WorldDescription:
         "overfly.control_share, as the contact plan allows for it": fleet.margin_share,
     }
     given = {key: value for key, value in _not_at_default(fleet).items() if key not in _FREE_TO_CHANGE}
-    world = {key: text for key, text in _flatten(given | in_force) if not key.endswith(_LIMITS_OF_PLUG_INS)}
+    world = {key: text for key, text in _flatten(given | in_force) if not key.endswith(_LIMITS)}
     if fleet.scenes:
         from overfly.imaging.imagery import sidecar_checksum  # loads GDAL, which other fleets can do without
 

@@ -6,18 +6,24 @@ That is the fleet's `forecast_skill` one day ahead, and falls further ahead: 0.7
 for three days ahead and 0.24 for a week.
 """
 
+import math
+from contextlib import suppress
 from functools import cached_property
 
 import numpy as np
 
 from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
+from overfly.model.job import Job, Step
+from overfly.model.refusals import NoWeather
 from overfly.orbits.kernel import Floats
 from overfly.weather.patterns import pattern
 from overfly.weather.truth import CloudCover, cloud_cover
 
 _ERROR_SEED = 2**32
 _LEVELS = np.linspace(0, 1, 21)
+_CORNERS = 0.1 * np.array([(-1, -1, 1, 1), (-1, 1, -1, 1)])
+"""How far north and east of its centre a tile may reach, in degrees of latitude."""
 
 
 class Forecast:
@@ -36,6 +42,29 @@ class Forecast:
             return self._chance_clear(lat, lon, time_s, most, issued_s)
         except InputError:
             return np.ones(len(time_s))
+
+    def unknown_weather(self, job: Job, start_s: float, due_s: float) -> NoWeather | None:
+        """Return why a limit on cloud cannot be judged, if the weather's file does not reach that capture.
+
+        A file that cannot be read gives no such reason. It fails the captures.
+        """
+        limited = (step for step in job.steps if step.max_cloud_percent is not None)
+        with suppress(InputError):
+            return next(filter(None, (self._lack(step, start_s, due_s) for step in limited)), None)
+        return None
+
+    def _lack(self, capture: Step, start_s: float, due_s: float) -> NoWeather | None:
+        if not (self._weather and self._truth):
+            return None
+        opens_s, closes_s = capture.window_s(self._fleet.epoch)
+        from_s, until_s = max(start_s, opens_s), min(due_s, closes_s)
+        if not (self._weather.repeats or self._truth.has_times(from_s, until_s)):
+            return NoWeather(capture.id, True, str(self._truth))
+        lat, lon = capture.lat + _CORNERS[0], capture.lon + _CORNERS[1] / math.cos(math.radians(capture.lat))
+        is_known = self._truth.has_places(lat.clip(-90, 90), lon, np.full(len(lat), from_s))
+        if not (self._weather.clear_elsewhere or is_known.all()):
+            return NoWeather(capture.id, False, str(self._truth))
+        return None
 
     def _chance_clear(self, lat: float, lon: float, time_s: Floats, most: float, issued_s: float) -> Floats:
         if not (self._weather and self._weather.forecast_skill and self._truth):

@@ -3,6 +3,7 @@
 from typing import Protocol
 
 import numpy as np
+from numpy.typing import NDArray
 
 from overfly.model.fleet import Fleet
 from overfly.orbits.kernel import Floats
@@ -19,6 +20,12 @@ class CloudCover(Protocol):
     def at(self, lat: Floats, lon: Floats, time_s: Floats) -> Floats:
         """Return the cover at each point. The arrays have one length."""
 
+    def has_times(self, from_s: float, until_s: float) -> bool:
+        """Return whether its source gives the cover for all of that time."""
+
+    def has_places(self, lat: Floats, lon: Floats, time_s: Floats) -> NDArray[np.bool_]:
+        """Return the points for which its source gives a cover. The others are clear."""
+
     def sample(self) -> Floats:
         """Return the cover at many places and times, as a climate record would show it."""
 
@@ -32,6 +39,12 @@ class SeededCover:
     def at(self, lat: Floats, lon: Floats, time_s: Floats) -> Floats:
         usual = np.interp(np.abs(lat), *_CLIMATE)
         return np.clip(usual + _SPREAD * pattern(self._seed, lat, lon, time_s), 0, 1)
+
+    def has_times(self, from_s: float, until_s: float) -> bool:
+        return True
+
+    def has_places(self, lat: Floats, lon: Floats, time_s: Floats) -> NDArray[np.bool_]:
+        return np.ones(len(lat), np.bool_)
 
     def sample(self) -> Floats:
         north, east, when = np.random.default_rng(0).uniform(-1, 1, (3, 4000))

@@ -39,6 +39,8 @@ make it 1,030. Telemetry with one unknown field takes 57 to 77 µs, which a node
 - Refusing unknown fields also holds for JSON, so a client of this release would have failed on a later one's answers, and the OpenAPI description said
   `additionalProperties: false`. Clients read through the codec, and the description leaves that out of answers.
 - A relay keeps unknown fields unread and unsigned, and its rations count only what it knows. So a label's size is now limited by what its known fields explain.
+- The slow path knew lists, tuples and sets, but not `Sequence`. A cluster in which one host added a field to every type showed it: the planner workers died on the first
+  change to their ledger. A test now adds a field to every part of every type.
 - `msgspec.defstruct` fails for a base with a metaclass of its own, which mypy needs before it lets frozen and mutable types share a base. Calling the metaclass works.
 
 **What it does not cover.** A value that a release makes anew has only that release's fields: a repair's new plan, or what a leader has learned. A job's history, the packed

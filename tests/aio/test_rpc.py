@@ -28,6 +28,7 @@ def test_messages_arrive_in_order_with_their_types_until_the_connection_ends() -
         with far:
             parent, child = await Channel[bytes].open(near, bytes), BlockingChannel[object](far, Save | Stop)
             parent.send(Save(Path("/a"), np.float64(1.5)))
+            parent.send(_Note())
             parent.send(Stop())
             received = [await asyncio.to_thread(child.receive) for _ in range(2)]
             assert received == [Save(Path("/a"), 1.5), Stop()]

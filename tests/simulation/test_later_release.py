@@ -4,7 +4,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from msgspec import UNSET, Struct
+from msgspec import Struct
 from msgspec.structs import replace
 
 from overfly.dtn.signatures import satellite_key
@@ -13,30 +13,13 @@ from overfly.ground.network import messages as msg
 from overfly.ground.records.schema import JOB, LIVE, decode_live
 from overfly.model import codec
 from overfly.model.bundles import DataBundle
+from overfly.model.codec import encode_bare
 from overfly.simulation.machine import Machine
 from overfly.simulation.records import Cluster
 from tests.dtn.samples import FLEET, A, B, control_bundle, data_bundle
 from tests.fleets import small
+from tests.model.later import NEW, additions, later
 from tests.simulation.stage import Stage, chain, diamond
-
-NEW = "a later release's"
-encode_bare = codec.encode_bare
-
-
-def later(value: Any) -> Any:
-    """Return `value` as plain lists and dicts, as a release would write it that has added a field to every type."""
-    if isinstance(value, codec.Extensible):
-        config, fields = value.__struct_config__, codec.known_fields(value)
-        if config.array_like:
-            return [*([] if config.tag is None else [config.tag]), *map(later, fields.values()), NEW]
-        return {name: later(field) for name, field in fields.items() if field is not UNSET} | {"new": NEW}
-    if isinstance(value, dict):
-        return {key: later(item) for key, item in value.items()}
-    return list(map(later, value)) if isinstance(value, list | tuple | frozenset | set) else value
-
-
-def additions(value: Any) -> int:
-    return encode_bare(value).count(NEW.encode())
 
 
 class Rekey(msg.Request, frozen=True):
@@ -79,7 +62,7 @@ def test_a_leader_keeps_the_unknown_fields_of_the_records_that_it_rewrites(tmp_p
     stage.until("replanned")
     rewritten = codec.decode(records.get(LIVE + "a").value, Any)
     assert rewritten["plan"]["revision"] > live.plan.revision
-    assert rewritten["new"] == NEW and additions(rewritten["job"]) == 1 + len(live.job.steps)
+    assert rewritten["added_later"] == NEW and additions(rewritten["job"]) == 1 + len(live.job.steps)
 
     stage.until("delivered")
     stage.run(4 * 3600)

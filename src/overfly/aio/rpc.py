@@ -85,12 +85,13 @@ class BlockingChannel(Generic[T]):
         self.connection.sendall(frame(codec.encode(message)))
 
     def receive(self) -> T | None:
-        """Wait for the next message. Return None once the connection has ended."""
-        try:
-            message: T = self._decode(self._read(int.from_bytes(self._read(LENGTH_BYTES))))
-        except (EOFError, OSError):
-            return None
-        return message
+        """Wait for the next message of a known kind. Return None once the connection has ended."""
+        with suppress(EOFError, OSError):
+            while True:
+                with suppress(codec.UnknownKind):
+                    message: T = self._decode(self._read(int.from_bytes(self._read(LENGTH_BYTES))))
+                    return message
+        return None
 
     def _read(self, size: int) -> bytes:
         data = b""

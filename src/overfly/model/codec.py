@@ -12,7 +12,7 @@ Data with nothing unknown in it is decoded by msgspec alone. Only if that fails 
 with unknown fields then becomes an instance of a subclass that has them. So they survive `replace`, and every encoder.
 """
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import cache, lru_cache, partial
 from operator import eq, ge, gt, le, lt, ne
 from pathlib import Path
@@ -203,11 +203,12 @@ def _read_parts(raw: Any, shapes: Sequence[Any], convert: _Convert) -> object:
     container, inner = get_origin(shapes[0]), get_args(shapes[0])
     if container is None:
         return _read_struct(raw, shapes, convert)
-    if container is dict:
+    if issubclass(container, Mapping):
         return {_read(key, inner[0], convert): _read(item, inner[1], convert) for key, item in raw.items()}
     if container is tuple and inner[-1] is not Ellipsis:
         return tuple(_read(item, its_kind, convert) for item, its_kind in zip(raw, inner, strict=True))
-    return container(_read(item, inner[0], convert) for item in raw)
+    concrete = type(convert([], container))
+    return concrete(_read(item, inner[0], convert) for item in raw)
 
 
 def _alternatives(kind: Any) -> Iterator[Any]:
@@ -224,9 +225,9 @@ def _is_written_as(kind: Any, raw: object) -> bool:
     """Return whether `kind` has parts, and is written as the same sort of container as `raw`."""
     if isinstance(kind, type) and issubclass(kind, Struct):
         return isinstance(raw, list | tuple if kind.__struct_config__.array_like else dict)
-    if get_origin(kind) is dict:
-        return isinstance(raw, dict)
-    return get_origin(kind) in (tuple, list, set, frozenset) and isinstance(raw, list | tuple)
+    if not isinstance(container := get_origin(kind), type):
+        return False
+    return isinstance(raw, dict if issubclass(container, Mapping) else list | tuple)
 
 
 def _read_struct(raw: Any, kinds: Sequence[type[Struct]], convert: _Convert) -> Struct:

@@ -1,44 +1,27 @@
 """Ground control for one term: a sequencer, a shard, and the stream that joins them.
 
-Both are given only what any process of a site has: its host, the fleet and its contacts, the site's membership, and
-reads of the records. Each message from the network goes to the one that owns its subject.
+They share only the `SiteParts`. Each message from the network goes to the one that owns its subject.
 """
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable
 
-from overfly.contacts.plan import ContactPlan
-from overfly.contacts.routes import Router
 from overfly.ground.network import messages as msg
-from overfly.ground.network.membership import Membership
 from overfly.ground.network.tickets import Overtaken
-from overfly.ground.records.registry import Registry
 from overfly.ground.records.writer import Deposed
 from overfly.ground.sequencer.sequencer import Sequencer, SequencerCall
 from overfly.ground.shard.shard import Shard
+from overfly.ground.site_parts import SiteParts
 from overfly.model.codec import Message
 from overfly.model.errors import Unavailable
-from overfly.model.fleet import Fleet
 from overfly.model.future import spawn
 from overfly.model.job import Answer
-from overfly.model.ports import SiteHost
 
 
 class Leader:
-    def __init__(
-        self,
-        host: SiteHost,
-        fleet: Fleet,
-        contacts: ContactPlan,
-        router: Router,
-        membership: Membership,
-        registry: Registry,
-        tell: Callable[[str, msg.Message], None],
-        term: int,
-    ) -> None:
-        self._tell = tell
-        site = host, fleet, contacts, router, membership, registry, tell, term
-        self.shard = Shard(*site, self._to_sequencer)
-        self.sequencer = Sequencer(*site, self._to_shard)
+    def __init__(self, site: SiteParts, term: int) -> None:
+        self._tell = site.tell
+        self.shard = Shard(site, term, self._to_sequencer)
+        self.sequencer = Sequencer(site, term, self._to_shard)
         self.state, self.term = self.sequencer.state, self.sequencer.state.term
 
     def _to_sequencer(self, message: Message) -> None:

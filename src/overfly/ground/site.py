@@ -21,6 +21,7 @@ from overfly.ground.records.strays import expect_products_back
 from overfly.ground.sequencer.vitals import Vitals
 from overfly.ground.service.jobs import JobService
 from overfly.ground.service.operators import OperatorService
+from overfly.ground.site_parts import SiteParts
 from overfly.ground.station import StationCore
 from overfly.ground.turns import Lookups
 from overfly.model.errors import Unavailable
@@ -45,9 +46,8 @@ class SiteCore(StationCore):
         )
         self.operators = OperatorService(host, fleet, self.calls)
         self.scrubber = Scrubber(host, self.membership, self.products, self.archive, self._raise_alarm)
-        make_leader = partial(
-            Leader, host, fleet, contacts, self.router, self.membership, self.registry, self.tell
-        )
+        parts = SiteParts(host, fleet, contacts, self.router, self.membership, self.registry, self.tell)
+        make_leader = partial(Leader, parts)
         self._election = Election(host, fleet, self.membership, make_leader, lambda: self.send_heartbeat())
 
     @property

@@ -5,16 +5,12 @@ from collections.abc import Callable
 
 from msgspec import json
 
-from overfly.contacts.plan import ContactPlan
-from overfly.contacts.routes import Router
 from overfly.ground.bugs import Bug
 from overfly.ground.estimation.incidents import IncidentLog
 from overfly.ground.estimation.outages import read_outages
 from overfly.ground.network import messages as msg
-from overfly.ground.network.membership import Membership
 from overfly.ground.network.tickets import Decisions, Ticket
 from overfly.ground.records.archive import giving_up
-from overfly.ground.records.registry import Registry
 from overfly.ground.records.schema import (
     BACKED_UP,
     FLIGHT,
@@ -44,16 +40,16 @@ from overfly.ground.sequencer.savings import Savings
 from overfly.ground.sequencer.vacating import Vacating
 from overfly.ground.sequencer.vitals import Vitals, vitals_of
 from overfly.ground.sequencer.watch import FleetWatch
+from overfly.ground.site_parts import SiteParts
 from overfly.ground.stream import messages as said
 from overfly.ground.stream.changes import OutageAdded
 from overfly.ground.stream.link import Link
 from overfly.ground.uplink import CommandRouter, Uplinks
 from overfly.model import codec
 from overfly.model.errors import Unavailable
-from overfly.model.fleet import Fleet
 from overfly.model.job import Answer, JobRecord
 from overfly.model.plan import Plan
-from overfly.model.ports import SiteHost, next_turn, sleep
+from overfly.model.ports import next_turn, sleep
 from overfly.model.real_sizes import job_bytes
 from overfly.model.timeouts import BEAT_WALL_S
 from overfly.model.trail import TOPICS, Act, count_key
@@ -75,18 +71,8 @@ SequencerCall = msg.DryRun | msg.AskBudgets | msg.GiveUpArchive | msg.OperatorMe
 
 
 class Sequencer:
-    def __init__(
-        self,
-        host: SiteHost,
-        fleet: Fleet,
-        contacts: ContactPlan,
-        router: Router,
-        membership: Membership,
-        registry: Registry,
-        tell: Callable[[str, msg.Message], None],
-        term: int,
-        to_shard: Callable[[codec.Message], None],
-    ) -> None:
+    def __init__(self, site: SiteParts, term: int, to_shard: Callable[[codec.Message], None]) -> None:
+        host, fleet, contacts, router, membership, registry, tell = site
         self._host, self._registry = host, registry
         self.state = state = FleetKeeper(host, fleet, contacts, membership, to_shard)
         self.term, self.link = state.term, (link := Link(state.term, to_shard))

@@ -7,12 +7,8 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import get_args
 
-from overfly.contacts.plan import ContactPlan
-from overfly.contacts.routes import Router
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.network import messages as msg
-from overfly.ground.network.membership import Membership
-from overfly.ground.records.registry import Registry
 from overfly.ground.records.schema import (
     encode,
 )
@@ -21,6 +17,7 @@ from overfly.ground.repeats import answer_cancel
 from overfly.ground.shard.admitting import Admitting
 from overfly.ground.shard.runner import JobRunner
 from overfly.ground.shard.submissions import Submissions
+from overfly.ground.site_parts import SiteParts
 from overfly.ground.stream import messages as said
 from overfly.ground.stream.changes import AnyChange, TermChanged
 from overfly.ground.stream.link import Link
@@ -29,29 +26,17 @@ from overfly.ground.turns import Lookups
 from overfly.ground.uplink import CommandRouter, Uplinks
 from overfly.model import codec
 from overfly.model.errors import Unavailable
-from overfly.model.fleet import Fleet
 from overfly.model.job import Answer
 from overfly.model.messages import (
     EndJobs,
     Report,
     Telemetry,
 )
-from overfly.model.ports import SiteHost
 
 
 class Shard:
-    def __init__(
-        self,
-        host: SiteHost,
-        fleet: Fleet,
-        contacts: ContactPlan,
-        router: Router,
-        membership: Membership,
-        registry: Registry,
-        tell: Callable[[str, msg.Message], None],
-        term: int,
-        to_sequencer: Callable[[codec.Message], None],
-    ) -> None:
+    def __init__(self, site: SiteParts, term: int, to_sequencer: Callable[[codec.Message], None]) -> None:
+        host, fleet, contacts, router, membership, registry, tell = site
         self._registry, self._tell, self.term = registry, tell, Term(host.now())
         self.state = state = FleetState(host, fleet, contacts, membership, self.term)
         self.link = link = Link(self.term, to_sequencer)

@@ -1,0 +1,22 @@
+"""What a control site gives each part of its leader. Any process of the site could have its own of these."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+from overfly.contacts.plan import ContactPlan
+from overfly.contacts.routes import Router
+from overfly.ground.network.membership import Membership
+from overfly.ground.network.messages import Message
+from overfly.ground.records.registry import Registry
+from overfly.model.fleet import Fleet
+from overfly.model.ports import SiteHost
+
+
+class SiteParts(NamedTuple):
+    host: SiteHost
+    fleet: Fleet
+    contacts: ContactPlan
+    router: Router
+    membership: Membership
+    registry: Registry
+    tell: Callable[[str, Message], None]

@@ -29,6 +29,8 @@ at most a second, ignore `Retry-After`, and hang up after 10 s.
 
 Then 150 analysts sent 600 jobs at once, and kept asking. 597 got 200 or 201 and 3 a refusal, within 165 s, with no election and no failure.
 
+The busiest hour of the reference day, 559 jobs under churn, was simulated before and after the change. The waits were the same: 35.1, 57.6 and 75.9 minutes at p50, p95 and p99.
+
 **The cost** is in the first row. All four cores were busy, and the two planners got about a sixth of them. The rest went on answering clients that came back
 after 50 ms. A request that waits in a long queue costs nothing, and one that is turned away comes again. Overfly's own client waits a second after such a 503.
 

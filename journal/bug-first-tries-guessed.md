@@ -21,6 +21,8 @@ sites' faults can explain is handled as the guess was. For the rest, the first p
 
 A site that is so crowded that it turns tries away by itself says for how long. A silent client is then taken to have waited that long, up to 20 s of wall time, which shortens its deadline in the same way.
 
+The clients of runs and simulations now send the header. With that switched off, 40 swarm seeds still kept every promise.
+
 ## What it cost
 
 None of the guessing could be deleted. Each part of `network/first_try.py` either keeps promise 5 for a silent client or narrows its guess, and the guess is also the bound on what a stated wait may blame on a fault.

@@ -22,6 +22,9 @@ A call would hide any reliance on a message arriving at once. So `tests/swarm/ap
 
 Twelve swarm seeds from different families were played before and after the split. Eleven logged the same bytes. The twelfth, whose fleet is overloaded, differs and keeps every promise.
 
+With every message encoded and delayed by a millisecond of wall time, 40 swarm seeds kept every promise. Of 890 scenarios, ten failed. One had found a bug: handlers were looked up by type, and so missed a message
+with fields of a later release. Two failed for changes elsewhere, one counted the test's own counter as shared, and six rely on the exact moment at which something happens.
+
 ## What failed
 
 A submission ended its turn in a `finally`. That also runs when the garbage collector closes the coroutines of an ended term, at a time that no seed decides, and it then resumed a coroutine that was closed already.

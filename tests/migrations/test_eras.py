@@ -25,14 +25,17 @@ def test_the_digests_of_an_archive_that_has_been_through_losses_are_those_that_i
     head = {"count": 5, "lost_s": 70.0, "eras": [[3, 50.0], [6, 70.0]], "given_up": [[2, 2]]}
     old = {HEAD: codec.encode_bare(head), "taken-in/oregon": codec.encode_bare(70.0)}
     old |= {f"digest/{name}": name.encode() for name in ("0.0/1", "0.0/2", "0.0/3", "50.0/3")}
-    new = upgraded_records(old, {4: segment(4, "a")}.get)
+    new = upgraded_records(old | {"segment/4": segment(4, "a").encoded()})
+    del new["segment/4"]
     assert codec.decode(new.pop(HEAD), Head) == Head(5, era=1)
     expected = {1: b"0.0/1", 2: GIVEN_UP, 3: b"50.0/3", 4: segment(4, "a").digest(), 5: UNVOUCHED}
     assert digests_in(new.items()) == expected and len(new) == 5
 
 
 @pytest.mark.parametrize("number", FORMATS)
-def test_the_upgraded_records_vouch_for_the_upgraded_archive(tmp_path: Path, number: int) -> None:
+def test_the_upgraded_records_vouch_for_the_upgraded_archive_only_as_they_did_before(
+    tmp_path: Path, number: int
+) -> None:
     unpack(number, "up", tmp_path)
     open_folder(tmp_path / "data")
     for site in (tmp_path / "data/disks/nodes" / name for name in SITES):
@@ -40,7 +43,10 @@ def test_the_upgraded_records_vouch_for_the_upgraded_archive(tmp_path: Path, num
         with closing(SqliteDisk(site)) as disk:
             here = {n: summary.digest for n, summary in summaries_in(disk.labels).items()}
             assert here and all(segment_in(disk.get, n).digest() == digest for n, digest in here.items())
-        assert here.items() <= digests_in((entry.key, entry.value) for entry in snapshot.entries).items()
+        records = {entry.key: entry.value for entry in snapshot.entries}
+        had_digest = {n: number > 1 or f"segment/{n}" in records for n in here}
+        expected = {n: digest if had_digest[n] else UNVOUCHED for n, digest in here.items()}
+        assert expected.items() <= digests_in(records.items()).items()
 
 
 @pytest.mark.parametrize("number", FORMATS)

@@ -37,6 +37,14 @@ def restart(stage: Stage, disks: dict[str, MemoryDisk]) -> None:
     stage.world.cluster.settle()
 
 
+def forget_the_digest(stage: Stage) -> bytes:
+    """Leave the records as an upgrade from format 1 does, and return the digest that they had."""
+    cluster = stage.world.cluster
+    (before,) = cluster.changed("digest/", 0)
+    type(cluster).commit(cluster, {}, {before.key: UNVOUCHED}, ["segment/1"])
+    return before.value
+
+
 def answers_only_for_its_own(stage: Stage) -> None:
     stage.run(1800)
     for site in stage.world.fleet.sites:
@@ -44,17 +52,21 @@ def answers_only_for_its_own(stage: Stage) -> None:
         assert [job.key for job in at_desk(stage, site, "list_jobs", Query()).jobs] == ["a"]
 
 
-@pytest.mark.parametrize("case", ["running", "records lost"])
-def test_another_fleets_archive_is_neither_served_nor_spread(tmp_path: Path, case: str) -> None:
+@pytest.mark.parametrize("case", ["running", "upgraded", "records lost"])
+@pytest.mark.parametrize("place", [0, -1])
+def test_another_fleets_archive_is_neither_served_nor_spread(tmp_path: Path, case: str, place: int) -> None:
     stage = Stage(tmp_path, chain())
     until_archived(stage)
-    world, (first, *others) = stage.world, stage.world.fleet.sites
+    world, others = stage.world, list(stage.world.fleet.sites)
+    first = others.pop(place)
     disks = {first: foreign_disk()} | {site: world.machines[site].disk.after_crash() for site in others}
     if case == "records lost":
         with pytest.raises(Refused, match="would displace"):
             lose_the_records(stage, disks)
         lose_the_records(stage, disks | {first: MemoryDisk()})
-    restart(stage, {first: disks[first]})
+    if case == "upgraded":
+        forget_the_digest(stage)
+    restart(stage, disks if case == "upgraded" else {first: disks[first]})
     answers_only_for_its_own(stage)
     disk = world.machines[first].disk
     kept = [disk.get("segments set aside", key) for key, _ in disk.labels("segments set aside")]
@@ -125,11 +137,21 @@ def test_a_digest_that_the_records_lack_comes_from_a_site_that_has_the_segment(t
     stage = Stage(tmp_path, chain())
     until_archived(stage)
     world, (first, *others) = stage.world, stage.world.fleet.sites
-    (before,) = world.cluster.changed("digest/", 0)
-    type(world.cluster).commit(world.cluster, {}, {before.key: UNVOUCHED}, [])
+    digest = forget_the_digest(stage)
     restart(stage, {site: world.machines[site].disk.after_crash() for site in others} | {first: MemoryDisk()})
     answers_only_for_its_own(stage)
-    assert [entry.value for entry in world.cluster.changed("digest/", 0)] == [before.value]
+    assert [entry.value for entry in world.cluster.changed("digest/", 0)] == [digest]
+
+
+def test_of_two_archives_that_as_many_sites_have_neither_is_vouched_for(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain())
+    until_archived(stage)
+    world, (first, second, *others) = stage.world, stage.world.fleet.sites
+    forget_the_digest(stage)
+    disks = {first: foreign_disk(), second: world.machines[second].disk.after_crash()}
+    restart(stage, disks | {site: MemoryDisk() for site in others})
+    stage.until("failure", kind="archive_lost")
+    assert {stage.ask(site, "status", key).code for site in world.fleet.sites for key in ("a", "r1")} == {503}
 
 
 def test_a_product_of_a_later_era_than_the_records_gets_no_record(tmp_path: Path) -> None:

@@ -15,7 +15,8 @@ place is needed, since it may be the records that are old.
 
 import hashlib
 from bisect import bisect_right
-from collections.abc import Callable, Iterable, Iterator
+from collections import Counter
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -117,7 +118,7 @@ class Summary(Extensible, frozen=True, array_like=True):
 GIVEN_UP = Segment(0, ()).digest()
 """The digest of a segment whose loss was accepted, and which counts as empty."""
 UNVOUCHED = b""
-"""Stands for a digest that the records do not have. The first intact copy that a site finds supplies it."""
+"""Stands for a digest that the records do not have yet. The copy that most sites have supplies it."""
 
 
 _decode_segment = codec.decoder(Segment)
@@ -288,33 +289,40 @@ class Archive:
         if vouched.value == GIVEN_UP:
             return Segment(number, ())
 
-        def if_right(copy: Segment | None) -> Segment | None:
-            return (
-                copy
-                if copy and copy.number == number and vouched.value in (copy.digest(), UNVOUCHED)
-                else None
-            )
-
-        segment = if_right(Segment.verified(entry.value if entry else None)) or if_right(self._intact(number))
-        answered = {self._host.name}
-        for site in self._membership.sites_leader_last():
-            if segment is None and site not in answered:
-                answer = await self._calls.ask(site, CALL_WALL_S, FetchSegment, number)
-                if answer.code == 200:
-                    answered.add(site)
-                    segment = if_right(Segment.verified(answer.body))
-        # An error in reading this site's own copy does not show that it is lost, so that is raised here.
-        if segment := segment or if_right(Segment.verified(self.read(number))):
-            if vouched.value == UNVOUCHED:
-                await self._host.records.commit(
-                    {vouched.key: vouched.revision}, {vouched.key: segment.digest()}
-                )
-                return await self._fetch(number)
-            return segment
-        if len(answered) < len(self._fleet.sites):
+        recorded = Segment.verified(entry.value if entry else None)
+        if recorded and vouched.value == recorded.digest():
+            return recorded
+        sites, copies = len(self._fleet.sites), list[bytes | None]()
+        async for copy in self._copies(number):
+            copies.append(copy.digest() if copy and copy.number == number else None)
+            if copy and copies[-1] == vouched.value:
+                return copy
+        if vouched.value == UNVOUCHED and (digest := _commonest(copies, sites)):
+            await self._host.records.commit({vouched.key: vouched.revision}, {vouched.key: digest})
+            return await self._fetch(number)
+        if len(copies) < sites:
             raise Unavailable(f"too few sites that hold segment {number} of the archive can be reached")
         self._lost.add(number)
         raise SegmentLost(f"no site has segment {number} of the archive")
+
+    async def _copies(self, number: int) -> AsyncIterator[Segment | None]:
+        """Yield the copy of each site that can tell, or None if it has no intact one. This site's comes first."""
+        with suppress(Unreadable):  # That does not show that the segment is lost.
+            yield Segment.verified(self.read(number))
+        for site in self._membership.sites_leader_last():
+            if site != self._host.name:
+                answer = await self._calls.ask(site, CALL_WALL_S, FetchSegment, number)
+                if answer.code == 200:
+                    yield Segment.verified(answer.body)
+
+
+def _commonest(copies: list[bytes | None], sites: int) -> bytes | None:
+    """Return the digest that more sites have than any other, whatever those have that did not answer.
+
+    A segment has left the records only once most disks had it, so one disk of another fleet cannot supply it.
+    """
+    (digest, most), (_, next_most), *_ = *Counter(filter(None, copies)).most_common(), (None, 0), (None, 0)
+    return digest if most > next_most + sites - len(copies) else None
 
 
 def giving_up(head: Head, lost: Iterable[int]) -> dict[str, bytes]:

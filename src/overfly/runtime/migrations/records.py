@@ -8,12 +8,10 @@ true. A copy that was damaged is replaced by one that says so, and is kept for t
 import shutil
 from collections.abc import Iterator
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from overfly.ground.records.archive import segment_in
 from overfly.model.ports import Entry
 from overfly.runtime.durable import read_if_readable, sync_folder, write_durably
 from overfly.runtime.etcd.checksums import CHECKSUM_BYTES, Damaged, ReadError, with_checksum
@@ -22,7 +20,6 @@ from overfly.runtime.etcd.owner import OWNER
 from overfly.runtime.etcd.rules import Position
 from overfly.runtime.etcd.state import Snapshot, State
 from overfly.runtime.etcd.wal import Bookmark
-from overfly.runtime.migrations.disks import UpgradedReader
 from overfly.runtime.migrations.values import is_current, upgraded, upgraded_records
 
 _UPGRADED = "-upgraded"
@@ -67,9 +64,7 @@ def upgrade_records(site: Path) -> None:
             draft = Copy(new.folder.with_name("upgrading"))
             shutil.rmtree(draft.folder, ignore_errors=True)
             draft.folder.mkdir(mode=0o700)
-            draft.write_checkpoint(
-                _upgraded_snapshot(snapshot, site), Bookmark(position.term, position.entry)
-            )
+            draft.write_checkpoint(_upgraded_snapshot(snapshot), Bookmark(position.term, position.entry))
             if damage or old.is_outdated:
                 draft.mark_outdated()
             for name in old.folder.glob(f"{OWNER}*"):
@@ -85,13 +80,12 @@ def read_copies(site: Path) -> Iterator[tuple[Position, Snapshot, Damaged | None
     """Read each copy in a site's folder as it would be after an upgrade, without changing it."""
     for folder in sorted((site / RECORDS_FOLDER).glob("member-*")):
         position, snapshot, damage = (copy := _OldCopy(folder)).read()
-        yield position, _upgraded_snapshot(snapshot, site) if copy.is_old else snapshot, damage
+        yield position, _upgraded_snapshot(snapshot) if copy.is_old else snapshot, damage
 
 
-def _upgraded_snapshot(old: Snapshot, site: Path) -> Snapshot:
+def _upgraded_snapshot(old: Snapshot) -> Snapshot:
     """Each entry keeps its revision, since clients hold cursors that follow from those. A new one gets the first."""
     revisions = {entry.key: entry.revision for entry in old.entries}
-    stored = partial(segment_in, UpgradedReader(site).get)
-    records = upgraded_records({entry.key: entry.value for entry in old.entries}, stored)
+    records = upgraded_records({entry.key: entry.value for entry in old.entries})
     entries = (Entry(key, value, revisions.get(key, 1)) for key, value in records.items())
     return replace(old, entries=tuple(sorted(entries, key=lambda entry: entry.revision)))

@@ -105,10 +105,11 @@ def upgraded_segment(data: bytes) -> bytes:
 # The job records
 
 
-def upgraded_records(
-    records: Mapping[str, bytes], stored: Callable[[int], Segment | None]
-) -> dict[str, bytes]:
-    """Return all the job records in the current format. `stored` reads a segment from the disk beside them."""
+def upgraded_records(records: Mapping[str, bytes]) -> dict[str, bytes]:
+    """Return all the job records in the current format.
+
+    Format 1 kept no digests. None is taken from the disk beside the records, since that may be another fleet's.
+    """
     kept = (key for key in records if not key.startswith(("digest/", "taken-in/")))
     new = {key: _upgraded_entry(key, records[key]) for key in kept}
     head: Any = codec.decode(upgraded(records["job.archive"]), Any) if "job.archive" in records else {}
@@ -118,8 +119,8 @@ def upgraded_records(
         )
         if any(first <= number <= last for first, last in head.get("given_up", ())):
             digest = GIVEN_UP
-        elif not (digest := records.get(f"digest/{loss_s!r}/{number}", b"")):  # Format 1 kept no digests.
-            segment = Segment.verified(new.get(f"segment/{number}")) or stored(number)
+        elif not (digest := records.get(f"digest/{loss_s!r}/{number}", b"")):
+            segment = Segment.verified(new.get(f"segment/{number}"))
             digest = segment.digest() if segment and segment.jobs else UNVOUCHED
         new[digest_key(number)] = digest
     return new

@@ -31,6 +31,8 @@ from overfly.model.messages import (
 )
 from overfly.model.ports import DAMAGE, PRODUCTS, Entry
 from overfly.model.principal import FIRST_OPERATOR
+from overfly.reports.from_history import explain_history
+from overfly.reports.text import render
 from overfly.simulation.disk import MemoryDisk
 from tests.fleets import small
 from tests.simulation.stage import STEP_S, Stage, chain
@@ -71,8 +73,14 @@ def test_a_new_job_under_a_forgotten_key_gets_nothing_of_the_forgotten_job(tmp_p
         admitted_s = stage.now_s
         until_admitted(stage, "a", lon=40)
     delivered = stage.until("delivered")
-    (capture,) = (event for event in stage.all("captured") if event["t"] > admitted_s)
-    assert capture["t"] < delivered["t"] and capture["attempt"] == delivered["attempts"]["cap"]
+    (capture,) = stage.all("captured", attempt=delivered["attempts"]["cap"])
+    assert admitted_s < capture["t"] < delivered["t"]
+    assert min(delivered["attempts"].values()) > max(
+        event["attempt"] for event in stage.all("captured") if event["t"] < admitted_s
+    )
+    assert stage.record("a").delivery.attempts == delivered["attempts"]
+    explanation = explain_history(at_desk(stage, stage.leader(), "history", "a"))
+    assert explanation.executions and "attempt" not in render(explanation)
     assert stage.record("a").delivery.era == stage.record("a").era == delivered["era"] > 0
     assert stage.all("failure", kind="plan_broken") == []
 
@@ -436,4 +444,5 @@ def test_a_satellite_drops_a_forgotten_job_s_command_for_that_of_a_later_job_of_
     lose_the_records(stage)
     until_admitted(stage, "a", not_before_s=5000 - stage.now_s)
     stage.until("delivered")
-    assert stage.all("ordered", node=node)[-1]["revision"] == 1 and not stage.all("replanned")
+    assert stage.all("ordered", node=node)[-1]["revision"] == stage.all("booked")[-1]["revision"]
+    assert not stage.all("replanned")

@@ -5,7 +5,7 @@ import { drawDag } from "./dag.js";
 import { $, called, figure, html, show } from "./dom.js";
 import { STATUS_TONE, hasEnded, isLate, latencyOf } from "./jobs.js";
 import { clock, count, moment, span, timeOfDay } from "./time.js";
-import { drawTimeline } from "./timeline.js";
+import { drawTimeline, ordinal } from "./timeline.js";
 
 const CAUSES = {
   admitted: "Admitted",
@@ -124,17 +124,18 @@ export class JobPage {
       html("div", { class: "stack" },
         card("Product", "", ...this.#product(record)),
         card("Plans", "", html("ol", { class: "revisions" }, revisions.map(({ revision, at_s, expected_s, cause, about }) =>
-          html("li", {}, `${revision}. ${CAUSES[cause] ?? cause}`,
+          html("li", {}, `${ordinal(revision, revisions)}. ${CAUSES[cause] ?? cause}`,
             about.length > 0 && html("small", {}, `because of ${about.map(called).join(", ")}`),
             html("small", {}, `at ${moment(at_s, timeOfDay)}, for delivery at ${moment(expected_s, timeOfDay)}`)))))),
     ]);
   }
 
   #describe(step, nowS) {
-    const { record, tasks } = this.#history;
+    const { record, tasks, revisions } = this.#history;
     const task = tasks.find((placed) => placed.step === step.id);
     if (!task) return { words: step.op, tone: record.delivery ? "good" : "dim" };
-    const words = `${called(task.node)} · ${step.op}${task.attempt > 1 ? ` #${task.attempt}` : ""}`;
+    const attempt = ordinal(task.attempt, revisions);
+    const words = `${called(task.node)} · ${step.op}${attempt > 1 ? ` #${attempt}` : ""}`;
     if (record.delivery || (task.reported_end_s ?? Infinity) <= nowS) return { words, tone: "good" };
     return { words, tone: !hasEnded(record) && task.start_s <= nowS ? "busy" : "dim" };
   }

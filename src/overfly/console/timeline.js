@@ -26,6 +26,9 @@ function lanesOf(tasks, transfers, stations) {
   return all.length <= MAX_LANES ? all : ordered((route) => route.slice(-1));
 }
 
+/** Count a plan or an attempt from the job's first, whose number is 1 only until a restore or an accepted loss. */
+export const ordinal = (number, revisions) => 1 + number - revisions[0].revision;
+
 export function drawTimeline({ record, tasks, transfers, revisions }, stations, nowS, width) {
   const working = new Set(tasks.map((task) => task.node));
   const lanes = lanesOf(tasks, transfers, stations);
@@ -68,7 +71,7 @@ export function drawTimeline({ record, tasks, transfers, revisions }, stations, 
     const report = isDone ? `reported ended at ${moment(realS, timeOfDay)}` : "not reported ended";
     const flight = [turn_deg !== null && `; after a turn of ${Math.round(turn_deg)}°`, battery_wh !== null && `; leaves at least ${Math.round(battery_wh)} Wh`];
     return svg("g", { class: op === "capture" ? "capture" : "compute" },
-      svg("title", {}, `${step}, attempt ${attempt}: planned from ${moment(start_s, timeOfDay)} for ${span(end_s - start_s)}; ${report}`, flight),
+      svg("title", {}, `${step}, attempt ${ordinal(attempt, revisions)}: planned from ${moment(start_s, timeOfDay)} for ${span(end_s - start_s)}; ${report}`, flight),
       svg("rect", { ...box, class: "slot", x: x(start_s) }),
       isDone && svg("rect", { ...box, class: "done", x: left + 1, width: box.width - 2, y: box.y + 1.5, height: height - 3, rx: 1 }),
       height === SLOT && box.width > LETTER_PX * step.length + 6 && svg("text", { class: isDone ? "on" : "label", x: left + 4, y: y(node) + 4 }, step));
@@ -76,7 +79,7 @@ export function drawTimeline({ record, tasks, transfers, revisions }, stations, 
 
   // Repairs come close together, so only the last of a crowd is named.
   const repairs = revisions.slice(1).map(({ at_s, revision }, i, all) => {
-    const words = `plan ${revision}`;
+    const words = `plan ${ordinal(revision, revisions)}`;
     const isCrowded = i + 1 < all.length && x(all[i + 1].at_s) - x(at_s) < LETTER_PX * (words.length + 2);
     return [at_s, isCrowded ? "" : words, "warn", 2];
   });

@@ -13,12 +13,24 @@ Era: TypeAlias = int
 
 FIRST_ERA: Era = 0
 
+_MOST_REVISIONS = 1_000_000
+"""No job comes near this many plans. With it, an attempt's number stays exact in any reader of JSON."""
+
 
 class JobId(NamedTuple):
     key: str
     """The name that the client chose, by which the API and the event log know the job."""
     era: Era
     """The era in which the job was admitted."""
+
+
+def first_revision(era: Era) -> int:
+    """Return the number of a job's first plan, and so of its first attempts.
+
+    It is beyond those of every earlier era, so that in the event log a key, a step and an attempt name one execution,
+    even if the key is used again. Nothing is ever read back from such a number.
+    """
+    return 1 + era * _MOST_REVISIONS
 
 
 def next_era(known: Iterable[Era], unix_s: float = 0) -> Era:

@@ -8,7 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from overfly.contacts.routes import Router
-from overfly.model.identity import Era
+from overfly.model.identity import Era, first_revision
 from overfly.model.job import CAPTURE
 from overfly.model.plan import Demand, FlightNote, Hop, Output, Plan, Route, Target, Task, Transfer
 from overfly.planning.placement.draft import Draft, Flow
@@ -25,7 +25,7 @@ def build_plan(
 ) -> Plan:
     """Return the plan that `draft` describes. Raise `UplinkFull` if a command finds no room on its route."""
     key = draft.graph.job.key
-    revision = residual.plan.revision + 1 if residual else 1
+    revision = residual.plan.revision + 1 if residual else first_revision(draft.problem.request.era)
     tasks = _tasks(draft, revision, residual)
     transfers = _transfers(draft, tasks, delivery_s)
     if residual:

@@ -73,6 +73,8 @@ class Explanation(Struct, frozen=True):
     spent_s: dict[Part, float] = {}
     """The time on the critical path, by kind. The parts add up to the job's latency."""
     setbacks: tuple[Setback, ...] = ()
+    first_attempt: int = 1
+    """The number of the attempts in the job's first plan, from which the text counts."""
 
 
 def merged(routes: Iterable[Route]) -> tuple[Route, ...]:

@@ -60,6 +60,7 @@ def explain_history(history: JobHistory) -> Explanation:
         routes=merged(routes),
         spent_s=_time_spent_s(history, arrival_s) if arrives and not unused else {},
         setbacks=tuple(_setback(c, record.start_s) for c in history.revisions if c.cause != "admitted"),
+        first_attempt=history.revisions[0].revision if history.revisions else 1,
     )
 
 

@@ -111,7 +111,7 @@ def _steps(explanation: Explanation) -> list[tuple[str, ...]]:
     return [
         (
             f"{_at(explanation, run.start_s)} to {_at(explanation, run.end_s)}",
-            _output(run.step, run.attempt),
+            _output(explanation, run.step, run.attempt),
             run.op,
             _place(run),
             _flight(run),
@@ -136,7 +136,7 @@ def _flight(run: Execution) -> str:
 def _routes(explanation: Explanation, in_full: bool) -> Iterator[tuple[str, ...]]:
     by_output = defaultdict(list)
     for route in explanation.routes:
-        by_output[_output(route.step, route.attempt)].append(route)
+        by_output[_output(explanation, route.step, route.attempt)].append(route)
     for output, routes in by_output.items():
         earlier = [] if in_full or len(routes) <= _BRIEF_ROUTES + 1 else routes[:-_BRIEF_ROUTES]
         rows = [(j.arrival_s, j.size_mb, " > ".join(j.path)) for j in routes[len(earlier) :]]
@@ -153,8 +153,9 @@ def _aligned(rows: Sequence[tuple[str, ...]]) -> list[str]:
     return ["  " + "  ".join(row).rstrip() for row in cells]
 
 
-def _output(step: str, attempt: int) -> str:
-    return step if attempt == 1 else f"{step} (attempt {attempt})"
+def _output(explanation: Explanation, step: str, attempt: int) -> str:
+    later = attempt - explanation.first_attempt
+    return f"{step} (attempt {1 + later})" if later else step
 
 
 def _at(explanation: Explanation, time_s: float) -> str:

@@ -224,7 +224,7 @@ decode_live = codec.decoder(LiveJob)
 
 def refusal_for_size(plan: Plan) -> Refusal | None:
     """Return a refusal if `plan` is too large for the records. No plan may enter the ledger without this check."""
-    size_bytes, most_bytes = len(encode(plan)), MAX_PLAN_BYTES // (2 if plan.revision == 1 else 1)
+    size_bytes, most_bytes = len(encode(plan)), MAX_PLAN_BYTES // (2 if plan.is_first else 1)
     return Refusal(PlanTooLarge(size_bytes, most_bytes)) if size_bytes > most_bytes else None
 
 

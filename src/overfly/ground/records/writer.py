@@ -87,8 +87,8 @@ class FencedWriter:
         """
         put = {JOB + record.key: encode(record) for record, _ in jobs}
         put |= {LIVE + record.key: encode(live) for record, live in jobs if live}
-        absent = {JOB + record.key: 0 for record, live in jobs if live and live.plan.revision == 1}
-        if any(live and live.plan.revision > 1 for _, live in jobs):
+        absent = {JOB + record.key: 0 for record, live in jobs if live and live.plan.is_first}
+        if any(live and not live.plan.is_first for _, live in jobs):
             put |= self.legacy()
         await self._write(_Write(put, expect=absent))
 

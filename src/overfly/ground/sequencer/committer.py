@@ -33,12 +33,16 @@ class Committer:
         There is a conflict if the reservations do not fit or break a flight limit, or if a job has ended or got
         another plan since it was planned.
         """
-        is_current = all(plan.revision == self._revisions.get(plan.job, 0) + 1 for plan in change.plans)
+        is_current = all(self._is_next(plan) for plan in change.plans)
         reservations = [plan.reservations for plan in change.plans]
         if not (is_current and self.ledger.fits(reservations) and self.flight.allows(reservations)):
             return False
         self.adopt(change.plans)
         return True
+
+    def _is_next(self, plan: Plan) -> bool:
+        latest = self._revisions.get(plan.job)
+        return plan.is_first if latest is None else plan.revision == latest + 1
 
     def adopt(self, plans: Sequence[Plan]) -> None:
         """Reserve plans without any check, as a new leader does with those in the records."""

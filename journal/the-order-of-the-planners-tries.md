@@ -53,4 +53,4 @@ which `Stations.lanes` selects. Treating an unlimited line as a very fast one ch
 In one run of the same two hours with lines of 100,000 Mbit/s, the median plan took 52.7 ms, and p95 of the wait went from 42.5 to 42.9 minutes.
 
 **Dead code.** A search for unused names in `planning`, `resources` and `contacts` found none. Their own tests and nine seeds run 97% of the statements outside
-the kernels, and the rest handles rare faults. The one switch that is off, `admission.starts_s`, is used by the benchmark of overload.
+the kernels, and the rest is for rare cases or for warming up. The one switch that is off, `admission.starts_s`, is used by the benchmark of overload.

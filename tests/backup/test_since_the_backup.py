@@ -28,6 +28,7 @@ from overfly.model.job import Delivery, Job, JobRecord, Parts
 from overfly.model.plan import Output
 from overfly.model.ports import PIECES, SEGMENTS, UNCLAIMED
 from overfly.runtime.etcd.copies import RECORDS_FOLDER, Copy, write_first_copy
+from overfly.runtime.etcd.owner import OWNER, write_owner
 from overfly.runtime.node.database import DATABASE
 from overfly.runtime.node.disk import SqliteDisk
 from tests.backup.test_backups import STEPS, Api, product_of
@@ -128,16 +129,12 @@ def test_jobs_that_ended_after_the_backup_are_as_the_disks_have_them_though_no_l
     assert not (fleet.data / "products").exists()
 
 
-def test_with_events_the_disks_keep_later_keys_taken_and_their_products_are_set_aside(tmp_path: Path) -> None:
+def test_a_data_folder_that_is_given_for_its_events_leaves_no_product_behind(tmp_path: Path) -> None:
     jobs = delivered("later"), delivered("under way")
     site(tmp_path / "lost/disks/nodes/one", recent=jobs, products=jobs)
     fleet = NewFleet(tmp_path, log(tmp_path / "lost"))
     for job in jobs:
-        record = fleet.jobs[job.key]
-        assert (record.status, record.owner) == ("failed", "ada") and job.delivery.sha256 in record.reason
-    files = {key: (fleet.data / name).read_bytes() for name, key in fleet.told.set_aside.items()}
-    assert files == {job.key: product_of(job.key) for job in jobs}
-    assert (fleet.told.admitted_later, fleet.told.under_way) == (("later",), ("under way",))
+        assert (fleet.jobs[job.key], fleet.product(job.key)) == (job, product_of(job.key))
 
 
 def test_a_product_whose_later_record_is_lost_is_delivered(tmp_path: Path) -> None:
@@ -189,6 +186,52 @@ def test_what_one_disk_has_lost_comes_from_another_and_no_disk_is_changed(
     fleet = NewFleet(tmp_path, find_leftovers(disks=[tmp_path / "lost"]))
     assert [fleet.jobs[job.key] for job in jobs] == list(jobs) and fleet.told.damaged == (str(bad),)
     assert all(path.read_bytes() == data for path, data in before.items() if not path.name.endswith("-shm"))
+
+
+@pytest.mark.parametrize("offset", [0, 16, 100])
+def test_the_only_disk_with_a_product_is_salvaged_and_not_changed(tmp_path: Path, offset: int) -> None:
+    jobs = delivered("old"), replace(delivered("large", parts=3), ended_s=41)
+    folder = site(tmp_path / "lost", archived=jobs[:1], recent=jobs[1:], products=jobs)
+    with (folder / DATABASE).open("r+b") as database:
+        database.seek(offset)
+        database.write(b"garbled!")
+    before = (folder / DATABASE).read_bytes()
+    fleet = NewFleet(tmp_path, find_leftovers(disks=[folder]))
+    for job in jobs:
+        assert (fleet.jobs[job.key], fleet.product(job.key)) == (job, product_of(job.key))
+    assert (folder / DATABASE).read_bytes() == before and not list(fleet.data.glob("tmp*"))
+
+
+@pytest.mark.parametrize("name", [DATABASE, "checkpoint"])
+def test_a_file_that_cannot_be_read_for_now_stops_a_restore(tmp_path: Path, name: str) -> None:
+    """To go on would free the key of a job that only this folder has."""
+    folder = site(tmp_path / "lost", recent=[delivered("new")], archived=[delivered("old")])
+    (path := next(folder.rglob(name))).unlink()
+    path.mkdir()
+    with pytest.raises(InputError, match="lost: cannot be read"):
+        NewFleet(tmp_path, find_leftovers(disks=[folder]))
+    assert not (tmp_path / "data").exists()
+
+
+@pytest.mark.parametrize("job", [delivered("recent", era=9), delivered("unheard of")], ids=["same", "other"])
+def test_a_folder_that_names_another_fleet_is_refused_whatever_keys_it_has(
+    tmp_path: Path, job: JobRecord
+) -> None:
+    """A fleet that has been restored is in a later era, and would take keys from the backup."""
+    folder = site(tmp_path / "lost", recent=[job], products=[job])
+    write_owner(folder / OWNER, "theirs")
+    with pytest.raises(InputError, match="lost: belongs to another fleet"):
+        NewFleet(tmp_path / "first", find_leftovers(disks=[folder]))
+    write_owner(folder / OWNER, "ours")
+    fleet = NewFleet(tmp_path / "second", find_leftovers(disks=[folder]))
+    assert fleet.jobs[job.key] == job and '"fleet_id":"ours"' in (fleet.data / "state.json").read_text()
+
+
+def test_a_restore_does_not_guess_between_two_jobs_of_an_id_that_the_backup_lacks(tmp_path: Path) -> None:
+    site(tmp_path / "lost/first", recent=[delivered("new")])
+    site(tmp_path / "lost/second", archived=[replace(delivered("new"), submitted_s=3)])
+    with pytest.raises(InputError, match=r"second and .*first: have different jobs under the key 'new'"):
+        NewFleet(tmp_path, find_leftovers(disks=[tmp_path / "lost"]))
 
 
 def test_a_failed_job_s_product_that_a_station_has_kept_is_set_aside_if_it_is_whole(tmp_path: Path) -> None:

@@ -28,6 +28,7 @@ from overfly.model.outage import PlannedOutage
 from overfly.model.pause import Pause
 from overfly.model.principal import Principal
 from overfly.model.trail import TrailQuery
+from overfly.runtime.etcd.owner import OWNER, read_owner
 from overfly.workloads.generate import make_workload
 from tests.cluster.fleets import (
     PATIENCE_WALL_S,
@@ -195,6 +196,7 @@ def test_with_the_disks_and_no_log_a_restore_has_every_job_and_every_product(
     loss: Loss, tmp_path: Path
 ) -> None:
     data, left = tmp_path / "restored", shutil.copytree(loss.folder / "disks/nodes", tmp_path / "left")
+    assert read_owner(left / "oregon" / OWNER) == Backup.verified(loss.backup).manifest.fleet_id
     shutil.rmtree(left / "oregon")
     said = run("restore", loss.backup, "--fleet", loss.fleet, "--data", data, "--disks", left)
     assert "are as the surviving disks have them" in said and "could not be read" not in said

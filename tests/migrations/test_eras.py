@@ -53,7 +53,7 @@ def test_the_upgraded_records_vouch_for_the_upgraded_archive_only_as_they_did_be
 def test_a_restore_reads_the_surviving_disks_of_an_earlier_format(tmp_path: Path, number: int) -> None:
     expected, fleet = unpack(number, "up", tmp_path), tmp_path / "fleet.toml"
     left = find_leftovers(disks=[tmp_path / "data/disks"])
-    disks = Survivors(left.nodes)
+    disks = Survivors(left.nodes, tmp_path / "scratch")
     records = {mention.record.key: mention.record for mention in disks.mentions(load_fleet(fleet))}
     assert records.keys() == {job["key"] for job in expected["jobs"]}
     for key in ("archived", "delivered"):

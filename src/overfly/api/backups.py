@@ -21,7 +21,7 @@ from overfly.model.listing import Change
 from overfly.security.tokens import Tokens
 
 
-def backup_routes(site: SiteCore, tokens: Tokens) -> APIRouter:
+def backup_routes(site: SiteCore, tokens: Tokens, fleet_id: str = "") -> APIRouter:
     routes = APIRouter(prefix="/v1/backup", tags=["operators"], dependencies=[OPERATORS_ONLY])
 
     @routes.get("")
@@ -31,7 +31,7 @@ def backup_routes(site: SiteCore, tokens: Tokens) -> APIRouter:
             hashes = await tokens.hashes()
         except Unavailable:
             return respond(UNSURE)
-        return await awaited(spawn(_answer(_snapshot(site, hashes))))
+        return await awaited(spawn(_answer(_snapshot(site, hashes, fleet_id))))
 
     @routes.get("/segments/{number}")
     async def segment(number: int) -> Response:
@@ -57,7 +57,7 @@ async def _answer(reading: Awaitable[object]) -> Response:
     return respond(found) if isinstance(found, Answer) else as_json(200, found)
 
 
-async def _snapshot(site: SiteCore, tokens: tuple[TokenHash, ...]) -> Snapshot:
+async def _snapshot(site: SiteCore, tokens: tuple[TokenHash, ...], fleet_id: str) -> Snapshot:
     """Return a backup snapshot of the job records, the planned outages and `tokens`.
 
     The jobs and the archive's segment count come from a single read. So a job that is being archived is either in the
@@ -72,8 +72,9 @@ async def _snapshot(site: SiteCore, tokens: tuple[TokenHash, ...]) -> Snapshot:
         for entry in sorted(entries, key=lambda entry: entry.revision)
         if entry.key != HEAD
     )
+    fleet, now_s = site.fleet, site.host.now()
     return Snapshot(
-        site.fleet.name, site.fleet.epoch, site.host.now(), head.count, jobs, outages, tokens, pause, head.era
+        fleet.name, fleet.epoch, now_s, head.count, jobs, outages, tokens, pause, head.era, fleet_id
     )
 
 

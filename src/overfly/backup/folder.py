@@ -76,6 +76,8 @@ class Manifest(Extensible, frozen=True):
     """The pause in admission, if there was one."""
     era: Era = FIRST_ERA
     """The era of the job records that the backup shows."""
+    fleet_id: str = ""
+    """As in `Snapshot.fleet_id`."""
 
 
 def segment_name(number: int) -> str:

@@ -67,9 +67,22 @@ def news_in(
         if own is None or record.era > max(era, own.era) or (record.era == own.era and not own.ended):
             news.setdefault(record.key, []).append(mention)
     for key, some in news.items():
+        _refuse_two_jobs(some)
         latest = max(mention.record.era for mention in some)
         news[key] = sorted(
             (mention for mention in some if mention.record.era == latest),
             key=lambda mention: (not mention.record.fingerprint, not mention.record.ended),
         )
     return news
+
+
+def _refuse_two_jobs(mentions: list[Mention]) -> None:
+    """Raise `InputError` if two jobs have ended under one id, since only an operator knows which is this fleet's."""
+    first: dict[Era, Mention] = {}
+    for mention in (mention for mention in mentions if mention.record.ended):
+        other = first.setdefault(mention.record.era, mention)
+        if mention.contradicts(other.record):
+            raise InputError(
+                f"{other.source} and {mention.source}: have different jobs under the key {mention.record.key!r}, so "
+                "one seems to be another fleet's, and nothing was restored; leave that one out"
+            )

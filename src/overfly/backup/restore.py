@@ -87,9 +87,11 @@ def restore_fleet(
     """Restore `backup` into the new folder `data`, from which `overfly up` can then start the fleet."""
     fleet = load_fleet(fleet_path)
     _check_fleet(backup, fleet, fleet_path)
+    if own := backup.manifest.fleet_id:
+        _refuse_other_fleets(left, {own})
     with _new_data_folder(data) as draft:
         since = Since(backup, left, fleet, draft)
-        folders = prepare_restored(fleet_path, draft, since.last_s)
+        folders = prepare_restored(fleet_path, draft, since.last_s, own)
         sites = {site: folders.node(site) for site in fleet.sites}
         return _fill(backup, fleet, sites, since.last_s, keep_tokens, since)
 
@@ -116,9 +118,7 @@ def restore_cluster(
             f"{backup.manifest.mission_s:.0f} s to {now_s:.0f} s; check this machine's clock. If this cluster was "
             f"made anew, write `starts = {starts.isoformat(timespec='seconds')}` in that file, and restore again"
         )
-    for folder in left.nodes:
-        if (cluster := read_owner(folder / OWNER)) and cluster != bundle.id:
-            raise of_another_cluster(folder, cluster)
+    _refuse_other_fleets(left, {backup.manifest.fleet_id, bundle.id})
     hosts = {
         node: host.name for host in bundle.cluster.hosts for node in host.nodes if node in bundle.fleet.sites
     }
@@ -131,6 +131,19 @@ def restore_cluster(
         for host in set(hosts.values()):
             prepare_restored_host(draft / host, renewed, now_s)
     return replace(restored, hosts=tuple(dict.fromkeys(hosts.values())))
+
+
+def _refuse_other_fleets(left: Leftovers, own: Collection[str]) -> None:
+    """Raise `InputError` if a folder names a fleet other than `own`, since its jobs could displace the backup's."""
+    for folder in left.nodes:
+        if (named := read_owner(folder / OWNER)) and named not in own:
+            raise (
+                of_another_cluster(folder, named)
+                if "" in own
+                else InputError(
+                    f"{folder}: belongs to another fleet than the backup, so nothing was restored; leave it out"
+                )
+            )
 
 
 @contextmanager

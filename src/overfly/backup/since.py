@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from itertools import chain
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 from msgspec.structs import replace
 
@@ -23,13 +24,17 @@ from overfly.model.job import Delivery
 class Since:
     def __init__(self, backup: Backup, left: Leftovers, fleet: Fleet, data: Path) -> None:
         """Read all that is `left`. Each good product that the backup lacks is copied into the new folder `data`."""
-        self._backup, self._data, self._restores_endings = backup, data, left.restores_endings
+        self._backup, self._data = backup, data
         self._saved = {record.key: record for record in backup.records()}
+        with TemporaryDirectory(dir=data) as scratch:
+            self._read(left, Survivors(left.nodes, Path(scratch)), fleet)
+
+    def _read(self, left: Leftovers, disks: Survivors, fleet: Fleet) -> None:
+        backup, data = self._backup, self._data
         recent = (job.history for job in backup.recent_jobs() if not job.history.record.ended)
         under_way = [Mention.of_record(backup.folder, history.record, pack(history)) for history in recent]
         logged, logged_s = mentions_in_logs(left.logs)
         taken_s = backup.manifest.mission_s
-        disks = Survivors(left.nodes)
         (data / PRODUCTS).mkdir(mode=0o700)
         shelved = [(at, key, its) for at, products in disks.shelved.items() for key, its in products.items()]
         only_products = (Mention(at, bare_record(JobId(key, its.era), taken_s)) for at, key, its in shelved)
@@ -59,7 +64,7 @@ class Since:
             history, saved = mentions[0].history, self._saved.get(key)
             record, product = history.record, self._products.get(history.record.job_id)
             is_whole = self._has(record.delivery) if record.delivery else record.ended or product is not None
-            if is_whole and self._restores_endings:
+            if is_whole:
                 self.ended_later.append(key)
                 yield carried_over(history, product, now_s)
                 continue

@@ -1,15 +1,19 @@
 """Reads the jobs and the products on a lost fleet's surviving disks, and changes nothing there.
 
 A job is synced to most control sites' records before it is acknowledged, so their disks know of every job that a client
-does. Whatever is damaged is passed over, since another disk may have it.
+does. A damaged disk is salvaged on a copy, and what that cannot save may be on another disk. An error in reading may
+pass, so it stops the restore.
 """
 
+import errno
 import hashlib
 import os
+import shutil
 from collections import defaultdict
 from collections.abc import Container, Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import cached_property, partial
+from itertools import chain
 from pathlib import Path
 
 from overfly.backup.folder import product_file
@@ -19,20 +23,24 @@ from overfly.ground.products.parts import output_of, parts_of, products_in, read
 from overfly.ground.records.archive import Segment, segment_in, summaries_in
 from overfly.ground.records.carrying_over import jobs_in
 from overfly.ground.records.schema import HEAD, SEGMENT, head_of, pack
-from overfly.model.errors import InputError, Unavailable
+from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
 from overfly.model.identity import Era, JobId
 from overfly.model.job import Delivery
 from overfly.model.plan import Output
-from overfly.model.ports import Entry
+from overfly.model.ports import DAMAGE, Entry
+from overfly.runtime.etcd.checksums import ReadError
 from overfly.runtime.migrations.disks import UpgradedReader, read_labels
 from overfly.runtime.migrations.records import read_copies
+from overfly.runtime.node.database import BLOBS, COMMITS, DATABASE, WAL
+from overfly.runtime.node.disk import SqliteDisk, is_sound
 
 
 class Survivors:
-    def __init__(self, nodes: Sequence[Path]) -> None:
-        self._disks = {folder: UpgradedReader(folder) for folder in nodes}
-        self.damaged: set[Path] = set()
+    def __init__(self, nodes: Sequence[Path], scratch: Path) -> None:
+        self._sound = {folder: _sound_disk(folder, scratch / str(n)) for n, folder in enumerate(nodes)}
+        self._disks = {folder: UpgradedReader(sound) for folder, sound in self._sound.items()}
+        self.damaged = {folder for folder, disk in self._disks.items() if disk.label(DAMAGE, DAMAGE)}
         """The folders of which something could not be read."""
         self.eras: set[Era] = set()
         """The eras of the copies of the records that have been read."""
@@ -99,16 +107,16 @@ class Survivors:
     @cached_property
     def _pieces(self) -> dict[Output, list[PieceCopy]]:
         pieces = defaultdict[Output, list[PieceCopy]](list)
-        for folder in self._disks:
-            with suppress(InputError):  # The folder is among the damaged already.
-                for copy in copies_in(folder):
-                    pieces[copy.piece.output].append(copy)
+        for copy in chain.from_iterable(map(copies_in, self._sound.values())):
+            pieces[copy.piece.output].append(copy)
         return pieces
 
     def _copies_of_records(self) -> Iterator[tuple[Path, dict[str, Entry]]]:
         copies = []
         for folder in self._disks:
             for position, snapshot, damage in read_copies(folder):
+                if isinstance(damage, ReadError):
+                    raise _unreadable(folder, damage)
                 copies.append((position, folder, snapshot))
                 if damage is not None:
                     self.damaged.add(folder)
@@ -116,11 +124,33 @@ class Survivors:
             yield folder, {entry.key: entry for entry in snapshot.entries}
 
     def _labels(self, folder: Path, bucket: str) -> list[tuple[str, bytes]]:
-        for may_skip in (False, True):
-            with suppress(Unavailable):
-                return read_labels(folder, bucket, may_skip=may_skip)
-            self.damaged.add(folder)
-        return []
+        return read_labels(self._sound[folder], bucket)
+
+
+def _sound_disk(folder: Path, scratch: Path) -> Path:
+    """Return `folder` if its disk can be read as it is, and otherwise a copy in `scratch`, salvaged if need be."""
+    if is_sound(folder):
+        return folder
+    (scratch / BLOBS).mkdir(parents=True)
+    try:
+        for name in (DATABASE, WAL, COMMITS):
+            with suppress(FileNotFoundError):
+                shutil.copyfile(folder / name, scratch / name)
+    except OSError as error:
+        if error.errno == errno.ENOSPC:
+            raise
+        raise _unreadable(folder, error) from None
+    for blob in folder.glob(f"{BLOBS}/*"):
+        (scratch / BLOBS / blob.name).symlink_to(blob.absolute())
+    SqliteDisk(scratch).close()
+    return scratch
+
+
+def _unreadable(folder: Path, error: Exception) -> InputError:
+    return InputError(
+        f"{folder}: cannot be read ({error}), and may have jobs that no other folder has, so nothing was restored; "
+        "try again, or give in its place a copy whose files `dd conv=noerror,sync` has made"
+    )
 
 
 def _write(parts: Iterable[bytes | None], path: Path) -> str | None:

@@ -103,6 +103,7 @@ class _Copier:
             self._checksums,
             snapshot.pause,
             snapshot.era,
+            snapshot.fleet_id,
         )
         files.write_manifest(self._folder, manifest)
 

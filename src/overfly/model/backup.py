@@ -34,6 +34,8 @@ class Snapshot(Struct, frozen=True):
     tokens: tuple[TokenHash, ...]
     pause: Pause | None = None
     era: Era = FIRST_ERA
+    fleet_id: str = ""
+    """What the folders of this fleet's control sites name as their owner."""
 
 
 class BackupTaken(Struct, frozen=True, forbid_unknown_fields=True):

@@ -142,6 +142,8 @@ class Deployment(Struct, frozen=True):
     """The cluster whose folders the control sites have. A fleet of `overfly up` has none."""
     founding_token: str | None = None
     """The token that the fleet began with, if `token` has replaced it. It then opens nothing, and is only `secret`."""
+    fleet_id: str = ""
+    """What the control sites' folders and the backups name, so that a restore can tell another fleet's folder."""
 
     def __post_init__(self) -> None:
         for node, host in () if self.tls else self.layout.hosts.items():

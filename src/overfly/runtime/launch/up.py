@@ -11,6 +11,7 @@
 
 import asyncio
 import fcntl
+import secrets
 import shutil
 import statistics
 import sys
@@ -72,6 +73,7 @@ class _State(codec.Extensible, frozen=True):
     token: str
     world: WorldDescription
     founding_token: str | None = None
+    fleet_id: str = ""
 
 
 def up(
@@ -101,12 +103,16 @@ def up(
         if is_in_place:
             write_durably(data / _USERS_FLEET, b"")
         (data / ENDPOINTS).unlink(missing_ok=True)
+        fleet_id = (state and state.fleet_id) or secrets.token_hex(8)
         if state is None:
-            deployment, start_s = deploy_locally(fleet, folders, held, tls=tls), 0.0
+            deployment, start_s = (
+                replace(deploy_locally(fleet, folders, held, tls=tls), fleet_id=fleet_id),
+                0.0,
+            )
             _clear(data, folders)
         else:
             deployment = deploy_locally(fleet, folders, held, state.layout, state.token, tls=tls)
-            deployment = replace(deployment, founding_token=state.founding_token)
+            deployment = replace(deployment, founding_token=state.founding_token, fleet_id=fleet_id)
             if replaces_token:
                 deployment = replace(deployment, token=new_token(), founding_token=deployment.secret.decode())
             start_s = _resume_s(data, folders, fleet)
@@ -137,7 +143,7 @@ def up(
         until_signalled(_stay_up(supervisor, data, speed, announce, world, founding=state is None))
 
 
-def prepare_restored(fleet_path: Path, data: Path, from_s: float) -> Folders:
+def prepare_restored(fleet_path: Path, data: Path, from_s: float, fleet_id: str) -> Folders:
     """Set up the empty folder `data` as if `overfly up` had stopped there at mission time `from_s`.
 
     The fleet gets a new token. The caller fills in the nodes' disks, in the folders that are returned.
@@ -145,7 +151,7 @@ def prepare_restored(fleet_path: Path, data: Path, from_s: float) -> Folders:
     fleet = load_fleet(fleet_path)
     copy_fleet(fleet_path, data)
     with ExitStack() as held:
-        state = _State(lay_out_locally(fleet, held), new_token(), describe_world(fleet))
+        state = _State(lay_out_locally(fleet, held), new_token(), describe_world(fleet), fleet_id=fleet_id)
     write_with_spare(data / _RESUME, repr(from_s).encode())
     write_with_spare(data / STATE, msgspec.json.encode(state))
     mark_format(data)
@@ -222,7 +228,7 @@ def publish_endpoints(deployment: Deployment, folder: Path, held: ExitStack) -> 
 def _save_state(
     data: Path, deployment: Deployment, world: WorldDescription, old: _State | None = None
 ) -> None:
-    state = _State(deployment.layout, deployment.token, world, deployment.founding_token)
+    state = _State(deployment.layout, deployment.token, world, deployment.founding_token, deployment.fleet_id)
     write_with_spare(data / STATE, msgspec.json.encode(replace(old or state, **codec.known_fields(state))))
 
 

@@ -350,6 +350,14 @@ def _check_structure(folder: Path) -> int:
         return int(db.execute("PRAGMA page_count").fetchone()[0])
 
 
+def is_sound(folder: Path) -> bool:
+    """Return whether a stopped node's disk can be read as it is, and has been written to. Its data is not changed."""
+    with suppress(Damaged, OSError, *ERRORS):
+        _, commits, _ = _verify_all(folder)
+        return commits > 0
+    return False
+
+
 def _verify_all(folder: Path) -> tuple[Inventory, int, set[str]]:
     """Verify every row of the disk in `folder`, and raise `Damaged` if anything is wrong.
 

@@ -34,6 +34,7 @@ from overfly.processes.forks import fork
 from overfly.runtime.clock import hold_sigcont
 from overfly.runtime.etcd.copies import RECORDS_FOLDER, note_first_start
 from overfly.runtime.etcd.links import make_socket_folder, watch_sockets
+from overfly.runtime.etcd.owner import Owner
 from overfly.runtime.layout import Deployment
 from overfly.runtime.migrations.folders import upgrade_files
 from overfly.runtime.node.disk_errors import DISK_ERROR, ending_for_disk_errors
@@ -78,9 +79,11 @@ class NodeProcess:
         """Run the node for ever. `founding` is true only on the very first start of a fleet."""
         hold_sigcont()
         folder, owner = self._deployment.folders.node(self._name), self._deployment.owner
-        if owner and self._name in self._fleet.sites:  # The folder may have changed since its host started.
-            check_site(folder, owner)
-            name_site(folder, owner)
+        if self._name in self._fleet.sites:
+            if owner:  # The folder may have changed since its host started.
+                check_site(folder, owner)
+            if self._deployment.fleet_id:
+                name_site(folder, Owner(self._deployment.fleet_id))
         upgrade_files(self._deployment.folders, self._name)
         if self._fleet.is_station(self._name):
             self._step_connections = fork_step_processes(self._fleet, self._name)
@@ -196,7 +199,7 @@ class NodeProcess:
     ) -> None:
         tokens = Tokens(host.records, self._deployment.token, now=host.now)
         routes = operator_routes(core, self._contacts, metrics)
-        api = make_api(core.service, tokens, backup_routes(core, tokens), *routes)
+        api = make_api(core.service, tokens, backup_routes(core, tokens, self._deployment.fleet_id), *routes)
         self._api = await answer_relayed(api, relay, host.crash)
 
     async def _live(self, host: ProcessHost, core: SatelliteCore | StationCore) -> None:

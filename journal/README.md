@@ -13,7 +13,11 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [scale](scale.md), [lending](lending.md), [full size](full-size.md), [many machines](many-machines.md) | ten times the fleet; planning at other sites; real gigabytes; real hosts |
 | **Structure** | |
 | [seven concepts](seven-concepts.md) | rebuilding the planner and ground control without changing one event |
+| [sequencer and shard](sequencer-and-shard.md) | the leader in two halves that speak only by messages |
+| [codec](codec.md), [migrations](migrations.md), [eras](eras.md) | formats that can be added to; one door for old data; which history a job belongs to |
+| [timeouts](timeouts.md) | fifteen wall times, and their order |
 | **Planning** | |
+| [the order of the planner's tries](the-order-of-the-planners-tries.md) | one list of fallbacks, and refusals as types |
 | [true refusals](true-refusals.md) | telling capacity that has run out from capacity that is kept |
 | [contact plan](contact-plan.md) | which windows become contacts |
 | [slots](slots.md) | a dense fleet's crosslinks, matched by the news that they pass on |
@@ -31,16 +35,22 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [light and cloud](light-and-cloud.md) | when a job starts, commands that wait on the ground, and what a forecast saves |
 | **In orbit** | |
 | [custody](custody.md) | two holders, without receipts that travel; one owner for copies; a relay's trail |
+| [pieces by real bytes](pieces-by-real-bytes.md), [signed outputs](signed-outputs.md) | outputs that outgrow their plans; proving who made a piece |
+| [slots after a cut](slots-after-a-cut.md) | how long to book a step that a battery has cut short |
 | [orders and incarnations](orders-and-incarnations.md) | why orders are kept in memory only |
 | [pauses](pauses.md) | how a satellite knows that it was frozen |
 | [wire and radio](wire-and-radio.md) | BPv7 and TCPCLv4, paced on a fast clock |
 | [guards](guards.md) | how much slack plans need for real processes |
 | [imaging](imaging.md) | real pixels, the same on every machine; coasts, clipping and resolution |
+| [change](change.md) | a difference of NDVI, and the heuristics that it replaced |
 | [cloud mask](cloud-mask.md) | what four bands can tell, on real labelled scenes |
 | **On the ground** | |
 | [ground records](ground-records.md), [archive](archive.md) | etcd on disks that may be old or empty; keeping it small |
 | [stations and lines](stations-and-lines.md) | stations that take commands; a line that keeps its rate and its slots |
 | [damaged records](damaged-records.md) | why etcd only orders commits, and the records are kept beside it |
+| [reads through the log](reads-through-the-log.md) | why etcd's own reads are not trusted, and what a barrier costs |
+| [one path for products](one-path-for-products.md) | parts, places and the phases of a delivery |
+| [preconditions](preconditions.md) | keeping an abandoned try from undoing a later change |
 | [backups](backups.md) | one moment, copied while serving; what a restore must assume |
 | [setbacks](setbacks.md) | naming a job only when a fault sets it back; a full store that spares the job on plan |
 | [who is down](who-is-down.md) | blaming the right end of a silent contact; expecting a relay back; one incident for each fault |
@@ -81,6 +91,8 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 
 | | |
 |---|---|
+| [a bad disk kept its place](bug-a-bad-disk-kept-its-place.md) | no third site copied the product |
+| [a restore left the disks behind](bug-restore-left-the-disks-behind.md) | it trusted logs that were never synced |
 | [a failed sync counted after a restart](bug-failed-sync-counted-after-a-restart.md) | a job was delivered with one durable copy |
 | [an odd file in the archive of logs](bug-odd-file-in-the-archive.md) | it ended the launcher |
 | [no restart after the logs were deleted](bug-no-restart-after-logs-were-deleted.md) | nor after the meters or the clock's file |
@@ -148,6 +160,11 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 
 | | |
 |---|---|
+| [scenes were misread](bug-scenes-were-misread.md) | bands, offsets and dates were guessed |
+| [elements, areas and weather were misread](bug-elements-areas-and-weather-were-misread.md) | other frames, a `crs`, and a GRIB file's edges |
+| [a limit on cloud passed without weather](bug-a-limit-on-cloud-passed-without-weather.md) | outside its file the sky counted as clear |
+| [first tries were guessed](bug-first-tries-guessed.md) | a job was named for a wait that it never had |
+| [false statements to users](bug-false-statements-to-users.md) | refusals, errors and the console's counts |
 | [later orders took today](bug-later-orders-took-today.md) | two days shared the cells of one ring |
 | [step only for stations](bug-step-only-for-stations.md) | a tile was offloaded only if it could also be finished on board |
 | [kept capacity blamed](bug-kept-capacity-blamed.md) | an idle fleet said that it was too busy |
@@ -227,6 +244,9 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 
 | | |
 |---|---|
+| [the first token went to strangers](bug-first-token-sent-to-strangers.md) | anybody could take a down site's port |
+| [bursts](bug-bursts.md) | 150 orders at once deposed the leader |
+| [a vanished disk crashed its station](bug-a-vanished-disk-crashed-its-station.md) | asking for its free space raised |
 | [pauses of the sites caused needless repairs](bug-needless-repairs-after-pauses.md) | each repair now has a lost pass behind it |
 | [lags of the sites caused a storm of repairs](bug-lags-that-lose-slots.md) | what is late on the ground finishes in idle time while stations lag |
 | [queueing spares kept every station busy for good](bug-spares-wedged-every-station.md) | a line no longer reads its whole queue for each piece |
@@ -299,6 +319,9 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 
 | | |
 |---|---|
+| [a lost product kept sites unready](bug-a-lost-product-kept-sites-unready.md) | its loss was forgotten whenever a site was down |
+| [a repair stopped admission](bug-a-repair-stopped-admission.md) | one site's copies took every line |
+| [an update overwrote the bundles](bug-update-overwrote-the-bundles.md) | jobs under way could then never end |
 | [stored long after a pause](bug-stored-long-after-a-pause.md) | pieces that had lain in a socket were logged as stored too late |
 | [a second copy with no second station](bug-second-copy-without-a-second-station.md) | the check asked for one |
 | [a download ignored the line](bug-download-ignored-the-line.md) | what one site fetched for a client crossed at no rate |

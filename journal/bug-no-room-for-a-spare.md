@@ -1,4 +1,4 @@
-# No neighbour had room for a spare (open)
+# No neighbour had room for a spare
 
 **How it showed.** An overloaded fleet with passes of 40 Mbps lost about half of its satellites for four hours. Two outputs then had one holder for
 3 h 7 min and 3 h 9 min, where the check allows three hours. Both got their second copies in the end.
@@ -9,7 +9,7 @@
 refused. A peer takes a spare only into the share of its store that no plan reserves. The passes went to booked pieces, and to spares that were ahead of it.
 The check counts a contact as a chance if it had idle time, whether or not its peer had room.
 
-**Fix.** Only in part. Pieces that were known to be alone were offered in the order of the store, so those that had lost a holder waited behind those that had never had one.
+**A first attempt** fixed only a part. Pieces that were known to be alone were offered in the order of the store, so those that had lost a holder waited behind those that had never had one.
 They now go first. The rest is a lack of room: letting a spare into reserved storage would take an admitted job's room, which breaks promise 5.
 Keeping some of the share free was tried too. Each row is one run of the seed, with the change in force from the first loss:
 
@@ -31,6 +31,4 @@ holders that come last by name, which is what keeps crossing orders safe. A spar
 - Offering pieces in the order in which they came to want a spare, with those first whose other holder is only said to be lost, gave a longest wait of 2.92 h in one run.
 - Lending the empty part of a store was not built. A relay gets no command, so it cannot know what is booked on it, and it may not drop a lent spare when the booked piece comes.
 
-**Test.** `test_scarce_room_goes_first_to_a_piece_that_has_lost_a_holder`, and `test_a_lone_piece_gets_a_spare_though_other_spares_fill_the_share_of_every_neighbour`, which is expected to fail.
-
-**Cost.** Where room is scarce, a piece that has never had a second holder waits longer for one.
+**Fix.** Ground control now reserves the room, and keeps new plans off the links: see [lone pieces](lone-pieces.md).

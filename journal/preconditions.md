@@ -35,3 +35,5 @@ The first new run shared its cores with a fault test.
 
 **What remains.** A plain client behind a proxy can still have an abandoned submission admitted after a refusal, or an abandoned cancellation carried out.
 The same holds for any change through a proxy that adds no header, if the client names no version. The site has nothing to tell these from a client that waits.
+The contract gives those two calls no 428, and a 307 as the question would break every client that follows no redirect. So their test is still an expected failure.
+`accept-loss` is not in the contract, and an abandoned one could give up later records, so a forwarded one must send `Overfly-Confirm`.

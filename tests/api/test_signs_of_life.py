@@ -177,9 +177,21 @@ def test_a_try_that_was_given_up_accepts_no_later_loss_of_the_records() -> None:
     app = with_acceptance(
         AsyncMock(), lambda: losses[-1], lambda: not accepted.append(losses[-1]), AsyncMock()
     )
-    scope = {"type": "http", "method": "POST", "path": ACCEPT_LOSS, "holder": FIRST_OPERATOR}
+    scope = {"type": "http", "method": "POST", "path": ACCEPT_LOSS, "headers": [], "holder": FIRST_OPERATOR}
     asyncio.run(app(scope | {IS_WAITING: is_waiting}, AsyncMock(), send := AsyncMock()))
     assert (send.call_args_list[0].args[0]["status"], accepted) == (503, [])
+
+
+@pytest.mark.parametrize(("offer", "code"), [([], 428), ([(HEADER.lower().encode(), b"ask")], 200)])
+def test_through_a_proxy_only_a_client_that_confirms_its_tries_accepts_a_loss(offer: list, code: int) -> None:
+    accepted: list[bool] = []
+    app = with_acceptance(
+        AsyncMock(), lambda: "loss", lambda: not accepted.append(True), AsyncMock(return_value=None)
+    )
+    scope = {"type": "http", "method": "POST", "path": ACCEPT_LOSS, "holder": FIRST_OPERATOR}
+    scope |= {"headers": [(b"via", b"1.1 proxy"), *offer], IS_WAITING: AsyncMock(return_value=True)}
+    asyncio.run(app(scope, AsyncMock(), send := AsyncMock()))
+    assert (send.call_args_list[0].args[0]["status"], bool(accepted)) == (code, code == 200)
 
 
 @pytest.mark.parametrize(

@@ -6,14 +6,17 @@ Tokens are in the records, so only the fleet's first token works then.
 from collections.abc import Awaitable, Callable
 
 from fastapi import APIRouter, Request, Response
+from starlette.datastructures import Headers
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from overfly.aio.bridge import awaited
 from overfly.api.access import OPERATORS_ONLY, holder_of
+from overfly.api.preconditions import sign_of_proxy
 from overfly.api.replies import as_json, respond, respond_with_json
 from overfly.api.waiting import IS_WAITING, waiting_for
 from overfly.ground.network.calls import UNSURE
 from overfly.ground.service.operators import OperatorService
+from overfly.model.confirming import HEADER
 from overfly.model.errors import Unavailable
 
 ACCEPT_LOSS = "/v1/records/accept-loss"
@@ -61,6 +64,12 @@ def with_acceptance(
     async def accept(scope: Scope) -> ASGIApp:
         if not scope["holder"].is_operator:
             return as_json(403, {"reason": "only an operator's token may do this"})
+        if HEADER not in (headers := Headers(scope=scope)) and (sign := sign_of_proxy(headers)):
+            reason = (
+                f"{HEADER}: this request came through a proxy, as its `{sign}` header shows, where a try that you gave "
+                f"up could accept a later loss; use `overfly accept-loss`, or send `{HEADER}: ask`"
+            )
+            return as_json(428, {"reason": reason})
         if (noted := loss()) and not (await scope[IS_WAITING]() and loss() == noted):
             return respond(UNSURE)
         try:

@@ -5,6 +5,7 @@ version.
 """
 
 from fastapi import Request, Response
+from starlette.datastructures import Headers
 from starlette.exceptions import HTTPException
 
 from overfly.model.preconditions import Precondition
@@ -26,12 +27,17 @@ _PROXY_HEADERS = (
 """How the names of the headers begin that proxies and load balancers add."""
 
 
+def sign_of_proxy(headers: Headers) -> str | None:
+    """Return the name of a header which shows that a request was forwarded, if it has one."""
+    return next((name for name in headers if name.startswith(_PROXY_HEADERS)), None)
+
+
 def precondition_of(request: Request, read_at: str) -> Precondition:
     """Return the versions that the request names. `read_at` is the path that gives the latest."""
     named = tuple(tag.strip() for line in request.headers.getlist("if-match") for tag in line.split(","))
     if named and "*" not in named:
         return named
-    if sign := next((name for name in request.headers if name.startswith(_PROXY_HEADERS)), None):
+    if sign := sign_of_proxy(request.headers):
         raise HTTPException(
             428,
             f"If-Match: this request came through a proxy, as its `{sign}` header shows, where a try that you gave up "

@@ -220,9 +220,12 @@ def test_a_product_that_has_grown_large_is_never_read_whole(
     monkeypatch.setattr(
         Imager, "compute", lambda *a, **more: compute(*a, **more) + bytes(20 * MB * more["product"])
     )
+    read, read_whole = [], Store.read_whole
+    monkeypatch.setattr(Store, "read_whole", lambda *a: read.append(a[1].step) or read_whole(*a))
     stage = Stage(tmp_path, chain())
     stage.until("delivered")
     parts = stage.record("a").delivery.parts
+    assert read and stage.record("a").delivery.step not in read
     assert parts.size_bytes > 20 * MB and parts.size_bytes / parts.count < 9 * MB
 
 

@@ -1,4 +1,4 @@
-"""Has every step return far more real bytes than its plan expects, as plug-ins in a row can, so that it is in fragments."""
+"""Has every step return far more real bytes than its plan expects, so that its output is cut into fragments."""
 
 import math
 from collections.abc import Iterator, Sequence

@@ -78,7 +78,7 @@ class CustodyOwner(Protocol):
         return False
 
     def kept(self, held: Held) -> None:
-        """Handle a piece that this node has relayed and must keep, though no plan has it here."""
+        """Handle a piece that this node has relayed or gathered and must keep, though no plan has it here."""
         return
 
     def saved(self, output: Output) -> None:
@@ -265,6 +265,8 @@ class Custody:
             if source_route.is_held_up or (source_route.detours and not source_route.spare):
                 self._owner.held_up(piece.output.job)
             self._owner.arrived(held)
+            if source_route.is_lone and piece.fragments > 1 and not self._store.is_stray(held):
+                self._owner.kept(held)
         else:
             self.keep_if_needed(held)
             self.forward([self._transit(held, onward)])
@@ -341,7 +343,9 @@ class Custody:
 
     def _is_reserved(self, source_route: SourceRoute) -> bool:
         """Return whether a plan has reserved storage here for a piece that comes by `source_route`."""
-        is_expected = source_route.destination == self._host.name and not source_route.spare
+        is_expected = source_route.destination == self._host.name and not (
+            source_route.spare or source_route.is_lone
+        )
         return self._on_ground or not source_route.detours or is_expected
 
     def _transit(self, held: Held, source_route: SourceRoute) -> Transit:

@@ -131,6 +131,22 @@ class Index:
         """
         return holdings_of(held for held in self.of_job(job) if held.resting)
 
+    def is_stray(self, held: Held) -> bool:
+        """Return whether this is a fragment of a piece that this node does not keep whole."""
+        piece, here = held.piece, self.pieces(held.piece.output)
+        first = piece.number * piece.fragments
+        return piece.fragments > 1 and not all(
+            index in here and here[index].resting for index in range(first, first + piece.fragments)
+        )
+
+    def strays(self, job: str) -> tuple[Holding, ...]:
+        """Return the pieces of `job` of which this node keeps some fragments, but not all."""
+        numbers: dict[Output, set[int]] = {}
+        for held in self.of_job(job):
+            if held.resting and self.is_stray(held):
+                numbers.setdefault(held.piece.output, set()).add(held.piece.number)
+        return tuple(Holding(output, tuple(sorted(pieces))) for output, pieces in numbers.items())
+
     def label(self, output: Output) -> Piece | None:
         """Return the metadata of the first piece of `output` if this node keeps all its pieces, and otherwise None."""
         pieces = self.pieces(output)

@@ -100,7 +100,7 @@ class SourceRoute(Extensible, frozen=True, array_like=True):
     is_held_up: bool = False
     """Whether the piece is behind its slots for a cause, and not merely by the jitter of its hosts."""
     is_lone: bool = False
-    """Whether this is a spare of a piece that has long found none, so that its destination borrows room if need be."""
+    """Whether this is a spare that has long found no room, or a stray being gathered. Room is borrowed for it."""
 
 
 class DataBundle(Struct, frozen=True):

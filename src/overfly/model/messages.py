@@ -123,6 +123,8 @@ class Release(Message, frozen=True, tag=4):
     """The job's plan when the order was given. A satellite that has a later command ignores the order."""
     keepers: dict[str, float] = {}
     """The satellites that ground control counts on to keep the needed pieces, and when each reported having them."""
+    is_of_strays: bool = False
+    """Whether only stray fragments of these pieces are meant. A piece that has become whole meanwhile stays."""
 
 
 class SendSpares(Message, frozen=True, tag=5):
@@ -156,8 +158,24 @@ class Loan(Message, frozen=True, tag=9):
     until_s: float
 
 
+class GatherStrays(Message, frozen=True, tag=10):
+    """An order to send on the stray fragments of some pieces, which are whole nowhere: see `ground/jobs/strays.py`."""
+
+    holdings: tuple[Holding, ...]
+    destination: str
+
+
 Telecommand = (
-    Poll | Execute | EndJobs | Release | SendSpares | NoteSightings | SuspectCopies | CancelLinks | Loan
+    Poll
+    | Execute
+    | EndJobs
+    | Release
+    | SendSpares
+    | NoteSightings
+    | SuspectCopies
+    | CancelLinks
+    | Loan
+    | GatherStrays
 )
 """An order from ground control. Its tag is a number, since a name would cost room on the uplink."""
 
@@ -248,6 +266,8 @@ class Report(Extensible, frozen=True, array_like=True):
     """For each slow step that the battery has cut short here, how long it had run, at a processor's usual speed."""
     era: Era = FIRST_ERA
     """That of the command. Each output has its own, since a forgotten job's pieces may lie beside this one's."""
+    strays: tuple[Holding, ...] = ()
+    """The pieces of which it keeps some fragments, but not all."""
 
 
 class MissedContact(Extensible, frozen=True, array_like=True):

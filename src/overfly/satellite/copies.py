@@ -44,7 +44,7 @@ from overfly.dtn.store import Store
 from overfly.model.bundles import ControlBundle, DataBundle, SourceRoute
 from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND, Fleet
-from overfly.model.messages import BELIEVE_S, Holding, Release
+from overfly.model.messages import BELIEVE_S, GatherStrays, Holding, Release
 from overfly.model.plan import Hop, Output
 from overfly.model.ports import Host
 from overfly.satellite.assignment import Assignment
@@ -108,7 +108,21 @@ class CopyKeeper:
             for held in self._store.resting_among(release.holdings)
             if all(map(self._is_long_detour, held.source_routes))
             and (held.piece.output, held.piece.number) not in sent
+            and (not release.is_of_strays or self._store.is_stray(held))
         ]
+
+    def gather(self, order: GatherStrays) -> None:
+        """Send stray fragments to where their pieces are to become whole, in idle time and room like any detour."""
+        name, now_s, leave_s = self._host.name, self._host.now(), self._host.now()
+        for held in self._store.resting_among(order.holdings):
+            if any(
+                route.destination == order.destination and not route.spare for route in held.source_routes
+            ):
+                continue
+            if route := self._links.find(order.destination, leave_s, held.piece.size_mb, ()):
+                way = SourceRoute(name, order.destination, route, math.inf, now_s, detours=1, is_lone=True)
+                self._custody.send([(held, way)])
+                leave_s = route[0].end_s
 
     def _is_long_detour(self, source_route: SourceRoute) -> bool:
         """Return whether this is a detour of another origin's piece, which must wait here for long."""

@@ -14,6 +14,7 @@ from overfly.model.messages import (
     CancelLinks,
     Command,
     Execute,
+    GatherStrays,
     Holding,
     Loan,
     LonePieces,
@@ -119,6 +120,8 @@ class SatelliteCore(Worker):
                 for link in telecommand.links:
                     peer = link.b if link.a == self.host.name else link.a
                     self._cancel_link(Contact(peer, link.start_s, link.end_s, 0))
+            case GatherStrays():
+                self._copies.gather(telecommand)
             case Loan():
                 self._borrowing.lent(telecommand)
         self.obey(telecommand)

@@ -114,6 +114,9 @@ class OtherHolders:
             self._tell(sender, Word(now_s, _holdings(kept), others=tuple(sorted(others)[: self._enough])))
 
     def is_surplus(self, held: Held) -> bool:
+        """A piece that is whole here gives up no fragment, since its keepers may have only strays."""
+        if held.piece.fragments > 1 and not self._store.is_stray(held):
+            return False
         return sum(keeper < self._host.name for keeper in self._keepers(held)) >= self._enough
 
     def is_other_satellite(self, name: str) -> bool:

@@ -496,6 +496,7 @@ class Worker(Agent):
             report,
             on_plan=report.on_plan and not overdue,
             held=self.store.holdings(job),
+            strays=self.store.strays(job),
             runs=tuple(runs),
             seal=report.seal if assignment.command else self.store.seal(job),
             behind=tuple(self._processors.behind(job, runs)),

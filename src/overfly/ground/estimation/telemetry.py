@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from overfly.ground.estimation.holders import Holders
 from overfly.model.incident import Failure
-from overfly.model.messages import Detour, DetourKey, Report, Run, StepError, Telemetry
+from overfly.model.messages import Detour, DetourKey, Holding, Report, Run, StepError, Telemetry
 from overfly.model.plan import Output
 
 NO_ATTEMPT = 0
@@ -33,6 +33,8 @@ class SatelliteReport(NamedTuple):
     """The pieces that wait there on a detour, by output and number, and when each should arrive."""
     backing: frozenset[tuple[Output, int]] = frozenset()
     """The pieces that it must keep, since relays count on them."""
+    strays: frozenset[tuple[Output, int]] = frozenset()
+    """The pieces of which it keeps only some fragments."""
 
 
 @dataclass(slots=True)
@@ -95,7 +97,8 @@ class JobTelemetry:
             telemetry.boot_s,
             behind,
             {(s.output, s.piece): s.arrival_s for s in report.sending},
-            frozenset((holding.output, i) for holding in report.backing for i in holding.pieces),
+            _pieces_in(report.backing),
+            _pieces_in(report.strays),
         )
         self.ends_s.update((run.output, run.end_s) for run in report.runs)
         self.made.update(run.output for run in report.runs if run.end_s <= telemetry.at_s)
@@ -166,3 +169,7 @@ class JobTelemetry:
 
     def runs(self) -> tuple[Run, ...]:
         return tuple(Run(output, end_s) for output, end_s in self.ends_s.items())
+
+
+def _pieces_in(holdings: Iterable[Holding]) -> frozenset[tuple[Output, int]]:
+    return frozenset((holding.output, piece) for holding in holdings for piece in holding.pieces)

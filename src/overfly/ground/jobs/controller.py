@@ -35,6 +35,7 @@ from overfly.ground.jobs.replanning import Decision, GiveUp, Replanner
 from overfly.ground.jobs.retakes import Retakes
 from overfly.ground.jobs.reviews import Reviews
 from overfly.ground.jobs.setbacks import Setbacks
+from overfly.ground.jobs.strays import StrayFragments
 from overfly.ground.network.messages import StationReport
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.uplink import CommandRouter
@@ -126,6 +127,7 @@ class JobController:
         self._attempts = Attempts(fleet_state, self.telemetry)
         self._attempts.revival.inherit(live.revivable, live.rescued)
         self._copies = Copies(fleet_state, live.job, self.telemetry, self._attempts)
+        self._strays = StrayFragments(fleet_state, live.job.product, self.telemetry)
         self._losses = Losses(fleet_state, self.telemetry)
         self._landings = Landings(fleet_state, self.telemetry)
         self._retakes = Retakes(fleet_state, self.telemetry, self._attempts, live)
@@ -433,7 +435,8 @@ class JobController:
             self._commands.send_due()
             self._actions += self._attempts.supersede(plan, self._copies.unsafe)
             self._actions += self._attempts.discard(self._retakes.surplus(plan))
-            for node, order in self._copies.release_orders(plan).items():
+            strays = self._strays.orders(plan, self._copies.dispensable)
+            for node, order in (*self._copies.release_orders(plan).items(), *strays):
                 self._commands.send(node, order)
         for node, word in self._losses.notices(plan, self._copies.unneeded).items():
             self._commands.send(node, word)

@@ -153,9 +153,8 @@ class Copies:
         to_free = {
             node for output in unneeded - self._attempts.superseded for node in holders.get(output, ())
         }
-        if any(self._is_due(self._released_s, node) for node in to_free) and self.unsafe(plan):
-            # A saved output that has lost a holder since may have to be made again from its inputs.
-            unneeded = self._attempts.superseded
+        if any(self._is_due(self._released_s, node) for node in to_free):
+            unneeded = self.dispensable(plan)
         surplus: dict[str, dict[Output, list[int]]] = {}
         keepers: dict[str, dict[str, float]] = {}
         for output, nodes in holders.items():
@@ -201,6 +200,10 @@ class Copies:
         return self._attempts.superseded.union(
             task.output for task in plan.tasks if task.output.step in steps
         )
+
+    def dispensable(self, plan: Plan) -> set[Output]:
+        """Return the unneeded outputs, less any from which a saved one that has lost a holder may be made again."""
+        return self._attempts.superseded if self.unsafe(plan) else self.unneeded(plan)
 
     def _is_due(self, asked_s: dict[str, float], node: str) -> bool:
         return self._state.now_s >= asked_s.get(node, -math.inf) + self._policy.spare_retry_s

@@ -38,6 +38,7 @@ class Credence:
         return replace(
             report,
             held=self._holdings(report.held),
+            strays=self._holdings(report.strays),
             runs=tuple(run for run in report.runs if may_run(run.output)),
             saved=tuple(filter(self._is_of_job, report.saved)),
             dropped=tuple(filter(may_run, report.dropped)),

@@ -3,10 +3,13 @@
 import hashlib
 import tempfile
 import traceback
+from contextlib import AbstractContextManager, nullcontext
 from pathlib import Path
 from random import Random
 from typing import NamedTuple
+from unittest.mock import patch
 
+from overfly.ground.network.first_try import ThisTry
 from overfly.model.variation import EXACT, Variation
 from overfly.simulation.noise import Noise
 from overfly.simulation.run import infrequent_gc
@@ -99,6 +102,16 @@ def play(seed: int, folder: Path | None = None) -> Result:
         with grown(fragments := Random(seed).choice((2, 3, 3, 7))):
             result = play(seed - FIRST_GROWN, folder)
         return result._replace(seed=seed, setting=f"{result.setting}, {fragments} fragments")
+    with nullcontext() if Random(f"{seed} clients").random() < 0.5 else plain_clients():
+        return _play(seed, folder)
+
+
+def plain_clients() -> AbstractContextManager[object]:
+    """Have no client say how long it has waited, so that ground control must work that out."""
+    return patch("overfly.simulation.world.ThisTry", lambda _, left: ThisTry(left=left))
+
+
+def _play(seed: int, folder: Path) -> Result:
     if seed in HARD_SEEDS:
         return _judged(seed, *_hard_trial(seed, folder))
     number, is_varied = seed, FIRST_VARIED <= seed < FIRST_ORDINARY_AGAIN

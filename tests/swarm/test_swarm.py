@@ -12,6 +12,7 @@ from tests.swarm.seeds import (
     BARE_SEEDS,
     CUT_SEEDS,
     FIRST_BOOKING_SEED,
+    FIRST_GROWN,
     FIRST_OVERLOADED,
     FIRST_SURGE,
     FIRST_VARIED,
@@ -68,6 +69,11 @@ def test_every_promise_and_flight_limit_holds(first: int) -> None:
 
 def test_every_promise_holds_with_processors_on_the_ground() -> None:
     assert problems(GROUND_SEEDS[:14]) == {}
+
+
+@pytest.mark.parametrize("first", [FIRST_GROWN, FIRST_GROWN + GROUND_SEEDS.start])
+def test_every_promise_holds_while_outputs_grow_into_fragments(first: int) -> None:
+    assert problems(range(first, first + BATCH)) == {}
 
 
 def test_every_promise_holds_under_night_and_cloud() -> None:

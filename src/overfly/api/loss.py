@@ -65,11 +65,11 @@ def with_acceptance(
         if not scope["holder"].is_operator:
             return as_json(403, {"reason": "only an operator's token may do this"})
         if HEADER not in (headers := Headers(scope=scope)) and (sign := sign_of_proxy(headers)):
-            reason = (
+            advice = (
                 f"{HEADER}: this request came through a proxy, as its `{sign}` header shows, where a try that you gave "
                 f"up could accept a later loss; use `overfly accept-loss`, or send `{HEADER}: ask`"
             )
-            return as_json(428, {"reason": reason})
+            return as_json(428, {"reason": advice})
         if (noted := loss()) and not (await scope[IS_WAITING]() and loss() == noted):
             return respond(UNSURE)
         try:

@@ -37,11 +37,16 @@ an archived job that this leaves out, it refuses and names both sides. Before, a
 not. The operator chooses as before, by moving one side's folders away. An option
 that names the era was not added: it would have had to travel in etcd's exchange of statuses, and two fleets in their first era have the same number.
 
+**Nothing decides on the era in the codec's stamp.** It is a copy of the value's own field `era`, and every reader compares that field.
+A value without the field belongs to no era: a gauge's reading, a call between sites, or a segment, for which the records' digest vouches.
+Nor could the codec refuse an earlier era, since a job, its product and its strays rightly outlive theirs. The stamp is for a reader
+that cannot decode the body, such as a later release's migration.
+
 ## What it cost
 
 - A minority disk of another fleet, or an own disk that has missed an earlier loss and has a forgotten segment, now costs the operator one more step.
-- Attempts count from 1 for every job. So in one event log, a key, a step and an attempt can name two executions, one on each side of an accepted loss.
-- Format 1 kept no digests. The migration takes them from the disk beside the records. If that disk lags, the first site that has the segment supplies it.
+- After the first era, attempts have numbers of 16 digits: see `bug-restores-and-upgrades-trusted-too-much.md`.
+- Format 1 kept no digests. After its upgrade, the copy of a segment that most sites have supplies one.
 
 `ground/records/loss.py` went from 371 lines to 160, `strays.py` from 143 to 105, and `archive.py` from 430 to 391.
 `carrying_over.py`, which a restore shares, has 74.

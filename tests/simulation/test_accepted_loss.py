@@ -22,6 +22,7 @@ from overfly.ground.records.schema import (
     decode_record,
 )
 from overfly.model.errors import Unreadable
+from overfly.model.identity import first_revision
 from overfly.model.job import Delivery, JobRecord, Parts
 from overfly.model.listing import Query
 from overfly.model.messages import (
@@ -298,7 +299,7 @@ def test_a_product_that_a_salvage_brings_back_after_an_accepted_loss_gets_a_reco
 
 
 def product_of_era(era: int) -> Delivery:
-    return Delivery("cap", {"cap": 1}, f"era {era}", 1, era=era)
+    return Delivery("cap", {"cap": first_revision(era)}, f"era {era}", 1, era=era)
 
 
 def record_after_loss(old: dict[str, bytes], *products: Delivery) -> JobRecord:
@@ -446,3 +447,22 @@ def test_a_satellite_drops_a_forgotten_job_s_command_for_that_of_a_later_job_of_
     stage.until("delivered")
     assert stage.all("ordered", node=node)[-1]["revision"] == stage.all("booked")[-1]["revision"]
     assert not stage.all("replanned")
+
+
+def test_a_job_that_was_upgraded_after_a_loss_gets_nothing_of_a_forgotten_job_of_its_key(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """An upgrade puts both jobs in the first era, and only their attempts tell them apart."""
+    stage = Stage(tmp_path, chain())
+    stage.until("captured")
+    monkeypatch.setattr("overfly.ground.records.loss.next_era", lambda *_: 0)
+    lose_the_records(stage)
+    stage.run(3 * 3600)
+    assert any(stage.world.machines[site].core.store.jobs for site in stage.world.fleet.sites)
+    for module in ("model.plan", "planning.assembly"):
+        monkeypatch.setattr(f"overfly.{module}.first_revision", lambda _: 50_001)
+    admitted_s = stage.now_s
+    until_admitted(stage, "a", lon=40)
+    assert record_after_loss(records_of(stage), product_of_era(0)).status == "failed"
+    (capture,) = stage.all("captured", attempt=stage.until("delivered")["attempts"]["cap"])
+    assert capture["t"] > admitted_s

@@ -13,7 +13,7 @@ from overfly.backup.later_events import mentions_in_logs
 from overfly.backup.lost_folders import Leftovers
 from overfly.backup.mention import Mention, news_in
 from overfly.backup.survivors import Survivors
-from overfly.ground.records.carrying_over import bare_record, carried_over
+from overfly.ground.records.carrying_over import bare_record, carried_over, is_own
 from overfly.ground.records.schema import pack
 from overfly.model.fleet import Fleet
 from overfly.model.history import JobHistory
@@ -41,13 +41,13 @@ class Since:
         mentions = chain(disks.mentions(fleet), under_way, logged, only_products)
         self._news = news_in(mentions, self._saved, backup.manifest.era)
         records = [mention.record for mentions in self._news.values() for mention in mentions]
-        self._products: dict[JobId, Delivery] = {}
+        self._products: dict[JobId, list[Delivery]] = {}
         self._files: dict[str, str] = {}
         """The key of each product that was copied, by its file's name."""
         delivered = ((job.key, job.delivery) for job in (*records, *self._saved.values()) if job.delivery)
         for key, delivery in chain(delivered, ((key, its) for _, key, its in shelved)):
             if self._has(delivery) or self._copy(disks, key, delivery):
-                self._products.setdefault(JobId(key, delivery.era), delivery)
+                self._products.setdefault(JobId(key, delivery.era), []).append(delivery)
         self._files.update(disks.save_unclaimed(self._products, data))
         self.keys = self._news.keys()
         """The keys whose jobs are to come from `jobs`, and not from the backup."""
@@ -62,7 +62,10 @@ class Since:
         """Yield each job that the backup does not show ended, as the new era has it, and note its key."""
         for key, mentions in self._news.items():
             history, saved = mentions[0].history, self._saved.get(key)
-            record, product = history.record, self._products.get(history.record.job_id)
+            record = history.record
+            product = next(
+                (its for its in self._products.get(record.job_id, ()) if is_own(its, history)), None
+            )
             is_whole = self._has(record.delivery) if record.delivery else record.ended or product is not None
             if is_whole:
                 self.ended_later.append(key)

@@ -32,12 +32,19 @@ def carried_over(
     record = history.record
     if record.ended:
         return history
-    if product is not None and product.era == record.era:
+    if is_own(product, history):
         reason = None if record.fingerprint else _PRODUCT_ONLY
         record = replace(record, status="delivered", delivery=product, reason=reason)
     else:
         record = replace(record, status="failed", reason=f"{cause}, {_GIVEN_UP}")
     return replace(history, record=replace(record, ended_s=now_s))
+
+
+def is_own(product: Delivery | None, history: JobHistory) -> bool:
+    """Return whether a product that is left under a job's key is that job's. None is from before its first plan."""
+    if product is None or product.era != history.record.era:
+        return False
+    return not history.revisions or product.attempts[product.step] >= history.revisions[0].revision
 
 
 def bare_record(job: JobId, at_s: float) -> JobRecord:

@@ -16,7 +16,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from overfly.ground.records.archive import GIVEN_UP, UNVOUCHED, Segment, Summary, era_in, summaries_in
-from overfly.ground.records.carrying_over import carried_over, entries_of, found_again, jobs_in
+from overfly.ground.records.carrying_over import carried_over, entries_of, found_again, is_own, jobs_in
 from overfly.ground.records.schema import (
     HEAD,
     HISTORY,
@@ -86,9 +86,7 @@ def records_after_loss(
             not history.record.ended
         ):  # Its plan stays, so the next leader logs its end and tells its satellites.
             products = (site.products.get(history.record.key) for site in sites.values())
-            own = next(
-                (product for product in products if product and product.era == history.record.era), None
-            )
+            own = next((product for product in products if is_own(product, history)), None)
             records |= entries_of(carried_over(history, own, now_s))
     for key, product in sorted(chosen.products.items()):
         if JOB + key not in records and key not in archived:

@@ -310,6 +310,15 @@ def test_a_log_with_another_job_under_an_id_of_the_backup_is_refused(
         )
 
 
+@pytest.mark.parametrize("field", ["owner", "sha256"])
+def test_an_event_without_the_time_of_submission_shows_another_job_by_its_owner_or_product(
+    tmp_path: Path, field: str
+) -> None:
+    left = log(tmp_path / "lost", {"event": "delivered", "job": "recent", field: "another"})
+    with pytest.raises(InputError, match="has another job under the key 'recent'"):
+        NewFleet(tmp_path, left)
+
+
 @pytest.mark.parametrize("is_its_own", [True, False])
 def test_a_job_that_was_found_again_is_told_from_another_by_its_product(
     tmp_path: Path, is_its_own: bool

@@ -38,6 +38,8 @@ class Mention(Struct, frozen=True):
             return False
         if saved.fingerprint and self.submitted_s is not None:
             return self.submitted_s != saved.submitted_s
+        if saved.fingerprint and self.record.owner not in ("", saved.owner):
+            return True
         return saved.delivery is not None and self.sha256 not in ("", saved.delivery.sha256)
 
     @property

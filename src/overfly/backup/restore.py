@@ -137,12 +137,10 @@ def _refuse_other_fleets(left: Leftovers, own: Collection[str]) -> None:
     """Raise `InputError` if a folder names a fleet other than `own`, since its jobs could displace the backup's."""
     for folder in left.nodes:
         if (named := read_owner(folder / OWNER)) and named not in own:
-            raise (
-                of_another_cluster(folder, named)
-                if "" in own
-                else InputError(
-                    f"{folder}: belongs to another fleet than the backup, so nothing was restored; leave it out"
-                )
+            if "" in own:  # The backup names no fleet, so it may be the bundles that are new.
+                raise of_another_cluster(folder, named)
+            raise InputError(
+                f"{folder}: belongs to another fleet than the backup, so nothing was restored; leave it out"
             )
 
 

@@ -82,4 +82,8 @@ class Credence:
         return self._is_of_job(output) and self.live.job.step[output.step].max_cloud_percent is not None
 
     def _is_of_job(self, output: Output) -> bool:
-        return output.job_id == self.live.plan.job_id and output.step in self._sizes_mb
+        """None of a job's attempts is from before its first plan."""
+        is_its_own = (
+            output.job_id == self.live.plan.job_id and output.attempt >= self.live.revisions[0].revision
+        )
+        return is_its_own and output.step in self._sizes_mb

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from overfly.ground.estimation.incidents import IncidentLog
+from overfly.ground.jobs.setbacks import Setbacks
 from overfly.simulation.noise import Noise
 from overfly.simulation.terrestrial import Cut
 from overfly.workloads.faults import Fault
@@ -19,7 +19,7 @@ def test_a_late_job_must_be_named_in_spite_of_noise(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_logged: bool
 ) -> None:
     if not is_logged:
-        monkeypatch.setattr(IncidentLog, "setback", lambda *_: None)
+        monkeypatch.setattr(Setbacks, "log", lambda *_: None)
     workload = [Submission(SUBMITTED_S, chain(deadline_s=3000))]
     trial = Trial(tmp_path, "five-sites", workload, noise=Noise(0, 0, 0, 0, until_s=0))
     for site in trial.world.fleet.sites:

@@ -20,7 +20,7 @@ FULL = OSError(errno.ENOSPC, "No space left on device")
 
 @pytest.fixture
 def host(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[ports.ProcessHost]:
-    for part in ("MissionClock", "LinkFaults", "Identity", "Radio", "read_maker_keys"):
+    for part in ("MissionClock", "LinkFaults", "Identity", "Radio", "maker_keys"):
         monkeypatch.setattr(ports, part, Mock())
     ports.MissionClock.open().now.return_value = 0.0
     monkeypatch.setattr(os, "_exit", sys.exit)

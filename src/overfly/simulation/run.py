@@ -2,18 +2,14 @@
 
 import gc
 import math
-import os
 import resource
 import sys
-import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, closing, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager
 from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import NamedTuple
-
-import psutil
 
 from overfly.contacts.plan import ContactPlan
 from overfly.ground.workers import workers_wanted
@@ -23,6 +19,7 @@ from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet, with_files_copied
 from overfly.planning.warm_up import warm_up
 from overfly.processes.parallel import usable_cores
+from overfly.processes.usage import Usage, used_memory_mb
 from overfly.processes.worker import Worker
 from overfly.runs.analysts import Analysts
 from overfly.runs.record import Record
@@ -121,7 +118,7 @@ class Simulation:
         contacts: ContactPlan | None = None,
         speed: float = NOMINAL_SPEED,
     ) -> None:
-        self._began_s, self._began_cpu_s = time.monotonic(), _cpu_s()
+        self._usage = Usage()
         self._seed = seed
         fleet = load_fleet(scenario.fleet_path)
         check_ops(fleet, stand_ins=True)
@@ -192,37 +189,21 @@ class Simulation:
             self.run(STRIDE_S)
         if self._partitions:
             self._partitions.finish()
-        memory_mb = _memory_mb()
+        # These processes seldom release memory, so what they have at the end is close to their peak.
+        memory_mb = max(used_memory_mb(), resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1000)
         self.close()
         self.record.write_contacts(world.contacts.rows(0, timeline.now_s), world.radios.control_bytes)
-        wall_s = time.monotonic() - self._began_s
+        wall_s = self._usage.wall_s
         return self.record.finish(
             speed=timeline.now_s / wall_s,
             wall_s=wall_s,
-            cpu_s=_cpu_s() - self._began_cpu_s,
+            cpu_s=self._usage.cpu_s,
             peak_memory_mb=memory_mb,
             plan_ms=world.plan_ms,
             simulated=True,
             seed=self._seed,
             stand_ins=not_installed(world.fleet.ops),
         )
-
-
-def _memory_mb() -> float:
-    """Return an estimate, in MB, of the peak memory use of this process and its children.
-
-    It uses their current memory, which is close to the peak at the end of a run because they seldom release any.
-    """
-    total_mb = 0.0
-    for process in (psutil.Process(), *psutil.Process().children()):
-        with suppress(psutil.Error):
-            total_mb += getattr(process.memory_full_info(), "pss", 0) / 1e6
-    return max(total_mb, resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1000)
-
-
-def _cpu_s() -> float:
-    """Return the CPU time of this process and of its children that have ended."""
-    return sum(os.times()[:4])
 
 
 @contextmanager

@@ -26,6 +26,7 @@ from overfly.model.errors import InputError
 from overfly.model.fields import suggestion
 from overfly.model.own_files import refuse_taken
 from overfly.model.timeouts import SAMPLE_WALL_S, SILENT_WALL_S
+from overfly.processes.usage import Usage, live_cpu_s
 from overfly.runs.events import EventLog
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.cluster.credentials import EARLIER, HostBundle
@@ -39,7 +40,6 @@ from overfly.runtime.etcd.owner import (
 from overfly.runtime.host.injector import Injector
 from overfly.runtime.host.rotation import rotate_for_ever
 from overfly.runtime.host.supervisor import Supervisor
-from overfly.runtime.host.usage import Usage, live_cpu_s
 from overfly.runtime.launch.local import claim, planner_workers, prepare_machine, until_signalled
 from overfly.runtime.launch.up import STATE
 from overfly.runtime.layout import Deployment, Folders

@@ -19,12 +19,12 @@ from overfly.model import codec
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet, with_files_copied
 from overfly.model.timeouts import BEAT_WALL_S
+from overfly.processes.usage import Usage
 from overfly.runs.record import EVENTS_FOLDER, Record
 from overfly.runs.summary import Summary
 from overfly.runtime.host.injector import Injector
 from overfly.runtime.host.rotation import read_meters
 from overfly.runtime.host.supervisor import Supervisor
-from overfly.runtime.host.usage import Usage
 from overfly.runtime.launch.clients import Clients
 from overfly.runtime.launch.local import claim, deploy_locally, renew_credentials, until_signalled
 from overfly.runtime.launch.up import publish_endpoints

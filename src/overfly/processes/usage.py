@@ -1,9 +1,10 @@
-"""Measures the processor time and memory of the launcher and all its descendants."""
+"""Measures the processor time and memory of this process and all its descendants."""
 
 import contextlib
-import resource
+import os
 import threading
 import time
+from collections.abc import Callable
 
 import psutil
 
@@ -41,28 +42,27 @@ class Usage:
     def _sample(self) -> None:
         while not self._over.is_set():
             began_s = time.thread_time()
-            launcher = psutil.Process()
-            total_mb = sum(map(_pss_mb, (launcher, *launcher.children(recursive=True))))
-            self.peak_memory_mb = max(self.peak_memory_mb, total_mb)
+            self.peak_memory_mb = max(self.peak_memory_mb, used_memory_mb())
             self._over.wait(max(4 * ROUND_WALL_S, (time.thread_time() - began_s) / _BUSY_SHARE))
 
 
 def live_cpu_s() -> float:
     """Return the processor time of this process and all its descendants, running or ended."""
-    launcher, total_s = psutil.Process(), 0.0
-    for process in (launcher, *launcher.children(recursive=True)):
+    return _total(lambda process: sum(process.cpu_times()[:4]))
+
+
+def used_memory_mb() -> float:
+    """Return the memory of this process and all its descendants. What they share is split between them."""
+    return _total(lambda process: getattr(process.memory_full_info(), "pss", 0) / 1e6)
+
+
+def _total(measure: Callable[[psutil.Process], float]) -> float:
+    own, total = psutil.Process(), 0.0
+    for process in (own, *own.children(recursive=True)):
         with contextlib.suppress(psutil.Error):
-            total_s += sum(process.cpu_times()[:4])
-    return total_s
-
-
-def _pss_mb(process: psutil.Process) -> float:
-    """Return a process's proportional set size, in which shared memory is split between those who share it."""
-    with contextlib.suppress(psutil.Error):
-        return process.memory_full_info().pss / 1e6
-    return 0.0
+            total += measure(process)
+    return total
 
 
 def _cpu_s() -> float:
-    used = map(resource.getrusage, (resource.RUSAGE_SELF, resource.RUSAGE_CHILDREN))
-    return sum(usage.ru_utime + usage.ru_stime for usage in used)
+    return sum(os.times()[:4])

@@ -63,6 +63,19 @@ def with_limits(site: ASGIApp) -> ASGIApp:
     return limited
 
 
+class LeakyBucket:
+    """Spreads requests over time by what each costs, and lets a burst that costs `burst_wall_s` through at once."""
+
+    def __init__(self, burst_wall_s: float) -> None:
+        self._burst_wall_s, self._paid_wall_s = burst_wall_s, -math.inf
+
+    def wait_wall_s(self) -> float:
+        return max(0, self._paid_wall_s - self._burst_wall_s - time.monotonic())
+
+    def charge(self, wall_s: float) -> None:
+        self._paid_wall_s = max(self._paid_wall_s, time.monotonic()) + wall_s
+
+
 class _Account:
     """The rate limiter for one token's holder. It delays or refuses the requests that exceed their limits."""
 
@@ -71,8 +84,7 @@ class _Account:
         self._in_progress = 0
         self._turns = asyncio.Semaphore(allowance.at_site)
         self._queue = asyncio.Lock()
-        self._paid_wall_s = -math.inf
-        """The time by which all past requests will have been paid for at the allowed rates, as in a leaky bucket."""
+        self._bucket = LeakyBucket(BURST_WALL_S)
 
     async def serve(self, scope: Scope, receive: Receive, send: Send) -> bool:
         """Serve a request. Returns False, without answering it, if the request is beyond the allowance."""
@@ -91,12 +103,14 @@ class _Account:
     async def _wait_for_turn(self, body_bytes: int) -> bool:
         try:
             async with asyncio.timeout(STUCK_WALL_S), self._queue:
-                while (early_s := self._paid_wall_s - BURST_WALL_S - time.monotonic()) > 0:
+                while early_s := self._bucket.wait_wall_s():
                     await asyncio.sleep(early_s)
                 await self._turns.acquire()
         except TimeoutError:
             return False
-        self._charge(1 / self._allowance.requests_per_s + body_bytes / self._allowance.body_bytes_per_s)
+        self._bucket.charge(
+            1 / self._allowance.requests_per_s + body_bytes / self._allowance.body_bytes_per_s
+        )
         return True
 
     async def _use_turn(self, scope: Scope, receive: Receive, send: Send) -> None:
@@ -119,14 +133,14 @@ class _Account:
             if "status" in message and scope["method"] == "GET":
                 # A longer read is waiting for another site, and not doing work.
                 took_wall_s = min(time.monotonic() - began_wall_s, SAMPLE_WALL_S)
-                self._charge(took_wall_s / self._allowance.reading_s_per_s)
+                self._bucket.charge(took_wall_s / self._allowance.reading_s_per_s)
             headers = dict(message.get("headers", ()))
             media_type = headers.get(b"content-type", b"")
             if media_type.startswith(b"text/event-stream"):
                 has_turn = False
                 self._turns.release()
             elif media_type.endswith(b"json"):
-                self._charge(int(headers.get(b"content-length", 0)) / self._allowance.json_bytes_per_s)
+                self._bucket.charge(int(headers.get(b"content-length", 0)) / self._allowance.json_bytes_per_s)
             await send(message)
 
         try:
@@ -134,9 +148,6 @@ class _Account:
         finally:
             if has_turn:
                 self._turns.release()
-
-    def _charge(self, wall_s: float) -> None:
-        self._paid_wall_s = max(self._paid_wall_s, time.monotonic()) + wall_s
 
 
 def replaying(body: bytes, receive: Receive) -> Receive:

@@ -12,7 +12,7 @@ from collections import defaultdict
 
 from starlette.types import ASGIApp, Receive, Scope, Send
 
-from overfly.api.limits import replaying, whole_body
+from overfly.api.limits import LeakyBucket, replaying, whole_body
 from overfly.api.replies import respond
 from overfly.api.tries import CROWDED_KEY
 from overfly.ground.network.calls import BUSY
@@ -24,25 +24,12 @@ TOKEN_SHARE = 2 / 3
 _PACED = "/v1/jobs", "/v1/quotes", "/v1/stapi/"
 
 
-class _Pace:
-    """A leaky bucket, which lets a short burst through without a wait."""
-
-    def __init__(self) -> None:
-        self.paid_wall_s = -math.inf
-
-    def wait_wall_s(self) -> float:
-        return max(0, self.paid_wall_s - SAMPLE_WALL_S - time.monotonic())
-
-    def charge(self, wall_s: float) -> None:
-        self.paid_wall_s = max(self.paid_wall_s, time.monotonic()) + wall_s
-
-
 class _Lane:
     """The turns of one kind of request."""
 
     def __init__(self) -> None:
-        self._site = _Pace()
-        self._tokens = defaultdict[str, _Pace](_Pace)
+        self._site = LeakyBucket(SAMPLE_WALL_S)
+        self._tokens = defaultdict[str, LeakyBucket](lambda: LeakyBucket(SAMPLE_WALL_S))
         self._crowded_wall_s = -math.inf, -math.inf
         """When the first and the last request of the latest crowd were turned away."""
 

@@ -1,6 +1,5 @@
 """Draws a report's plots as SVG. Each plot has all runs on the same axes, and a run keeps its colour throughout."""
 
-import io
 import textwrap
 from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
@@ -15,7 +14,7 @@ from matplotlib.ticker import MaxNLocator, PercentFormatter
 from overfly.audit.critical_path import PARTS
 from overfly.reports.explanation import PART_LABELS
 from overfly.reports.measures import Floats, Measures, rank
-from overfly.reports.style import COLOURS, STYLE
+from overfly.reports.style import COLOURS, STYLE, as_svg
 
 _HOURS, _LATENCY = "mission hours", "latency, minutes"
 
@@ -29,12 +28,10 @@ class Plot(NamedTuple):
     draw: Callable[[Axes, Runs], None]
 
     def svg(self, runs: Runs) -> str:
-        # The salt makes SVG ids differ between the plots of a page, but stay the same each time the page is built.
-        with matplotlib.style.context({**STYLE, "svg.hashsalt": self.title}):
-            figure, text = Figure(figsize=(5.2, 3.1), layout="constrained"), io.StringIO()
+        with matplotlib.style.context(STYLE):
+            figure = Figure(figsize=(5.2, 3.1), layout="constrained")
             self.draw(figure.add_subplot(), runs)
-            figure.savefig(text, format="svg", metadata=dict.fromkeys(("Date", "Creator", "Format", "Type")))
-        return text.getvalue()[text.getvalue().index("<svg") :]
+            return as_svg(figure, self.title)
 
 
 def _each(runs: Runs) -> Iterator[tuple[Measures, str]]:

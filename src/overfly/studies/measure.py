@@ -6,6 +6,7 @@ import time
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
+from msgspec import convert
 from msgspec.structs import replace
 
 from overfly.studies.figures import Figures
@@ -26,9 +27,10 @@ def measure(inputs: Inputs) -> Figures:
 
             figures = plan_on_paper(scenario)
         else:
-            from overfly.studies.simulated import simulate_on_one_core
+            from overfly.simulation.run import simulate
 
-            figures = simulate_on_one_core(scenario, inputs.seed)
+            # A study already keeps every core busy with a run of its own.
+            figures = convert(simulate(scenario, inputs.seed, cores=1), Figures, from_attributes=True)
         if inputs.check:
             from overfly.audit.check import check
 

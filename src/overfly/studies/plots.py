@@ -1,6 +1,5 @@
 """Draws a study's plots as SVG. Each shows per-seed values or confidence intervals, and marks infinite values."""
 
-import io
 import math
 import textwrap
 from collections import defaultdict
@@ -12,7 +11,7 @@ import matplotlib.style
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 
-from overfly.reports.style import COLOURS, STYLE
+from overfly.reports.style import COLOURS, STYLE, as_svg
 from overfly.studies.changes import is_number
 from overfly.studies.results import Metric, Results
 
@@ -28,13 +27,7 @@ def plots(results: Results) -> dict[str, str]:
         for name, figure in _figures(results):
             if results.study.quick:
                 figure.suptitle("Planned on paper only", x=0.99, ha="right", fontsize=8, color="#777777")
-            text = io.StringIO()
-            # A fixed salt for each plot makes the SVG element ids reproducible, and unique within the HTML report.
-            with matplotlib.rc_context({"svg.hashsalt": name}):
-                figure.savefig(
-                    text, format="svg", metadata=dict.fromkeys(("Date", "Creator", "Format", "Type"))
-                )
-            drawn[name] = text.getvalue()[text.getvalue().index("<svg") :]
+            drawn[name] = as_svg(figure, name)
     return drawn
 
 

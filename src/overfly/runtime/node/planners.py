@@ -38,7 +38,7 @@ from overfly.processes.forks import fork
 from overfly.runtime.node.frozen import until_frozen, used_ticks
 
 HUNG_REPAIR_WALL_S = 10 * HUNG_WALL_S
-"""The same for a repair. Its job has been promised, so only a planner that would never end is stopped."""
+"""How long a repair may be planned. Its job has been promised, so only a planner that would never end is stopped."""
 _MAX_SPARES = 4
 
 _BATCH = 16

@@ -121,18 +121,18 @@ class Terrestrial:
 
     async def open_stream(self, station: str) -> Streams:
         """Open a two-way stream to a station's `on_stream`. Raises OSError if the station cannot be reached."""
-        reader, writer = await self._call(station)
-        if not writer.is_closing():
-            writer.write(frame(_STREAM))
-        return reader, writer
+        return await self._open(station, _STREAM)
 
     async def call_witness(self, station: str) -> Streams:
         """Open a stream to a station's `witness`. Raises OSError if the station cannot be reached."""
         if self._cut(self._name, station):
             raise ConnectionRefusedError
+        return await self._open(station, _WITNESS)
+
+    async def _open(self, station: str, purpose: bytes) -> Streams:
         reader, writer = await self._call(station)
         if not writer.is_closing():
-            writer.write(frame(_WITNESS))
+            writer.write(frame(purpose))
         return reader, writer
 
     async def _keep(self, peer: _Peer, station: str) -> None:

@@ -21,6 +21,10 @@ TIMESCALE = load.timescale(builtin=True)
 SPAN_S = (1234.5, 15_000.0)
 
 
+def access_windows(sky, lat, lon, start_s, end_s, **limits):
+    return sky.access_windows_of([Step("", CAPTURE, lat=lat, lon=lon, **limits)], start_s, end_s)[0]
+
+
 def at(time_s):
     time = TIMESCALE.from_datetime(kestrel().epoch) + np.asarray(time_s) / 86400
     time._nutation_angles_radians = iau2000b_radians(time)  # Skyfield's documented way to be quick.
@@ -43,7 +47,7 @@ def spans(holds: Callable[[np.ndarray], np.ndarray], near_s: np.ndarray) -> list
 @pytest.mark.parametrize(("lat", "lon"), [(51.95, 4.14), (-1.0, 179.9), (-78.0, -60.0)])
 def test_access_windows_agree_with_skyfield(lat, lon):
     fleet = replace(kestrel(), satellites=kestrel().satellites[::9])
-    access, place, compared = Sky(fleet).access_windows(lat, lon, *SPAN_S), wgs84.latlon(lat, lon), 0
+    access, place, compared = access_windows(Sky(fleet), lat, lon, *SPAN_S), wgs84.latlon(lat, lon), 0
     assert (np.diff(access.start_s) >= 0).all()
     for index, elements in enumerate(fleet.satellites):
         satellite = earth_satellite(elements, TIMESCALE)
@@ -86,14 +90,14 @@ def test_view_agrees_with_skyfield():
 
 def test_a_look_lies_just_inside_the_true_one():
     sky = Sky(kestrel())
-    for index, start_s, end_s in zip(*sky.access_windows(35, 139, 0, 20_000), strict=True):
+    for index, start_s, end_s in zip(*access_windows(sky, 35, 139, 0, 20_000), strict=True):
         for edge_s in {start_s, end_s} - {0, 20_000}:
             assert 39.7 < sky.view(kestrel().names[index], 35, 139, edge_s).off_nadir_deg <= 40
 
 
 def test_a_camera_that_turns_past_the_limb_sees_only_the_near_side():
     sky = Sky(replace(small(), satellite=replace(small().satellite, max_off_nadir_deg=85)))
-    point, access = ground_point(20, 30), sky.access_windows(20, 30, 0, 7200)
+    point, access = ground_point(20, 30), access_windows(sky, 20, 30, 0, 7200)
     assert len(access.satellite) > 5
     for index, start_s, _ in zip(*access, strict=True):
         assert (sky.position_km(small().names[index], start_s) - point.km) @ point.up > 0
@@ -103,16 +107,16 @@ def test_nearby_tiles_get_the_access_windows_they_would_get_alone():
     sky = Sky(kestrel())
     tiles = [Step(str(i), CAPTURE, lat=10 + 0.43 * i, lon=20 - 0.4 * i) for i in range(8)]
     for tile, together in zip(tiles, sky.access_windows_of(tiles, 100, 30_000), strict=True):
-        assert all(map(np.array_equal, together, sky.access_windows(tile.lat, tile.lon, 100, 30_000)))
+        assert all(map(np.array_equal, together, access_windows(sky, tile.lat, tile.lon, 100, 30_000)))
 
 
 def test_daylight_follows_the_almanac():
     """At Greenwich on 4 January the Sun rises at 08:05 and sets at 16:05. At Svalbard it does not rise."""
     sky = Sky(replace(kestrel(), satellite=replace(kestrel().satellite, max_off_nadir_deg=80)))
-    access = sky.access_windows(51.48, 0, 0, 86400, min_sun_elevation_deg=-0.833)
+    access = access_windows(sky, 51.48, 0, 0, 86400, min_sun_elevation_deg=-0.833)
     assert (access.start_s.min() / 60, access.end_s.max() / 60) == pytest.approx((485, 965), abs=1.5)
     assert (np.diff(access.start_s) >= 0).all()
-    assert len(sky.access_windows(78.23, 15.41, 0, 86400, min_sun_elevation_deg=0).satellite) == 0
+    assert len(access_windows(sky, 78.23, 15.41, 0, 86400, min_sun_elevation_deg=0).satellite) == 0
 
 
 def test_a_decayed_satellite_has_no_access_windows_and_no_contacts():
@@ -120,6 +124,6 @@ def test_a_decayed_satellite_has_no_access_windows_and_no_contacts():
     fallen = replace(small().satellites[0], epoch=epoch, mean_motion_rev_per_day=16.2, bstar=0.01)
     buried = replace(small().satellites[1], mean_motion_rev_per_day=20)
     fleet = replace(small(), satellites=(fallen, buried, *small().satellites[2:]))
-    assert Sky(fleet).access_windows(45, 0, 0, 86400).satellite.min() == 2
+    assert access_windows(Sky(fleet), 45, 0, 0, 86400).satellite.min() == 2
     assert {a for a, *_ in ContactPlan(fleet).rows(0, 7200)} == set(fleet.names[2:40])
     assert list(ContactPlan(replace(fleet, satellites=(fallen,))).rows(0, 7200)) == []

@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from overfly.model.fleet import Fleet
-from overfly.model.job import CAPTURE, Step
+from overfly.model.job import Step
 from overfly.orbits.earth import ground_point
 from overfly.orbits.ephemeris import Ephemeris, Orbit, Propagator
 from overfly.orbits.kernel import Floats, Ints
@@ -60,18 +60,11 @@ class Sky:
         north = line[2] * math.cos(phi) - (line[0] * math.cos(lam) + line[1] * math.sin(lam)) * math.sin(phi)
         return View(math.degrees(math.acos(min(cosine, 1.0))), math.degrees(math.atan2(east, north)) % 360)
 
-    def access_windows(
-        self, lat: float, lon: float, start_s: float, end_s: float, min_sun_elevation_deg: float | None = None
-    ) -> AccessWindows:
-        """Return the times between `start_s` and `end_s` in which each satellite can image the place at `lat`, `lon`.
+    def access_windows_of(self, targets: Sequence[Step], start_s: float, end_s: float) -> list[AccessWindows]:
+        """Return the access windows of each capture. Nearby targets share the coarse part of the search.
 
         Some of these access windows may be too short for a capture.
         """
-        target = Step("", CAPTURE, lat=lat, lon=lon, min_sun_elevation_deg=min_sun_elevation_deg)
-        return self.access_windows_of([target], start_s, end_s)[0]
-
-    def access_windows_of(self, targets: Sequence[Step], start_s: float, end_s: float) -> list[AccessWindows]:
-        """Return the access windows of each capture. Nearby targets share the coarse part of the search."""
         end_s = max(start_s, end_s)
         ephemeris = self.ephemeris(start_s, end_s)
         within_km = _SHARED_SCREEN_KM if len(targets) > 1 else 0

@@ -155,7 +155,7 @@ def test_an_announced_outage_moves_the_job_without_a_failure_and_never_makes_it_
 @pytest.mark.parametrize("is_behind", [False, True])
 def test_a_satellite_that_comes_back_is_a_reason_to_look_for_a_sooner_plan(is_behind: bool) -> None:
     job = repaired()
-    job.planners_are_behind = is_behind
+    job.state.planners_are_behind = is_behind
     job.at(400)
     assert ("plan improved" in job.regains(CAMERA)) != is_behind
 

@@ -62,8 +62,7 @@ _ROLES = {
 class Transcript(Ground):
     def __init__(self, record: JobRecord = RECORD, live: LiveJob = LIVE) -> None:
         super().__init__()
-        self.planners_are_behind = False
-        self.controller = JobController(self.state, self, lambda: self.planners_are_behind, record, live)
+        self.controller = JobController(self.state, self, record, live)
         self.actions: list[act.Action] = []
         self.timer: act.SetTimer | None = None
         self.write: act.Action | None = None

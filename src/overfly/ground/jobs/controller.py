@@ -8,7 +8,7 @@ one to delete data, waits until the records have confirmed that this site still 
 Telemetry is taken in at any time. If the controller is busy then, it evaluates the job again once it is free.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
 from enum import Enum, auto
 
@@ -105,7 +105,6 @@ class JobController:
         self,
         fleet_state: FleetState,
         router: CommandRouter,
-        planners_are_behind: Callable[[], bool],
         record: JobRecord,
         live: LiveJob,
         *,
@@ -131,7 +130,7 @@ class JobController:
         self._losses = Losses(fleet_state, self.telemetry)
         self._landings = Landings(fleet_state, self.telemetry)
         self._retakes = Retakes(fleet_state, self.telemetry, self._attempts, live)
-        self._reviews = Reviews(fleet_state, live.plan, planners_are_behind)
+        self._reviews = Reviews(fleet_state, live.plan)
         self._requests = PlanRequests(fleet_state, self.telemetry, self._retakes, self._setbacks)
         self._replanner = Replanner(
             fleet_state,

@@ -15,7 +15,6 @@ for the next, up to `max_gap_s`.
 """
 
 import math
-from collections.abc import Callable
 
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.jobs.events import Reported
@@ -30,9 +29,8 @@ _MAX_DOUBLINGS = 30
 class Reviews:
     """What calls for a review of one job, and how soon there may be one."""
 
-    def __init__(self, state: FleetState, plan: Plan, planners_are_behind: Callable[[], bool]) -> None:
+    def __init__(self, state: FleetState, plan: Plan) -> None:
         self._state, self._policy = state, state.fleet.policy.repair
-        self._planners_are_behind = planners_are_behind
         self._first_delivery_s, self._uplink_s = plan.delivery_s, plan.uplink_s
         self._not_before_s = 0.0
         self.is_wanted = False
@@ -139,7 +137,7 @@ class Reviews:
         if not self._may_improve or now_s < self._improve_s:
             return False
         self._improve_s = now_s + self._policy.improve_gap_s
-        self._may_improve = self._planners_are_behind()
+        self._may_improve = self._state.planners_are_behind
         return not self._may_improve
 
     def _is_worth_improving(self, live: LiveJob) -> bool:

@@ -65,16 +65,8 @@ class JobRunner:
 
         It does nothing until it gets `Started`.
         """
-        state = self._state
         try:
-            controller = JobController(
-                state,
-                self._uplinks.router,
-                lambda: state.planners_are_behind,
-                record,
-                live,
-                is_logged=is_logged,
-            )
+            controller = JobController(self._state, self._uplinks.router, record, live, is_logged=is_logged)
         except Exception as error:
             self._link.send(said.Unfollow(record.key, Bug.of(error)))
             return None

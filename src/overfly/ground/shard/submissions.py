@@ -173,11 +173,6 @@ class Submissions:
         """When the earliest of the open submissions was first seen."""
         return min((submission.first_s for submission in self.open.values()), default=math.inf)
 
-    async def settled(self) -> None:
-        """Wait until every submission that is being decided now has been."""
-        for submission in list(self.open.values()):
-            await submission.decided
-
     def _note_retry(self, submission: Submission, site: str, received_s: float) -> None:
         """Note whether this try was made while a site was still waiting for the answer to another."""
         before, submission.latest_try = submission.latest_try, (site, received_s)

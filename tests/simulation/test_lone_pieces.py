@@ -5,10 +5,11 @@ from pathlib import Path
 import pytest
 
 from overfly.dtn.pacing import Pacer
-from overfly.ground.records.schema import LOAN_OWNER
+from overfly.ground.records.schema import LOAN, LOAN_OWNER, UNLOGGED
 from overfly.ground.sequencer.loans import LEASE_S
 from overfly.ground.station import StationCore
 from overfly.model.bundles import DataBundle
+from overfly.model.future import Future, spawn
 from overfly.model.plan import Reservations
 from overfly.resources import timelines as tl
 from overfly.resources.kinds import STORE
@@ -88,6 +89,30 @@ def test_the_next_leader_keeps_what_was_lent_from_new_plans(tmp_path: Path) -> N
     stage.strike("reboot", stage.leader(), for_s=3000)
     stage.until("elected")
     assert lent_mb(stage)[taker] >= SIZE_MB
+
+
+@pytest.mark.usefixtures("full_passes")
+def test_no_loan_is_written_before_an_earlier_write_which_may_have_freed_its_room(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage, over = with_a_lone_piece(tmp_path), Future[None]()
+    writer = stage.ground_control.sequencer.writer
+    commit = writer._commit
+
+    async def hold_up(put: dict[str, bytes], delete: tuple[str, ...], expect: dict[str, int]) -> None:
+        if UNLOGGED + "slow" in delete:
+            await over
+        await commit(put, delete, expect)
+
+    monkeypatch.setattr(writer, "_commit", hold_up)
+    spawn(writer.mark_logged("slow"))
+    while not lent_mb(stage):
+        stage.run(10)
+    stage.run(60)
+    assert not stage.world.cluster.scan(LOAN, "", 1)
+    over.resolve(None)
+    stage.run(60)
+    assert stage.world.cluster.scan(LOAN, "", 1)
 
 
 @pytest.mark.usefixtures("full_passes")

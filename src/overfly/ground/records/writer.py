@@ -127,6 +127,10 @@ class FencedWriter:
         """As `enact`, for a change that rests on the entry `read`, which other sites write too."""
         await self._write(_Write(put | self._entry(act), expect={read.key: read.revision}))
 
+    async def write_in_order(self, put: dict[str, bytes], delete: tuple[str, ...]) -> None:
+        """As `write`, for a reservation. It must not be stored before the plan that has freed its room."""
+        await self._write(_Write(put, delete))
+
     async def write(self, put: dict[str, bytes], delete: tuple[str, ...] = ()) -> None:
         """Write or delete keys that belong to no job, such as what has been learned.
 

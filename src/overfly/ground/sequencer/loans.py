@@ -73,7 +73,8 @@ class Loans:
         for first in range(0, len(changed), _LOANS_PER_WRITE):
             nodes = changed[first : first + _LOANS_PER_WRITE]
             put = {LOAN + node: codec.encode(self._lent[node]) for node in nodes if node in self._lent}
-            await self._writer.write(put, tuple(LOAN + node for node in nodes if node not in self._lent))
+            ended = tuple(LOAN + node for node in nodes if node not in self._lent)
+            await self._writer.write_in_order(put, ended)
         for node in concerned:
             is_due = self._answers_due_s.get(node, 0) <= state.now_s
             if is_due and state.term.is_open and node not in state.detector.down:

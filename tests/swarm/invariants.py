@@ -231,6 +231,11 @@ def _memory(machine: Machine) -> dict[str, object]:
         timelines = core.leader.sequencer.committer.ledger.timelines
         memory["admissions"] = core.leader.shard.submissions.open
         memory["reservations"] = ["in the ledger"] * bool(timelines.busy.any() or timelines.level.any())
+        usage = core.leader.sequencer.jobs.usage
+        memory["use of quotas"] = [owner for owner in usage.jobs if usage.jobs[owner] or usage.data_mb[owner]]
+        memory["use of shares"] = [*usage._own, *usage._all, *usage._captures]
+        memory["places in the queue"] = core.leader.sequencer.admissions.intake._all.of_sender
+        memory["held jobs"] = core.leader.shard.jobs._movable.held
     return memory
 
 

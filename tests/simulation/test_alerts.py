@@ -115,7 +115,7 @@ def test_losing_both_sites_of_a_product_pages_and_so_does_losing_the_majority(tm
     stage.until("delivered")
     stage.run(600)
     sites = stage.world.fleet.sites
-    holders = [site for site in sites if stage.world.machines[site].core.products.has("a")]
+    holders = [site for site in sites if stage.world.machines[site].core.products.shelf.has("a")]
     stage.strike("reboot", *holders, for_s=30_000)
     (prometheus := Prometheus(stage, tmp_path)).watch(60)
     assert prometheus.most("products_short_of_a_copy") == prometheus.most("products_missing") == 1

@@ -53,7 +53,7 @@ def stage(request: pytest.FixtureRequest, tmp_path: Path, monkeypatch: pytest.Mo
 def keepers(stage: Stage, key: str = "a") -> list[str]:
     machines = stage.world.machines
     sites = machines[stage.leader()].core.membership.product_sites(key, stage.record(key).delivery.sites)
-    return [site for site in sites if machines[site].core.products.has(key)]
+    return [site for site in sites if machines[site].core.products.shelf.has(key)]
 
 
 def downloads(stage: Stage) -> set[bytes | None]:

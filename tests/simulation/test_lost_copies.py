@@ -36,7 +36,7 @@ def lost(monkeypatch: pytest.MonkeyPatch) -> list[Loses]:
 
 def products_at(stage: Stage, site: str) -> set[str]:
     products = stage.world.machines[site].core.products
-    return {record.key for record in stage.records() if products.has(record.key)}
+    return {record.key for record in stage.records() if products.shelf.has(record.key)}
 
 
 def has_bytes(message: msg.Message) -> bool:
@@ -143,7 +143,7 @@ def test_a_site_that_hears_no_other_is_not_ready(tmp_path: Path, lost: list[Lose
     products = stage.world.machines[site].core.products
     delivery = stage.record("a").delivery
     holder = next(other for other in stage.world.fleet.sites if "a" in products_at(stage, other))
-    if holder != site and not products.has("a"):
+    if holder != site and not products.shelf.has("a"):
         stage.world.machines[site].core.handle(msg.ReplicateProduct(holder, "1", "a", delivery))
         stage.until("stored", node=site)
     until_ready(stage, site)

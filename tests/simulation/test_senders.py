@@ -82,7 +82,7 @@ def test_a_site_copies_for_a_plain_station_only_a_product_that_is_on_record(
     stage.until("delivered")
     stage.run(600)
     delivery, machines = stage.record("a").delivery, stage.world.machines
-    site = next(site for site in stage.world.fleet.sites if not machines[site].core.products.has("a"))
+    site = next(site for site in stage.world.fleet.sites if not machines[site].core.products.shelf.has("a"))
     shelf, counted = machines[site].core.products.shelf, []
     monkeypatch.setattr(
         shelf, "fault", lambda key, *part: counted.append(key) or Shelf.fault(shelf, key, *part)
@@ -110,7 +110,7 @@ def test_made_up_pieces_do_not_change_a_product_that_was_delivered(
     stage.run(600)
     product, delivery = stage.ask(stage.leader(), "product", "a").body, stage.record("a").delivery
     sites = stage.world.fleet.sites
-    site = next(site for site in sites if not stage.world.machines[site].core.products.has("a"))
+    site = next(site for site in sites if not stage.world.machines[site].core.products.shelf.has("a"))
     output = Output("a", delivery.step, delivery.attempts[delivery.step])
     count = stage.world.fleet.artifact(delivery.size_mb).piece_count if has_true_count else 1
     described = count, delivery.size_mb, delivery.attempts, stage.now_s + 9000
@@ -133,7 +133,7 @@ def test_a_made_up_piece_that_a_copy_has_gathered_goes_to_no_client(
     stage.run(600)
     product, delivery = stage.ask(stage.leader(), "product", "a").body, stage.record("a").delivery
     sites = stage.world.fleet.sites
-    site = next(site for site in sites if not stage.world.machines[site].core.products.has("a"))
+    site = next(site for site in sites if not stage.world.machines[site].core.products.shelf.has("a"))
     output = Output("a", delivery.step, delivery.attempts[delivery.step])
     described = delivery.parts.count, delivery.size_mb, delivery.attempts, stage.now_s + 9000
     piece, data = next(iter(cut(output, bytes(len(product)), *described, is_product=True)))
@@ -156,7 +156,7 @@ def test_a_piece_that_is_made_up_during_a_repair_is_never_served(
     stage.run(600)
     product, delivery = stage.ask(stage.leader(), "product", "a").body, stage.record("a").delivery
     machines, sites = stage.world.machines, stage.world.fleet.sites
-    site = next(site for site in sites if machines[site].core.products.has("a") != is_new_copy)
+    site = next(site for site in sites if machines[site].core.products.shelf.has("a") != is_new_copy)
     core, disk = machines[site].core, machines[site].disk
     output = Output("a", delivery.step, delivery.attempts[delivery.step])
     described = delivery.parts.count, delivery.size_mb, delivery.attempts, stage.now_s + 9000
@@ -223,7 +223,7 @@ def test_a_salvage_that_keeps_a_made_up_part_does_not_make_it_a_checked_one(
     stage.until("delivered")
     stage.run(600)
     world, delivery = stage.world, stage.record("a").delivery
-    site = next(site for site in world.fleet.sites if world.machines[site].core.products.has("a"))
+    site = next(site for site in world.fleet.sites if world.machines[site].core.products.shelf.has("a"))
     true = with_a_made_up_part(stage, site)
     old, disk = world.machines[site].disk, MemoryDisk()
     for bucket in (PRODUCTS, PARTS):

@@ -171,11 +171,6 @@ class JobController:
         return self._setbacks.latest is not None
 
     @property
-    def is_stalled(self) -> bool:
-        """Whether the job needs a repair and none has been found."""
-        return self._replanner.is_stalled
-
-    @property
     def slack_s(self) -> float:
         """How much later the job may be delivered, to make way for an urgent one."""
         return self._requests.moved_by_s(self.record, self.live) - self.live.plan.delivery_s

@@ -54,9 +54,6 @@ class ProductStore:
         self._rewrite_s: dict[tuple[str, int], float] = {}
         """When each part that could not be read back may be written again. Until then it is only read again."""
 
-    def has(self, key: str) -> bool:
-        return self.shelf.has(key)
-
     def cannot_keep(self, key: str) -> bool:
         """Return whether this site has failed to read back a product, or to receive it."""
         return key in self.shelf.not_read_back or key in self.fetcher.stalls.keys

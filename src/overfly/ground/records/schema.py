@@ -143,10 +143,6 @@ class LiveJob(Extensible, frozen=True):
     """The latest attempts that have met an error which may pass, each with its node."""
 
     @property
-    def era(self) -> Era:
-        return self.plan.era
-
-    @property
     def plans_made(self) -> int:
         return 1 + self.plan.revision - self.revisions[0].revision
 

@@ -53,3 +53,15 @@ of this and 10 with it. They admitted 1,203 jobs and 1,215, of which 291 and 289
 
 **Cost.** For two or three hours after its share has been full, a satellite keeps another share from new plans. A satellite that takes
 pieces unasked can cost a job its room, if that job needs over half of the store. No step was dropped for a full store in any run above.
+
+On Kestrel with 5% churn it may cost some of the tail. These are two busy hours after one of lead-in, simulated, one run each (`python -m benchmarks main_job --simulate --hours 2`).
+Each cell has seeds 1 and 2. Every promise held, and no job failed.
+
+| | p50, min | p90 | p95 | refused | GB moved for each job |
+|---|---|---|---|---|---|
+| `e5623a60` | 42.3, 41.0 | 69.7, 64.2 | 94.5, 75.3 | 25, 14 | 13.93, 15.57 |
+| `5ab93c02`, with all of the above switched off | 42.8, 41.1 | 71.7, 63.1 | 94.1, 75.3 | 25, 15 | 14.36, 15.38 |
+| `5ab93c02` | 42.6, 40.5 | 71.7, 63.5 | 96.4, 82.3 | 24, 14 | 14.48, 15.66 |
+
+p95 is higher on both seeds, while p50 and p90 are level. Two runs cannot tell that from chance, and it has not been traced.
+The first thing to try is the rule that keeps repairs off a crowded holder, since it yields only to a refusal and not to a late plan.

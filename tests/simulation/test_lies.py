@@ -11,7 +11,7 @@ from overfly.imaging import encoding
 from overfly.imaging.imager import Imager
 from overfly.imaging.raster import Shot
 from overfly.model.bundles import DataBundle, SourceRoute
-from overfly.model.messages import Holding, MissedContact, Report, StepError, Telemetry
+from overfly.model.messages import Holding, LonePieces, MissedContact, Report, StepError, Telemetry
 from overfly.model.performance import LinkMeasurement, StepMeasurement
 from overfly.model.plan import Hop, Output
 from tests.fleets import small
@@ -41,6 +41,18 @@ def test_telemetry_that_cannot_be_true_is_rejected(tmp_path: Path) -> None:
         stage.downlink(lie)
     stage.keeps_every_promise()
     assert len(stage.all("rejected", caller=node)) == len(lies)
+
+
+def test_a_station_that_asks_for_a_loan_is_rejected(tmp_path: Path) -> None:
+    """Its store has no size, so the leader would crash as it worked out how much is free."""
+    stage = Stage(tmp_path, chain(), shape="ground")
+    stage.until("booked")
+    station = min(stage.world.fleet.working_stations.difference(stage.world.fleet.sites))
+    lie = Telemetry(station, 0, stage.now_s, (), (), lone=LonePieces(0, 100, False))
+    stage.world.machines[station].core.send_to_ground(lie)
+    stage.run(5)
+    assert stage.all("rejected", caller=station)
+    stage.keeps_every_promise()
 
 
 def test_a_satellite_is_not_believed_about_a_step_that_is_not_its_own(tmp_path: Path) -> None:

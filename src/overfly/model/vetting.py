@@ -147,6 +147,7 @@ def check_telemetry(fleet: Fleet, telemetry: Telemetry, now_s: float) -> None:
     require(all(map(is_name, telemetry.stored_mb | telemetry.found_mb)), "a job has no valid name")
     _check_amounts(*telemetry.stored_mb.values(), *telemetry.found_mb.values())
     if telemetry.lone:
+        require(not fleet.is_station(telemetry.node), "a station borrows no room")
         _check_amounts(telemetry.lone.borrowed_mb, telemetry.lone.wanted_mb)
     require(abs(telemetry.charge_wh or 0) <= MAX_SIZE_MB, "a charge is out of range")
     require(all(step.op in fleet.ops for step in telemetry.steps), "it has measured an unknown operation")

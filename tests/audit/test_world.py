@@ -232,6 +232,12 @@ def test_a_piece_through_an_isolation(draft: Draft) -> None:
     draft.breaks(Rule.OUTAGE, "across the isolate of beta")
 
 
+def test_two_partitions_that_are_just_alike_both_end(draft: Draft) -> None:
+    for _ in range(2):
+        draft.fault(10, "isolate", "beta", 20, nodes=["beta"])
+    draft.passes()
+
+
 def test_a_miss_that_spares_a_contact(draft: Draft) -> None:
     draft.fault(20, "miss", CAMERA)
     draft.breaks(Rule.OUTAGE, "in spite of the miss")

@@ -41,16 +41,17 @@ class Outages:
         self.all: list[Outage] = []
         self._of: defaultdict[str, list[Outage]] = defaultdict(list)
         self._starts: defaultdict[str, list[float]] = defaultdict(list)
-        begun: dict[tuple[str, tuple[str, ...], float, float | None], Outage] = {}
+        begun: dict[tuple[str, tuple[str, ...], float, float | None], list[Outage]] = {}
         for event in record.faults:
             name = (event.kind, event.nodes or (event.node,), event.at, event.for_s)
             if event.phase == "begin":
-                begun[name] = outage = Outage(*name, event.t)
+                begun.setdefault(name, []).append(outage := Outage(*name, event.t))
                 self.all.append(outage)
                 for node in outage.nodes:
                     self._of[node].append(outage)
-            elif name in begun:
-                begun[name].end_s = event.t
+            else:
+                for outage in begun.get(name, ()):  # Partitions can be just alike.
+                    outage.end_s = event.t
         for start in record.starts:
             self._starts[start.node].append(start.t)
         self.records_lost_s = math.inf

@@ -14,7 +14,7 @@ A station could make larger ones, which [no other could store in time](bug-grown
 | **Cut each planned piece into equal fragments** | Ground control sees a piece only where all of its fragments are. |
 
 Fragments are stored, carried and confirmed as pieces in their own right, and share their piece's slot. Plans, orders and reports keep the planned numbers,
-so the planner and ground control did not change. A fragment has at most a quarter of what a radio takes, which is 8 to 10 MB by default.
+so the planner did not change. A fragment has at most a quarter of what a radio takes, which is 8 to 10 MB by default.
 Whether an output is too large for memory now follows from its real size too.
 
 Modelled sizes that [vary](../docs/reference.md#variation) are cut further only if their real bytes call for it. A piece that is merely larger than its slot still
@@ -26,7 +26,7 @@ logs `large_output`, since promise 5 asks for that cause.
 - Satellites asked each other about planned pieces. Nobody answered for a stray fragment, so it was copied again and again, to eight satellites. They now ask about each fragment.
 
 After that, 507 of 510 seeds held. In the other three, a fragment stayed on four to six satellites where three are allowed, since ground control orders only whole pieces deleted.
-That costs room until the job ends, and is still open. An order for stray fragments would have to keep the rule that the first two holders by name never delete theirs.
+[Stray fragments are now reported](bug-scattered-fragments.md), and deleted or gathered.
 
 **What it replaced.** The two bounds on what a step may write, the question whether an output will leave its node, the eightfold limit on a station's messages,
 and a line's back-off for pieces that no radio takes. What a step reads is now limited by its host's memory.

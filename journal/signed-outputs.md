@@ -34,6 +34,9 @@ and its signatures are the same in every simulation.
 A proof has 373 bytes on average, on a piece whose real size is 4,200 at the default `byte_scale`. A command has 64 bytes more. Most outputs never leave their satellite,
 so signing only those that do could save much of the first row. It was not tried.
 
+**A hole that the liar found.** A relay checks a piece only once it is to keep it. One way to that was missed: a piece in the trail is kept when its origin comes into doubt.
+A forged one then counted as a true copy, which a repair could have had a step read there. Of the liar's first 400 or so new seeds, 7178 showed it. The trail now checks too.
+
 **Old pieces.** The upgrade signs what lies on each disk, under a warrant that it makes itself, so no node has a path for unsigned pieces. That takes the fleet's token.
 A host without a control site is refused while it holds pieces, until its operator lends it the token for one start.
 

@@ -167,6 +167,20 @@ def test_a_relay_sheds_its_trail_in_time_unless_it_has_come_to_doubt_a_holder(bl
     assert bool(b.store.resting(OUTPUT)) == bool(blamed)
 
 
+def test_a_forged_piece_in_the_trail_is_not_kept_once_its_origin_is_in_doubt() -> None:
+    b, forged = Node(), replace(PIECE, output_mb=PIECE.output_mb / 2)
+    b.reject = lambda *_: None
+    b.custody.receive(
+        A, DataBundle(forged, replace(SOURCE_ROUTE, destination=C, route=(TO_B, TO_C)), DATA, 1)
+    )
+    b.is_confirmed_by(C)
+    assert b.store.pieces(OUTPUT)
+    b.custody.copies.suspect({A: b.now_s})
+    b.now_s += FLEET.policy.transfers.trail_s
+    b.custody.spare_storage.make_room(0)
+    assert not b.store.pieces(OUTPUT)
+
+
 def test_the_trail_gives_way_to_a_spare_copy_and_to_reserved_data() -> None:
     storage_mb, first, second = FLEET.satellite.storage_mb, with_a_trail(), with_a_trail()
     assert first.custody.spare_storage.make_room(storage_mb * FLEET.settings.spare_storage_share)

@@ -105,6 +105,6 @@ def test_a_station_sends_no_piece_up_whatever_its_route_says(tmp_path: Path) -> 
     assert [held.source_routes for held in core.store.of_job("x")] == [[]]
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", [*range(12), 7111, 7178])
 def test_no_changed_message_crashes_a_node(tmp_path: Path, seed: int) -> None:
     liar.play(seed, tmp_path)

@@ -100,6 +100,7 @@ class SpareStorage:
             del self._trail[held.key]
             holders = source_route.origin, *(hop.to for hop in source_route.route)
             if any(self._doubts(node, source_route.issued_s) for node in holders):
+                self._store.verify(held.piece.output)  # A relay takes pieces on trust.
                 held.resting = True  # Its label can stay, since a restart keeps the whole trail.
             elif self._store.holds(held):
                 self._store.release([held])

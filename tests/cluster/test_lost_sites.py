@@ -71,6 +71,24 @@ def test_replacing_each_site_once_the_last_is_ready_loses_no_product(tmp_path: P
         assert {key: fleet.product(key) for key in products} == products
 
 
+def test_most_sites_name_the_silent_one_without_which_they_cannot_go_on(tmp_path: Path) -> None:
+    data = tmp_path / "data"
+    with up(three_site_fleet(tmp_path), data) as fleet:
+        assert fleet.ask("POST", "", JOB).is_success
+        silent = [p for top in fleet.named(SITES[2]) for p in (top, *top.children(recursive=True))]
+        for process in silent:
+            process.suspend()
+        try:
+            erase(fleet, data, SITES[1])
+            for url in fleet.urls[:2]:
+                eventually(lambda url=url: f"waits for {SITES[2]}." in str(readiness(fleet, url)))
+                eventually(lambda url=url: readiness(fleet, url).keys() == {"reason", "repair"})
+        finally:
+            for process in silent:
+                process.resume()
+        assert fleet.product(JOB["key"]).startswith(b"II")
+
+
 def accept_loss(fleet: Up, data: Path, *keys: str) -> None:
     """See that every site has raised the alarm and answers 503, and then run the operator's command."""
     for url in fleet.urls:

@@ -5,6 +5,7 @@ Tokens are in the records, so only the fleet's first token works then.
 
 from collections.abc import Awaitable, Callable
 
+import msgspec
 from fastapi import APIRouter, Request, Response
 from starlette.datastructures import Headers
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
@@ -30,6 +31,27 @@ def explaining_loss(front: ASGIApp, why_lost: Callable[[], str | None]) -> ASGIA
         needs_records = path == "/readyz" or (path.startswith("/v1") and path != ACCEPT_LOSS)
         answer = as_json(503, {"reason": reason}) if needs_records and (reason := why_lost()) else front
         await answer(scope, receive, send)
+
+    return route
+
+
+def naming_awaited(front: ASGIApp, awaited_sites: Callable[[], list[str]]) -> ASGIApp:
+    """Wrap `front` so that `/readyz` names the sites without which the others cannot go on, if there are any."""
+
+    async def route(scope: Scope, receive: Receive, send: Send) -> None:
+        if scope["raw_path"] != b"/readyz" or not (sites := awaited_sites()):
+            return await front(scope, receive, send)
+        reason = (
+            f"ground control waits for {', '.join(sites)}. Too many of the other control sites have restarted to be "
+            "sure of the latest job records by themselves. Start or replace each silent site, or mend its network"
+        )
+        body = bytearray()
+
+        async def keep_body(message: Message) -> None:
+            body.extend(message.get("body", b""))
+
+        await front(scope, receive, keep_body)
+        await as_json(503, msgspec.json.decode(body or b"{}") | {"reason": reason})(scope, receive, send)
 
     return route
 

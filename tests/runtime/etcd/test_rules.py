@@ -57,6 +57,23 @@ def test_idle_sites_join_a_quorum_or_all_elect_the_newest_log(
             assert rules.next_move(site, statuses, 3) == moves.get(site, "wait")
 
 
+@pytest.mark.parametrize(
+    ("statuses", "awaits"),
+    [
+        ({"a": idle(), "b": idle(), "c": voter("c1"), "d": voter("d1")}, True),
+        ({"a": idle(), "b": idle(), "c": idle()}, True),
+        ({"a": idle(), "b": voter("b1"), "c": voter("c1"), "d": voter("d1")}, False),
+        ({"a": idle(), "b": idle(), "c": voter("c1", quorate=True)}, False),
+        ({"a": idle(), "b": idle()}, False),
+        (dict.fromkeys("abcde", idle()), False),
+    ],
+)
+def test_most_sites_wait_for_the_silent_ones_only_if_too_few_voters_are_left(
+    statuses: rules.Statuses, awaits: bool
+) -> None:
+    assert rules.awaits_silent_sites(statuses, 5) == awaits
+
+
 def descended(*generations: int, since: int = 0) -> MemberStatus:
     return replace(idle(1, 1, of=generations[-1]), generations=frozenset(generations), since=since)
 

@@ -184,6 +184,13 @@ class Member:
         """Return why the sites wait for an operator, if they do, and what the operator can do."""
         return self._describe_loss()[1] if self.is_lost() else None
 
+    def awaited_sites(self) -> list[str]:
+        """Return the silent sites for which the others wait, although those are a majority."""
+        return self._silent_sites() if rules.awaits_silent_sites(self._statuses, len(self._sites)) else []
+
+    def _silent_sites(self) -> list[str]:
+        return sorted(set(self._sites) - self._statuses.keys())
+
     def loss(self) -> frozenset[str]:
         """Return the labels that tell the loss which `accept_loss` would accept from any other. They may be none."""
         return frozenset() if self._status.quorate else rules.labels_of(self._statuses)
@@ -195,7 +202,7 @@ class Member:
         """
         if self._status.quorate:
             return False
-        if silent := sorted(set(self._sites) - self._statuses.keys()):
+        if silent := self._silent_sites():
             raise Unavailable(
                 f"{', '.join(silent)} may have the job records, and must first be started or replaced"
             )

@@ -211,6 +211,16 @@ def awaits_operator(statuses: Statuses, sites: int) -> bool:
     return is_in_doubt and all(status.accepted != labels_of(statuses) for status in statuses.values())
 
 
+def awaits_silent_sites(statuses: Statuses, sites: int) -> bool:
+    """Return whether most sites answer, but cannot go on without one that is silent.
+
+    Too few of them still have a voter for a quorum (rules 1 and 2), and a recovery needs every site (rule 4).
+    """
+    voters = sum(status.phase is Phase.VOTING for status in statuses.values())
+    is_quorate = any(status.quorate for status in statuses.values())
+    return voters <= sites // 2 < len(statuses) < sites and not is_quorate
+
+
 def _all_idle(statuses: Statuses, sites: int) -> bool:
     return len(statuses) == sites and all(status.phase is Phase.IDLE for status in statuses.values())
 

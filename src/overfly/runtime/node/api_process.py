@@ -19,7 +19,7 @@ from pathlib import Path
 from typing import NoReturn
 
 from overfly.api import make_front, relay_to, serve
-from overfly.api.loss import explaining_loss, with_acceptance, witnessed
+from overfly.api.loss import explaining_loss, naming_awaited, with_acceptance, witnessed
 from overfly.ground.records.archive import record_in
 from overfly.ground.records.loss import Remains, records_after_loss, remains_in
 from overfly.ground.records.schema import HEAD, Head, digest_key
@@ -91,7 +91,7 @@ async def run_api_process(
 
     behind = with_acceptance(relay_to(relay), member.loss, member.accept_loss, member.refusal)
     front = make_front(behind, records, archived, Tokens(records, deployment.token), reject)
-    front = witnessed(front, member.tell_witness)
+    front = naming_awaited(witnessed(front, member.tell_witness), member.awaited_sites)
     api = serve(
         explaining_loss(front, member.why_lost), listener, crash, identity if deployment.tls else None
     )

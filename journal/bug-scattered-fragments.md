@@ -17,6 +17,8 @@ The swarm had not shown the loss, since its outputs were never in fragments. It 
 
 Strays are deleted only in favour of two whole holders, and a whole holder only in favour of two that come before it by name. So no two orders that cross can leave a byte with fewer than two.
 
+With every output cut in three, the swarm's seeds 60000015 and 60000035 kept a fragment on eight and four satellites for hours without these orders. With them, both hold.
+
 **What it cost.** One field in a report, one order, and `ground/jobs/strays.py`. A job without fragments sends no further message.
 
 **What remains.** Fragments at stations are not gathered, unless they are of the product. Nothing goes back to orbit, so only a station with processors could use them.

@@ -1,18 +1,19 @@
 """Promise 5: a failure event names a job when a fault sets it back, and at no other time."""
 
+from collections.abc import Iterator
 from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
 import pytest
 
-from overfly.ground.network.first_try import ThisTry
 from overfly.ground.network.messages import Arrival, StationReport
 from overfly.ground.records.writer import FencedWriter
 from overfly.ground.shard.runner import JobRunner
 from overfly.model.job import Answer, Delivery
 from overfly.runs.calls import Call
 from tests.simulation.stage import STEP_S, SUBMITTED_S, Stage, chain, job
+from tests.swarm import seeds
 from tests.swarm.jobs import Json
 from tests.swarm.trial import Event
 
@@ -31,9 +32,9 @@ def test_a_late_job_is_named_when_it_is_set_back_and_not_when_it_ends(tmp_path: 
 
 
 @pytest.fixture
-def plain_clients(monkeypatch: pytest.MonkeyPatch) -> None:
-    """No client says how long it has waited."""
-    monkeypatch.setattr("overfly.simulation.world.ThisTry", lambda _, left: ThisTry(left=left))
+def plain_clients() -> Iterator[None]:
+    with seeds.plain_clients():
+        yield
 
 
 @pytest.mark.usefixtures("plain_clients")

@@ -4,6 +4,8 @@
   not count, since that is a fault and not a slow host.
 - A brief lag costs no speed. The clock is slowed only once many nodes have lagged for a while, or one has for longer.
   Once they keep up again, it speeds up in growing steps.
+- Overload makes work of its own, such as repairs. So the clock comes straight back only to a *ceiling*, a little below
+  the speed at which nodes lagged. The ceiling rises slowly at first, and faster the longer nobody lags.
 - Slowing takes seconds, which are hours at a speed far beyond the host. So the clock starts no faster than
   `GUARDED_SPEED`, and rises above that only in small steps.
 - A leader's work comes in bursts, and it has no access window to miss. So a station's overrun is reported like any
@@ -48,6 +50,10 @@ WARY_ROUNDS, WARY_SHARE = 30, 0.1
 """For so long after a lag that counts for all `ROUNDS`, the clock does not speed up past this share of its speed."""
 SLOWER, FASTER, FASTEST = 0.8, 1.1, 2.0
 SLOWEST_SHARE = 0.01
+CEILING_SHARE, CREEP = 0.85, 1.001
+"""The ceiling is this share of the speed at which nodes lagged. It gains `CREEP` to the power of the calm rounds since."""
+PATIENT_ROUNDS = 3
+"""Below half of the ceiling, the clock is slowed only once in so many rounds, since a backlog takes time to clear."""
 
 
 def tolerance_s(settings: Settings) -> float:
@@ -160,6 +166,9 @@ class Governor:
         """The nodes that lagged in each of the latest rounds."""
         self._step = 1.0
         self._wary_rounds = 0
+        self._ceiling = full_speed
+        self._slowed_rounds = self._calm_rounds = 0
+        """For how many rounds the clock has been slowing, and for how many it has been free to speed up."""
 
     def round(self, lags: Sequence[float], stuck: Iterable[int] = ()) -> float:
         """Return the clock's speed for the next round. `lags` has the total length of each node's lags, in rounds.
@@ -185,11 +194,28 @@ class Governor:
         if (len(lagging) >= many and of_many >= MANY_ROUNDS) or any(
             of_each[n] >= ONE_ROUNDS for n in lagging
         ):
-            self.speed = max(self.speed * SLOWER, min(self._full_speed, GUARDED_SPEED) * SLOWEST_SHARE)
+            self._slow_down()
         elif len(lagging) < many and all(of_each[node] < MANY_ROUNDS for node in lagging):
-            self._step = min(step * FASTER, FASTEST)
-            cautious = max(GUARDED_SPEED, self.speed * FASTER)
-            if self._wary_rounds > 0:
-                self._step, cautious = FASTER, max(self.speed, WARY_SHARE * self._full_speed)
-            self.speed = min(self.speed * self._step, cautious, self._full_speed)
+            self._speed_up(step)
         return self.speed
+
+    def _slow_down(self) -> None:
+        if not self._slowed_rounds:
+            # A lag far below the ceiling is what the last overload left behind, and says little about the host.
+            is_recovering = self._calm_rounds < ROUNDS
+            borne = max(self.speed, CEILING_SHARE * self._ceiling) if is_recovering else self.speed
+            self._ceiling = CEILING_SHARE * min(borne, max(GUARDED_SPEED, self.speed))
+        self._slowed_rounds, self._calm_rounds = self._slowed_rounds + 1, 0
+        if self.speed > self._ceiling / 2 or self._slowed_rounds % PATIENT_ROUNDS == 0:
+            self.speed = max(self.speed * SLOWER, min(self._full_speed, GUARDED_SPEED) * SLOWEST_SHARE)
+            self._ceiling = min(self._ceiling, 3 * self.speed)
+
+    def _speed_up(self, step: float) -> None:
+        self._slowed_rounds, self._calm_rounds = 0, self._calm_rounds + 1
+        if self._ceiling < self._full_speed:
+            self._ceiling = min(self._ceiling * CREEP**self._calm_rounds, self._full_speed)
+        self._step = min(step * FASTER, FASTEST)
+        cautious = max(GUARDED_SPEED, self.speed * FASTER)
+        if self._wary_rounds > 0:
+            self._step, cautious = FASTER, max(self.speed, WARY_SHARE * self._full_speed)
+        self.speed = min(self.speed * self._step, cautious, self._ceiling)

@@ -50,11 +50,30 @@ def test_guards_grow_with_the_speed_as_far_as_the_contact_plan_has_room(
     assert guarded.margin_s == fleet.margin_s
 
 
-def test_the_clock_is_back_from_a_crawl_sooner_than_it_got_there() -> None:
-    chosen = speeds([*[50] * 20, *[0] * 10])
-    assert chosen[19] < 6
-    assert chosen[20] < 1.2 * chosen[19]
+def test_lag_that_never_ends_brings_the_clock_to_a_crawl_from_which_it_comes_back() -> None:
+    chosen = speeds([*[50] * 60, *[0] * 100])
+    assert chosen[59] < 1.3
+    assert chosen[60] < 1.2 * chosen[59]
+    assert chosen[70] > 2 * chosen[59]
     assert chosen[-1] == 120
+
+
+def test_a_backlog_of_a_few_seconds_does_not_bring_the_clock_to_a_crawl() -> None:
+    chosen = speeds([*[50] * 12, *[0] * 30])
+    assert 25 < min(chosen) < 60
+    assert 90 < chosen[18] < 110
+    assert chosen[-1] == 120
+
+
+@pytest.mark.parametrize("bearable", [30, 60, 90])
+def test_the_clock_stays_near_what_the_host_can_bear(bearable: float) -> None:
+    """The host falls behind by what it cannot bear, and lags until it has caught up."""
+    governor, behind, lagged, chosen = Governor(120, 100), 0.0, 0, []
+    for _ in range(400):
+        behind = max(0.0, behind + governor.speed - bearable)
+        lagged += behind > bearable / 2
+        chosen.append(governor.round([lagged] * 100))
+    assert 0.5 * bearable < min(chosen[100:]) <= max(chosen[100:]) < 1.25 * bearable
 
 
 def test_a_speed_far_beyond_the_host_is_never_tried() -> None:

@@ -5,7 +5,7 @@ import math
 from overfly.model.fleet import Fleet
 
 
-def workers_wanted(fleet: Fleet, *, headroom: int = 1) -> int:
+def workers_wanted(fleet: Fleet) -> int:
     """Return how many planner workers a leader should have. A larger fleet has more jobs and repairs to plan."""
     policy = fleet.policy.queue
-    return max(policy.min_workers, math.ceil(headroom * len(fleet.satellites) / policy.satellites_per_worker))
+    return max(policy.min_workers, math.ceil(len(fleet.satellites) / policy.satellites_per_worker))

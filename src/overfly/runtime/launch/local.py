@@ -68,7 +68,7 @@ def planner_workers(fleet: Fleet, *, beside_satellites: bool = True) -> int:
     process and one for its etcd.
     """
     cores = usable_cores()
-    return max(1, min(workers_wanted(fleet, headroom=2), cores // 2 if beside_satellites else cores - 2))
+    return max(1, min(workers_wanted(fleet), cores // 2 if beside_satellites else cores - 2))
 
 
 def renew_credentials(deployment: Deployment) -> None:

@@ -51,7 +51,7 @@ WARY_ROUNDS, WARY_SHARE = 30, 0.1
 SLOWER, FASTER, FASTEST = 0.8, 1.1, 2.0
 SLOWEST_SHARE = 0.01
 CEILING_SHARE, CREEP = 0.85, 1.001
-"""The ceiling is this share of the speed at which nodes lagged. It gains `CREEP` to the power of the calm rounds since."""
+"""The ceiling is this share of the speed at which nodes lagged. In the nth calm round since, it gains `CREEP**n`."""
 PATIENT_ROUNDS = 3
 """Below half of the ceiling, the clock is slowed only once in so many rounds, since a backlog takes time to clear."""
 

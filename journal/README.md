@@ -15,6 +15,8 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [seven concepts](seven-concepts.md) | rebuilding the planner and ground control without changing one event |
 | [sequencer and shard](sequencer-and-shard.md) | the leader in two halves that speak only by messages |
 | [codec](codec.md), [migrations](migrations.md), [eras](eras.md) | formats that can be added to; one door for old data; which history a job belongs to |
+| [one table of holders](one-table-of-holders.md) | who holds a piece, and blame that follows from typed breaks |
+| [what is left to delete](what-is-left-to-delete.md) | a search for dead and repeated code, and why it found little |
 | [timeouts](timeouts.md) | fifteen wall times, and their order |
 | **Planning** | |
 | [the order of the planner's tries](the-order-of-the-planners-tries.md) | one list of fallbacks, and refusals as types |
@@ -36,6 +38,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | **In orbit** | |
 | [custody](custody.md) | two holders, without receipts that travel; one owner for copies; a relay's trail |
 | [pieces by real bytes](pieces-by-real-bytes.md), [signed outputs](signed-outputs.md) | outputs that outgrow their plans; proving who made a piece |
+| [lone pieces](lone-pieces.md) | lending unbooked storage for a second copy |
 | [slots after a cut](slots-after-a-cut.md) | how long to book a step that a battery has cut short |
 | [orders and incarnations](orders-and-incarnations.md) | why orders are kept in memory only |
 | [pauses](pauses.md) | how a satellite knows that it was frozen |
@@ -91,6 +94,8 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 
 | | |
 |---|---|
+| [restores and upgrades trusted too much](bug-restores-and-upgrades-trusted-too-much.md) | what a second look at eras and migrations found |
+| [scattered fragments](bug-scattered-fragments.md) | nobody gathered the parts of a grown piece |
 | [a bad disk kept its place](bug-a-bad-disk-kept-its-place.md) | no third site copied the product |
 | [a restore left the disks behind](bug-restore-left-the-disks-behind.md) | it trusted logs that were never synced |
 | [a failed sync counted after a restart](bug-failed-sync-counted-after-a-restart.md) | a job was delivered with one durable copy |
@@ -154,7 +159,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [a product that was put by could not be reclaimed](bug-a-put-by-product-was-out-of-reach.md) | after one failed read, or once a second had been put by |
 | [a mended copy was not read back](bug-a-mended-copy-was-not-read-back.md) | its site was ready though it could not read it |
 | [a first copy was not read back](bug-a-first-copy-was-not-read-back.md) | a site was ready on a new disk that could not read its products |
-| [pieces went before their product was read back](bug-pieces-went-before-their-product-was-read-back.md) | they stay now; that no third site makes a copy is open |
+| [pieces went before their product was read back](bug-pieces-went-before-their-product-was-read-back.md) | they stay now |
 
 ### Wrong answers
 
@@ -232,7 +237,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [ground between clouds showed change](bug-ground-between-clouds-showed-change.md) | the clear part of a pixel was compared with all of its past |
 | [roofs showed an old change](bug-roofs-showed-an-old-change.md) | they were taken for small clouds, so `change` looked back to an older scene |
 | [bright ground showed an old change](bug-bright-ground-showed-an-old-change.md) | it was taken for cloud, although the capture was just as bright |
-| [small clouds in a capture show as a loss](bug-small-clouds-in-a-capture-show-as-loss.md) | open: they get past `cloud_mask` |
+| [small clouds in a capture show as a loss](bug-small-clouds-in-a-capture-show-as-loss.md) | they got past `cloud_mask` |
 | [equal scenes showed change](bug-equal-scenes-showed-change.md) | the present was sampled and the past averaged, and a band's `nodata` counted as a value |
 | [measures were mixed up](bug-measures-mixed-up.md) | built-in steps took every fourth band for near infrared, or for the last input's |
 | [an order's id was not its key](bug-an-orders-id-was-not-its-key.md) | it was percent-encoded, so a client that encoded it got 404 |
@@ -305,10 +310,10 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [other sites on old folders](bug-other-sites-on-old-folders.md) | an older bundle's copies were all edited, or the cluster was made anew |
 | [edited cluster files](bug-edited-cluster-files.md) | two sites on a host, another clock, and a token that outlived a renewal |
 | [plug-ins outgrew the radios](bug-plug-ins-outgrew-the-radios.md) | `size_limit` multiplies along a chain, and the job hung |
-| [an output that stayed failed its job](bug-output-that-stayed-failed-its-job.md) | open in part: each of its pieces is judged as if it had to travel |
+| [an output that stayed failed its job](bug-output-that-stayed-failed-its-job.md) | each of its pieces was judged as if it had to travel |
 | [a grown piece was never stored](bug-grown-piece-was-never-stored.md) | radios took more than a node could make durable in time |
 | [a station sent pieces too large to store in time](bug-a-station-sent-grown-pieces.md) | a line took eight times what a radio takes, under the same deadline |
-| [a grown spare stalled a station](bug-grown-spare-stalled-a-station.md) | open in part: a piece that cannot be stored in time is sent ever more seldom, but has no second copy |
+| [a grown spare stalled a station](bug-grown-spare-stalled-a-station.md) | a piece that could not be stored in time got no second copy |
 | [an empty format file stopped a host](bug-an-empty-format-file-stopped-a-host.md) | damage to it and its spare was read as format 0 |
 | [a file of the user was overwritten](bug-users-format-file-was-overwritten.md) | a `format` without a number counts as lost only where nodes have run |
 | [a scene kept nodes from starting](bug-scene-kept-nodes-from-starting.md) | each node judged every scene as it started |
@@ -335,7 +340,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [repairs built on a missing copy](bug-repairs-built-on-a-missing-copy.md) | a second copy was not overdue, though a repair needed it |
 | [repairs booked a busy processor](bug-repairs-booked-a-busy-processor.md) | each put a late step back in the slot that its satellite could not keep |
 | [data freed before the end was logged](bug-freed-before-the-end-was-logged.md) | a new leader answered reports before its inherited jobs had had their turns |
-| [no room for a spare](bug-no-room-for-a-spare.md) | open: an overloaded fleet that had lost half its satellites left a piece alone for over three hours |
+| [no room for a spare](bug-no-room-for-a-spare.md) | an overloaded fleet that had lost half its satellites left a piece alone for over three hours |
 | [repairs chased a slow processor](bug-repairs-chased-a-slow-processor.md) | each left no slack after an end that kept slipping |
 | [a lone piece in a surge](bug-lone-piece-in-a-surge.md) | a lost custody signal put it last in line for a spare |
 | [the check missed a loss before the slot](bug-check-missed-a-loss-before-the-slot.md) | it rejected a true excuse, since no repair gave the slot up |
@@ -384,7 +389,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [a product was stranded at its station](bug-product-stranded-at-its-station.md) | it counted as on the ground, so it never came down again |
 | [a new leader gave up on a station at once](bug-new-leader-gave-up-on-a-station-at-once.md) | the wait for a product had no start |
 | [repeats choked a slow network](bug-repeats-choked-a-slow-network.md) | stations pushed a small product again twice a second, until its last pieces never crossed |
-| [etcd's leader sent only small packets](bug-etcd-leader-sent-only-small-packets.md) | it stayed in office, and no write committed; partly open |
+| [etcd's leader sent only small packets](bug-etcd-leader-sent-only-small-packets.md) | it stayed in office, and no write committed |
 | [a raised spare share failed jobs](bug-raised-spare-share-failed-jobs.md) | a repair was held to the whole job's need |
 | [kept without a start](bug-kept-without-a-start.md) | the record broke the contract, and the check counted an unreadable copy |
 | [learned for another figure](bug-learned-for-another-figure.md) | an old ratio was applied to a figure that had been corrected |

@@ -334,3 +334,31 @@ def test_commands_that_are_held_back_need_only_the_leader_and_a_majority(
         draft.fault(50, "pause", site, 20)
     blame(draft, 75, down[0])
     draft.passes() if is_excused else draft.breaks(Rule.LATE, NO_OVERLAP)
+
+
+@pytest.mark.parametrize(
+    ("flaw", "objection"),
+    [
+        ({}, None),
+        ({"store": SPARE}, "names no store that the job had booked"),
+        ({"store": CAMERA}, "names no other job that had data in that store"),
+        ({"by": "j"}, "names no other job that had data in that store"),
+        ({"by": "nobody"}, "names no other job that had data in that store"),
+        ({"about": ["e-005"]}, "names no fault that had set the other job back"),
+        ({"about": [WORKER]}, "names no node that had had a fault"),
+        ({"t": 324}, "was logged only once the job was late"),
+    ],
+)
+def test_room_that_is_taken_excuses_only_if_a_fault_has_kept_another_jobs_data_there(
+    draft: Draft, flaw: dict[str, object], objection: str | None
+) -> None:
+    make_late(draft)
+    draft.workload.append({"at": 10, "job": draft.job | {"key": "k"}})
+    draft.log(11, "alpha", "booked", job="k", nodes=[SPARE, "alpha"])
+    draft.stored(30, WORKER, "cap", SPARE, job="k")
+    draft.fault(20, "blackout", SPARE, 20)
+    draft.fault(20, "blackout", "e-005", 20)
+    draft.log(60, WORKER, "failure", kind="room_taken", about=[SPARE], jobs=["j"], store=WORKER, by="k")
+    draft.events[-1] |= flaw
+    late = [str(v) for v in check(draft.write()).violations if v.rule == Rule.LATE and "job j" in str(v)]
+    assert [objection in message for message in late] == [True] if objection else not late

@@ -3,19 +3,20 @@
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from overfly.dtn.pacing import Pacer
 from overfly.ground.records.schema import LOAN, LOAN_OWNER, UNLOGGED
 from overfly.ground.sequencer.loans import LEASE_S
 from overfly.ground.station import StationCore
-from overfly.model.bundles import DataBundle
+from overfly.model.bundles import DataBundle, SourceRoute
 from overfly.model.future import Future, spawn
 from overfly.model.plan import Reservations
 from overfly.resources import timelines as tl
 from overfly.resources.kinds import STORE
 from overfly.satellite.borrowing import UNANSWERED_S
 from tests.pieces import cut
-from tests.simulation.stage import Stage, chain
+from tests.simulation.stage import Stage, chain, job
 from tests.swarm.fleets import text_of
 
 HOLDER, SIZE_MB = "s-000", 100
@@ -92,6 +93,33 @@ def test_the_next_leader_keeps_what_was_lent_from_new_plans(tmp_path: Path) -> N
 
 
 @pytest.mark.usefixtures("full_passes")
+def test_the_next_leader_ends_a_loan_only_once_the_piece_has_gone(tmp_path: Path) -> None:
+    stage = with_a_lone_piece(tmp_path)
+    taker = stage.until("stored", **{"from": HOLDER})["node"]
+    stage.strike("dropout", stage.leader(), for_s=3000)
+    stage.run(3 * LEASE_S)
+    assert lent_mb(stage) == {taker: pytest.approx(SIZE_MB, abs=1)}
+    assert stage.ask(stage.leader(), "cancel", "a").code == 200
+    stage.run(2 * LEASE_S)
+    assert not lent_mb(stage) and not stage.world.cluster.scan(LOAN, "", 1)
+
+
+@pytest.mark.usefixtures("full_passes")
+def test_a_borrower_that_restarts_is_kept_from_new_plans_until_the_piece_has_gone(tmp_path: Path) -> None:
+    stage = with_a_lone_piece(tmp_path)
+    taker = stage.until("stored", **{"from": HOLDER})["node"]
+    stage.strike("reboot", taker, for_s=60)
+    state = stage.ground_control.state
+    for _ in range(3 * LEASE_S // 60):
+        stage.run(60)
+        assert lent_mb(stage).get(taker, 0) >= SIZE_MB - 1 or taker in state.to_avoid()
+    assert taker in stage.holders("a", "cap")
+    assert stage.ask(stage.leader(), "cancel", "a").code == 200
+    stage.run(2 * LEASE_S)
+    assert not lent_mb(stage) and taker not in state.to_avoid()
+
+
+@pytest.mark.usefixtures("full_passes")
 def test_no_loan_is_written_before_an_earlier_write_which_may_have_freed_its_room(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -137,10 +165,11 @@ def test_room_is_lent_before_a_lone_piece_comes_once_the_share_has_been_too_smal
     *others, last = cut(output, bytes(5), 5, 5 * SIZE_MB, {"cap": 1}, 2e5)
     for piece, data in others:
         core.custody.spare_storage.add(core.store.take(piece, data, "s-001"))
-    assert not core.borrow_room(last[0], is_lone=False)
+    spare = SourceRoute("s-001", HOLDER, (), 0, 0, spare=True)
+    assert not core.borrow_room(last[0], spare)
     stage.run(UNANSWERED_S - 1)
-    assert lent_mb(stage)[HOLDER] >= SIZE_MB and core.borrow_room(last[0], is_lone=True)
-    assert not core.borrow_room(last[0], is_lone=False)
+    assert lent_mb(stage)[HOLDER] >= SIZE_MB and core.borrow_room(last[0], replace(spare, is_lone=True))
+    assert not core.borrow_room(last[0], spare)
 
 
 def test_a_satellite_that_gets_no_answer_keeps_half_of_its_store_free(tmp_path: Path) -> None:
@@ -151,6 +180,38 @@ def test_a_satellite_that_gets_no_answer_keeps_half_of_its_store_free(tmp_path: 
     others = [stage.world.machines[s.name].core.store for s in fleet.satellites if s.name != HOLDER]
     assert max(store.used_mb for store in others) == fleet.satellite.storage_mb / 2
     assert min(map(len, stage.holders_by_piece(stage.plan("a").tasks[0].output, 39))) >= 2
+
+
+def with_a_loss_and_no_leader(folder: Path, lon: float) -> tuple[Stage, str]:
+    """Job a loses a holder, which is returned. Jobs that need over half of a store begin once a site leads again."""
+    steps = ("cap", "capture"), ("far", "capture"), ("join", "mosaic", "cap", "far")
+    waits = job("a", *steps, size_mb=1800, lon=lon, deadline_s=14 * 3600)
+    waits["steps"][0] |= {"window": ["2027-01-04T00:00:00Z", "2027-01-04T02:00:00Z"]}
+    waits["steps"][1] |= {"size_mb": 50, "window": ["2027-01-04T10:00:00Z", "2027-01-04T13:00:00Z"]}
+    large = (
+        job(f"b{at}", ("cap", "capture"), size_mb=2400, lon=at, not_before_s=7 * 3600, deadline_s=4000)
+        for at in range(-180, 180, 20)
+    )
+    stage = Stage(folder, waits, *large, shape="tight", gap_s=5)
+    stage.until("saved", job="a", step="cap")
+    stage.run(1800)
+    lost = max(stage.holders("a", "cap"))
+    stage.strike(
+        "reboot", *(station.name for station in stage.world.fleet.stations), for_s=6 * 3600 - stage.now_s
+    )
+    stage.strike("dropout", lost, for_s=12 * 3600)
+    return stage, lost
+
+
+def test_a_job_whose_room_lone_pieces_took_unasked_is_named_with_the_fault_that_left_them_alone(
+    tmp_path: Path,
+) -> None:
+    stage, lost = with_a_loss_and_no_leader(tmp_path, lon=20)
+    stage.keeps_every_promise()
+    dropped = {(e["node"], *e["jobs"]) for e in stage.all("failure", kind="store_full")}
+    taken = stage.all("failure", kind="room_taken", by="a")
+    assert dropped and dropped <= {(e["store"], *e["jobs"]) for e in taken}
+    assert all(lost in e["about"] for e in taken)
 
 
 def test_a_holder_whose_contacts_are_full_gets_no_new_job_until_its_lone_piece_has_left(

@@ -7,7 +7,7 @@ from itertools import dropwhile
 from typing import NamedTuple
 
 from overfly.audit.events import Computed, Delivered, Failure, JobEvent, Ordered, Replanned, Stored
-from overfly.audit.job_log import gather_job_logs
+from overfly.audit.job_log import JobLog, gather_job_logs
 from overfly.audit.outages import Outages
 from overfly.audit.record import Contact, Record
 from overfly.audit.tolerance import Tolerance
@@ -49,6 +49,11 @@ class Audit:
         self.overruns_s = [overrun.t for overrun in self.overruns]
         self.ran_out = record.end_s >= run_limit_s(record.workload, record.fleet) - self.tolerance.act_s
         self.ends_without_control = self.outages.control_is_out(record.end_s, self.tolerance.act_s)
+
+    @cached_property
+    def job_logs(self) -> dict[str, JobLog]:
+        """Every job's log by its key, for the rare rule that looks from one job to another."""
+        return {log.key: log for log in gather_job_logs(self.record)}
 
     def flag(self, rule: Rule, message: str) -> None:
         self.verdict.flag(rule, message)

@@ -54,6 +54,9 @@ class Failure(Logged):
     peer: str | None = None
     start: float | None = None
     """With `step`, these name the step, output or contact that was worse than its figure: see `variation.py`."""
+    store: str | None = None
+    by: str | None = None
+    """For `room_taken`, the satellite whose room was taken, and the job whose data was in it."""
     revision: int | None = None
     commanded: str | None = None
     """If a slow contact has held up a command, these name its plan and the node that it was for."""

@@ -17,6 +17,8 @@ Cloud over a capture that asked for a limit excuses both: see `cloud.py`.
 A step, output or contact that is worse than its figure is a fault too, but only for the jobs that an event which names
 it says it has held up: see `variation.py`.
 
+A `room_taken` excuses a job that had booked its `store`, if the job `by` had data there and was hit by the fault.
+
 In a run without faults, no failure event may name a job, unless an overrun, variation, cloud or the job's own
 plug-in is behind it. No run may have an `internal_error`.
 """
@@ -161,6 +163,8 @@ def _objection(audit: Audit, log: JobLog, dependencies: Dependencies, failure: F
         return variation_objection(audit, dependencies, failure) if is_in_time else _TOO_LATE
     if not (faults := list(_faults(audit, failure))):
         return "names no node that had had a fault"
+    if failure.kind == "room_taken":
+        return _room_objection(audit, log, failure, faults)
     nodes = relied_on(log) | set(audit.fleet.sites)
     if not (faults := [(node, outage) for node, outage in faults if node in nodes]):
         return "names no faulty node that the job relied on"
@@ -175,6 +179,25 @@ def _objection(audit: Audit, log: JobLog, dependencies: Dependencies, failure: F
     planned_s = max([log.due_s, *(plan.expected_s or 0 for plan in log.all(Booked) if plan.t < failure.t)])
     later = [(node, outage) for node, outage in faults if _struck_s(outage) > log.due_s]
     return objection(later, end_s) and objection(faults, min(planned_s, end_s))
+
+
+def _room_objection(
+    audit: Audit, log: JobLog, failure: Failure, faults: list[tuple[str, Outage]]
+) -> str | None:
+    """Return why none of the `faults` has kept another job's data in room that this job had booked, or None."""
+    store, other = failure.store or "", audit.job_logs.get(failure.by or "")
+    plans = [plan for plan in log.all(Booked) if plan.t <= failure.t]
+    if not plans or store not in plans[-1].nodes:
+        return "names no store that the job had booked"
+    if (
+        other is None
+        or other.key == log.key
+        or not (theirs := Dependencies(audit, other)).held(store, failure.t)
+    ):
+        return "names no other job that had data in that store"
+    if not any(theirs.hit(node, outage, failure.t) for node, outage in faults):
+        return "names no fault that had set the other job back"
+    return None if failure.t <= log.due_s + SKEW_S else _TOO_LATE
 
 
 def _untimely(

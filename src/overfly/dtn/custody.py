@@ -61,7 +61,7 @@ class CustodyOwner(Protocol):
         """Release one spare that is known to have enough other holders, and return whether there was one."""
         return False
 
-    def borrow_room(self, piece: Piece, *, is_lone: bool) -> bool:
+    def borrow_room(self, piece: Piece, source_route: SourceRoute) -> bool:
         """Return whether a piece may be stored although spare storage is full."""
         return False
 
@@ -331,7 +331,7 @@ class Custody:
             while not (has_room := self.spare_storage.make_room(piece.size_mb)):
                 if not self._owner.give_up_surplus_spare():
                     break
-            return has_room or self._owner.borrow_room(piece, is_lone=data_bundle.source_route.is_lone)
+            return has_room or self._owner.borrow_room(piece, data_bundle.source_route)
         self.spare_storage.give_way(piece.size_mb)
         if self._store.used_mb + piece.size_mb <= self._storage_mb:
             return True

@@ -19,6 +19,8 @@ from overfly.model.messages import Holding
 from overfly.model.plan import Output
 from overfly.model.ports import Host
 
+_LATEST_SUSPECTS = 4
+
 
 class _Copy(NamedTuple):
     """A copy of a piece that a peer has confirmed, and that is now at one of the `nodes` on its route."""
@@ -37,7 +39,7 @@ class SecondCopies:
         on_saved: Callable[[Output], None],
         send_spares: Callable[[tuple[Holding, ...]], None],
     ) -> None:
-        self._host, self._links, self._store = host, links, store
+        self._host, self._fleet, self._links, self._store = host, fleet, links, store
         self._on_saved, self._send_spares = on_saved, send_spares
         self._on_ground, self._boot_s = fleet.is_station(host.name), host.now()
         self._blamed_s: dict[str, float] = {}
@@ -67,6 +69,12 @@ class SecondCopies:
         """Return the nodes at which this one expects a copy of `held`. There are none once it is known to be alone."""
         copy = self._copied.get(held.piece.output, {}).get(held.piece.index)
         return {held.other_holder, *(copy.nodes[-1:] if copy else ())} if held.other_holder else set()
+
+    def suspects(self, held: Held) -> tuple[str, ...]:
+        """Return the nodes whose fault may have left `held` alone: those that it counted on, and those blamed last."""
+        latest = sorted(self._blamed_s, key=self._blamed_s.__getitem__)[-_LATEST_SUSPECTS:]
+        nodes = self.counts_on(held).union(latest, held.relayed_from[:1] if held.relayed_from else ())
+        return tuple(sorted(node for node in nodes if node in self._fleet.index))
 
     def is_blamed(self, node: str, since_s: float) -> bool:
         return since_s < self._blamed_s.get(node, -math.inf)

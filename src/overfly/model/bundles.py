@@ -95,6 +95,7 @@ class SourceRoute(Extensible, frozen=True, array_like=True):
     detours: int = 0
     """How often a holder has changed the route. Only a route that was never changed has reservations."""
     avoid: tuple[str, ...] = ()
+    """The nodes that have failed the piece. For a lone spare, they are those whose fault may have left it alone."""
     spare: bool = False
     """Whether the piece is a spare copy. Spares are not planned, so their destination has no storage reserved."""
     is_held_up: bool = False

@@ -8,6 +8,8 @@ refused, since a holder that is refused may not meet it again for an orbit.
 If an answer is `UNANSWERED_S` overdue, no leader can be reached, and hardly any new work can reach this satellite
 either. It then lets lone pieces in unasked, but only while that leaves half of its store free for the plans that it
 does not know of. An answer that has come stands for `ANSWER_STANDS_S`, since it has all the room that was not booked.
+
+A job that has booked more than the other half may find its room taken, and is then named in a `room_taken` failure.
 """
 
 import math
@@ -16,7 +18,7 @@ from collections.abc import Callable
 from overfly.dtn.links import Links
 from overfly.dtn.spare_storage import SpareStorage
 from overfly.dtn.store import Store
-from overfly.model.bundles import Piece
+from overfly.model.bundles import Piece, SourceRoute
 from overfly.model.fleet import GROUND
 from overfly.model.messages import Loan
 from overfly.model.plan import Output
@@ -59,6 +61,10 @@ class Borrowing:
         self._asked_s = -math.inf
         self._unasked_from_s = -math.inf
         """From when lone pieces may come in without a loan, unless ground control answers before."""
+        self._unasked: dict[Output, dict[int, SourceRoute]] = {}
+        """How each piece came that was let in without a loan."""
+        self._named: set[tuple[str, str]] = set()
+        """The jobs whose room has been logged as taken, each with the job that took it."""
 
     @property
     def borrowed_mb(self) -> float:
@@ -84,9 +90,9 @@ class Borrowing:
         self._loan = max(self._loan, loan, key=lambda loan: loan.until_s)
         self._unasked_from_s = self._host.now() + ANSWER_STANDS_S
 
-    def admit(self, piece: Piece, *, is_lone: bool) -> bool:
+    def admit(self, piece: Piece, source_route: SourceRoute) -> bool:
         """Return whether a piece for which the share has no room may come in. Ask for room for lone ones anyway."""
-        now_s, place = self._host.now(), (piece.output, piece.index)
+        now_s, place, is_lone = self._host.now(), (piece.output, piece.index), source_route.is_lone
         if not self._expects_word:
             down = self._links.find(GROUND, now_s, 0.0, ())
             round_trip_s = 2 * (down[-1].end_s - now_s) if down else 0
@@ -98,11 +104,35 @@ class Borrowing:
         elif is_lone:
             self._refused[place] = piece.size_mb, now_s
         self.review()
+        if is_admitted and not self._is_lent(piece.size_mb):
+            self._unasked.setdefault(piece.output, {})[piece.index] = source_route
         return is_admitted
 
+    def notice_no_room(self, job: str, size_mb: float) -> None:
+        """Log that `job` has found no room for `size_mb`, if there would be some without the pieces that came unasked.
+
+        The fault that left those alone is at their sender, or at a node that the sender had reason to suspect.
+        """
+        taken_mb, suspects = 0.0, dict[str, set[str]]()
+        for output, routes in self._unasked.items():
+            for index, held in self._store.pieces(output).items():
+                if route := routes.get(index):
+                    taken_mb += held.piece.size_mb
+                    suspects.setdefault(output.job, set()).update((route.origin, *route.avoid))
+        if self._store.used_mb - taken_mb + size_mb <= self._storage_mb:
+            for by, about in suspects.items():
+                if by != job and (job, by) not in self._named:
+                    self._named.add((job, by))
+                    named = {"about": sorted(about), "jobs": [job], "store": self._host.name, "by": by}
+                    self._host.log("failure", kind="room_taken", **named)
+
+    def _is_lent(self, size_mb: float) -> bool:
+        loan = self._loan
+        return self._host.now() < loan.until_s and self._spare_storage.excess_mb() + size_mb <= loan.size_mb
+
     def _has_room(self, size_mb: float) -> bool:
-        now_s, loan = self._host.now(), self._loan
-        if now_s < loan.until_s and self._spare_storage.excess_mb() + size_mb <= loan.size_mb:
+        now_s = self._host.now()
+        if self._is_lent(size_mb):
             return self._store.used_mb + size_mb <= self._storage_mb
         return (
             now_s > self._unasked_from_s and self._taken_mb() + size_mb <= _UNASKED_SHARE * self._storage_mb
@@ -116,6 +146,10 @@ class Borrowing:
             for (output, index), (size_mb, at_s) in self._refused.items()
             if now_s < at_s + WANT_S and index not in self._store.pieces(output)
         }
+        self._unasked = {
+            output: routes for output, routes in self._unasked.items() if self._store.pieces(output)
+        }
+        self._named = self._named if self._unasked else set()
         if self._expects_word and now_s >= self._asked_s + ASK_AGAIN_S:
             self._asked_s = now_s
             self._send_telemetry()

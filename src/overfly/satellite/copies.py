@@ -247,4 +247,5 @@ class CopyKeeper:
             elif held.piece.size_mb <= room_mb and self._store.holds(held):
                 room_mb -= held.piece.size_mb
                 offered[held], is_lone = now_s, now_s >= self._wants[held].since_s + LONE_S
-                self._custody.send([(held, replace(spare, is_lone=is_lone))])
+                suspects = self._custody.copies.suspects(held) if is_lone else ()
+                self._custody.send([(held, replace(spare, avoid=suspects, is_lone=is_lone))])

@@ -7,7 +7,7 @@ from overfly.dtn.index import Held
 from overfly.dtn.proofs import Maker
 from overfly.dtn.signatures import Signer
 from overfly.imaging.imager import Imager
-from overfly.model.bundles import Bundle, ControlBundle, DataBundle, Piece
+from overfly.model.bundles import Bundle, ControlBundle, DataBundle, Piece, SourceRoute
 from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND, Fleet
 from overfly.model.messages import (
@@ -170,8 +170,13 @@ class SatelliteCore(Worker):
                 return True
         return False
 
-    def borrow_room(self, piece: Piece, *, is_lone: bool) -> bool:
-        return self._borrowing.admit(piece, is_lone=is_lone)
+    def borrow_room(self, piece: Piece, source_route: SourceRoute) -> bool:
+        return self._borrowing.admit(piece, source_route)
+
+    def make_room(self, job: str, size_mb: float, ending: Task | None = None) -> bool:
+        if not (has_room := super().make_room(job, size_mb, ending)):
+            self._borrowing.notice_no_room(job, size_mb)
+        return has_room
 
     def _lone_pieces(self) -> LonePieces | None:
         figures = self._borrowing.borrowed_mb, self._borrowing.wanted_mb, self._copies.is_crowded_out

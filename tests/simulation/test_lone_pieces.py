@@ -207,11 +207,23 @@ def test_a_job_whose_room_lone_pieces_took_unasked_is_named_with_the_fault_that_
     tmp_path: Path,
 ) -> None:
     stage, lost = with_a_loss_and_no_leader(tmp_path, lon=20)
+    large = {event["job"] for event in stage.all("booked")} - {"a"}
+    cameras = {stage.plan(key).tasks[0].node for key in large}
+    others = {satellite.name for satellite in stage.world.fleet.satellites} - cameras - {lost}
+    stage.strike("blackout", *sorted(others - stage.holders("a", "cap")), for_s=6 * 3600 - stage.now_s)
     stage.keeps_every_promise()
     dropped = {(e["node"], *e["jobs"]) for e in stage.all("failure", kind="store_full")}
     taken = stage.all("failure", kind="room_taken", by="a")
     assert dropped and dropped <= {(e["store"], *e["jobs"]) for e in taken}
     assert all(lost in e["about"] for e in taken)
+
+
+@pytest.mark.parametrize("lon", [-140, -60, 20, 100])
+def test_while_no_site_leads_each_new_neighbour_does_not_begin_the_wait_for_a_loan_again(
+    tmp_path: Path, lon: float
+) -> None:
+    stage, _ = with_a_loss_and_no_leader(tmp_path, lon)
+    stage.keeps_every_promise()
 
 
 def test_a_holder_whose_contacts_are_full_gets_no_new_job_until_its_lone_piece_has_left(

@@ -61,6 +61,10 @@ class CustodyOwner(Protocol):
         """Release one spare that is known to have enough other holders, and return whether there was one."""
         return False
 
+    def spare_refused(self) -> None:
+        """Handle the news that a peer has refused a spare copy."""
+        return
+
     def borrow_room(self, piece: Piece, source_route: SourceRoute) -> bool:
         """Return whether a piece may be stored although spare storage is full."""
         return False
@@ -286,6 +290,8 @@ class Custody:
             self._confirm(transit, peer)
         if signal.refused:
             intact = [t for t in self._answered(peer, signal.refused) if self._is_intact(t)]
+            if any(transit.source_route.spare for transit in intact):
+                self._owner.spare_refused()
             self._detour(self._drop_spares(filter(self._is_current, intact)), refused=True)
 
     def _drop_spares(self, failed: Iterable[Transit]) -> list[Transit]:

@@ -102,6 +102,8 @@ class SourceRoute(Extensible, frozen=True, array_like=True):
     """Whether the piece is behind its slots for a cause, and not merely by the jitter of its hosts."""
     is_lone: bool = False
     """Whether this is a spare that has long found no room, or a stray being gathered. Room is borrowed for it."""
+    is_unanswered: bool = False
+    """Whether the origin of a lone spare has waited in vain for word from ground control."""
 
 
 class DataBundle(Struct, frozen=True):

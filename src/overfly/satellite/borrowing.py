@@ -9,6 +9,9 @@ If an answer is `UNANSWERED_S` overdue, no leader can be reached, and hardly any
 either. It then lets lone pieces in unasked, but only while that leaves half of its store free for the plans that it
 does not know of. An answer that has come stands for `ANSWER_STANDS_S`, since it has all the room that was not booked.
 
+A holder whose spare is refused tells ground control too. If that answer is overdue, its spares say so, and a neighbour
+need not wait for one of its own. Otherwise each new neighbour would begin the wait again.
+
 A job that has booked more than the other half may find its room taken, and is then named in a `room_taken` failure.
 """
 
@@ -58,7 +61,9 @@ class Borrowing:
         """The size of each lone piece that has found no room, and when that last happened."""
         self._full_s, self._slack_mb = -math.inf, 0.0
         """When a piece last found the share full, and how much is asked for in case more come."""
-        self._asked_s = -math.inf
+        self._asked_s = self._answered_s = -math.inf
+        self._turned_away_s = -math.inf
+        """When a peer last refused a spare of this satellite's."""
         self._unasked_from_s = -math.inf
         """From when lone pieces may come in without a loan, unless ground control answers before."""
         self._unasked: dict[Output, dict[int, SourceRoute]] = {}
@@ -81,24 +86,39 @@ class Borrowing:
         return self._host.now() < self._full_s + WANT_S
 
     @property
-    def _expects_word(self) -> bool:
-        """Whether a leader would keep answering, as it does while a satellite asks for room or has some."""
-        return self._is_short or self.borrowed_mb > 0
+    def expects_word(self) -> bool:
+        """Whether a leader would keep answering, as it does while a satellite seeks room or has borrowed some."""
+        return self._is_short or self.borrowed_mb > 0 or self._host.now() < self._turned_away_s + WANT_S
+
+    @property
+    def is_unanswered(self) -> bool:
+        return self.expects_word and self._host.now() > self._unasked_from_s
+
+    def turned_away(self) -> None:
+        """Take in that a peer has refused a spare, and find out whether a leader can be reached."""
+        self._begin_to_wait()
+        self._turned_away_s = self._host.now()
+        self.review()
+
+    def _begin_to_wait(self) -> None:
+        if not self.expects_word:
+            now_s = self._host.now()
+            down = self._links.find(GROUND, now_s, 0.0, ())
+            round_trip_s = 2 * (down[-1].end_s - now_s) if down else 0
+            self._unasked_from_s = now_s + round_trip_s + UNANSWERED_S
 
     def lent(self, loan: Loan) -> None:
         """Take in ground control's answer, which may have been overtaken by a later one."""
         self._loan = max(self._loan, loan, key=lambda loan: loan.until_s)
-        self._unasked_from_s = self._host.now() + ANSWER_STANDS_S
+        self._answered_s = self._host.now()
+        self._unasked_from_s = self._answered_s + ANSWER_STANDS_S
 
     def admit(self, piece: Piece, source_route: SourceRoute) -> bool:
         """Return whether a piece for which the share has no room may come in. Ask for room for lone ones anyway."""
         now_s, place, is_lone = self._host.now(), (piece.output, piece.index), source_route.is_lone
-        if not self._expects_word:
-            down = self._links.find(GROUND, now_s, 0.0, ())
-            round_trip_s = 2 * (down[-1].end_s - now_s) if down else 0
-            self._unasked_from_s = now_s + round_trip_s + UNANSWERED_S
+        self._begin_to_wait()
         self._full_s, self._slack_mb = now_s, max(self._spare_storage.capacity_mb, piece.size_mb)
-        if is_admitted := is_lone and self._has_room(piece.size_mb):
+        if is_admitted := is_lone and self._has_room(piece.size_mb, source_route):
             self._refused.pop(place, None)
             self._send_telemetry()
         elif is_lone:
@@ -130,13 +150,14 @@ class Borrowing:
         loan = self._loan
         return self._host.now() < loan.until_s and self._spare_storage.excess_mb() + size_mb <= loan.size_mb
 
-    def _has_room(self, size_mb: float) -> bool:
+    def _has_room(self, size_mb: float, source_route: SourceRoute) -> bool:
         now_s = self._host.now()
         if self._is_lent(size_mb):
             return self._store.used_mb + size_mb <= self._storage_mb
-        return (
-            now_s > self._unasked_from_s and self._taken_mb() + size_mb <= _UNASKED_SHARE * self._storage_mb
+        has_no_leader = self.is_unanswered or (
+            source_route.is_unanswered and now_s > self._answered_s + ANSWER_STANDS_S
         )
+        return has_no_leader and self._taken_mb() + size_mb <= _UNASKED_SHARE * self._storage_mb
 
     def review(self) -> None:
         """Forget the pieces that have come or are no longer offered, and ask again for the others."""
@@ -150,6 +171,6 @@ class Borrowing:
             output: routes for output, routes in self._unasked.items() if self._store.pieces(output)
         }
         self._named = self._named if self._unasked else set()
-        if self._expects_word and now_s >= self._asked_s + ASK_AGAIN_S:
+        if self.expects_word and now_s >= self._asked_s + ASK_AGAIN_S:
             self._asked_s = now_s
             self._send_telemetry()

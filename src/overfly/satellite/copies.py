@@ -77,12 +77,14 @@ class CopyKeeper:
         custody: Custody,
         has_never_left: Callable[[Output], bool],
         is_look: Callable[[Output], bool],
+        is_unanswered: Callable[[], bool],
     ) -> None:
         """`has_never_left` tells whether an output was made here and never sent, and so has no second copy to lose.
 
         `is_look` tells whether it is a capture that was found too cloudy here, and that its job may settle for.
+        `is_unanswered` tells whether word from ground control is overdue.
         """
-        self._is_look = is_look
+        self._is_look, self._is_unanswered = is_look, is_unanswered
         self._host, self._fleet, self._has_never_left = host, fleet, has_never_left
         self._links, self._store, self._custody = links, store, custody
         self._stations = {GROUND, *(station.name for station in fleet.stations)}
@@ -247,5 +249,8 @@ class CopyKeeper:
             elif held.piece.size_mb <= room_mb and self._store.holds(held):
                 room_mb -= held.piece.size_mb
                 offered[held], is_lone = now_s, now_s >= self._wants[held].since_s + LONE_S
-                suspects = self._custody.copies.suspects(held) if is_lone else ()
-                self._custody.send([(held, replace(spare, avoid=suspects, is_lone=is_lone))])
+                self._custody.send([(held, self._as_lone(spare, held) if is_lone else spare)])
+
+    def _as_lone(self, spare: SourceRoute, held: Held) -> SourceRoute:
+        suspects = self._custody.copies.suspects(held)
+        return replace(spare, avoid=suspects, is_lone=True, is_unanswered=self._is_unanswered())

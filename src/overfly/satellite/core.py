@@ -56,9 +56,16 @@ class SatelliteCore(Worker):
             if host.is_in_cluster:
                 host.at(host.now() + _CHARGE_GAP_S, self._keep_reporting_charge)
         self._copies = CopyKeeper(
-            host, fleet, self.links, self.store, self.custody, self._has_never_left, self._is_look
+            host,
+            fleet,
+            self.links,
+            self.store,
+            self.custody,
+            self._has_never_left,
+            self._is_look,
+            lambda: self._borrowing.is_unanswered,
         )
-        self._borrowing = Borrowing(
+        self._borrowing: Borrowing = Borrowing(
             host,
             fleet.capabilities[host.name].storage_mb,
             self.links,
@@ -170,6 +177,9 @@ class SatelliteCore(Worker):
                 return True
         return False
 
+    def spare_refused(self) -> None:
+        self._borrowing.turned_away()
+
     def borrow_room(self, piece: Piece, source_route: SourceRoute) -> bool:
         return self._borrowing.admit(piece, source_route)
 
@@ -180,7 +190,7 @@ class SatelliteCore(Worker):
 
     def _lone_pieces(self) -> LonePieces | None:
         figures = self._borrowing.borrowed_mb, self._borrowing.wanted_mb, self._copies.is_crowded_out
-        return LonePieces(*figures) if any(figures) else None
+        return LonePieces(*figures) if any(figures) or self._borrowing.expects_word else None
 
     def link_down(
         self, contact: Contact, unsent: Sequence[ControlBundle | DataBundle], *, broken: bool

@@ -8,7 +8,7 @@ A second reading of eras, migrations and `restore --disks` compared each removed
 | Two ended jobs of one id, neither in the backup | The first folder won. | The restore refuses, and names both. |
 | A damaged database | Eight wrong bytes in its header hid all its products, and the restore went on with a warning. | It is salvaged on a copy. Files of blobs are linked, so that takes room for the database only. |
 | A read error | It counted as damage, and freed the keys that only that folder had. | It stops the restore, as one in a log does. |
-| `--events` with a whole data folder | Jobs were failed although their products were there. | The two options restore alike. |
+| `--events` with a whole data folder | Jobs were failed although their products were there. | The restore says so, and points to `--disks`. To have the two options restore alike was tried, and [broke a promise](checks-under-faults.md). |
 | A foreign archive at an upgrade from format 1 | Each site took digests from its own disk, so the newest records could vouch for another fleet's jobs. | The digest is that of the copy which most sites have. A tie counts as a lost segment. |
 | An upgrade with a job under way whose key a loss had freed | Both jobs became of the first era, and the new one was delivered with the forgotten one's product. | Nothing from before a job's first plan counts as its own. |
 | A reused key in the event log | One key, step and attempt named two executions. | A job's first plan has the number `1 + era * 1,000,000`. |

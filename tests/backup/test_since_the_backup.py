@@ -129,12 +129,16 @@ def test_jobs_that_ended_after_the_backup_are_as_the_disks_have_them_though_no_l
     assert not (fleet.data / "products").exists()
 
 
-def test_a_data_folder_that_is_given_for_its_events_leaves_no_product_behind(tmp_path: Path) -> None:
+def test_with_events_the_disks_keep_later_keys_taken_and_their_products_are_set_aside(tmp_path: Path) -> None:
     jobs = delivered("later"), delivered("under way")
     site(tmp_path / "lost/disks/nodes/one", recent=jobs, products=jobs)
     fleet = NewFleet(tmp_path, log(tmp_path / "lost"))
     for job in jobs:
-        assert (fleet.jobs[job.key], fleet.product(job.key)) == (job, product_of(job.key))
+        record = fleet.jobs[job.key]
+        assert (record.status, record.owner) == ("failed", "ada") and job.delivery.sha256 in record.reason
+    files = {key: (fleet.data / name).read_bytes() for name, key in fleet.told.set_aside.items()}
+    assert files == {job.key: product_of(job.key) for job in jobs}
+    assert (fleet.told.admitted_later, fleet.told.under_way) == (("later",), ("under way",))
 
 
 def test_a_product_whose_later_record_is_lost_is_delivered(tmp_path: Path) -> None:

@@ -23,6 +23,8 @@ class Leftovers(NamedTuple):
     logs: tuple[Path, ...] = ()
     nodes: tuple[Path, ...] = ()
     """The folders that have a node's disk, or a control site's copy of the job records."""
+    restores_endings: bool = False
+    """Whether jobs that ended after the backup are restored as those folders have them. Otherwise they fail."""
 
 
 def find_leftovers(*, disks: Sequence[Path] = (), events: Sequence[Path] = ()) -> Leftovers:
@@ -36,7 +38,7 @@ def find_leftovers(*, disks: Sequence[Path] = (), events: Sequence[Path] = ()) -
             raise InputError(f"--events: {folder} has no event logs; name the lost fleet's --data folder")
         logs.update(found.logs)
         nodes.update(found.nodes)
-    return Leftovers(tuple(sorted(logs)), tuple(sorted(nodes)))
+    return Leftovers(tuple(sorted(logs)), tuple(sorted(nodes)), restores_endings=bool(disks))
 
 
 def _search(folder: Path) -> Leftovers:

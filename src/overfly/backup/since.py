@@ -24,7 +24,7 @@ from overfly.model.job import Delivery
 class Since:
     def __init__(self, backup: Backup, left: Leftovers, fleet: Fleet, data: Path) -> None:
         """Read all that is `left`. Each good product that the backup lacks is copied into the new folder `data`."""
-        self._backup, self._data = backup, data
+        self._backup, self._data, self._restores_endings = backup, data, left.restores_endings
         self._saved = {record.key: record for record in backup.records()}
         with TemporaryDirectory(dir=data) as scratch:
             self._read(left, Survivors(left.nodes, Path(scratch)), fleet)
@@ -67,7 +67,7 @@ class Since:
                 (its for its in self._products.get(record.job_id, ()) if is_own(its, history)), None
             )
             is_whole = self._has(record.delivery) if record.delivery else record.ended or product is not None
-            if is_whole:
+            if is_whole and self._restores_endings:
                 self.ended_later.append(key)
                 yield carried_over(history, product, now_s)
                 continue

@@ -57,7 +57,9 @@ def restore(
     ] = None,
     events: Annotated[
         list[Path] | None,
-        typer.Option(help="As --disks, but the folder may have only event logs. Repeat it."),
+        typer.Option(
+            help="A lost --data or record folder, whose later jobs fail and keep their keys. Repeat it."
+        ),
     ] = None,
     keep_token: Annotated[
         list[str] | None,
@@ -192,7 +194,8 @@ def _what_was_done(restored: "Restored", data: Path) -> Iterator[str]:
     if restored.set_aside:
         yield (
             f"Good products that no restored job has are in {data / 'products'}, each under its SHA-256: those of "
-            f"{_named(list(restored.set_aside.values()))}."
+            f"{_named(list(restored.set_aside.values()))}. If you gave --events, restore again with --disks in its "
+            "place, and their jobs are delivered."
         )
     if restored.damaged:
         yield (

@@ -78,6 +78,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [the trail and alerts](trail-and-alerts.md) | an audit trail that agrees with the records and does not grow; pausing admission; what to page on |
 | [audit](audit.md), [swarm](simulation-swarm.md) | a check that can disagree with the nodes; faults that nobody thought of |
 | [damage campaign](damage-campaign.md) | damaging real nodes' files under load, and knowing from outside that they have healed |
+| [checks under faults](checks-under-faults.md) | what clients saw of real fleets under faults, bursts, read errors and a proxy |
 | [kept seeds](kept-seeds.md) | why a bug is kept as a scenario and not as a seed; the test that catches each |
 | [unusual inputs](unusual-inputs.md) | fleets and jobs far from the reference day, and what they showed |
 | [input formats](input-formats.md) | one way to check input, what fuzzing found, and what ties a data folder to a fleet |

@@ -98,7 +98,10 @@ class Copies:
         for output in self._holders.has_what(node):
             for piece, seen in self._who_has(output).items():
                 for holder in (holder for holder in seen if holder not in on_ground and len(seen) > 1):
-                    other = max((other for other in seen if other != holder), key=seen.__getitem__)
+                    others = [other for other in seen if other != holder]
+                    if output in self._telemetry.cloudy:  # Word of a station would have a look copied again.
+                        others = [other for other in others if other not in on_ground] or others
+                    other = max(others, key=seen.__getitem__)
                     if seen[other] >= self._told_s.get((holder, output, piece), start_s) + retry_s:
                         self._told_s[holder, output, piece] = seen[other]
                         outputs = news.setdefault(holder, {}).setdefault((other, seen[other]), {})

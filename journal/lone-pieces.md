@@ -63,5 +63,38 @@ Each cell has seeds 1 and 2. Every promise held, and no job failed.
 | `5ab93c02`, with all of the above switched off | 42.8, 41.1 | 71.7, 63.1 | 94.1, 75.3 | 25, 15 | 14.36, 15.38 |
 | `5ab93c02` | 42.6, 40.5 | 71.7, 63.5 | 96.4, 82.3 | 24, 14 | 14.48, 15.66 |
 
-p95 is higher on both seeds, while p50 and p90 are level. Two runs cannot tell that from chance, and it has not been traced.
-The first thing to try is the rule that keeps repairs off a crowded holder, since it yields only to a refusal and not to a late plan.
+p95 is higher on both seeds, while p50 and p90 are level. Both runs were played again at `36d4f294` with a trace, and gave the same figures.
+
+| | seed 1 | seed 2 |
+|---|--:|--:|
+| satellites that were crowded out at some time | 7 | 15 |
+| requests for a new plan | 913 | 1,164 |
+| those that avoided a crowded satellite | 171 | 313 |
+| those whose old plan used that satellite | 11 | 14 |
+| satellites that asked for a loan | 0 | 1 |
+| pieces let in beyond the share | 0 | 0 |
+
+So loans cost nothing there. On seed 1 no satellite was crowded out before the last job had come. Seed 2 was also played with less:
+
+| seed 2 | p50, min | p90 | p95 | refused | jobs over 10 min slower, and faster, than in the last row |
+|---|--:|--:|--:|--:|---|
+| as kept | 40.5 | 63.5 | 82.3 | 14 | 66, 66 |
+| repairs may use a crowded holder | 41.0 | 64.1 | 79.3 | 16 | 77, 75 |
+| and so may new jobs | 41.2 | 64.0 | 77.4 | 15 | |
+
+As kept, 49 delivered jobs took over 75.3 min, against 38 in the last row. Only 2 of the 49 had a plan moved off a crowded satellite.
+A few changed plans move over a hundred other jobs, as many one way as the other, and the mean wait by 0.14 min. That looks like chance. But p95
+does fall with each rule that is taken away, so a small cost is not ruled out, and it would take many seeds to measure. The rules stay: they fire only
+where a piece has been alone for ten minutes and two contacts have had no time for it. That repairs do not yield to a late plan was a wrong guess, since no job was late.
+
+## Room that is taken unasked
+
+Staged on 15 satellites with 4 GB stores and no share: a job loses a holder while no site leads, and jobs of 2.4 GB are booked for an hour after one leads again.
+
+- **A job lost its room, and no event said why.** Its capture was dropped as `store_full`, about a healthy satellite, and it was late. The check passed only because
+  the leader's `plan_broken` also named stations that had been down before. The satellite now logs `room_taken`. A lone spare carries the nodes that its
+  sender suspects, for `about`. The check takes that event only if the fault hit the other job, and that job had data in a store that this one had booked.
+  The leader does not plan the job again when it first hears of the overbooking, which would often save it. A satellite that restarts forgets what came unasked.
+- **A piece was alone for 7,660 s, which broke the check.** The holder doubted its copy only after 75 minutes. Then each neighbour waited half an hour from its own first
+  refusal, and had gone by then. A holder that is refused now asks too, and its spares say when its answer is overdue.
+- **A new leader, or a borrower that restarts, showed no fault.** The loan stays in the records. A restarted borrower forgets it, and is kept from new plans as overfull until the piece has gone.

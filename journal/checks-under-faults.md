@@ -30,6 +30,12 @@ and held against the promises by a check that shares no code with the nodes. The
 | `e493f837` | 8106 | large products | 26,850 | 158 | held |
 | `e493f837` | 8107 | flight limits | 46,936 | 177 | held |
 | `7a5ebc73` | 8108 | ground, three sites | 31,821 | 125 | **the restore broke its promise** for 40 jobs |
+| `5940db06` | 8131 | plain, eight hosts | 41,368 | 154 | held |
+| `5940db06` | 8132 | ground, flight limits and weather | 52,623 | 162 | **the same fault of the restore**, for 99 jobs |
+| `9849feec`* | 8108 | ground, three sites | 34,859 | 121 | held |
+| `9849feec`* | 8132 | ground, flight limits and weather | 47,673 | 170 | held |
+
+\* With the fix of the restore, but before the rules for lone pieces last changed. No run here has those changes.
 
 ## Aimed runs
 

@@ -28,6 +28,14 @@ during the first run. **So these are single runs, and small differences mean not
 
 Every run that ended kept every promise. The last one was stopped for lack of time, with 19 of its 1,000 jobs still under way.
 
+One more pair was played later, on a quiet host, with the ceiling in place. Both runs kept every promise. The new code had the same
+waits as `e5623a60`, a slightly lower speed, and 7% more CPU.
+
+| seed | version | speed | p50 | p95 | refused | CPU, s | satellites | planners | API | etcd | leader |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 7311 | `e5623a60` | 120 | 41.1 | 63.7 | 0 | 1,523 | 780 | 246 | 140 | 95 | 53 |
+| 7311 | with the ceiling | 117 | 40.2 | 62.7 | 0 | 1,636 | 798 | 274 | 160 | 127 | 61 |
+
 ## The ceiling
 
 The clock now comes straight back only to 85% of the speed at which nodes lagged. That ceiling rises slowly at first, and faster

@@ -58,6 +58,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [setbacks](setbacks.md) | naming a job only when a fault sets it back; a full store that spares the job on plan |
 | [who is down](who-is-down.md) | blaming the right end of a silent contact; expecting a relay back; one incident for each fault |
 | [elections](elections.md) | waiting for a winner for as long as it needs, and no longer |
+| [the governor's ceiling](governor-ceiling.md) | a clock that settles at what the host can bear; why more planners lost |
 | [a slow leader](a-slow-leader.md), [status reads](status-reads.md) | sparing the leader's loop |
 | [processes and disks](processes-and-disks.md) | 494 processes that sync, on one machine |
 | [damaged disks](damaged-disks.md) | proving that a key is absent; why damage restarts a node |
@@ -325,6 +326,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 
 | | |
 |---|---|
+| [surplus copies that stayed](bug-surplus-copies-that-stayed.md) | open in part: an overloaded fleet kept five copies of a piece for hours |
 | [a lost product kept sites unready](bug-a-lost-product-kept-sites-unready.md) | its loss was forgotten whenever a site was down |
 | [a repair stopped admission](bug-a-repair-stopped-admission.md) | one site's copies took every line |
 | [an update overwrote the bundles](bug-update-overwrote-the-bundles.md) | jobs under way could then never end |

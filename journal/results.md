@@ -1,5 +1,22 @@
 # Results with one search, booked passes and moves
 
+## Release 0.2.0
+
+The reference day with its churn, by `overfly run --speed 120` at `46979328`. It is one run, on 32 cores that had no other work to speak of. `overfly check` passed.
+The column for `e5623a60` is an earlier run on a quiet host, and the two were not made in turn.
+
+| | `e5623a60` | `46979328` |
+|---|--:|--:|
+| latency p95, min | 67.7 | 64.3 |
+| of urgent jobs | 63.2 | 63.5 |
+| refused, late, failed | 13, 0, 0 | 11, 0, 0 |
+| speed | 105 | 117 |
+| CPU, s | 12,594 | 9,886 |
+| memory, GB | 16 | 19.5 |
+
+p50 was 37.6 min and p99 90.8. There were 247 overruns, and a plan took 30 ms at the median and 545 at p99. The only speed work between the two is [the governor's ceiling](governor-ceiling.md),
+and on a slice that the host could bear the later code took more CPU, not less. So the gain here probably comes from less overload, or from another host. The rise in memory has not been traced.
+
 ## The main job
 
 The reference day with its churn, on real processes: `overfly run --speed 120`, and then `python -m benchmarks overload main --record`.

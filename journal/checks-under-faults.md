@@ -71,3 +71,14 @@ and a recovery needs every site. That wait is a stated limit, and service came b
 was to bring back a majority. Now `/readyz` names the sites that are awaited. Other 503 answers keep their reasons, since some tell the client with which key to ask again.
 
 **Left as it is.** `accept-loss` leaves no entry in the audit trail when it only tells sites to go on without a witness. For the first 20 s of that wait, the 503 gives only the general reason.
+
+## On the release's code
+
+Four runs of four minutes at `46979328`, beside the test suite. Every rule held in each.
+
+| seed | options | calls | faults |
+|---|---|--:|--:|
+| 9201 | `plain`, on hosts | 35,467 | 137 |
+| 9202 | `mixed` | 41,165 | 152 |
+| 9203 | `ground` | 39,645 | 143 |
+| 9204 | `flight`, at speed 10, with only 8 deliveries | 39,616 | 142 |

@@ -50,6 +50,7 @@ the longer nobody lags. Below half of it, the clock is slowed only in every thir
 | 90 | 61, 89, 120 | 52, 88, 102 |
 
 The price is a slower return when the cause of a lag has gone for good. From a crawl it takes up to 50 s, where it took 5.
+A model of stalls that keep coming showed that the ceiling had no floor, and could take the clock to a standstill. It now stops at the slowest speed.
 A brief lag still costs no speed.
 
 ## What lost: 16 planners in place of 8

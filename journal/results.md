@@ -1,6 +1,4 @@
-# Results with one search, booked passes and moves
-
-## Release 0.2.0
+# Results of release 0.2.0
 
 The reference day with its churn, by `overfly run --speed 120` at `46979328`. It is one run, on 32 cores that had no other work to speak of. `overfly check` passed.
 The column for `e5623a60` is an earlier run on a quiet host, and the two were not made in turn.
@@ -16,6 +14,8 @@ The column for `e5623a60` is an earlier run on a quiet host, and the two were no
 
 p50 was 37.6 min and p99 90.8. There were 247 overruns, and a plan took 30 ms at the median and 545 at p99. The only speed work between the two is [the governor's ceiling](governor-ceiling.md),
 and on a slice that the host could bear the later code took more CPU, not less. So the gain here probably comes from less overload, or from another host. The rise in memory has not been traced.
+
+# Results with one search, booked passes and moves
 
 ## The main job
 

@@ -10,7 +10,15 @@ from overfly.aio.bridge import awaited
 from overfly.model.fleet import Settings
 from overfly.model.ports import sleep
 from overfly.runtime.clock import MissionClock
-from overfly.runtime.overrun import MANY_ROUNDS, ONE_ROUNDS, ROUNDS, Governor, OverrunWatch, guarded_for
+from overfly.runtime.overrun import (
+    MANY_ROUNDS,
+    ONE_ROUNDS,
+    ROUNDS,
+    SLOWEST_SHARE,
+    Governor,
+    OverrunWatch,
+    guarded_for,
+)
 from tests.dtn.samples import FLEET
 
 
@@ -174,3 +182,9 @@ def test_lags_that_cost_a_site_the_lead_slow_the_clock_until_they_stop() -> None
     chosen = [governor.round([sum(lags) * min(number // 20, 8)] + [0] * 99) for number in range(250)]
     assert max(chosen[160:180]) < 5
     assert chosen[-1] == 20
+
+
+def test_stalls_that_keep_coming_never_take_the_clock_below_its_slowest_speed() -> None:
+    governor = Governor(120, 100)
+    chosen = [governor.round([ROUNDS * (1 + number // 10)] + [0] * 99) for number in range(1200)]
+    assert min(chosen) == pytest.approx(120 * SLOWEST_SHARE)

@@ -58,7 +58,7 @@ def restore(
     events: Annotated[
         list[Path] | None,
         typer.Option(
-            help="A lost --data or record folder, whose later jobs fail and keep their keys. Repeat it."
+            help="A lost --data or record folder. Without --disks, its later jobs fail and keep their keys. Repeat it."
         ),
     ] = None,
     keep_token: Annotated[

@@ -166,7 +166,7 @@ class Governor:
         """The nodes that lagged in each of the latest rounds."""
         self._step = 1.0
         self._wary_rounds = 0
-        self._ceiling = full_speed
+        self._ceiling, self._floor = full_speed, min(full_speed, GUARDED_SPEED) * SLOWEST_SHARE
         self._slowed_rounds = self._calm_rounds = 0
         """For how many rounds the clock has been slowing, and for how many it has been free to speed up."""
 
@@ -204,10 +204,10 @@ class Governor:
             # A lag far below the ceiling is what the last overload left behind, and says little about the host.
             is_recovering = self._calm_rounds < ROUNDS
             borne = max(self.speed, CEILING_SHARE * self._ceiling) if is_recovering else self.speed
-            self._ceiling = CEILING_SHARE * min(borne, max(GUARDED_SPEED, self.speed))
+            self._ceiling = max(self._floor, CEILING_SHARE * min(borne, max(GUARDED_SPEED, self.speed)))
         self._slowed_rounds, self._calm_rounds = self._slowed_rounds + 1, 0
         if self.speed > self._ceiling / 2 or self._slowed_rounds % PATIENT_ROUNDS == 0:
-            self.speed = max(self.speed * SLOWER, min(self._full_speed, GUARDED_SPEED) * SLOWEST_SHARE)
+            self.speed = max(self.speed * SLOWER, self._floor)
             self._ceiling = min(self._ceiling, 3 * self.speed)
 
     def _speed_up(self, step: float) -> None:

@@ -269,3 +269,11 @@ def test_an_erased_disk_that_remembers(draft: Draft) -> None:
     draft.fault(450, "dropout", "beta", 50)
     draft.piece(501, "beta", "kept", "mask")
     draft.breaks(Rule.OUTAGE, "disk erased")
+
+
+def test_a_miss_that_a_replaced_host_plays_again_leaves_the_first_one_ended(draft: Draft) -> None:
+    draft.strike(5, "miss", CAMERA, 6)
+    for at_s, phase in ((90_000, "begin"), (90_020, "end")):
+        draft.log(at_s, CAMERA, "fault", phase=phase, at=5, kind="miss")
+    # No contact is held against the first miss. A merged record has no faults.jsonl to hold the second against.
+    draft.breaks(Rule.FAULTS, "(90000.0 to 90020.0 s) is not in faults.jsonl")

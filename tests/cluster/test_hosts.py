@@ -54,8 +54,10 @@ def test_a_first_start_is_no_restart_and_a_second_is(hosts: Hosts) -> None:
     deliver(hosts, "first")
     assert restarts() == set()
     bundle = HostBundle.open(hosts.bundles)
-    satellite = bundle.fleet.satellites[0].name
-    eventually(lambda: hosts.has_heard(satellite))
+    # An idle satellite need not have been heard, but one that has worked on the job has.
+    satellite = eventually(
+        lambda: next((s.name for s in bundle.fleet.satellites if hosts.has_heard(s.name)), None)
+    )
     hosts.kill_node(satellite)
     assert eventually(restarts) == {satellite}
 

@@ -45,7 +45,9 @@ class Outages:
         for event in record.faults:
             name = (event.kind, event.nodes or (event.node,), event.at, event.for_s)
             if event.phase == "begin":
-                begun.setdefault(name, []).append(outage := Outage(*name, event.t))
+                # A replaced host plays a fault again. That must not reopen the one that has ended.
+                unended = [other for other in begun.get(name, ()) if other.end_s == math.inf]
+                begun[name] = [*unended, outage := Outage(*name, event.t)]
                 self.all.append(outage)
                 for node in outage.nodes:
                     self._of[node].append(outage)

@@ -54,7 +54,7 @@ def test_a_first_start_is_no_restart_and_a_second_is(hosts: Hosts) -> None:
     deliver(hosts, "first")
     assert restarts() == set()
     bundle = HostBundle.open(hosts.bundles)
-    # An idle satellite need not have been heard, but one that has worked on the job has.
+    # A restart shows only against an earlier start, so take a satellite that has been heard.
     satellite = eventually(
         lambda: next((s.name for s in bundle.fleet.satellites if hosts.has_heard(s.name)), None)
     )

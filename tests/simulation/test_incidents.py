@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 
+from overfly.dtn.agent import Agent
 from overfly.reports.measures import measure
 from overfly.reports.report import page
 from overfly.workloads.faults import Kind
@@ -51,6 +52,28 @@ def test_a_satellite_that_is_out_is_one_incident_with_the_job_that_it_set_back(
     )
     assert (incident.since_s, incident.until_s) == pytest.approx((lost["t"], lost["t"] + 1800), abs=60)
     assert incident.failures["missed_contact"] > len(incident.evidence)
+
+
+@pytest.mark.parametrize("was_heard", [False, True])
+def test_a_start_on_a_new_host_is_a_restart_only_of_a_node_that_had_been_heard(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, was_heard: bool
+) -> None:
+    start = Agent.start
+
+    def start_on_a_new_host(core: Agent) -> None:
+        core.is_first_start = True
+        start(core)
+
+    monkeypatch.setattr(Agent, "start", start_on_a_new_host)
+    stage = Stage(tmp_path, chain(), shape="dense")
+    if was_heard:
+        stage.until("delivered")
+    late = stage.world.fleet.sites[-1]
+    stage.strike("dropout", late, for_s=1800)
+    stage.run(3600)
+    assert [(i.about, i.state, "restarted" in i.failures) for i in stage.incidents()] == [
+        ((late,), "restarted" if was_heard else "over", was_heard)
+    ]
 
 
 def test_a_missed_window_is_one_incident_though_both_ends_report_it(tmp_path: Path) -> None:

@@ -26,6 +26,8 @@ class Agent(CustodyOwner):
         self.host = host
         self.fleet = fleet
         self.boot_s = host.now()
+        self.is_first_start = False
+        """Whether this node's host has never run it before. Only the driver can know that."""
         self.linked_s = -math.inf
         """When a contact last came up here."""
         self.router = Router(fleet, contacts)

@@ -158,6 +158,7 @@ class StationCore(Agent):
             sent_s=self.host.now(),
             is_past_founding=not self.membership.is_founding,
             cannot_keep=self.products.places_given_up(),
+            is_first_start=self.is_first_start,
         )
 
     def _is_booked(self, booked: BookedPass) -> bool:

@@ -321,6 +321,8 @@ class Telemetry(Message, frozen=True, tag=0):
     charge_wh: float | None = None
     """The least charge that the satellite's battery has, if it has one: see `satellite/battery.py`."""
     lone: LonePieces | None = None
+    is_first_start: bool = False
+    """Whether the sender's host had never run it before `boot_s`. The hosts of a cluster start at any time."""
 
 
 COMPRESS_FROM_BYTES = 8000

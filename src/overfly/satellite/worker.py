@@ -483,6 +483,7 @@ class Worker(Agent):
             found_mb=self.store.found_mb(),
             charge_wh=self._battery.charge_wh() if self._battery else None,
             lone=self._lone_pieces(),
+            is_first_start=self.is_first_start,
         )
 
     def _report(self, job: str, *, overdue: bool) -> Report:

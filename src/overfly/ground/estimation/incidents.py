@@ -134,6 +134,9 @@ class IncidentLog:
 
     # What opens an incident
 
+    def first_start(self, node: str, boot_s: float) -> None:
+        self._first_boot_s[node] = boot_s
+
     def review(self, node: str, heard_s: float = math.inf) -> None:
         """Open or end the node's outage, to match what the leader now believes of it.
 
@@ -144,8 +147,6 @@ class IncidentLog:
         outages = (case for case in reversed(self._of.get(node, ())) if case.kind == OUTAGE)
         case = max(outages, key=lambda case: case.until_s, default=None)
         outage, is_station = state.detector.latest_outage(node), state.fleet.is_station(node)
-        if state.membership.is_founding and heard_s == -math.inf < state.detector.heard_s(node):
-            self._first_boot_s[node] = state.detector.boot_s(node)
         first_boot_s = self._first_boot_s.get(node, -math.inf)
         if (since_s := state.down().get(node)) is not None:
             if case is None or not case.spans(since_s, math.inf):

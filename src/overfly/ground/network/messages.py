@@ -89,6 +89,8 @@ class Heartbeat(codec.Message, frozen=True):
     """Whether the sender knows that this is no undisturbed first start of a new fleet: see `first_try.py`."""
     cannot_keep: tuple[str, ...] | Literal["any"] = ()
     """The jobs whose products the sender has failed to receive or to read back, or "any" if they are many."""
+    is_first_start: bool = False
+    """Whether the sender's host had never run it before `boot_s`. The hosts of a cluster start at any time."""
 
 
 class BookedPasses(codec.Message, frozen=True):

@@ -67,7 +67,7 @@ class FleetWatch:
                 )
             case msg.Heartbeat():
                 self._passes.hear(message)
-                if self._hear(message.station, message.boot_s, message.linked_s):
+                if self._hear(message.station, message, message.linked_s):
                     self._node_changed(message.station)
 
     def _read_telemetry(self, body: bytes) -> Telemetry | None:
@@ -82,7 +82,7 @@ class FleetWatch:
 
     def _take_telemetry(self, telemetry: Telemetry) -> None:
         node, self.telemetry_s = telemetry.node, self._host.now()
-        changed = [node] if self._hear(node, telemetry.boot_s, telemetry.at_s) else []
+        changed = [node] if self._hear(node, telemetry, telemetry.at_s) else []
         changed += [other for miss in telemetry.missed_contacts for other in self._suspect(node, miss)]
         if telemetry.damaged_s is not None:
             self._incidents.damage(node, telemetry.damaged_s)
@@ -103,12 +103,15 @@ class FleetWatch:
     def _take_station_telemetry(self, telemetry: Telemetry) -> None:
         """Take in a station's reports. They do not show that its antennas work, as a satellite's would."""
         station = telemetry.node
-        has_restarted = self._hear(station, telemetry.boot_s, -math.inf)
+        has_restarted = self._hear(station, telemetry, -math.inf)
         self._learning.heard(telemetry)
         self._link.send(said.Reported(telemetry, (station,) if has_restarted else ()))
 
-    def _hear(self, node: str, boot_s: float, at_s: float) -> bool:
-        detector = self._state.detector
+    def _hear(self, node: str, word: msg.Heartbeat | Telemetry, at_s: float) -> bool:
+        detector, boot_s = self._state.detector, word.boot_s
+        # A host that has been replaced knows of no earlier start either.
+        if word.is_first_start and detector.heard_s(node) == -math.inf and not detector.boot_s(node):
+            self._incidents.first_start(node, boot_s)
         has_restarted, heard_s = (
             boot_s > max(detector.boot_s(node), self._state.term.since_s),
             detector.heard_s(node),

@@ -221,6 +221,7 @@ class NodeProcess:
             core.membership.unread = self._inbox.unread
             core.membership.set_back_s = host.clock.set_back_s
             host.network.start(self._inbox.hear)
+        core.is_first_start = not self._stats[name, Stat.BEFORE_S]
         core.start()
         await host.radio.start(core)
 

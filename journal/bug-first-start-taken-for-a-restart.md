@@ -1,0 +1,13 @@
+# A slow first start was listed as a restart
+
+**How it showed.** `test_a_first_start_is_no_restart_and_a_second_is` failed once in CI, after passing in several whole runs: a control site of a new cluster had a `restarted` incident.
+
+**Cause, by reading.** The run's logs were not kept. The leader took a node's start for its first only while `Membership.is_founding` held. That flag answers another question, whether
+a first start was undisturbed, and one late heartbeat clears it. Any node that was first heard after that counted as restarted.
+
+**Fix.** The fact is carried, and no longer inferred. A node's host knows whether it has run that node before, and heartbeats and telemetry say so.
+A replaced host knows of no earlier start either, so the leader believes it only of a node that it has never heard.
+
+**Test.** `test_a_start_on_a_new_host_is_a_restart_only_of_a_node_that_had_been_heard`.
+
+**Cost.** One field in each of the two messages. If a host is replaced and the leader changes too, the outage ends as `over`, and not as `restarted`.

@@ -86,7 +86,7 @@ def test_a_wait_that_is_no_number_of_seconds_is_refused(said: str) -> None:
 def test_the_client_outlasts_a_full_queue_and_says_how_long_it_has_waited(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    monkeypatch.setattr("overfly.client._LAST_PAUSE_S", 0.4)
+    monkeypatch.setattr("overfly.client.connection._LAST_PAUSE_S", 0.4)
 
     async def scenario(service: EchoService, _: aiohttp.ClientSession, url: str) -> None:
         with Client([url], "secret", retry_for_s=1) as client:
@@ -94,7 +94,7 @@ def test_the_client_outlasts_a_full_queue_and_says_how_long_it_has_waited(
             assert await asyncio.to_thread(client.submit, {}) == RECORD
             waits_s = [this_try.waited_wall_s for this_try in tries]
             assert waits_s == sorted(waits_s) and waits_s[-1] >= 4 * 0.4
-            monkeypatch.setattr("overfly.client._QUEUE_PATIENCE", 1)
+            monkeypatch.setattr("overfly.client.connection._QUEUE_PATIENCE", 1)
             submitting(service, *[BUSY] * 4, Answer(201, RECORD))
             with pytest.raises(NoAnswer, match="more requests than it can take"):
                 await asyncio.to_thread(client.submit, {})

@@ -447,7 +447,8 @@ def test_a_wait_ends_at_its_timeout_though_the_sites_have_stopped_answering(monk
         raise httpx.ReadTimeout("timed out")
 
     clock = SimpleNamespace(monotonic=lambda: sum(passed_s), sleep=passed_s.append)
-    monkeypatch.setattr("overfly.client.time", clock)
+    for module in ("connection", "jobs"):
+        monkeypatch.setattr(f"overfly.client.{module}.time", clock)
     monkeypatch.setattr(httpx.Client, "send", send)
     with Client(["http://one", "http://two", "http://three"], "secret") as client:
         assert client.wait("k", timeout_s=5).status == "capturing"

@@ -1,0 +1,22 @@
+"""A Python client for the HTTP API of a running fleet.
+
+    with Client.from_folder("fleet-data") as client:
+        job = client.wait(client.order("mosaic", shapely.box(23.6, 37.92, 23.66, 37.96)).key)
+        client.download(job.key, "out")
+
+Any control site can answer any call, and every call is safe to repeat. So the client stays with a site that
+answers, and moves to the next after a timeout or a 503. It gives up after `retry_for_s`, but waits longer for a
+product that a site must first fetch from another. A try that it has given up undoes nothing, even behind a proxy: it
+confirms that it is still waiting for a change to a job, and names the version that an operator's change is for.
+"""
+
+from overfly.client.jobs import Update
+from overfly.client.operators import OperatorCalls
+from overfly.client.products import Files, ProductCalls, files_for
+from overfly.orders.recipes import Terms
+
+__all__ = ["Client", "Files", "Terms", "Update", "files_for"]
+
+
+class Client(ProductCalls, OperatorCalls):
+    """A connection to a fleet's control sites, which fails over between them."""

@@ -1,0 +1,172 @@
+"""The calls that submit, follow and cancel jobs."""
+
+import json
+import math
+import time
+from collections.abc import Callable, Iterator
+from contextlib import closing
+from datetime import datetime
+from typing import NamedTuple
+
+import httpx
+import msgspec
+from msgspec.structs import asdict, replace
+
+from overfly.client.connection import Connection, query_string, segment_of
+from overfly.model.codec import decode_json
+from overfly.model.errors import (
+    InputError,
+    NoAnswer,
+)
+from overfly.model.fields import suggestion
+from overfly.model.history import JobHistory
+from overfly.model.job import JobRecord, Quote
+from overfly.model.job_format import job_to_json
+from overfly.model.listing import Cursor, Page, Query
+from overfly.orders.recipes import DEFAULT_TERMS, TILE_MB, Terms, write_job
+
+_ALL = Query()
+
+
+class Update(NamedTuple):
+    """A job's record after a change, and the cursor from which to ask for the changes after that."""
+
+    cursor: Cursor
+    job: JobRecord
+
+
+class FleetFacts(msgspec.Struct):
+    """What `GET /v1/fleet` says that an order needs."""
+
+    epoch: datetime
+    resolution_m: dict[str, float]
+
+
+class JobCalls(Connection):
+    def submit(self, job: object) -> JobRecord:
+        """Submit a job, given as decoded JSON. Submitting the same job again returns the same record."""
+        return self._ask(JobRecord, "POST", "/v1/jobs", json.dumps(job).encode())
+
+    def order(self, recipe: str, area: object, terms: Terms = DEFAULT_TERMS) -> JobRecord:
+        """Order a "mosaic" or a "change" of an area: decoded GeoJSON, a Shapely geometry or a file's path."""
+        job = _job(recipe, area, terms)
+        try:
+            return self.submit(job)
+        except NoAnswer as error:  # Under a new key, the same order could be admitted twice.
+            raise NoAnswer(
+                f"{error} (it may have been admitted: order it again with the key {job['key']!r})"
+            ) from error
+
+    def at_resolution(self, resolution_m: float, recipe: str, terms: Terms = DEFAULT_TERMS) -> Terms:
+        """Return `terms` with the `tile_mb` that gives this fleet's products of `recipe` pixels of that size."""
+        known = self._ask(FleetFacts, "GET", "/v1/fleet").resolution_m
+        if recipe not in known:
+            raise InputError(f"this fleet has no recipe {recipe!r}; {suggestion(recipe, known)}")
+        if not 0.01 <= resolution_m <= 10_000:
+            raise InputError(f"a resolution must be from 0.01 to 10,000 m, not {resolution_m}")
+        return replace(terms, tile_mb=TILE_MB * (known[recipe] / resolution_m) ** 2)
+
+    def quote(self, job: object) -> Quote:
+        """Do a dry run of `submit`. It reserves nothing, and raises `Refused` if the job does not fit."""
+        return self._ask(Quote, "POST", "/v1/quotes", json.dumps(job).encode())
+
+    def quote_order(self, recipe: str, area: object, terms: Terms = DEFAULT_TERMS) -> Quote:
+        """Do a dry run of `order`."""
+        return self.quote(_job(recipe, area, terms))
+
+    def status(self, key: str) -> JobRecord:
+        """Return a job's record. Raises `NotFound` if the job was never admitted."""
+        return self._ask(JobRecord, "GET", job_path(key))
+
+    def cancel(self, key: str) -> JobRecord:
+        """Cancel a job. Raises `Refused` if it has already ended in another way."""
+        return self._ask(JobRecord, "DELETE", job_path(key))
+
+    def history(self, key: str) -> JobHistory:
+        """Return a job's history: its steps, its latest plan, and why the plan changed."""
+        return self._ask(JobHistory, "GET", f"{job_path(key)}/history")
+
+    def page(self, query: Query = _ALL) -> Page:
+        """Return one page of the jobs that match the query."""
+        filters = asdict(query) | {"status": sorted(query.statuses), "statuses": None}
+        return self._ask(Page, "GET", f"/v1/jobs?{query_string(**filters)}")
+
+    def jobs(self, query: Query = _ALL) -> Iterator[JobRecord]:
+        """Yield the jobs that match the query, newest first, through all pages."""
+        while True:
+            page = self.page(query)
+            yield from page.jobs
+            if page.next is None:
+                return
+            query = replace(query, after=page.next)
+
+    def changes(self, after: Cursor | None = None, *, key: str | None = None) -> Iterator[Update]:
+        """Yield each change to a job's record after the cursor `after`, or from now on if that is None.
+
+        `key` limits the changes to one job. If a site fails, the stream resumes at the next site.
+        """
+        # No generator itself, or "now" would be when the first change is asked for.
+        return self._changes(self.page(Query(limit=1)).cursor if after is None else after, key)
+
+    def _changes(self, cursor: Cursor, key: str | None) -> Iterator[Update]:
+        while True:
+            path = f"/v1/changes?{query_string(after=cursor, key=key)}"
+            with closing(self._call("GET", path, stream=True)) as response:
+                try:
+                    for event in _whole_events(response.iter_bytes()):
+                        if said := event.get(b"id"):
+                            cursor = int(said) if said.isdigit() else said.decode()
+                        if b"data" in event:
+                            yield Update(cursor, decode_json(event[b"data"], JobRecord))
+                except httpx.RequestError:
+                    self._move_on()
+
+    def wait(
+        self,
+        key: str,
+        *,
+        timeout_s: float = math.inf,
+        poll_s: float = 0.5,
+        on_status: Callable[[JobRecord], None] | None = None,
+    ) -> JobRecord:
+        """Wait for a job to end, and return its record.
+
+        After `timeout_s` of wall time, return the latest record that a site gave. Only the first record is waited
+        for longer, as by `status`.
+        """
+        give_up_s = time.monotonic() + timeout_s
+        job = self.status(key)
+        while True:
+            if on_status is not None:
+                on_status(job)
+            left_s = give_up_s - time.monotonic()
+            if job.ended or left_s <= 0:
+                return job
+            time.sleep(min(poll_s, left_s))
+            try:
+                job = self._ask(JobRecord, "GET", job_path(key), until_s=give_up_s)
+            except NoAnswer:
+                if time.monotonic() < give_up_s:
+                    raise
+                return job
+
+
+def _job(recipe: str, area: object, terms: Terms) -> dict[str, object]:
+    from overfly.orders.areas import as_geojson  # loads GEOS, which most calls can do without
+
+    return job_to_json(write_job(recipe, as_geojson(area), terms))
+
+
+def job_path(key: str) -> str:
+    if not key:
+        raise InputError("the key is empty; `overfly list` shows the jobs and their keys")
+    return f"/v1/jobs/{segment_of(key)}"
+
+
+def _whole_events(chunks: Iterator[bytes]) -> Iterator[dict[bytes, bytes]]:
+    """Yield the fields of each server-sent event. A site may end its stream within one, which is then left out."""
+    rest = b""
+    for chunk in chunks:
+        *events, rest = (rest + chunk).split(b"\n\n")
+        for event in events:
+            yield dict(line.partition(b": ")[::2] for line in event.split(b"\n"))

@@ -1,0 +1,119 @@
+"""The calls for operators and observers."""
+
+import json
+import math
+from collections.abc import Iterator
+
+import msgspec
+from msgspec.structs import asdict, replace
+
+from overfly.client.connection import Confirming, Connection, decoded, query_string, segment_of
+from overfly.model.backup import BackupTaken, SavedJob, Snapshot
+from overfly.model.errors import (
+    InputError,
+)
+from overfly.model.incident import Incidents
+from overfly.model.outage import PlannedOutage, PlannedOutages
+from overfly.model.pause import AdmissionStatus
+from overfly.model.performance import Comparison
+from overfly.model.principal import Principal, QuotaChange
+from overfly.model.trail import MAX_PER_PAGE, TrailEntry, TrailPage, TrailQuery
+
+_WHOLE_TRAIL = TrailQuery(limit=MAX_PER_PAGE)
+
+
+class OperatorCalls(Connection):
+    def add_token(self, holder: Principal) -> str:
+        """Make a token and return it. Only an operator may manage tokens."""
+        return str(self._change("POST", "/v1/tokens", body=msgspec.json.encode(holder)).json()["token"])
+
+    def token_holders(self) -> list[Principal]:
+        return self._ask(list[Principal], "GET", "/v1/tokens")
+
+    def change_quota(self, name: str, change: QuotaChange) -> Principal:
+        return decoded(
+            Principal,
+            self._change("PATCH", "/v1/tokens", f"/{segment_of(name)}/quota", msgspec.json.encode(change)),
+        )
+
+    def revoke_token(self, name: str) -> None:
+        """Revoke a token. Raises `NotFound` if nobody of that name had one."""
+        self._delete(
+            "/v1/tokens",
+            f"/{segment_of(name)}",
+            list[Principal],
+            lambda holders: any(it.name == name for it in holders),
+        )
+
+    def trail(self, query: TrailQuery = _WHOLE_TRAIL) -> Iterator[TrailEntry]:
+        """Yield the matching entries of the audit trail, newest first, through all pages. This is for operators."""
+        while True:
+            page = self._ask(TrailPage, "GET", f"/v1/trail?{query_string(**asdict(query))}")
+            yield from page.entries
+            if page.next is None:
+                return
+            query = replace(query, after=page.next)
+
+    def incidents(self, *, node: str | None = None, job: str | None = None, limit: int = 50) -> Incidents:
+        """Return the latest incidents, or those about `node` or that set back `job`. An analyst may not."""
+        return self._ask(Incidents, "GET", f"/v1/incidents?{query_string(node=node, job=job, limit=limit)}")
+
+    def performance(self) -> list[Comparison]:
+        """Return the declared and the observed figures of each op and kind of link. An analyst may not."""
+        return self._ask(list[Comparison], "GET", "/v1/fleet/performance")
+
+    def outages(self) -> PlannedOutages:
+        """Return the planned outages that are not over yet. An analyst may not, and only an operator changes them."""
+        return self._ask(PlannedOutages, "GET", "/v1/outages")
+
+    def add_outage(self, outage: PlannedOutage) -> None:
+        self._change("POST", "/v1/outages", body=msgspec.json.encode(outage))
+
+    def remove_outage(self, node: str, from_s: float | None = None) -> None:
+        """Call off the node's outage that starts at `from_s`, or all its outages."""
+        if from_s is not None and not math.isfinite(from_s):
+            raise InputError(f"from_s: no outage starts at {from_s}; give its start, or none to call off all")
+
+        def is_in(planned: PlannedOutages) -> bool:
+            return any(it.node == node and from_s in (None, it.from_s) for it in planned.outages)
+
+        self._delete("/v1/outages", f"?{query_string(node=node, from_s=from_s)}", PlannedOutages, is_in)
+
+    def admission(self) -> AdmissionStatus:
+        """Return whether admission is paused, and by whom and why. An analyst learns that from a refusal."""
+        return self._ask(AdmissionStatus, "GET", "/v1/admission")
+
+    def pause_admission(self, reason: str) -> AdmissionStatus:
+        """Have the fleet refuse every new job with `reason`. No job is admitted after this returns."""
+        return decoded(
+            AdmissionStatus,
+            self._change("PUT", "/v1/admission", "/pause", json.dumps({"reason": reason}).encode()),
+        )
+
+    def resume_admission(self) -> AdmissionStatus:
+        return decoded(AdmissionStatus, self._change("DELETE", "/v1/admission", "/pause"))
+
+    def accept_loss(self) -> bool:
+        """Let a fleet whose job records or archive are lost go on with what is left, and wait until it serves.
+
+        Return False, and change nothing, if nothing is lost. This needs the fleet's first token.
+        """
+        confirms = Confirming()
+        accepted = bool(self._call("POST", "/v1/records/accept-loss", confirms=confirms).json()["accepted"])
+        self.token_holders()
+        if accepted or not confirms.may_repeat:
+            return accepted
+        latest = next(self.trail(TrailQuery(action=("backup_taken", "restored", "loss_accepted"))), None)
+        return latest is not None and latest.action == "loss_accepted"
+
+    def snapshot(self) -> Snapshot:
+        """Return a snapshot of the job records, for a backup. This needs an operator's token."""
+        return self._ask(Snapshot, "GET", "/v1/backup")
+
+    def segment(self, number: int) -> list[SavedJob]:
+        """Return the jobs in one segment of the archive, for a backup. This needs an operator's token."""
+        return self._ask(list[SavedJob], "GET", f"/v1/backup/segments/{number}")
+
+    def note_backup(self, mission_s: float) -> None:
+        """Tell the fleet that a backup of it at `mission_s` has been verified. This needs an operator's token."""
+        self._call("POST", "/v1/backup/taken", msgspec.json.encode(BackupTaken(mission_s)))

@@ -5,6 +5,7 @@ table below adds the bodies and answers, with schemas made from the very types t
 """
 
 import re
+from collections.abc import Mapping
 from importlib.metadata import version
 from typing import Any, NamedTuple
 
@@ -27,7 +28,7 @@ from overfly.model.trail import TrailPage
 Schema = dict[str, Any]
 
 
-class _Call(NamedTuple):
+class Call(NamedTuple):
     answer: object
     """The type of the JSON response, or the media type of a response that is not JSON."""
     codes: tuple[int, ...]
@@ -39,39 +40,39 @@ class _Call(NamedTuple):
 
 _ABOUT_A_PRODUCT = (200, 403, 404, 409)
 _CALLS = {
-    "post /v1/jobs": _Call(JobRecord, (200, 201, 403, 409, 413, 422), Job),
-    "post /v1/quotes": _Call(Quote, (200, 403, 409, 413, 422), Job),
-    "get /v1/jobs": _Call(Page, (200, 403, 422)),
-    "get /v1/jobs/{key}": _Call(JobRecord, (200, 403, 404)),
-    "delete /v1/jobs/{key}": _Call(JobRecord, (200, 403, 404, 409)),
-    "get /v1/jobs/{key}/history": _Call(JobHistory, (200, 403, 404, 409)),
-    "get /v1/jobs/{key}/product": _Call("image/tiff application/geo+json", (*_ABOUT_A_PRODUCT, 206, 416)),
-    "get /v1/jobs/{key}/stac": _Call("application/geo+json", _ABOUT_A_PRODUCT),
-    "get /v1/jobs/{key}/quicklook": _Call("image/png", _ABOUT_A_PRODUCT),
-    "get /v1/changes": _Call("text/event-stream", (200, 422)),
-    "post /v1/tokens": _Call(dict[str, str], (201, 403, 409, 422), Principal, "/v1/tokens"),
-    "get /v1/tokens": _Call(list[Principal], (200, 403)),
-    "patch /v1/tokens/{name}/quota": _Call(
+    "post /v1/jobs": Call(JobRecord, (200, 201, 403, 409, 413, 422), Job),
+    "post /v1/quotes": Call(Quote, (200, 403, 409, 413, 422), Job),
+    "get /v1/jobs": Call(Page, (200, 403, 422)),
+    "get /v1/jobs/{key}": Call(JobRecord, (200, 403, 404)),
+    "delete /v1/jobs/{key}": Call(JobRecord, (200, 403, 404, 409)),
+    "get /v1/jobs/{key}/history": Call(JobHistory, (200, 403, 404, 409)),
+    "get /v1/jobs/{key}/product": Call("image/tiff application/geo+json", (*_ABOUT_A_PRODUCT, 206, 416)),
+    "get /v1/jobs/{key}/stac": Call("application/geo+json", _ABOUT_A_PRODUCT),
+    "get /v1/jobs/{key}/quicklook": Call("image/png", _ABOUT_A_PRODUCT),
+    "get /v1/changes": Call("text/event-stream", (200, 422)),
+    "post /v1/tokens": Call(dict[str, str], (201, 403, 409, 422), Principal, "/v1/tokens"),
+    "get /v1/tokens": Call(list[Principal], (200, 403)),
+    "patch /v1/tokens/{name}/quota": Call(
         Principal, (200, 403, 404, 409, 413, 422), QuotaChange, "/v1/tokens"
     ),
-    "delete /v1/tokens/{name}": _Call(dict[str, str], (200, 403, 404), read_at="/v1/tokens"),
-    "get /v1/incidents": _Call(Incidents, (200, 403, 422)),
-    "get /v1/trail": _Call(TrailPage, (200, 403, 422)),
-    "get /v1/admission": _Call(AdmissionStatus, (200, 403)),
-    "put /v1/admission/pause": _Call(AdmissionStatus, (200, 403, 413, 422), PauseRequest, "/v1/admission"),
-    "delete /v1/admission/pause": _Call(AdmissionStatus, (200, 403), read_at="/v1/admission"),
-    "get /v1/outages": _Call(PlannedOutages, (200, 403)),
-    "post /v1/outages": _Call(PlannedOutage, (201, 403, 409, 413, 422), PlannedOutage, "/v1/outages"),
-    "delete /v1/outages": _Call(dict[str, str], (200, 403, 404, 422), read_at="/v1/outages"),
-    "get /v1/backup": _Call(Snapshot, (200, 403)),
-    "get /v1/backup/segments/{number}": _Call(list[SavedJob], (200, 403, 404, 422)),
-    "post /v1/backup/taken": _Call(BackupTaken, (200, 403, 413, 422), BackupTaken),
-    "get /v1/fleet": _Call("application/json", (200,)),
-    "get /v1/fleet/clock": _Call(dict[str, float], (200,)),
-    "get /v1/fleet/overview": _Call(Overview, (200, 403)),
-    "get /v1/fleet/performance": _Call(list[Comparison], (200, 403)),
-    "get /v1/fleet/doubts": _Call(dict[str, list[str]], (200, 403)),
-    "get /v1/fleet/sky/{number}": _Call("application/json", (200, 403, 404, 422)),
+    "delete /v1/tokens/{name}": Call(dict[str, str], (200, 403, 404), read_at="/v1/tokens"),
+    "get /v1/incidents": Call(Incidents, (200, 403, 422)),
+    "get /v1/trail": Call(TrailPage, (200, 403, 422)),
+    "get /v1/admission": Call(AdmissionStatus, (200, 403)),
+    "put /v1/admission/pause": Call(AdmissionStatus, (200, 403, 413, 422), PauseRequest, "/v1/admission"),
+    "delete /v1/admission/pause": Call(AdmissionStatus, (200, 403), read_at="/v1/admission"),
+    "get /v1/outages": Call(PlannedOutages, (200, 403)),
+    "post /v1/outages": Call(PlannedOutage, (201, 403, 409, 413, 422), PlannedOutage, "/v1/outages"),
+    "delete /v1/outages": Call(dict[str, str], (200, 403, 404, 422), read_at="/v1/outages"),
+    "get /v1/backup": Call(Snapshot, (200, 403)),
+    "get /v1/backup/segments/{number}": Call(list[SavedJob], (200, 403, 404, 422)),
+    "post /v1/backup/taken": Call(BackupTaken, (200, 403, 413, 422), BackupTaken),
+    "get /v1/fleet": Call("application/json", (200,)),
+    "get /v1/fleet/clock": Call(dict[str, float], (200,)),
+    "get /v1/fleet/overview": Call(Overview, (200, 403)),
+    "get /v1/fleet/performance": Call(list[Comparison], (200, 403)),
+    "get /v1/fleet/doubts": Call(dict[str, list[str]], (200, 403)),
+    "get /v1/fleet/sky/{number}": Call("application/json", (200, 403, 404, 422)),
 }
 MEANINGS = {
     200: "Done.",
@@ -101,16 +102,21 @@ _EXAMPLE_JOB = {
 _INTRODUCTION = """Any control site answers any call. Times are mission seconds since the fleet's epoch.
 To try a call, press *Authorize* and paste the token from `endpoints.json`.
 
-The same jobs can be ordered through the [Sensor Tasking API](/docs/stapi)."""
+The same jobs can be ordered through the [Sensor Tasking API](/docs/stapi). The [order desk](/docs/orders) takes
+large and standing orders, and webhooks."""
 
 
 def described_app() -> FastAPI:
     """Return an application whose only routes so far are `/docs` and `/openapi.json`."""
-    app = offline_app("Overfly", _INTRODUCTION, "/docs", "/openapi.json")
+    return with_calls(offline_app("Overfly", _INTRODUCTION, "/docs", "/openapi.json"), _CALLS)
+
+
+def with_calls(app: FastAPI, calls: Mapping[str, Call]) -> FastAPI:
+    """Have the description of `app` give the bodies and answers in `calls`."""
     outline = app.openapi
 
     def describe() -> Schema:
-        return app.openapi_schema or with_token(_typed(outline()))
+        return app.openapi_schema or with_token(_typed(outline(), calls))
 
     app.openapi = describe  # type: ignore[method-assign]
     return app
@@ -138,15 +144,15 @@ def with_token(description: Schema) -> Schema:
     return description
 
 
-def _typed(description: Schema) -> Schema:
-    sent = [kind for call in _CALLS.values() for kind in (call.answer, call.body)]
+def _typed(description: Schema, calls: Mapping[str, Call]) -> Schema:
+    sent = [kind for call in calls.values() for kind in (call.answer, call.body)]
     kinds = [ErrorBody, *(kind for kind in sent if kind and not isinstance(kind, str))]
     schemas, named = msgspec.json.schema_components(kinds, ref_template="#/components/schemas/{name}")
     schema_of = dict(zip(kinds, schemas, strict=True))
-    bodies = [call.body for call in _CALLS.values() if call.body and not isinstance(call.body, str)]
+    bodies = [call.body for call in calls.values() if call.body and not isinstance(call.body, str)]
     for name in named.keys() - msgspec.json.schema_components(bodies)[1].keys():
         named[name].pop("additionalProperties", None)  # A later release may add fields to any answer.
-    named["Job"]["examples"] = [_EXAMPLE_JOB]
+    named.get("Job", {})["examples"] = [_EXAMPLE_JOB]
     description.setdefault("components", {}).setdefault("schemas", {}).update(named)
 
     def content(kind: object) -> Schema:
@@ -158,7 +164,7 @@ def _typed(description: Schema) -> Schema:
         for method, operation in operations.items():
             # FastAPI's summary is the function's name. The first sentence of its docstring says more.
             operation["summary"] = re.split(r"[.:]\s", operation.get("description", ""))[0].removesuffix(".")
-            if call := _CALLS.get(f"{method} {path}"):
+            if call := calls.get(f"{method} {path}"):
                 operation["responses"] = {
                     str(code): {
                         "description": MEANINGS[code],

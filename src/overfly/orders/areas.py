@@ -36,6 +36,10 @@ _MARGIN_DEG = 1e-5
 _SPLIT = "split it into several orders"
 
 
+class TooLargeForOneJob(InputError):
+    """An area can be ordered only in parts: see `parts.py`."""
+
+
 class Tile(NamedTuple):
     """The centre of a tile, and the outline of what is wanted of it, if that is not all."""
 
@@ -51,26 +55,39 @@ class Tile(NamedTuple):
 
 def tiles_of(geojson: object) -> list[Tile]:
     """Return the tiles that cover an area, south to north and west to east. `geojson` may be any decoded JSON."""
-    parts = _on_one_side(parts_of(geojson))
+    parts = on_one_side(parts_of(geojson))
     # Keep the parts separate. Their union could be huge, as it has a vertex wherever two lines cross.
     west, south, east, north = map(float, shapely.total_bounds(parts))
     nearest_equator = min(max(south, 0), north)
     across_km = KM_PER_DEG * max(north - south, (east - west) / lon_stretch(nearest_equator))
     if across_km > MAX_ACROSS_KM and lon_stretch(nearest_equator) == lon_stretch(90):
-        raise InputError(
+        raise TooLargeForOneJob(
             f"area: spans {east - west:.0f} degrees of longitude, and this near a pole an order may span "
             f"{MAX_ACROSS_KM / KM_PER_DEG * lon_stretch(90) // 1:.0f}; {_SPLIT}"
         )
     if across_km > MAX_ACROSS_KM:
-        raise InputError(
+        raise TooLargeForOneJob(
             f"area: is too large, at {across_km:,.0f} km across when the most is {MAX_ACROSS_KM}; {_SPLIT}"
         )
-    tiles = [tile for lat in _centres(south, north, PITCH_DEG) for tile in _row(parts, lat)]
+    tiles = whole_tiles(parts)
     if len(tiles) > MAX_TILES:
-        raise InputError(
+        raise TooLargeForOneJob(
             f"area: is too large, at {len(tiles)} tiles of 20 km when the most is {MAX_TILES}; {_SPLIT}"
         )
-    most_positions = min(MAX_OUTLINE_POSITIONS, _MAX_POSITIONS // len(tiles))
+    return outlined(parts, tiles)
+
+
+def whole_tiles(parts: list[BaseGeometry]) -> list[Tile]:
+    """Return the tiles that cover some points, lines and polygons, without outlines."""
+    _, south, _, north = map(float, shapely.total_bounds(parts))
+    return [tile for lat in _centres(south, north, PITCH_DEG) for tile in _row(parts, lat)]
+
+
+def outlined(
+    parts: list[BaseGeometry], tiles: list[Tile], most_positions: int = MAX_OUTLINE_POSITIONS
+) -> list[Tile]:
+    """Return the tiles of one job, each with an outline of `parts` that has at most so many positions."""
+    most_positions = min(most_positions, MAX_OUTLINE_POSITIONS, _MAX_POSITIONS // len(tiles))
     return [tile._replace(outline=_outline(parts, tile, most_positions)) for tile in tiles]
 
 
@@ -118,7 +135,7 @@ def _simplified(area: BaseGeometry, tolerance_deg: float) -> BaseGeometry:
     return simpler if simpler.is_valid else shapely.make_valid(area)
 
 
-def _on_one_side(parts: list[BaseGeometry]) -> list[BaseGeometry]:
+def on_one_side(parts: list[BaseGeometry]) -> list[BaseGeometry]:
     """Return `parts` with those in the western hemisphere shifted 360 degrees east, if that makes the whole narrower.
 
     This brings together the halves of an area that crosses the antimeridian. Raise InputError if there are no parts.

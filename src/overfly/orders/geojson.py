@@ -8,7 +8,7 @@
 
 import math
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import lru_cache
 from typing import TYPE_CHECKING
 
@@ -46,7 +46,12 @@ _FORMS = {
 
 def parts_of(geojson: object) -> list[BaseGeometry]:
     """Return the parts that are not empty. Each one's west is from -180 to 180. `geojson` may be any decoded JSON."""
-    parts = (_short_way_round(_in_degrees(part, crs)) for part, crs in _parts(geojson) if not part.is_empty)
+    return on_wgs_84(_parts(geojson))
+
+
+def on_wgs_84(shapes: Iterable[tuple[BaseGeometry, str]]) -> list[BaseGeometry]:
+    """Return single points, lines and polygons as `parts_of` does. Each comes with its coordinate system."""
+    parts = (_short_way_round(_in_degrees(part, crs)) for part, crs in shapes if not part.is_empty)
     return [valid for part in parts for valid in _valid(part)]
 
 
@@ -129,7 +134,7 @@ def _transformer(crs: str) -> "Transformer":
         return Transformer.from_crs(crs, WGS_84, always_xy=True, allow_ballpark=False)
     except ProjError:
         raise InputError(
-            f"area: its `crs` is {crs}, from which no way to WGS 84 is known; {_EXPORT}"
+            f"area: its `crs` is {crs[:60]}, from which no way to WGS 84 is known; {_EXPORT}"
         ) from None
 
 

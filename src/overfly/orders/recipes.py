@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, Literal, NamedTuple
 from msgspec import Struct
 from msgspec.structs import replace
 
+from overfly.model.codec import Extensible
 from overfly.model.errors import InputError
 from overfly.model.fields import suggestion
 from overfly.model.job import CAPTURE, CLOUD_MASK, DOWNLINK, Baselines, IfCloudy, Job, Start, Step, beside
@@ -57,7 +58,7 @@ class Look(NamedTuple):
     time_s: float
 
 
-class Terms(Struct, frozen=True, kw_only=True):
+class Terms(Extensible, frozen=True, kw_only=True):
     """The options of an order, besides its recipe and area. The fields are those of a job and its captures."""
 
     key: str | None = None
@@ -124,7 +125,7 @@ def write_job(recipe: str, area: object, terms: Terms = DEFAULT_TERMS) -> Job:
 
 
 def job_over(tiles: Iterable["Tile"], recipe: str, terms: Terms) -> Job:
-    """Return the job for a recipe and a list of tiles."""
+    """Return the job for a recipe and a list of tiles. Any other name is that of a plug-in, which reads the mosaic."""
     steps, ends = [], []
     capture = Step(
         "",
@@ -142,13 +143,18 @@ def job_over(tiles: Iterable["Tile"], recipe: str, terms: Terms) -> Job:
         for name, op in _FOR_EACH_TILE.items():
             steps.append(Step(f"{name}{number}", op, (steps[-1].id,)))
         ends.append(steps[-1].id)
-    for op in (*RECIPES[recipe].joining, DOWNLINK):
+    joining = RECIPES[recipe].joining if recipe in RECIPES else ("mosaic", recipe)
+    for op in (*joining, DOWNLINK):
         steps.append(Step(op, op, tuple(ends)))
         ends = [op]
-    key = f"{recipe}-{secrets.token_hex(5)}" if terms.key is None else terms.key
+    key = new_key(recipe) if terms.key is None else terms.key
     return Job(
         key, tuple(steps), terms.priority, terms.deadline_s, terms.not_before_s, terms.start, terms.if_cloudy
     )
+
+
+def new_key(recipe: str) -> str:
+    return f"{recipe}-{secrets.token_hex(5)}"
 
 
 def recipe_of(job: Job) -> str | None:

@@ -18,7 +18,7 @@ import subprocess
 import sys
 import time
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
@@ -84,34 +84,25 @@ class _Holder:
         self.rested_wall_s = max(self.rested_wall_s, time.monotonic()) + REST_PER_CPU_S * cpu_s
 
 
-class GeometryWorker:
-    """Sends geometry requests to the worker process, one at a time, and starts that process when it is needed.
+class LimitedWorker:
+    """Sends requests to a worker process that runs `main`, one at a time, and starts that process when it is needed.
 
     `by` names the holder of the token. A bad area raises `InputError`, and any other failure raises `Unavailable`.
     """
 
-    def __init__(self, limits: Limits = LIMITS) -> None:
-        self._limits = limits
+    def __init__(self, main: Callable[[str, str], None], limits: Limits) -> None:
+        self._main, self._limits = main, limits
         self._turn = asyncio.Lock()
         self._holders = defaultdict[str, _Holder](_Holder)
         self._worker: tuple[subprocess.Popen[bytes], Channel[_Answer]] | None = None
 
-    async def tiles_of(self, geojson: object, by: str = "") -> list[Tile]:
-        return msgspec.convert(await self._ask(_Cut(msgspec.json.encode(geojson)), by), list[Tile])
-
-    async def footprint(self, tiles: Sequence[Tile], by: str = "") -> dict[str, object]:
-        return dict(await self._ask(_Outline(tiles), by))
-
-    async def quicklook(self, product: bytes, by: str = "") -> bytes:
-        return bytes(await self._ask(_Draw(product), by))
-
-    async def _ask(self, request: _Request, by: str) -> Any:
+    async def _ask(self, request: Message, by: str, if_over_limit: str = _TOO_INTRICATE) -> Any:
         holder = self._holders[by]
         async with holder.turn:
             await asyncio.sleep(max(holder.rested_wall_s - _UNRESTED_WALL_S - time.monotonic(), 0))
-            return await self._ask_worker(request, holder)
+            return await self._ask_worker(request, holder, if_over_limit)
 
-    async def _ask_worker(self, request: _Request, holder: _Holder) -> Any:
+    async def _ask_worker(self, request: Message, holder: _Holder, if_over_limit: str) -> Any:
         async with self._turn:
             began_wall_s = time.monotonic()
             if self._worker is None or self._worker[0].poll() is not None:
@@ -132,7 +123,7 @@ class GeometryWorker:
         holder.charge(answer.cpu_s if answer else min(time.monotonic() - began_wall_s, self._limits.cpu_s))
         if answer is None:
             if await asyncio.to_thread(process.wait) in _OVER_LIMIT:
-                raise InputError(_TOO_INTRICATE)
+                raise InputError(if_over_limit)
             raise Unavailable("the geometry worker did not answer; ask again")
         if answer.error is not None:
             raise InputError(answer.error)
@@ -141,23 +132,41 @@ class GeometryWorker:
     async def _start(self) -> tuple["subprocess.Popen[bytes]", Channel[_Answer]]:
         ours, theirs = socket.socketpair()
         with theirs:
-            process = spawn(_work, *map(str, self._limits), stdin=theirs.fileno())
+            process = spawn(self._main, *map(str, self._limits), stdin=theirs.fileno())
         return process, await Channel.open(ours, _Answer, _ANSWER_BYTES)
 
 
+class GeometryWorker(LimitedWorker):
+    def __init__(self, limits: Limits = LIMITS) -> None:
+        super().__init__(_work, limits)
+
+    async def tiles_of(self, geojson: object, by: str = "") -> list[Tile]:
+        return msgspec.convert(await self._ask(_Cut(msgspec.json.encode(geojson)), by), list[Tile])
+
+    async def footprint(self, tiles: Sequence[Tile], by: str = "") -> dict[str, object]:
+        return dict(await self._ask(_Outline(tiles), by))
+
+    async def quicklook(self, product: bytes, by: str = "") -> bytes:
+        return bytes(await self._ask(_Draw(product), by))
+
+
 def _work(cpu_s: str, memory_mb: str) -> None:
+    answer_requests(_Request, _result_of, cpu_s, memory_mb)
+
+
+def answer_requests(kinds: object, result_of: Callable[[Any], object], cpu_s: str, memory_mb: str) -> None:
     """Answer requests, in the worker process, until the site closes the socket."""
     limits = Limits(float(cpu_s), float(memory_mb))
     os.setpriority(os.PRIO_PROCESS, 0, max(5, os.getpriority(os.PRIO_PROCESS, 0)))  # Behind ground control.
     max_bytes = psutil.Process().memory_info().vms + int(limits.memory_mb * 1e6)
     resource.setrlimit(resource.RLIMIT_AS, (max_bytes, max_bytes))
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-    site = BlockingChannel[_Request](socket.socket(fileno=sys.stdin.fileno()), _Request)
+    site = BlockingChannel[Message](socket.socket(fileno=sys.stdin.fileno()), kinds)
     while request := site.receive():
         signal.setitimer(signal.ITIMER_PROF, limits.cpu_s)  # SIGPROF ends the process, even within GEOS.
         began_s = time.process_time()
         try:
-            result = _result_of(request)
+            result = result_of(request)
             site.send(_Answer(result, None, time.process_time() - began_s))
         except InputError as error:
             site.send(_Answer(None, str(error), time.process_time() - began_s))

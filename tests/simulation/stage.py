@@ -5,6 +5,7 @@ from pathlib import Path
 from overfly.dtn.signatures import Signer
 from overfly.ground.leader import Leader
 from overfly.ground.network.messages import Downlinked
+from overfly.ground.shard.shard import Shard
 from overfly.model.incident import MAX_LISTED, Incident
 from overfly.model.job import Answer
 from overfly.model.messages import Telemetry
@@ -109,6 +110,12 @@ class Stage(Trial):
     @property
     def ground_control(self) -> Leader:
         return self.world.machines[self.leader()].core.leader
+
+    @property
+    def shard(self) -> Shard:
+        """The leader's only shard."""
+        (only,) = self.shards()
+        return only.core
 
     def incidents(self) -> tuple[Incident, ...]:
         """What the leader would show an operator."""

@@ -152,7 +152,7 @@ def test_a_lying_station_takes_no_key_after_an_accepted_loss(tmp_path: Path) -> 
     until_admitted(stage, "b", not_before_s=3600)
     liar = stage.world.fleet.stations[-1].name
     stage.run(600)
-    for seal in (b"", stage.ground_control.shard.jobs.controllers["b"].live.seal):
+    for seal in (b"", stage.shard.jobs.controllers["b"].live.seal):
         stage.ground_control.handle(StationReport(liar, "unused", stage.now_s, (), seal=seal))
     stage.run(600)
     assert stage.ask(stage.leader(), "status", "unused").code == 404
@@ -203,7 +203,7 @@ def test_a_report_of_a_forgotten_job_does_not_fail_it_while_a_site_has_its_produ
     stage = Stage(tmp_path, chain(), shape="dense")
     stage.until("booked")
     seal, station = (
-        stage.ground_control.shard.jobs.controllers["a"].live.seal,
+        stage.shard.jobs.controllers["a"].live.seal,
         stage.world.fleet.stations[-1].name,
     )
     until_archived(stage)

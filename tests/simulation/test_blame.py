@@ -152,7 +152,7 @@ def test_one_search_that_finds_nothing_does_not_fail_a_job_that_is_long_overdue(
 def test_a_job_that_has_used_up_its_budget_still_gets_its_second_copies(tmp_path: Path) -> None:
     stage = Stage(tmp_path, slow_join())
     maker = stage.until("saved")
-    controller = stage.ground_control.shard.jobs.controllers["a"]
+    controller = stage.shard.jobs.controllers["a"]
     controller.live = replace(controller.live, reruns=RepairPolicy().max_reruns + 1)
     stage.run(600)
     stage.strike("dropout", *stage.holders("a", maker["step"]) - {stage.plan("a").tasks[-1].node})
@@ -202,7 +202,7 @@ def test_a_leader_that_lost_its_records_but_was_never_silent_is_blamed_for_a_lat
     monkeypatch.setattr(cluster, "answers", lambda site: site != stuck and answers(site))
     leader = stage.until("elected")["node"]
     assert stage.ask(leader, "submit", "b", chain("b")).code == 201
-    controller = stage.ground_control.shard.jobs.controllers["b"]
+    controller = stage.shard.jobs.controllers["b"]
     assert controller.live.unseen_s > 0
     assert controller.live.held_up_by == (stuck,)
 
@@ -227,7 +227,7 @@ def test_a_refusal_that_came_too_late_to_be_heard_counts_towards_the_next_try(
     start_s = first_try_s if planning_s == 300 else stage.now_s
     assert stage.ask(leader, "submit", "b", chain("b")).code == 201
     assert stage.record("b").start_s == pytest.approx(start_s, abs=1)
-    assert stage.ground_control.shard.jobs.controllers["b"].live.unseen_s == 0
+    assert stage.shard.jobs.controllers["b"].live.unseen_s == 0
 
 
 def test_a_try_that_has_only_waited_at_the_leader_shows_no_trouble(
@@ -255,7 +255,7 @@ def test_a_try_that_was_held_up_and_refused_counts_towards_the_next(tmp_path: Pa
     stage.ground_control.handle(Admit(leader, "long given up", hopeless, first_try_s, FIRST_OPERATOR))
     stage.until("refused")
     assert stage.ask(leader, "submit", "b", chain("b")).code == 201
-    assert stage.ground_control.shard.jobs.controllers["b"].live.unseen_s >= stage.now_s - first_try_s
+    assert stage.shard.jobs.controllers["b"].live.unseen_s >= stage.now_s - first_try_s
 
 
 def test_a_held_up_try_does_not_admit_what_was_refused_meanwhile(
@@ -290,7 +290,7 @@ def test_a_held_up_try_does_not_make_the_leader_forget_one_that_it_saw(
         stage.until("refused")
     stage.run(30)
     assert stage.ask(leader, "submit", "b", chain("b")).code == 201
-    controller = stage.ground_control.shard.jobs.controllers["b"]
+    controller = stage.shard.jobs.controllers["b"]
     assert controller.record.start_s - controller.live.unseen_s <= first_try_s + 1
 
 
@@ -335,7 +335,7 @@ def test_a_slowed_clock_does_not_shorten_how_far_back_a_first_try_may_lie(
         first_try_s = stage.now_s
         refuse_once(stage, monkeypatch, 300)
     assert stage.ask(leader, "submit", "b", chain("b")).code == 201
-    controller = stage.ground_control.shard.jobs.controllers["b"]
+    controller = stage.shard.jobs.controllers["b"]
     # So sudden a slowing looks like trouble, and the guess which follows would hide a try that was forgotten.
     assert controller.record.start_s - (0 if is_seen else controller.live.unseen_s) <= first_try_s + 1
 
@@ -356,7 +356,7 @@ def test_product_sites_that_are_blamed_for_a_delivery_are_asked_once_more(
 ) -> None:
     stage = Stage(tmp_path, chain(not_before_s=20_000))
     stage.until("booked")
-    controller = stage.ground_control.shard.jobs.controllers["a"]
+    controller = stage.shard.jobs.controllers["a"]
     if is_held_up:  # The product was due before this leader was elected.
         controller.live = replace(controller.live, plan=replace(controller.live.plan, delivery_s=0))
     whole = Arrival(controller.live.plan.tasks[-1].output, (0,), 1, Delivery("ortho", {"ortho": 1}, "", 1))
@@ -376,9 +376,9 @@ def test_a_job_that_is_delivered_ahead_of_its_repair_keeps_the_slots_of_its_piec
 ) -> None:
     stage = Stage(tmp_path, chain(lon=20, deadline_s=30_000), shape="slow")
     stage.until("stored", step="ortho")
-    leader, plan = stage.ground_control, stage.plan("a")
+    plan = stage.plan("a")
     stage.run(max(0, min(s.route[0].opens_s for s in plan.transfers) - stage.now_s))  # A piece can leave now.
-    controller = leader.shard.jobs.controllers["a"]
+    controller = stage.shard.jobs.controllers["a"]
     controller.live = replace(controller.live, plan=replace(plan, is_repaired=True))
     arrival_s = max(s.arrival_s for s in plan.transfers if s.route[0].opens_s <= stage.now_s)
     whole = Arrival(plan.tasks[-1].output, (0,), 1, Delivery("ortho", {"ortho": 1}, "", 1))
@@ -387,9 +387,9 @@ def test_a_job_that_is_delivered_ahead_of_its_repair_keeps_the_slots_of_its_piec
     stage.until("delivered")
     assert arrival_s > stage.now_s + 10
     stage.world.timeline.run_until(arrival_s - 1)
-    assert "a" in leader.shard.jobs.controllers
+    assert "a" in stage.shard.jobs.controllers
     stage.world.timeline.run_until(plan.delivery_s + 1)
-    assert "a" not in leader.shard.jobs.controllers
+    assert "a" not in stage.shard.jobs.controllers
 
 
 def test_a_lost_command_is_blamed_though_its_satellite_has_restarted_since(tmp_path: Path) -> None:

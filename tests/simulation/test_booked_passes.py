@@ -20,7 +20,7 @@ def booking(
     stage = Stage(folder, *jobs, shape="crowded", policy=f"costs.booking = 0\n{policy}")
     stage.run(SUBMITTED_S + 60)
     firsts: dict[BookedPass, Transfer] = {}
-    for controller in stage.ground_control.shard.jobs.controllers.values():
+    for controller in stage.shard.jobs.controllers.values():
         for transfer in controller.live.plan.transfers:
             if transfer.booked_pass and transfer.booked_pass.start_s > stage.now_s + 1200:
                 firsts.setdefault(transfer.booked_pass, transfer)
@@ -127,11 +127,11 @@ def test_nobody_points_for_the_pass_of_a_cancelled_job(tmp_path: Path) -> None:
 def test_a_pass_stays_reserved_until_it_is_over_though_its_job_is_closed(tmp_path: Path) -> None:
     stage, _ = booking(tmp_path)
     leader = stage.ground_control
-    plans = (controller.live.plan for controller in leader.shard.jobs.controllers.values())
+    plans = (controller.live.plan for controller in stage.shard.jobs.controllers.values())
     plan = next(p for p in plans if p.transfers[-1].booked_pass and p.transfers[-1].arrival_s == p.delivery_s)
     booked, ledger = plan.transfers[-1].booked_pass, leader.sequencer.committer.ledger
     run_to(stage, booked.end_s)
-    assert plan.job not in leader.shard.jobs.controllers
+    assert plan.job not in stage.shard.jobs.controllers
     held = [
         r for r in ledger.describe(ledger.held[plan.job]) if r.purpose == "pass" and r.end_s > stage.now_s
     ]

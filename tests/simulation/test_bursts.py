@@ -131,11 +131,11 @@ def test_the_totals_follow_repairs_and_ends_and_leave_nothing_behind(
     stage.strike("dropout", stage.until("captured", job="e0")["node"])
     stage.until("replanned", job="e0")
     usage, afresh = made[-1], Usage(stage.world.fleet, Ledger(stage.world.fleet))
-    for controller in stage.ground_control.shard.jobs.controllers.values():
+    for controller in stage.shard.jobs.controllers.values():
         afresh.follow(controller.record, controller.live.job, controller.live.plan)
     uses = [[totals.of_pool("eve", pool, 0, 86_400) for pool in POOLS] for totals in (usage, afresh)]
     assert uses[0] == uses[1] and all(0 < use.own_s <= use.all_s for use in uses[0][::2])
     assert (usage.jobs["eve"], usage.data_mb["eve"]) == (afresh.jobs["eve"], afresh.data_mb["eve"])
-    while stage.ground_control.shard.jobs.controllers:
+    while stage.shard.jobs.controllers:
         stage.run(600)
     assert not (usage.has_reserved("eve") or usage.jobs["eve"] or usage.data_mb["eve"])

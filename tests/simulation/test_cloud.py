@@ -313,7 +313,7 @@ def test_a_new_leader_knows_of_a_cloudy_look_that_led_to_no_plan(tmp_path: Path,
     stage.until("booked")
     stage.strike("reboot", stage.leader(), for_s=60)
     camera = stage.until("failure", kind="cloudy")["node"]
-    while not stage.ground_control.shard.jobs.controllers["a"].telemetry.cloudy:
+    while not stage.shard.jobs.controllers["a"].telemetry.cloudy:
         stage.run(10)
     stage.strike("reboot", camera, for_s=60)
     for _ in range(leaders):

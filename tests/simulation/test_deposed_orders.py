@@ -44,7 +44,8 @@ def test_a_leader_that_wakes_deposed_sends_no_order_that_was_due(
     stage = Stage(tmp_path, early_and_late_capture("01:30"), shape="dense")
     maker = stage.until("saved", step="cap")["node"]
     stage.run(1200)
-    old, plan = stage.ground_control, stage.plan("a")
+    old, shard, plan = stage.ground_control, stage.shard, stage.plan("a")
+    monkeypatch.setattr(old.sequencer.shards, "close", lambda: None)
     order = Release(stage.world.machines[maker].core.store.holdings("a"), plan.revision)
     stage.strike("pause", stage.leader(), for_s=600)
     stage.until("elected")
@@ -52,7 +53,7 @@ def test_a_leader_that_wakes_deposed_sends_no_order_that_was_due(
     with monkeypatch.context() as patch:
         old.term.is_open = True  # It has not found out yet.
         patch.setattr(Copies, "release_orders", lambda *_: {maker: order})
-        old.shard.jobs.handle(old.shard.jobs.controllers["a"], NodeChanged(maker))
+        shard.jobs.handle(shard.jobs.controllers["a"], NodeChanged(maker))
     stage.run(1800)
     assert not stage.all("released", node=maker, step="cap")
 
@@ -63,6 +64,7 @@ def test_a_deposed_leader_passes_on_no_end_that_its_successor_has_not_logged(
     stage, tell = Stage(tmp_path, chain()), JobRunner.tell_in_turns
     stage.run(60)
     old, heard = stage.ground_control, list[Message]()
+    monkeypatch.setattr(old.sequencer.shards, "close", lambda: None)
     stage.strike("pause", stage.leader(), for_s=300)
     stage.until("captured")
     successor, handle = stage.ground_control, stage.ground_control.handle

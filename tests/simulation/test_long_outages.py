@@ -77,7 +77,7 @@ def test_a_job_whose_product_was_never_made_ends_in_time_though_two_stations_are
     job["steps"][0] |= {"window": ["2027-01-04T00:00:00Z", "2027-01-04T00:10:00Z"]}
     stage = Stage(tmp_path, job)
     camera = stage.until("captured")["node"]
-    plan = stage.ground_control.shard.jobs.controllers["a"].live.plan
+    plan = stage.shard.jobs.controllers["a"].live.plan
     on_its_way = {hop.to for transfer in plan.transfers for hop in transfer.route}
     stage.strike("dropout", camera, stage.leader(), *filter(stage.world.fleet.is_station, sorted(on_its_way)))
     stage.run(6 * HOUR_S)
@@ -143,7 +143,7 @@ def test_a_new_leader_gives_up_on_no_station_as_soon_as_it_hears_of_an_overdue_p
         arrivals = (Arrival(product.output, (0,), 1, None),)
         stage.ground_control.handle(StationReport(station, "a", stage.now_s, arrivals, (), 1))
         stage.run(30)
-    telemetry = stage.ground_control.shard.jobs.controllers["a"].telemetry
+    telemetry = stage.shard.jobs.controllers["a"].telemetry
     assert not telemetry.holders.stranded and not telemetry.unable
 
 

@@ -176,7 +176,7 @@ def test_a_detour_is_not_waited_for_once_its_holder_has_restarted(
     stage = Stage(tmp_path, chain(lon=lon, deadline_s=30_000), shape="slow", policy="costs.airtime = 1.2")
     holder = stage.until("captured")["node"]
     stage.strike("miss", holder)
-    detours = stage.ground_control.shard.jobs.controllers["a"].telemetry.detours
+    detours = stage.shard.jobs.controllers["a"].telemetry.detours
     while not detours:
         stage.run(5)
     stage.run(60)

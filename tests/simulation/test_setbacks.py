@@ -87,7 +87,7 @@ def test_a_client_cannot_have_waited_since_long_before_the_trouble_began(
 ) -> None:
     stage = after_a_short_reboot(tmp_path, 2500, after_s)
     assert bool(naming(stage)) == is_at_risk
-    assert after_s < stage.ground_control.shard.jobs.controllers["a"].live.unseen_s < after_s + 700
+    assert after_s < stage.shard.jobs.controllers["a"].live.unseen_s < after_s + 700
 
 
 def test_a_job_with_little_time_to_spare_is_not_named_for_a_wait_that_it_never_had(tmp_path: Path) -> None:
@@ -100,7 +100,7 @@ def test_a_job_is_named_for_a_wait_that_its_client_says_it_had(tmp_path: Path) -
     stage.strike("reboot", *stage.world.fleet.sites, for_s=3000)
     booked = stage.until("booked")
     assert [(event["kind"], event["t"]) for event in naming(stage)] == [("admission_held_up", booked["t"])]
-    controller = stage.ground_control.shard.jobs.controllers["a"]
+    controller = stage.shard.jobs.controllers["a"]
     assert controller.record.start_s - controller.live.unseen_s == pytest.approx(SUBMITTED_S, abs=2)
     assert stage.keeps_every_promise().figures["late"] == 1
 

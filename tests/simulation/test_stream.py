@@ -58,7 +58,7 @@ def test_an_urgent_job_moves_others_across_the_stream(tmp_path: Path, sent: Coun
 def test_a_job_that_is_cancelled_while_it_is_held_is_moved_first(tmp_path: Path, monkeypatch: Patch) -> None:
     sent, stage = keep_apart(monkeypatch.setattr, delay_wall_s=0.005), crowded(tmp_path)
     stage.run(URGENT_S)
-    shard = stage.ground_control.shard
+    shard = stage.shard
     while not shard.jobs._movable.held:
         stage.run(0.1)
     ending = shard.jobs.cancel(key := next(iter(shard.jobs._movable.held)), "test")
@@ -90,7 +90,7 @@ def test_a_bug_in_the_shard_refuses_its_job_and_frees_its_plan(
     tmp_path: Path, monkeypatch: Patch, sent: Counter[type]
 ) -> None:
     bugs.test_a_job_that_has_a_plan_and_cannot_be_saved_is_refused(tmp_path, monkeypatch)
-    assert sent[said.Withdraw] == sent[said.Refuse] == 1
+    assert sent[said.Revert] == sent[said.Refuse] == 1
 
 
 def test_the_replica_of_the_fleet_is_as_the_sequencers_own(tmp_path: Path) -> None:
@@ -99,8 +99,8 @@ def test_the_replica_of_the_fleet_is_as_the_sequencers_own(tmp_path: Path) -> No
         stage.strike(kind, stage.until("captured")["node"], for_s=900)
         stage.until("replanned")
         leader = stage.ground_control
-        assert contents(leader.shard.state) == contents(leader.sequencer.state)
-    assert leader.shard.state.detector.suspected
+        assert contents(stage.shard.state) == contents(leader.sequencer.state)
+    assert stage.shard.state.detector.suspected
 
 
 def mutable_parts(root: object, stops: set[int]) -> dict[int, object]:
@@ -128,20 +128,10 @@ def test_no_controller_can_reach_anything_mutable_of_the_sequencers(tmp_path: Pa
     stage.strike("dropout", stage.until("captured", job="a")["node"], for_s=3000)
     stage.until("replanned")
     leader, site = stage.ground_control, stage.world.machines[stage.leader()].core
-    given = (
-        leader,
-        site,
-        site.host,
-        site.host.records,
-        leader.state.contacts,
-        site.router,
-        site.membership,
-        site.registry,
-        site.archive,
-        site.fleet,
-    )
-    ours, theirs = (mutable_parts(half, set(map(id, given))) for half in (leader.shard, leader.sequencer))
-    assert id(leader.shard.jobs.controllers["a"]) in ours and id(leader.sequencer.committer.ledger) in theirs
+    given = (*stage.shards(), *leader.sequencer.shards, site, site.host, leader.state.contacts, site.fleet)
+    stops = {*map(id, given), id(site.host.records), id(site.router), id(stage.world)}
+    ours, theirs = (mutable_parts(half, stops) for half in (stage.shard, leader.sequencer))
+    assert id(stage.shard.jobs.controllers["a"]) in ours and id(leader.sequencer.committer.ledger) in theirs
     assert [ours[shared] for shared in ours.keys() & theirs.keys()] == []
 
 
@@ -149,8 +139,15 @@ def test_every_kind_of_message_has_one_end_that_takes_it(tmp_path: Path) -> None
     stage = Stage(tmp_path, chain())
     stage.until("booked")
     ends = {"sequencer": said.ToSequencer, "shard": said.ToShard}
-    taken = {end: set(getattr(stage.ground_control, end).link._handlers) for end in ends}
+    taken = {
+        end: set(its._handlers)
+        for end, its in zip(ends, (stage.ground_control.sequencer.shards, stage.shard.link), strict=True)
+    }
     requests = {kind.__name__ for kind in said.Request.__subclasses__()}
     for end, kinds in ends.items():
-        assert taken[end] - requests == {kind.__name__ for kind in get_args(kinds)} - {"Asked", "Replied"}
+        assert taken[end] - requests == {kind.__struct_config__.tag for kind in get_args(kinds)} - {
+            "Asked",
+            "Replied",
+            "Undecided",
+        }
     assert requests <= taken["sequencer"] ^ taken["shard"]

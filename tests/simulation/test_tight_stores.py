@@ -38,7 +38,7 @@ def test_a_repair_books_room_for_an_attempt_that_was_given_up_and_has_turned_up(
     stage.strike("reboot", maker, for_s=900)
     stage.until("replanned")
     stage.until("kept", node=maker)
-    telemetry = stage.ground_control.shard.jobs.controllers["a"].telemetry
+    telemetry = stage.shard.jobs.controllers["a"].telemetry
     while not telemetry.satellites[maker].boot_s:
         stage.run(1)
     capture = stage.plan("a").tasks[0]

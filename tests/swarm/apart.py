@@ -7,10 +7,11 @@ from collections import Counter
 from collections.abc import Callable
 
 import pytest
+from msgspec import json
 
-from overfly.ground.leader import Leader
-from overfly.ground.stream.messages import Asked, ToSequencer, ToShard
+from overfly.ground.stream.messages import Asked, Fenced, Log
 from overfly.model import codec
+from overfly.simulation.shards import Pipe
 
 DELAY_WALL_S = 0.001
 
@@ -19,21 +20,21 @@ def keep_apart(
     patch: Callable[[object, str, object], None], delay_wall_s: float = DELAY_WALL_S
 ) -> Counter[type]:
     """Have each message encoded, and arrive later. Return a running count of the kinds that are sent."""
-    sent = Counter[type]()
+    sent, start, carry = Counter[type](), Pipe.__init__, Pipe.carry
 
-    def carrying(deliver: Callable[[Leader, codec.Message], None], kinds: object) -> object:
-        def carry(leader: Leader, message: codec.Message) -> None:
-            sent[type(message.request if isinstance(message, Asked) else message)] += 1
-            host, copy = leader.state._host, codec.decode(codec.encode(message), kinds)
-            assert copy == message, f"{type(message).__name__} does not survive encoding"
-            # The speed may change, and no message may overtake another.
-            leader.arrival_s = max(vars(leader).get("arrival_s", 0), host.now() + delay_wall_s * host.speed)
-            host.at(leader.arrival_s, lambda: deliver(leader, copy))
+    def counted(pipe: Pipe, message: codec.Message, deliver: Callable[[codec.Message], None]) -> None:
+        def checked(copy: codec.Message) -> None:
+            is_same = copy == message or (
+                isinstance(message, Log | Fenced) and json.encode(copy) == json.encode(message)
+            )
+            assert is_same, f"{message} does not survive encoding"
+            deliver(copy)
 
-        return carry
+        sent[type(message.request if isinstance(message, Asked) else message)] += 1
+        carry(pipe, message, checked)
 
-    patch(Leader, "_to_shard", carrying(Leader._to_shard, ToShard))
-    patch(Leader, "_to_sequencer", carrying(Leader._to_sequencer, ToSequencer))
+    patch(Pipe, "__init__", lambda pipe, machine, _, kinds: start(pipe, machine, lambda: delay_wall_s, kinds))
+    patch(Pipe, "carry", counted)
     return sent
 
 

@@ -229,13 +229,15 @@ def _memory(machine: Machine) -> dict[str, object]:
     memory["mentions"] = core._repeat_s
     if isinstance(core, SiteCore) and core.leader:
         timelines = core.leader.sequencer.committer.ledger.timelines
-        memory["admissions"] = core.leader.shard.submissions.open
+        shards = [shard.core for shard in machine.shards.running]
+        memory["admissions"] = [key for shard in shards for key in shard.submissions.open]
+        memory["unsaved plans"] = core.leader.sequencer.committer.unsaved
         memory["reservations"] = ["in the ledger"] * bool(timelines.busy.any() or timelines.level.any())
         usage = core.leader.sequencer.jobs.usage
         memory["use of quotas"] = [owner for owner in usage.jobs if usage.jobs[owner] or usage.data_mb[owner]]
         memory["use of shares"] = [*usage._own, *usage._all, *usage._captures]
         memory["places in the queue"] = core.leader.sequencer.admissions.intake._all.of_sender
-        memory["held jobs"] = core.leader.shard.jobs._movable.held
+        memory["held jobs"] = [key for shard in shards for key in shard.jobs._movable.held]
     return memory
 
 

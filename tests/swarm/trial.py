@@ -25,6 +25,7 @@ from overfly.model.variation import EXACT, Variation
 from overfly.runs.record import FAULTS
 from overfly.simulation.noise import Noise
 from overfly.simulation.run import STRIDE_S, Simulation
+from overfly.simulation.shards import SimulatedShard
 from overfly.simulation.terrestrial import Cut
 from overfly.simulation.timeline import NOMINAL_SPEED
 from overfly.workloads.faults import STRIKES, Fault, write_faults
@@ -213,6 +214,9 @@ class Trial:
     def leader(self) -> str:
         entry = self.world.cluster.get(LEADER)
         return entry.value.decode() if entry else self.world.fleet.sites[0]
+
+    def shards(self) -> list[SimulatedShard]:
+        return self.world.machines[self.leader()].shards.running
 
     def records(self) -> list[JobRecord]:
         """Return the latest record of every job, archived or not."""

@@ -1,17 +1,15 @@
-"""Ground control for one term: a sequencer, a shard, and the stream that joins them.
-
-They share only the `SiteParts`. Each message from the network goes to the one that owns its subject.
-"""
+"""Ground control for one term, as its site sees it. Each message goes to the sequencer, or to the shard of its key."""
 
 from collections.abc import Awaitable
 
+from overfly.ground.bugs import RemoteBug
 from overfly.ground.network import messages as msg
 from overfly.ground.network.tickets import Overtaken
 from overfly.ground.records.writer import Deposed
+from overfly.ground.sequencer.admission.crowding import Crowding
 from overfly.ground.sequencer.sequencer import Sequencer, SequencerCall
-from overfly.ground.shard.shard import Shard
 from overfly.ground.site_parts import SiteParts
-from overfly.model.codec import Message
+from overfly.ground.stream.messages import Call
 from overfly.model.errors import Unavailable
 from overfly.model.future import spawn
 from overfly.model.job import Answer
@@ -20,32 +18,46 @@ from overfly.model.job import Answer
 class Leader:
     def __init__(self, site: SiteParts, term: int) -> None:
         self._tell = site.tell
-        self.shard = Shard(site, term, self._to_sequencer)
-        self.sequencer = Sequencer(site, term, self._to_shard)
+        self._crowding = Crowding(site.host, site.membership.first_tries)
+        self.sequencer = Sequencer(site, term)
         self.state, self.term = self.sequencer.state, self.sequencer.state.term
 
-    def _to_sequencer(self, message: Message) -> None:
-        self.sequencer.link.receive(message)
-
-    def _to_shard(self, message: Message) -> None:
-        self.shard.link.receive(message)
-
     async def recover(self) -> None:
-        await self.sequencer.recover()
+        try:
+            await self.sequencer.recover()
+        except Unavailable:
+            self.term.resign()
+            raise
 
     def handle(self, message: msg.Message) -> None:
-        sequencer, shard = self.sequencer, self.shard
+        sequencer = self.sequencer
+        if isinstance(message, msg.Heartbeat | msg.Admit | msg.StationReport):
+            self.state.tell_of_stations()
         match message:
             case msg.Downlinked() | msg.StationTelemetry() | msg.MissedPass() | msg.Alarm() | msg.Heartbeat():
                 sequencer.watch.hear(message)
             case msg.StationReport():
-                shard.station_reported(message)
+                sequencer.reports.station_reported(message)
             case msg.HungUp():
-                shard.submissions.hung_up(message)
-            case msg.Admit() | msg.Cancel() | msg.AskRuns():
-                spawn(self._reply(message, shard.answer(message)))
+                sequencer.shards.send_all(message)
+            case msg.Admit():
+                self._crowding.hear(message)
+                spawn(
+                    self._reply(
+                        message, self._ask_owner(message.job.key, Call(message, self._crowding.for_s))
+                    )
+                )
+            case msg.Cancel() | msg.AskRuns():
+                spawn(self._reply(message, self._ask_owner(message.key, Call(message))))
             case _ if isinstance(message, SequencerCall):
                 spawn(self._reply(message, sequencer.answer(message)))
+
+    async def _ask_owner(self, key: str, call: Call) -> Answer:
+        try:
+            return (await self.sequencer.shards.of(key).ask(call)).answer
+        except RemoteBug as error:
+            self.sequencer.jobs.log_bug(key, error.bug)
+            raise Unavailable from error
 
     async def _reply(self, request: msg.Request, answering: Awaitable[Answer]) -> None:
         answer = Answer(503, reason="ground control could not be sure; ask again")

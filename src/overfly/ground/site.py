@@ -1,5 +1,6 @@
 """A control site: a station that also holds the job records, answers clients, and may be elected to lead."""
 
+from collections.abc import Callable
 from functools import partial
 
 from msgspec.structs import replace
@@ -21,15 +22,17 @@ from overfly.ground.records.strays import expect_products_back
 from overfly.ground.sequencer.vitals import Vitals
 from overfly.ground.service.jobs import JobService
 from overfly.ground.service.operators import OperatorService
+from overfly.ground.shard.shard import Shard
 from overfly.ground.site_parts import SiteParts
 from overfly.ground.station import StationCore
 from overfly.ground.turns import Lookups
+from overfly.model.codec import Message
 from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
 from overfly.model.future import spawn
 from overfly.model.job import Answer
 from overfly.model.performance import Comparison
-from overfly.model.ports import SiteHost, StationHost
+from overfly.model.ports import ShardHost, SiteHost, StationHost
 
 
 class SiteCore(StationCore):
@@ -155,7 +158,7 @@ class SiteCore(StationCore):
         beat = replace(
             beat,
             jobs=len(self.leader.sequencer.jobs.saved),
-            undecided_s=self.leader.sequencer.undecided_s,
+            undecided_s=self.leader.sequencer.shards.undecided_s,
         )
         return replace(beat, term=term, down=detector.down, claim=term, suspicions=detector.suspicions())
 
@@ -199,6 +202,13 @@ class ComputingSite(SiteCore, ComputingStation):
 def site_core(host: SiteHost, fleet: Fleet, contacts: ContactPlan) -> SiteCore:
     """Return the core of a control site, of the kind that `fleet` has."""
     return (ComputingSite if host.name in fleet.working_stations else SiteCore)(host, fleet, contacts)
+
+
+def shard_core(
+    host: ShardHost, fleet: Fleet, contacts: ContactPlan, send: Callable[[Message], None]
+) -> Shard:
+    """Return the core of one shard of a site that leads. `send` takes its messages to that site."""
+    return Shard(host, fleet, contacts, send)
 
 
 def station_core(host: StationHost, fleet: Fleet, contacts: ContactPlan) -> StationCore:

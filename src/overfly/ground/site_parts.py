@@ -1,4 +1,4 @@
-"""What a control site gives each part of its leader. Any process of the site could have its own of these."""
+"""What a control site gives its sequencer."""
 
 from collections.abc import Callable
 from typing import NamedTuple

@@ -5,12 +5,12 @@ A core is single-threaded. The driver never calls into it from inside one of the
 
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, suppress
-from typing import Protocol
+from typing import Literal, Protocol
 
 from msgspec import Struct
 
 from overfly.model.bundles import Bundle, ControlBundle, DataBundle
-from overfly.model.codec import Extensible
+from overfly.model.codec import Extensible, Message
 from overfly.model.contact import Contact
 from overfly.model.errors import OverflyError
 from overfly.model.future import Future
@@ -173,11 +173,15 @@ class MakerKeys(Struct, frozen=True):
     """The public key of ground control's warrants."""
 
 
-class Host(NodeClock, Protocol):
-    """The services that a driver gives every node: a clock, a disk, an event log and a radio."""
+class NamedClock(NodeClock, Protocol):
+    """The clock of a node, with that node's name."""
 
     @property
     def name(self) -> str: ...
+
+
+class Host(NamedClock, Protocol):
+    """The services that a driver gives every node: a clock, a disk, an event log and a radio."""
 
     @property
     def disk(self) -> Disk: ...
@@ -465,7 +469,36 @@ class StationHost(WorkerHost, Protocol):
         """Count the bytes of long messages from `station` so far, including those of one that is still arriving."""
 
 
+class ShardHost(NamedClock, Protocol):
+    """All that a driver gives a shard, besides its stream. The name is that of its site."""
+
+    @property
+    def sealing_key(self) -> bytes: ...
+
+    @property
+    def behind_s(self) -> float:
+        """For how long messages from the sequencer may have waited to be read."""
+
+
+ShardLoss = Literal["died", "frozen"]
+
+
+class ShardProcess(Protocol):
+    def send(self, message: Message, /) -> None:
+        """Send a message of the stream. The call never blocks, and does nothing once the shard has ended."""
+
+    def end(self) -> None: ...
+
+
+class ShardProcesses(Protocol):
+    def start(self, hear: Callable[[Message], None], lost: Callable[[ShardLoss], None]) -> ShardProcess:
+        """Start a shard, whose messages go to `hear`. Messages can be sent to it at once."""
+
+
 class SiteHost(StationHost, Protocol):
+    @property
+    def shards(self) -> ShardProcesses: ...
+
     @property
     def records(self) -> Records: ...
 

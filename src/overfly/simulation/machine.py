@@ -10,7 +10,7 @@ from overfly.dtn.agent import Agent
 from overfly.dtn.proofs import Warrantor
 from overfly.model.bundles import Bundle
 from overfly.model.contact import Contact
-from overfly.model.ports import Computer, Gauge, MakerKeys, Planners, PlugIns, Records, Room
+from overfly.model.ports import Computer, Gauge, MakerKeys, Planners, PlugIns, Records, Room, ShardProcesses
 from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.timeline import Timeline
 
@@ -49,6 +49,7 @@ class Machine:
     core: Agent
     records: Records
     planners: Planners
+    shards: ShardProcesses
     plug_ins: PlugIns
     computer: Computer
     gauge: Gauge

@@ -25,6 +25,7 @@ from overfly.simulation.plug_ins import SimulatedPlugIns
 from overfly.simulation.radios import Radios
 from overfly.simulation.records import Cluster, SiteRecords
 from overfly.simulation.replicas import InlineReplicas, Replicas
+from overfly.simulation.shards import SimulatedShards
 from overfly.simulation.terrestrial import MAX_DELAY_S, Terrestrial
 from overfly.simulation.timeline import NOMINAL_SPEED, Timeline
 
@@ -55,6 +56,8 @@ class World:
         self.plan_ms: list[float] = []
         self.planning_delay_s: Callable[[PlanRequest], float] = lambda _: 0
         """How much longer than its modelled time a plan takes. Set it before the start."""
+        self.stream_delay_wall_s: Callable[[], float] | None = None
+        """How long the next message between a sequencer and a shard takes, if any time. Set it before the start."""
         self.replicas: Replicas = InlineReplicas(fleet, contacts)
         self.plug_ins = SimulatedPlugIns(fleet, self.timeline)
         self.radios = Radios(fleet, contacts, self.timeline, self.machines, self.randomness, variation)
@@ -125,6 +128,7 @@ class World:
             machine.planners = SimulatedPlanners(
                 machine, self.fleet, self.replicas, self.plan_ms, self.planning_delay_s
             )
+            machine.shards = SimulatedShards(machine, self.fleet, self.contacts, self.stream_delay_wall_s)
             machine.core = site_core(machine, self.fleet, self.contacts)
         elif self.fleet.is_station(name):
             machine.core = station_core(machine, self.fleet, self.contacts)

@@ -23,6 +23,7 @@ from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from overfly.ground.network.messages import Miss
+from overfly.model import codec
 from overfly.model.contact import BrokenContact
 from overfly.model.messages import MissedContact
 from overfly.model.policy import DetectionPolicy
@@ -53,6 +54,17 @@ class _Node:
     outages: list[Outage] = field(default_factory=list)
 
 
+class Evidence(NamedTuple):
+    """All that a failure detector knows."""
+
+    nodes: dict[str, _Node]
+    down: dict[str, float]
+    suspected: dict[str, None]
+    inherited: set[str]
+    back_s: dict[str, float]
+    broken: frozenset[BrokenContact]
+
+
 class FailureDetector:
     """Weighs missed contacts and signs of life, and says which nodes are down and when others were."""
 
@@ -74,6 +86,17 @@ class FailureDetector:
         for name, miss in suspicions:
             self._node(name).misses.append(miss)
             self.suspected[name] = None
+
+    def evidence(self) -> bytes:
+        """Return what another detector needs in order to `recall` all that this one knows."""
+        return codec.encode(
+            Evidence(self._nodes, self.down, self.suspected, self._inherited, self._back_s, self._broken)
+        )
+
+    def recall(self, evidence: bytes) -> None:
+        self._nodes, self.down, self.suspected, self._inherited, self._back_s, self._broken = codec.decode(
+            evidence, Evidence
+        )
 
     def suspicions(self) -> tuple[tuple[str, Miss], ...]:
         """Return each miss against a node that is not down yet. In a sparse fleet, the next may be an hour away."""

@@ -16,27 +16,26 @@ from overfly.ground.estimation.job_notes import JobNotes
 from overfly.ground.estimation.outages import Outages
 from overfly.ground.estimation.slips import Slips
 from overfly.ground.estimation.stores import StoreReports
-from overfly.ground.network.membership import Membership
+from overfly.ground.network.stations import Stations
 from overfly.ground.term import Term
 from overfly.model.fleet import Fleet
 from overfly.model.messages import ON_TIME_S
 from overfly.model.performance import Performance
 from overfly.model.plan import Plan
-from overfly.model.ports import Host
+from overfly.model.ports import NamedClock
 from overfly.model.timeouts import BEAT_WALL_S, SILENT_WALL_S
 from overfly.resources.timelines import BIN_S
 
 
 class FleetState:
     def __init__(
-        self, host: Host, fleet: Fleet, contacts: ContactPlan, membership: Membership, term: Term
+        self, host: NamedClock, fleet: Fleet, contacts: ContactPlan, membership: Stations, term: Term
     ) -> None:
         self._host = host
         self.site = host.name
         """The control site that holds this estimate."""
         self.fleet, self.contacts, self.membership, self.term = fleet, contacts, membership, term
-        known = (membership.lead.down, membership.lead.suspicions) if membership.lead else ({}, ())
-        self.detector = FailureDetector(fleet.policy.detection, *known)
+        self.detector = FailureDetector(fleet.policy.detection, {})
         self.outages = Outages()
         self.cancelled = CancelledLinks()
         self.stores = StoreReports()
@@ -46,7 +45,7 @@ class FleetState:
         self.charges = Charges()
         self.planners_are_behind = False
         self.notes = JobNotes(host)
-        """What the jobs of one shard note for each other. It is the only part that they write, and is not published."""
+        """What the jobs of one shard note for each other. It is the only part that they write."""
 
     @property
     def now_s(self) -> float:

@@ -12,16 +12,17 @@ RESEND_GAP_WALL_S = 2 * REST_WALL_S
 class JobNotes:
     def __init__(self, clock: Clock) -> None:
         self._clock = clock
-        self._blamed_s: dict[str, float] = {}
+        self.blamed: dict[str, float] = {}
+        """When each node was last blamed. The sequencer passes that on to the other shards."""
         self._resent_s = 0.0
 
     def blame(self, nodes: Iterable[str]) -> None:
         """Note that these nodes have been blamed for a job's setback."""
-        self._blamed_s.update(dict.fromkeys(nodes, self._clock.now()))
+        self.blamed.update(dict.fromkeys(nodes, self._clock.now()))
 
     def blamed_s(self, node: str) -> float:
         """Return when a node was last blamed for the setback of any job."""
-        return self._blamed_s.get(node, 0)
+        return self.blamed.get(node, 0)
 
     def book_resend(self, from_s: float) -> float:
         """Return the first time from `from_s` at which a job may ask the stations to confirm its product again.

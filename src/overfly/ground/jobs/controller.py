@@ -109,13 +109,15 @@ class JobController:
         live: LiveJob,
         *,
         is_logged: bool = False,
+        telemetry: JobTelemetry | None = None,
     ) -> None:
         """Create the controller of one job.
 
-        `is_logged` says that an earlier leader has already logged the job's end.
+        `is_logged` says that an earlier leader has already logged the job's end. `telemetry` is what an earlier
+        controller has heard.
         """
         self.state, self.record, self.live = State.NEW, record, live
-        self.telemetry = JobTelemetry(
+        self.telemetry = telemetry or JobTelemetry(
             Holders(fleet_state), inherited_paths=live.unanswered, due_s=record.due_s
         )
         self._fleet_state, self._is_logged = fleet_state, is_logged

@@ -24,7 +24,7 @@ from typing import NamedTuple
 
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future
-from overfly.model.ports import Host
+from overfly.model.ports import NamedClock
 from overfly.model.timeouts import PATIENCE_WALL_S, SILENT_WALL_S, STUCK_WALL_S
 
 CLIENT_LISTENS_WALL_S = SILENT_WALL_S
@@ -42,10 +42,19 @@ class ThisTry(NamedTuple):
     """It is resolved if the client hangs up."""
 
 
+class Troubles(NamedTuple):
+    """All that a `FirstTries` remembers."""
+
+    troubled_s: dict[str, float]
+    well_s: dict[str, tuple[float, float]]
+    leaderless_s: tuple[float, float]
+    top_speed: float
+
+
 class FirstTries:
     """Tracks recent faults on the ground, as one station sees them, to estimate when a client first tried to submit."""
 
-    def __init__(self, host: Host, fleet: Fleet, hears: Callable[[str], bool]) -> None:
+    def __init__(self, host: NamedClock, fleet: Fleet, hears: Callable[[str], bool]) -> None:
         self._host = host
         self._sites = fleet.sites
         self._hears = hears
@@ -60,6 +69,13 @@ class FirstTries:
 
         Past wall time is converted to mission time at this speed, since the clock may have been slowed meanwhile.
         """
+
+    def troubles(self) -> Troubles:
+        return Troubles(dict(self._troubled_s), dict(self._well_s), self._leaderless_s, self.top_speed)
+
+    def recall(self, troubles: Troubles) -> None:
+        self._troubled_s, self._well_s = dict(troubles.troubled_s), dict(troubles.well_s)
+        self._leaderless_s, self.top_speed = troubles.leaderless_s, troubles.top_speed
 
     def tick(self) -> None:
         self.top_speed = max(self.top_speed, self._host.speed)

@@ -13,25 +13,19 @@ runs again is old at once. The station hears nobody meanwhile, and afterwards it
 
 import hashlib
 import math
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from itertools import takewhile
 from typing import NamedTuple
 
 from overfly.ground.network.first_try import FirstTries
 from overfly.ground.network.messages import Heartbeat
+from overfly.ground.network.stations import StationNews, Unread
 from overfly.model.fleet import Fleet
 from overfly.model.ports import Host
 from overfly.model.timeouts import CALL_WALL_S, LEADER_WALL_S, PATIENCE_WALL_S, SILENT_WALL_S
 
 FIRST_BEAT_WALL_S = CALL_WALL_S + SILENT_WALL_S
 """Two sites that have both been up for this long, and have yet to hear each other, are cut off."""
-
-
-class Unread(NamedTuple):
-    """For how long the oldest station's report and the oldest telemetry have waited here to be read."""
-
-    reports_s: float = 0
-    telemetry_s: float = 0
 
 
 class Places(NamedTuple):
@@ -245,8 +239,21 @@ class Membership:
         return Places(self.live_product_sites(), dict(self._cannot_keep), self.woke_s)
 
     def _in_order(self, job: str, sites: Iterable[str], chosen: Sequence[str]) -> list[str]:
-        unable = {site for site, jobs in self._cannot_keep.items() if jobs == "any" or job in jobs}
-        return sorted(product_sites_in_order(job, sites, self._sites, chosen), key=unable.__contains__)
+        return product_sites_in_order(job, sites, self._sites, chosen, self._cannot_keep)
+
+    def news(self) -> StationNews:
+        """Return what the shards need to know of the stations."""
+        silent = {station: self._heard_s[station] for station in sorted(self.silent())}
+        lagging, troubles = frozenset(self.lagging), self.first_tries.troubles()
+        return StationNews(
+            silent,
+            lagging,
+            dict(self._cannot_keep),
+            self.served_since_s,
+            self.unread(),
+            troubles,
+            self.is_founding,
+        )
 
     def behind_with_repairs(self) -> list[str]:
         """Return the sites that are up, and need more of the lines for the products that they must fetch."""
@@ -264,16 +271,21 @@ class Membership:
 
 
 def product_sites_in_order(
-    job: str, product_sites: Iterable[str], sites: Sequence[str], chosen: Sequence[str] = ()
+    job: str,
+    product_sites: Iterable[str],
+    sites: Sequence[str],
+    chosen: Sequence[str] = (),
+    cannot_keep: Mapping[str, tuple[str, ...] | str] = {},
 ) -> list[str]:
     """Order the product sites for one job, by rendezvous hashing (Thaler and Ravishankar, 1998) after those `chosen`.
 
     The first control site comes after the other control sites. It is usually the leader, which should be spared a disk
-    sync for every piece.
+    sync for every piece. The sites that `cannot_keep` the job's product come last of all.
     """
+    unable = {site for site, jobs in cannot_keep.items() if jobs == "any" or job in jobs}
 
-    def rank(product_site: str) -> tuple[bool, bool, bytes]:
+    def rank(product_site: str) -> tuple[bool, bool, bool, bytes]:
         weight = hashlib.blake2s(f"{product_site} {job}".encode()).digest()
-        return product_site not in chosen, product_site == sites[0], weight
+        return product_site in unable, product_site not in chosen, product_site == sites[0], weight
 
     return sorted(product_sites, key=rank)

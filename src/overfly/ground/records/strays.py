@@ -28,7 +28,7 @@ from overfly.model.errors import Unavailable
 from overfly.model.identity import FIRST_ERA, Era, JobId
 from overfly.model.job import Delivery
 from overfly.model.messages import Report
-from overfly.model.ports import DAMAGE, PRODUCTS, Disk, SiteHost
+from overfly.model.ports import DAMAGE, PRODUCTS, Disk, ShardHost, SiteHost
 
 PRODUCTS_PER_READ = 100
 _TAKEN_IN = "products taken in"
@@ -53,7 +53,7 @@ class Strays:
             await _write_again(self._host, self._archive, {job: None})
 
 
-def seal_of(site: SiteHost, key: str) -> bytes:
+def seal_of(site: SiteHost | ShardHost, key: str) -> bytes:
     return hmac.digest(site.sealing_key, key.encode(), "sha256")[:SEAL_BYTES]
 
 

@@ -26,8 +26,8 @@ from overfly.ground.sequencer.committer import Committer
 from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.sequencer.learning import Learning
 from overfly.ground.sequencer.pass_schedule import PassSchedule
+from overfly.ground.sequencer.shards import Shards
 from overfly.ground.stream.changes import OutageAdded, OutageRemoved
-from overfly.ground.stream.link import Link
 from overfly.ground.stream.messages import OutageAnnounced
 from overfly.model import codec
 from overfly.model.errors import Outdated
@@ -52,7 +52,7 @@ class Admin:
         self,
         host: SiteHost,
         state: FleetKeeper,
-        link: Link,
+        shards: Shards,
         writer: FencedWriter,
         committer: Committer,
         incidents: IncidentLog,
@@ -60,7 +60,7 @@ class Admin:
         learning: Learning,
         admissions: Admissions,
     ) -> None:
-        self._host, self._state, self._link, self._writer = host, state, link, writer
+        self._host, self._state, self._shards, self._writer = host, state, shards, writer
         self._committer, self._incidents, self._passes, self._learning = (
             committer,
             incidents,
@@ -194,7 +194,7 @@ class Admin:
         await self._writer.enact(act, version | {key_of(outage): codec.encode(outage)})
         self._state.publish(OutageAdded(outage))
         self._host.log("outage_planned", about=[outage.node], from_s=outage.from_s, for_s=outage.for_s)
-        self._link.send(OutageAnnounced(outage.node))
+        self._shards.send_all(OutageAnnounced(outage.node))
         return Answer(201)
 
     async def _withdraw(self, node: str, from_s: float | None, by: str, version: dict[str, bytes]) -> Answer:

@@ -2,17 +2,31 @@
 
 Planner workers propose plans side by side, each against its own replica of the ledger, and the committer checks each
 proposal against the real one. This is the shared-state scheduling of Omega (Schwarzkopf and others, 2013).
+
+A change is *unsaved* from its commit until its write is queued. It is taken back if one of its shards is lost by then,
+and another shard's write may overtake it. So no other plan may use the room that it has freed until then.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
+from typing import NamedTuple
+
+import numpy as np
 
 from overfly.contacts.plan import ContactPlan
 from overfly.ground.term import Term
 from overfly.model.fleet import Fleet
 from overfly.model.plan import Plan, PlanChange, Reservations
 from overfly.model.ports import Planners
+from overfly.resources import timelines as tl
 from overfly.resources.flight import FlightLog
 from overfly.resources.ledger import Ledger
+
+
+class _Before(NamedTuple):
+    """What a job had before an unsaved change. A new job had no revision."""
+
+    revision: int | None
+    reservations: Reservations
 
 
 class Committer:
@@ -21,14 +35,16 @@ class Committer:
     ) -> None:
         self.ledger = Ledger(fleet)
         self.flight = FlightLog(fleet, contacts, self.ledger, now)
-        self._replicas, self._term = replicas, term
+        self._replicas, self._term, self._satellites = replicas, term, len(fleet.satellites)
         self._revisions: dict[str, int] = {}
+        self.unsaved: dict[str, dict[str, _Before]] = {}
+        """For each job of an unsaved change, all the jobs of that change."""
         replicas.reset()
 
     def commit(self, change: PlanChange) -> bool:
         """Reserve the resources of all plans in `change`, or of none if there is a conflict.
 
-        Return whether they were. The caller then saves the plans with `FencedWriter.save`.
+        Return whether they were. Each plan must then go to its job's shard, which has it saved.
 
         There is a conflict if the reservations do not fit or break a flight limit, or if a job has ended or got
         another plan since it was planned.
@@ -37,8 +53,51 @@ class Committer:
         reservations = [plan.reservations for plan in change.plans]
         if not (is_current and self.ledger.fits(reservations) and self.flight.allows(reservations)):
             return False
-        self.adopt(change.plans)
+        if self._may_need_unsaved(reservations):
+            return False
+        self.force(change)
         return True
+
+    def force(self, change: PlanChange) -> None:
+        """Commit a change without any check."""
+        keys, held = [plan.job for plan in change.plans], self.ledger.held
+        before = {key: _Before(self._revisions.get(key), held.get(key, Reservations(key))) for key in keys}
+        self.unsaved |= dict.fromkeys(keys, before)
+        self.adopt(change.plans)
+
+    def note_saved(self, keys: Iterable[str]) -> None:
+        """Note that these jobs' plans are queued for the records, so that any later write comes after them."""
+        for key in keys:
+            self.unsaved.pop(key, None)
+
+    def revert(self, key: str) -> list[str]:
+        """Take back the unsaved change that this job is part of, if there is one. Return all its jobs."""
+        before = self.unsaved.get(key, {})
+        self.note_saved(before)
+        self.release([old.reservations for old in before.values()])
+        self._revisions |= {job: old.revision for job, old in before.items() if old.revision is not None}
+        return list(before)
+
+    def is_current(self, plan: Plan) -> bool:
+        return self._revisions.get(plan.job) == plan.revision
+
+    def _may_need_unsaved(self, change: Sequence[Reservations]) -> bool:
+        """Return whether `change` uses a resource at a time for which an unsaved change has replaced a reservation.
+
+        Flight limits tie a satellite's resources and times together, so with those the same node is enough.
+        """
+        ledger = self.ledger
+        replaced = [old for key, jobs in self.unsaved.items() if (old := jobs[key].reservations).packed]
+        if not replaced:
+            return False
+        old_rows, rows = (np.concatenate(list(map(ledger.unpack, some))) for some in (replaced, change))
+        if self.flight.limits.memory_s:
+            nodes = (ledger.resources.node[some[:, tl.RESOURCE]] for some in (old_rows, rows))
+            if (np.intersect1d(*nodes) < self._satellites).any():
+                return True
+        new = rows[:, None]
+        is_then = (new[..., tl.START] < old_rows[:, tl.END]) & (old_rows[:, tl.START] < new[..., tl.END])
+        return bool((is_then & (new[..., tl.RESOURCE] == old_rows[:, tl.RESOURCE])).any())
 
     def _is_next(self, plan: Plan) -> bool:
         latest = self._revisions.get(plan.job)

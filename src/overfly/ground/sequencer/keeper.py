@@ -1,12 +1,15 @@
 """The sequencer's own `FleetState`, and the only way to change that and its replicas."""
 
-from collections.abc import Callable
 from typing import TypeVar
 
 from overfly.contacts.plan import ContactPlan
+from overfly.ground.estimation.failure_detector import FailureDetector
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.network.membership import Membership
-from overfly.ground.stream.changes import Change, TermChanged
+from overfly.ground.network.stations import StationNews
+from overfly.ground.sequencer.shards import Shards
+from overfly.ground.stream import changes
+from overfly.ground.stream.changes import Change
 from overfly.ground.term import Term
 from overfly.model.codec import Message
 from overfly.model.fleet import Fleet
@@ -16,23 +19,56 @@ _Effect = TypeVar("_Effect")
 
 
 class FleetKeeper(FleetState):
+    membership: Membership
+
     def __init__(
-        self,
-        host: Host,
-        fleet: Fleet,
-        contacts: ContactPlan,
-        membership: Membership,
-        send: Callable[[Message], None],
+        self, host: Host, fleet: Fleet, contacts: ContactPlan, membership: Membership, shards: Shards
     ) -> None:
         super().__init__(host, fleet, contacts, membership, Term(host.now(), on_change=self._send_term))
-        self._send = send
+        if lead := membership.lead:
+            self.detector = FailureDetector(fleet.policy.detection, lead.down, lead.suspicions)
+        self._shards = shards
+        self._news = StationNews()
+        self._stores: dict[str, changes.StoreReported] = {}
 
     def publish(self, change: Change[_Effect]) -> _Effect:
         """Make a change here and in the replicas, and return its effect."""
         effect = change.apply(self)
-        self._send(change)
+        if isinstance(change, changes.StoreReported) and effect:
+            self._stores[change.telemetry.node] = change
+        self._shards.send_all(change)
         return effect
 
+    def tell_of_stations(self) -> None:
+        """Bring the shards' view of the stations up to date."""
+        if (news := self.membership.news()) != self._news:
+            self._news = news
+            self._shards.send_all(news)
+
+    def so_far(self) -> list[Message]:
+        """Return the messages that make a new replica equal to the others."""
+        self.tell_of_stations()
+        return [
+            self._news,
+            changes.EvidenceRecalled(self.detector.evidence()),
+            *self._stores.values(),
+            *(changes.StoreJudged(node, is_overfull=True) for node in sorted(self.stores.overfull)),
+            *map(changes.OutageAdded, self.outages),
+            changes.LinksCancelled(self.cancelled.links, self.now_s),
+            changes.Learned(self.performance),
+            changes.SlipsRecalled(self.slips),
+            changes.PlannersBehind(self.planners_are_behind),
+            changes.Blamed(dict(self.notes.blamed)),
+            self._term_as_change(),
+        ]
+
     def _send_term(self) -> None:
+        if self.term.is_open:
+            self.tell_of_stations()
+            self._shards.send_all(self._term_as_change())
+        else:
+            self._shards.close()
+
+    def _term_as_change(self) -> changes.TermChanged:
         term = self.term
-        self._send(TermChanged(term.since_s, term.is_open, term.confirmed_s, term.resumed_s, term.hearings_s))
+        return changes.TermChanged(term.since_s, term.confirmed_s, term.resumed_s, term.hearings_s)

@@ -2,9 +2,13 @@
 
 Whatever follows from a saved plan for the whole fleet is brought up to date here: the booked passes, the analysts'
 usage, and the lead time.
+
+The plans of one change are written together, once each of their shards has asked for its own. If one never will,
+the whole change is taken back.
 """
 
 from collections import Counter
+from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import partial
 
@@ -17,16 +21,20 @@ from overfly.ground.sequencer.committer import Committer
 from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.sequencer.pass_schedule import PassSchedule
 from overfly.ground.sequencer.planner_queue import PlannerQueue
+from overfly.ground.sequencer.shards import Owner, Shards
 from overfly.ground.sequencer.unfollowed import Unfollowed
 from overfly.ground.sequencer.vacating import Vacating
 from overfly.ground.stream import messages as said
-from overfly.ground.stream.changes import Slipped
-from overfly.ground.stream.link import Link
+from overfly.ground.stream.changes import Blamed, Slipped
 from overfly.model.errors import Unavailable
+from overfly.model.future import Future
 from overfly.model.job import JobRecord
 from overfly.model.messages import EXPIRY_S
 from overfly.model.ports import SiteHost
 from overfly.model.trail import Act
+
+JOBS_PER_TURN = 50
+"""So many jobs are loaded or handed to a shard before other work may run, such as the heartbeats."""
 
 
 @dataclass(slots=True)
@@ -34,6 +42,10 @@ class SavedJob:
     record: JobRecord
     live: LiveJob
     is_set_back: bool
+    is_logged: bool = False
+    """Whether it has ended, and clients need not wait for that to be logged."""
+    is_announced: bool = False
+    """Whether its end has been logged in this term."""
 
 
 class LiveJobs:
@@ -41,7 +53,7 @@ class LiveJobs:
         self,
         host: SiteHost,
         state: FleetKeeper,
-        link: Link,
+        shards: Shards,
         writer: FencedWriter,
         committer: Committer,
         planners: PlannerQueue,
@@ -49,27 +61,45 @@ class LiveJobs:
         passes: PassSchedule,
         vacating: Vacating,
     ) -> None:
-        self._host, self._state, self._link, self._writer = host, state, link, writer
+        self._host, self._state, self._shards, self._writer = host, state, shards, writer
+        self._committer = committer
         self._planners, self._incidents, self._passes, self._vacating = planners, incidents, passes, vacating
         self.saved: dict[str, SavedJob] = {}
         """The jobs that have a controller, as they were last written."""
         self.usage = Usage(state.fleet, committer.ledger)
         self._unfollowed = Unfollowed(host, state, writer, committer, vacating, passes)
         self._errors: Counter[str] = Counter()
-        link.serve(said.Save, self._save)
-        link.serve(said.SaveEnd, self._save_end)
-        link.serve(said.MarkLogged, lambda asked: writer.mark_logged(asked.key))
-        link.serve(said.Close, self._close)
-        link.serve(said.Confirm, lambda _: writer.check())
-        link.hear(said.SetBack, self._set_back)
-        link.hear(said.Evidence, lambda word: incidents.reported(word.failures, word.key, word.from_s))
-        link.hear(said.Erred, lambda word: self.log_bug(word.key, word.bug))
-        link.hear(said.Unfollow, self._unfollow)
+        self._waiting: dict[str, tuple[said.Save, Future[None]]] = {}
+        """The saves that wait for the rest of their change, each with its outcome."""
+        shards.serve(said.Save, self._save)
+        shards.hear(said.Revert, lambda word: self._take_back(word.key))
+        shards.serve(said.SaveEnd, self._save_end)
+        shards.serve(said.MarkLogged, self._mark_logged)
+        shards.serve(said.Close, self._close)
+        shards.serve(said.Confirm, lambda _: writer.check())
+        shards.hear(said.SetBack, self._set_back)
+        shards.hear(said.Evidence, lambda word: incidents.reported(word.failures, word.key, word.from_s))
+        shards.hear(said.Erred, lambda word: self.log_bug(word.key, word.bug))
+        shards.hear(said.Unfollow, self._unfollow)
 
     def inherit(self, record: JobRecord, live: LiveJob, *, is_logged: bool) -> None:
         """Take on a job of an earlier term, and hand it to its shard."""
         self._follow(record, live)
-        self._link.send(said.Inherited(record, live, is_logged))
+        self.saved[record.key].is_logged = is_logged
+        self._shards.of(record.key).send(said.Inherited(record, live, is_logged))
+
+    async def settle(self, heir: Owner) -> None:
+        """Take back the plans that the shard before `heir` has not saved, and finish the writes that it has begun."""
+        for key in [key for key in self._committer.unsaved if self._shards.of(key) is heir]:
+            self._take_back(key)
+        await self._writer.write_in_order({}, ())
+
+    def is_under_way(self, key: str) -> bool:
+        return key in self.saved and not self.saved[key].record.ended
+
+    def may_tell_end(self, record: JobRecord) -> bool:
+        """Return whether nodes may hear that a job has ended, and so free its data. The end must be logged first."""
+        return record.ended and (record.key not in self.saved or self.saved[record.key].is_announced)
 
     def leave_unfollowed(self, record: JobRecord, live: LiveJob | None, bug: Bug) -> None:
         """See to the end of a job that is in the records, and that `bug` keeps from having a controller."""
@@ -101,11 +131,32 @@ class LiveJobs:
 
     def _set_back(self, word: said.SetBack) -> None:
         self.saved[word.key].is_set_back = True
+        self._state.publish(Blamed(dict.fromkeys(word.about, word.at_s)))
         self._incidents.setback(word.kind, list(word.about), word.key, word.from_s)
 
+    def _take_back(self, key: str) -> None:
+        for other in self._committer.revert(key):
+            self._planners.note_withdrawn(other)
+            if other in self._waiting:
+                self._waiting.pop(other)[1].fail(Unavailable())
+
     async def _save(self, asked: said.Save) -> None:
-        await self._writer.save(*((job.record, job.live) for job in asked.jobs))
-        for job in asked.jobs:
+        key, committer = asked.record.key, self._committer
+        if asked.live and not committer.is_current(asked.live.plan):
+            raise Unavailable("the plan has been taken back")
+        keys = list(committer.unsaved.get(key, [key])) if asked.live else [key]
+        self._waiting[key] = asked, (written := Future[None]())
+        if all(other in self._waiting for other in keys):
+            saves, outcomes = zip(*map(self._waiting.pop, keys), strict=True)
+            committer.note_saved(save.record.key for save in saves if save.live)
+            await self._write(saves)
+            for outcome in outcomes:
+                outcome.resolve(None)
+        await written
+
+    async def _write(self, saves: Sequence[said.Save]) -> None:
+        await self._writer.save(*((job.record, job.live) for job in saves))
+        for job in saves:
             record = job.record
             if record.key not in self.saved:
                 self._host.log(
@@ -131,8 +182,14 @@ class LiveJobs:
         self.usage.discount(record.key)
         self._state.publish(Slipped(record, asked.history.revisions))
 
+    async def _mark_logged(self, asked: said.MarkLogged) -> None:
+        job = self.saved[asked.key]
+        job.is_logged = job.is_announced = True
+        await self._writer.mark_logged(asked.key)
+
     async def _close(self, asked: said.Close) -> said.Verdict:
         job = self.saved[key := asked.key]
+        job.is_logged = job.is_announced = True
         try:
             await self._vacating.close(job.live, job.record.due_s + EXPIRY_S)
         except (Deposed, Unavailable):

@@ -14,11 +14,11 @@ from msgspec.structs import replace
 
 from overfly.ground.records.schema import refusal_for_size
 from overfly.ground.sequencer.committer import Committer
+from overfly.ground.sequencer.holds import Holds
 from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.sequencer.lead_time import LeadTime
-from overfly.ground.stream import messages as said
+from overfly.ground.sequencer.shards import Shards
 from overfly.ground.stream.changes import PlannersBehind
-from overfly.ground.stream.link import Link
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.job import Job
@@ -68,8 +68,8 @@ class _Unsent(NamedTuple):
 
 
 class PlannerQueue:
-    def __init__(self, host: SiteHost, state: FleetKeeper, link: Link, committer: Committer) -> None:
-        self._host, self._link = host, link
+    def __init__(self, host: SiteHost, state: FleetKeeper, shards: Shards, committer: Committer) -> None:
+        self._host, self._holds = host, Holds(host, state.term, shards)
         self._state = state
         self._committer = committer
         self._policy = state.fleet.policy.queue
@@ -122,8 +122,7 @@ class PlannerQueue:
 
         A plan is committed only at a moment when it `is_wanted`, and is otherwise made again.
 
-        If the job `may_move` others, those that it does are held. Their shard must get their new plans with this one,
-        and have them all saved in one write.
+        If the job `may_move` others, those that it does are sent their new plans. All are saved in one write.
         """
         await self._take_turn(priority)
         self._began_s.append(began_s := self._host.now())
@@ -258,31 +257,24 @@ class PlannerQueue:
 
     async def _with_others(self, request: PlanRequest, survey: Proposal) -> PlanRequest:
         """Add to `request` the jobs that `survey` found in its way or, if there are none, all that may be moved."""
-        moves = said.AskMoves(survey.in_the_way, request.now_s)
-        if survey.in_the_way and (found := (await self._link.ask(moves)).requests):
+        if found := await self._holds.requests(survey.in_the_way, request.now_s):
             in_the_way = tuple(
                 replace(other, avoid=other.avoid | request.avoid, performance=request.performance)
                 for other in found
             )
             return replace(request, moves=InTheWay(in_the_way, survey.delivery_s))
-        return replace(request, moves=Movable((await self._link.ask(said.AskSlack())).slack_s))
+        return replace(request, moves=Movable(await self._holds.slack()))
 
     async def _commit(self, change: PlanChange, from_s: float, is_wanted: Callable[[], bool]) -> bool:
         """Commit a change, unless it conflicts, or a job that it moves is no longer free to or lacks room."""
         if not change.moved:
             return self._committer.commit(change)
-        if not (await self._link.ask(said.Hold(change.moved))).is_yes:
-            return False
-        committer, is_committed = self._committer, False
-        try:
-            is_overbooked = committer.ledger.would_overbook(
-                [plan.reservations for plan in change.moved], from_s
-            )
-            is_committed = is_wanted() and not is_overbooked and committer.commit(change)
-        finally:
-            if not is_committed:
-                self._link.send(said.LetGo(tuple(plan.job for plan in change.moved)))
-        return is_committed
+
+        def commit() -> bool:
+            moved, ledger = [plan.reservations for plan in change.moved], self._committer.ledger
+            return is_wanted() and not ledger.would_overbook(moved, from_s) and self._committer.commit(change)
+
+        return await self._holds.commit(change.moved, commit)
 
     def _note_turn(self, took_s: float) -> None:
         """A turn that made no plan says nothing of the next, and one that waited out a fault says little."""

@@ -5,25 +5,26 @@ from overfly.ground.records.schema import refusal_for_size
 from overfly.ground.sequencer.committer import Committer
 from overfly.ground.sequencer.live_jobs import LiveJobs
 from overfly.ground.sequencer.planner_queue import PlannerQueue, Priority
+from overfly.ground.sequencer.shards import Shards
 from overfly.ground.stream import messages as said
-from overfly.ground.stream.link import Link
 from overfly.model.plan import PlanChange, PlanRequest
 from overfly.planning.problem.storage import HeldStorage
 
 
 class Repairs:
     def __init__(
-        self, state: FleetState, link: Link, committer: Committer, planners: PlannerQueue, jobs: LiveJobs
+        self, state: FleetState, shards: Shards, committer: Committer, planners: PlannerQueue, jobs: LiveJobs
     ) -> None:
-        self._state, self._link, self._committer = state, link, committer
+        self._state, self._shards, self._committer = state, shards, committer
         self._planners, self._jobs = planners, jobs
-        link.serve(said.PlanRepair, self._plan)
-        link.serve(said.ExtendStorage, self._extend_storage)
-        link.hear(said.Revert, lambda word: committer.adopt([jobs.saved[word.key].live.plan]))
+        shards.serve(said.PlanRepair, self._plan)
+        shards.serve(said.ExtendStorage, self._extend_storage)
 
     async def _plan(self, asked: said.PlanRepair) -> said.Outcome:
+        owner = self._shards.of(asked.key)
+
         async def request(from_s: float) -> PlanRequest:
-            return (await self._link.ask(said.AskRepair(asked.key, from_s))).requests[0]
+            return (await owner.ask(said.AskRepair(asked.key, from_s))).requests[0]
 
         job = self._jobs.saved[asked.key].live.job
         found = await self._planners.plan(
@@ -33,8 +34,9 @@ class Repairs:
             asked.by_s,
             may_overbook=asked.may_overbook,
             may_move=job.priority == "urgent" and not asked.is_trial,
+            is_wanted=lambda: owner.is_open,
         )
-        return said.Outcome(found) if isinstance(found, PlanChange) else said.Outcome(refusal=found)
+        return said.Outcome(found.plan) if isinstance(found, PlanChange) else said.Outcome(refusal=found)
 
     async def _extend_storage(self, asked: said.ExtendStorage) -> said.Outcome:
         state, committer = self._state, self._committer
@@ -43,5 +45,5 @@ class Repairs:
         ).extended()
         if too_large := refusal_for_size(plan):
             return said.Outcome(refusal=too_large)
-        committer.adopt([plan])
-        return said.Outcome(PlanChange(plan))
+        committer.force(PlanChange(plan))
+        return said.Outcome(plan)

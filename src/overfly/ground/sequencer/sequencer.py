@@ -1,7 +1,6 @@
 """Builds the sequencer for one term, rebuilds what it owns from the records, and answers calls about the fleet."""
 
 import math
-from collections.abc import Callable
 
 from msgspec import json
 
@@ -29,22 +28,27 @@ from overfly.ground.records.writer import FencedWriter
 from overfly.ground.sequencer.admin import Admin
 from overfly.ground.sequencer.admission.admissions import Admissions
 from overfly.ground.sequencer.committer import Committer
+from overfly.ground.sequencer.fence import OrderFence
 from overfly.ground.sequencer.hearings import Hearings
 from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.sequencer.learning import Learning
-from overfly.ground.sequencer.live_jobs import LiveJobs
+from overfly.ground.sequencer.live_jobs import JOBS_PER_TURN, LiveJobs
+from overfly.ground.sequencer.outlet import Outlet
 from overfly.ground.sequencer.pass_schedule import PassSchedule
 from overfly.ground.sequencer.planner_queue import PlannerQueue
 from overfly.ground.sequencer.repairs import Repairs
+from overfly.ground.sequencer.reports import JobReports
 from overfly.ground.sequencer.savings import Savings
+from overfly.ground.sequencer.shards import Shards
+from overfly.ground.sequencer.succession import Succession
 from overfly.ground.sequencer.vacating import Vacating
 from overfly.ground.sequencer.vitals import Vitals, vitals_of
 from overfly.ground.sequencer.watch import FleetWatch
 from overfly.ground.site_parts import SiteParts
 from overfly.ground.stream import messages as said
 from overfly.ground.stream.changes import OutageAdded
-from overfly.ground.stream.link import Link
 from overfly.ground.uplink import CommandRouter, Uplinks
+from overfly.ground.workers import shards_wanted
 from overfly.model import codec
 from overfly.model.errors import Unavailable
 from overfly.model.job import Answer, JobRecord
@@ -61,8 +65,6 @@ JOBS_PER_READ = 250
 That is about 2 MB, which must arrive within the store's time limit. Smaller reads would be slower, since each takes two
 round trips.
 """
-JOBS_PER_TURN = 50
-"""A new leader rebuilds this many jobs before it lets other work run, such as its heartbeats."""
 FLIGHT_GAP_S = 120
 """The records hear of the batteries this often, even if no job ends."""
 
@@ -71,31 +73,37 @@ SequencerCall = msg.DryRun | msg.AskBudgets | msg.GiveUpArchive | msg.OperatorMe
 
 
 class Sequencer:
-    def __init__(self, site: SiteParts, term: int, to_shard: Callable[[codec.Message], None]) -> None:
+    def __init__(self, site: SiteParts, term: int) -> None:
         host, fleet, contacts, router, membership, registry, tell = site
         self._host, self._registry = host, registry
-        self.state = state = FleetKeeper(host, fleet, contacts, membership, to_shard)
-        self.term, self.link = state.term, (link := Link(state.term, to_shard))
+        self.shards = shards = Shards(host, shards_wanted(fleet))
+        self.state = state = FleetKeeper(host, fleet, contacts, membership, shards)
+        self.term = state.term
         self.writer = writer = FencedWriter(host.records, term)
         self.incidents = incidents = IncidentLog(host, state)
         self.learning = Learning(host, state, writer)
         self.committer = committer = Committer(fleet, contacts, host.planners, self.term, host.now)
         writer.legacy = self._flight_entry
-        self.planners = planners = PlannerQueue(host, state, link, committer)
+        self.planners = planners = PlannerQueue(host, state, shards, committer)
         uplinks = Uplinks(host, CommandRouter(router, state), tell)
         self._savings = Savings(host, state, writer, committer, uplinks)
         self.passes = passes = PassSchedule(host, term, tell)
         self._vacating = vacating = Vacating(host, state, writer, committer, uplinks)
         self.jobs = jobs = LiveJobs(
-            host, state, link, writer, committer, planners, incidents, passes, vacating
+            host, state, shards, writer, committer, planners, incidents, passes, vacating
         )
-        self._repairs = Repairs(state, link, committer, planners, jobs)
-        self.admissions = Admissions(host, state, link, writer, committer, planners, jobs)
+        self._repairs = Repairs(state, shards, committer, planners, jobs)
+        self.admissions = Admissions(host, state, shards, registry, writer, committer, planners, jobs)
+        fence = OrderFence(state, writer)
+        self._outlet = Outlet(host, shards, uplinks, fence, jobs)
+        self.reports = JobReports(site, self.term, shards, jobs, uplinks, fence, self.admissions.has_turn)
+        self._succession = Succession(host, state, shards, jobs, self.admissions)
         self._hearings = Hearings(state, writer)
         self.watch = FleetWatch(
             host,
             state,
-            link,
+            shards,
+            self.reports,
             writer,
             committer.flight,
             uplinks,
@@ -107,22 +115,20 @@ class Sequencer:
             jobs.saved,
         )
         self._admin = Admin(
-            host, state, link, writer, committer, incidents, passes, self.learning, self.admissions
+            host, state, shards, writer, committer, incidents, passes, self.learning, self.admissions
         )
         self._acceptances = Decisions(term)
         self._budgeted = -math.inf, b""
-        self.undecided_s = math.inf
-        """When the earliest submission began whose client may still be trying, as of the last heartbeat."""
-        link.hear(said.Undecided, lambda word: setattr(self, "undecided_s", word.since_s))
 
     async def recover(self) -> None:
-        """Rebuild the ledger from the records, and hand the live jobs to their shard.
+        """Rebuild the ledger from the records, and hand the live jobs to their shards.
 
         This comes before any planning, so that no resource is reserved twice.
 
         This waits for nothing but the records, so it either makes progress or raises `Unavailable`. The election
         relies on that. An exception about one job costs that job alone: see `unfollowed.py`.
         """
+        self._succession.start()
         lives: dict[str, LiveJob | None] = {}
         errors: dict[str, Bug] = {}
         async for entry in read_all(self._host.records, LIVE, JOBS_PER_READ):
@@ -160,7 +166,7 @@ class Sequencer:
                 await next_turn(self._host)
         self.term.begin(self._host.now())
         self.passes.begin()
-        self.link.send(said.Begin())
+        self.shards.send_all(said.Begin())
         self.term.spawn(self.watch.watch)
         self.term.spawn(self._vacating.watch)
         self.term.spawn(self.learning.watch)

@@ -16,10 +16,11 @@ from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.sequencer.learning import Learning
 from overfly.ground.sequencer.live_jobs import SavedJob
 from overfly.ground.sequencer.pass_schedule import PassSchedule
+from overfly.ground.sequencer.reports import JobReports
+from overfly.ground.sequencer.shards import Shards
 from overfly.ground.sequencer.vacating import Vacating
 from overfly.ground.stream import messages as said
 from overfly.ground.stream.changes import ChargeReported, Heard, Missed, OverdueGivenUp
-from overfly.ground.stream.link import Link
 from overfly.ground.uplink import Uplinks
 from overfly.model.messages import (
     MissedContact,
@@ -36,7 +37,8 @@ from overfly.resources.flight import FlightLog
 class FleetWatch:
     _host: SiteHost
     _state: FleetKeeper
-    _link: Link
+    _shards: Shards
+    _reports: JobReports
     _writer: FencedWriter
     _flight: FlightLog
     _uplinks: Uplinks
@@ -98,14 +100,14 @@ class FleetWatch:
         if charge_wh is not None and self._flight.report(node, telemetry.at_s, charge_wh):
             self._state.term.spawn(self._writer.save_legacy)
         strays = self._vacating.heard(telemetry, self._jobs)
-        self._link.send(said.Reported(telemetry, tuple(changed), tuple(strays)))
+        self._reports.reported(telemetry, changed, strays)
 
     def _take_station_telemetry(self, telemetry: Telemetry) -> None:
         """Take in a station's reports. They do not show that its antennas work, as a satellite's would."""
         station = telemetry.node
         has_restarted = self._hear(station, telemetry, -math.inf)
         self._learning.heard(telemetry)
-        self._link.send(said.Reported(telemetry, (station,) if has_restarted else ()))
+        self._reports.reported(telemetry, (station,) if has_restarted else ())
 
     def _hear(self, node: str, word: msg.Heartbeat | Telemetry, at_s: float) -> bool:
         detector, boot_s = self._state.detector, word.boot_s
@@ -135,7 +137,7 @@ class FleetWatch:
         return changed
 
     def _node_changed(self, node: str) -> None:
-        self._link.send(said.NodeChanged(node))
+        self._shards.send_all(said.NodeChanged(node))
 
     async def watch(self) -> None:
         """Watch for silent stations and for nodes that are overdue, and ask avoided satellites for a report."""
@@ -161,7 +163,8 @@ class FleetWatch:
             for node in state.publish(OverdueGivenUp(now_s)):
                 self._node_changed(node)
             self._incidents.tick()
-            self._hearings.note(job.record for job in self._jobs.values())
+            listening_s = max(state.term.listening_s, self._shards.started_s)
+            self._hearings.note((job.record for job in self._jobs.values()), listening_s)
             # A satellite that plans keep off has no reason to report, so it is asked until it is cleared.
             avoided = (
                 *state.detector.suspected,

@@ -6,7 +6,6 @@ from typing import NamedTuple
 from overfly.ground.bugs import Bug
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.network.calls import BUSY
-from overfly.ground.records.registry import Registry
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.records.strays import seal_of
 from overfly.ground.repeats import answer_repeat
@@ -19,7 +18,7 @@ from overfly.model.history import Revision
 from overfly.model.job import Answer, Job, JobRecord
 from overfly.model.job_format import fingerprint
 from overfly.model.plan import Plan
-from overfly.model.ports import SiteHost
+from overfly.model.ports import ShardHost
 from overfly.model.refusals import Obstacle, Refusal
 from overfly.orbits.light import start_in_turns
 
@@ -44,10 +43,8 @@ class _Unseen(NamedTuple):
 
 
 class Admitting:
-    def __init__(
-        self, host: SiteHost, state: FleetState, link: Link, registry: Registry, jobs: JobRunner
-    ) -> None:
-        self._host, self._state, self._link, self._registry, self._jobs = host, state, link, registry, jobs
+    def __init__(self, host: ShardHost, state: FleetState, link: Link, jobs: JobRunner) -> None:
+        self._host, self._state, self._link, self._jobs = host, state, link, jobs
 
     async def decide(self, submission: Submission, received_s: float) -> Answer:
         """Answer a submission, given the time of this try."""
@@ -55,9 +52,16 @@ class Admitting:
         if job.key in self._jobs.controllers and (answer := await self._answer_known(submission)):
             return answer
         turn = said.TakeTurn(
-            job.key, submission.who, is_urgent, submission.first_s, submission.wanted_until_s
+            job.key,
+            submission.who,
+            is_urgent,
+            submission.first_s,
+            submission.wanted_until_s,
+            submission.ticket,
         )
-        if (await self._link.ask(turn)).is_yes:
+        if isinstance(verdict := await self._link.ask(turn), said.Answered):
+            return verdict.answer
+        if verdict.is_yes:
             try:
                 answer = await self._answer_known(submission) or await self._admit(submission, received_s)
             except Exception:  # Not `finally`, which also runs when an ended term is collected as garbage.
@@ -72,7 +76,7 @@ class Admitting:
         return await self._answer_known(submission) or await self._refuse(job, overloaded)
 
     async def _answer_known(self, submission: Submission) -> Answer | None:
-        record = await self._registry.shown(submission.job.key)
+        record = (await self._link.ask(said.Find(submission.job.key))).record
         return answer_repeat(record, submission.job, submission.who) if record else None
 
     async def _admit(self, submission: Submission, received_s: float) -> Answer:
@@ -81,18 +85,17 @@ class Admitting:
             times = await self._times(submission, received_s)
         except Exception as error:
             return await self._refuse(job, bug=Bug.of(error))
-        found = await self._link.ask(said.PlanJob(job, times.start_s, times.deliver_by_s, self._registry.era))
-        if isinstance(found, said.Refused):
+        found = await self._link.ask(said.PlanJob(job, times.start_s, times.deliver_by_s))
+        if isinstance(found, said.Answered):
             return found.answer
-        assert found.change is not None
+        assert found.plan is not None
         try:
-            record, live = self._entries(submission, found.change.plan, times)
+            record, live = self._entries(submission, found.plan, times)
             encode((record, live))
         except Exception as error:
-            self._link.send(said.Withdraw(job.key))
-            await self._jobs.admit(found.change.moved)
+            self._link.send(said.Revert(job.key))
             return await self._refuse(job, bug=Bug.of(error))
-        await self._jobs.admit(found.change.moved, (record, live))
+        await self._jobs.admit(record, live)
         return Answer(201, record)
 
     async def _refuse(self, job: Job, refusal: Refusal | None = None, bug: Bug | None = None) -> Answer:

@@ -54,7 +54,10 @@ class MovableJobs:
         plans = asked.plans
         moves = ((self._may_move(plan.job), partial(JobController.accepts_move, plan=plan)) for plan in plans)
         jobs = [job for job, accepts in moves if job and self._ask(job, accepts)]
-        if len(jobs) < len(plans) or len(encode((plans, [job.live for job in jobs]))) > MAX_MOVED_BYTES:
+        if (
+            len(jobs) < len(plans)
+            or len(encode((plans, [job.live for job in jobs]))) > asked.share * MAX_MOVED_BYTES
+        ):
             return said.Verdict(False)
         self.held.update((plan.job, []) for plan in plans)
         return said.Verdict(True)

@@ -9,32 +9,28 @@ from functools import partial
 
 from overfly.ground.bugs import Bug, RemoteBug
 from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs import actions as act
 from overfly.ground.jobs import events
-from overfly.ground.jobs.controller import JobController, State
+from overfly.ground.jobs.controller import JobController
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.shard.dependents import Dependents
-from overfly.ground.shard.fence import OrderFence
 from overfly.ground.shard.movable import MovableJobs
 from overfly.ground.stream import messages as said
 from overfly.ground.stream.link import Link
 from overfly.ground.turns import InTurns
-from overfly.ground.uplink import Uplinks
+from overfly.ground.uplink import CommandRouter
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.job import JobRecord
 from overfly.model.messages import Report, Telemetry
-from overfly.model.plan import Plan
-from overfly.model.ports import SiteHost
-
-_Saves = dict[JobController, act.Save]
+from overfly.model.ports import Clock
 
 
 class JobRunner:
-    def __init__(self, host: SiteHost, state: FleetState, link: Link, uplinks: Uplinks) -> None:
-        self._host, self._state, self._link, self._uplinks = host, state, link, uplinks
+    def __init__(self, host: Clock, state: FleetState, link: Link, router: CommandRouter) -> None:
+        self._host, self._state, self._link, self._router = host, state, link, router
         self.controllers: dict[str, JobController] = {}
-        self.fence = OrderFence(state, link)
         self._movable = MovableJobs(host, link, self.controllers, self._log_error)
         self._dependents = Dependents()
         self._to_tell = InTurns(host, self._tell)
@@ -50,42 +46,43 @@ class JobRunner:
         link.hear(
             said.OutageAnnounced, lambda word: self._tell_dependents(word.node, events.OutageAnnounced())
         )
+        link.hear(said.Move, self._move)
         link.hear(said.LetGo, lambda word: self._let_go(word.keys))
         link.serve(said.AskRepair, self._plan_request)
 
-    async def admit(self, moved: Iterable[Plan], *new: tuple[JobRecord, LiveJob]) -> None:
-        """Save a new job, in one write with the new plans of the jobs that make way for it, and start them all."""
-        await self._save(self._move(moved), *new)
-        for record, live in new:
-            if controller := self._add(record, live):
-                self.handle(controller, events.Started())
+    async def admit(self, record: JobRecord, live: LiveJob) -> None:
+        """Save a new job, and start it."""
+        await self._link.ask(said.Save(record, live))
+        if controller := self._add(record, live):
+            self.handle(controller, events.Started())
 
-    def _add(self, record: JobRecord, live: LiveJob, *, is_logged: bool = False) -> JobController | None:
+    def _add(
+        self,
+        record: JobRecord,
+        live: LiveJob,
+        *,
+        is_logged: bool = False,
+        telemetry: JobTelemetry | None = None,
+    ) -> JobController | None:
         """Create and return the controller for a job that is in the records, or None if that raises.
 
         It does nothing until it gets `Started`.
         """
         try:
-            controller = JobController(self._state, self._uplinks.router, record, live, is_logged=is_logged)
+            controller = JobController(
+                self._state, self._router, record, live, is_logged=is_logged, telemetry=telemetry
+            )
         except Exception as error:
             self._link.send(said.Unfollow(record.key, Bug.of(error)))
             return None
         self._dependents.add(record.key, live.relied_on)
-        self.controllers[record.key], self._endings[record.key] = controller, Future()
+        self.controllers[record.key] = controller
+        self._endings.setdefault(record.key, Future())
         return controller
 
     def under_way(self, key: str) -> JobController | None:
         controller = self.controllers.get(key)
         return controller if controller and not controller.record.ended else None
-
-    def may_tell_end(self, record: JobRecord) -> bool:
-        """Return whether nodes may hear that a job has ended, and so free its data.
-
-        The end of a job may not be in the event log until its controller has heard that it is written or, if it is
-        inherited, has had its first turn.
-        """
-        controller = self.controllers.get(record.key)
-        return record.ended and not (controller and controller.state in (State.NEW, State.SAVING_END))
 
     def reported(self, controller: JobController, telemetry: Telemetry, report: Report) -> None:
         report = controller.credence.of_report(telemetry.node, report)
@@ -143,27 +140,24 @@ class JobRunner:
             case act.SetTimer():
                 fire = partial(self.handle, controller, events.TimerFired(action.serial))
                 self._state.term.at(self._host, action.at_s, fire)
-            case act.SendToSatellite():
-                try:
-                    self._uplinks.send(action.satellite, action.telecommand, action.way)
-                except Exception as error:
-                    self._log_error(controller, error)  # To the job, that is a lost telecommand.
-            case act.SendToStation():
-                self._uplinks.tell(action.station, action.message)
+            case act.SendToSatellite() | act.SendToStation() | act.Log():
+                self._link.send(_deed(key, action))
             case act.IfStillLeading():
-                self.fence.add(partial(self._perform_all, controller, action.actions))
-            case act.Log():
-                self._host.log(action.event, job=key, **action.fields)
+                self._link.send(said.Fenced(key, tuple(_deed(key, fenced) for fenced in action.actions)))
             case act.LogFailure():
                 first_try_s = controller.record.submitted_s - controller.live.unseen_s
-                self._host.log("failure", kind=action.kind, about=action.about, jobs=[key])
-                self._link.send(said.SetBack(key, action.kind, tuple(action.about), first_try_s))
+                self._link.send(
+                    said.Log("failure", {"kind": action.kind, "about": action.about, "jobs": [key]})
+                )
+                self._link.send(
+                    said.SetBack(key, action.kind, tuple(action.about), first_try_s, self._host.now())
+                )
             case act.AnswerCancellations():
                 self._endings[key].resolve(controller.record)
             case act.RequestPlan() | act.ExtendStorage():
                 spawn(partial(self._plan, controller, action))
             case act.Save():
-                spawn(partial(self._save, {controller: action}))
+                spawn(partial(self._save, controller, action))
             case act.SaveEnd() | act.MarkLogged():
                 spawn(partial(self._write_end, controller, action))
             case act.Close():
@@ -179,10 +173,7 @@ class JobRunner:
         except RemoteBug as error:
             self._log_error(controller, error)
             return self._perform_all(controller, controller.survive(error, was_planning=True))
-        if (change := outcome.change) is None:
-            self.handle(controller, events.Planned(outcome.refusal))
-        elif saves := self._move(change.moved) | self._give_plan(controller, events.Planned(change.plan)):
-            await self._save(saves)
+        self.handle(controller, events.Planned(outcome.plan or outcome.refusal))
 
     def _ask_for_plan(
         self, controller: JobController, asked: act.RequestPlan | act.ExtendStorage
@@ -201,36 +192,34 @@ class JobRunner:
             (self.controllers[asked.key].plan_request(self._repairs[asked.key], asked.from_s),)
         )
 
-    def _move(self, plans: Iterable[Plan]) -> _Saves:
-        """Give the jobs that have made way their new plans, and return the writes that they ask for."""
-        saves: _Saves = {}
-        for plan in plans:
-            saves |= self._give_plan(self.controllers[plan.job], events.Moved(plan))
-            self._let_go([plan.job])
-        return saves
+    def _move(self, word: said.Move) -> None:
+        for plan in word.plans:
+            controller = self.controllers[plan.job]
+            for event in (events.Moved(plan), *self._movable.held.pop(plan.job)):
+                self.handle(controller, event)
 
     def _let_go(self, keys: Iterable[str]) -> None:
         for key in keys:
             for event in self._movable.held.pop(key, ()):
                 self.handle(self.controllers[key], event)
 
-    def _give_plan(self, controller: JobController, event: events.Planned | events.Moved) -> _Saves:
-        """Pass a controller its new plan, and carry out its actions up to the write of that plan, which is returned."""
-        actions = self._actions_for(controller, event)
-        saves = [action for action in actions if isinstance(action, act.Save)]
-        self._perform_all(controller, (action for action in actions if not isinstance(action, act.Save)))
-        return {controller: saves[0]} if saves else {}
-
     # Writes
 
-    async def _save(self, saves: _Saves, *new: tuple[JobRecord, LiveJob]) -> None:
-        """Write what these controllers have asked for, and any `new` job, in one transaction."""
-        jobs = *((save.record, save.live) for save in saves.values()), *new
-        await self._link.ask(said.Save(tuple(said.Saving(record, live) for record, live in jobs)))
-        for controller, save in saves.items():
-            if save.live:
-                self._dependents.add(save.record.key, save.live.relied_on)
-            self.handle(controller, events.Saved(save.record, save.live or controller.live))
+    async def _save(self, controller: JobController, save: act.Save) -> None:
+        try:
+            await self._link.ask(said.Save(save.record, save.live))
+        except Unavailable:
+            return self._start_again(controller)
+        if save.live:
+            self._dependents.add(save.record.key, save.live.relied_on)
+        self.handle(controller, events.Saved(save.record, save.live or controller.live))
+
+    def _start_again(self, old: JobController) -> None:
+        """Go back to a job's saved plan, since its new one has been taken back. What has been reported is kept."""
+        if controller := self._add(old.record, old.live, telemetry=old.telemetry):
+            self.handle(controller, events.Started(is_inherited=True))
+            if old.record.key in self._cancelled_by:
+                self.handle(controller, events.CancelRequested())
 
     async def _write_end(self, controller: JobController, action: act.SaveEnd | act.MarkLogged) -> None:
         record = controller.record
@@ -247,3 +236,14 @@ class JobRunner:
             self._cancelled_by.pop(key, None)
             self._repairs.pop(key, None)
             del self.controllers[key], self._endings[key]
+
+
+def _deed(key: str, action: act.Action) -> said.Deed:
+    match action:
+        case act.SendToSatellite():
+            return said.Transmit(key, action.satellite, action.telecommand, action.way)
+        case act.SendToStation():
+            return said.Tell(action.station, action.message)
+        case act.Log():
+            return said.Log(action.event, {"job": key, **action.fields})
+    raise TypeError(f"the sequencer cannot carry out {type(action).__name__}")

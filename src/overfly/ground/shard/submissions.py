@@ -21,9 +21,9 @@ from dataclasses import dataclass, field
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.network.first_try import CLIENT_LISTENS_WALL_S
 from overfly.ground.network.messages import Admit, HungUp
-from overfly.ground.network.tickets import Decisions
+from overfly.ground.network.tickets import OVERTAKEN, Ticket
 from overfly.ground.stream.link import Link
-from overfly.ground.stream.messages import Confirm, Wanted
+from overfly.ground.stream.messages import Confirm, HeldUp, Wanted
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.job import Answer, Job
@@ -54,6 +54,7 @@ class Submission:
     """The site that received its latest try, and when."""
     shared_until_s: float
     """Until when another client of the job, which has heard no answer, may try again."""
+    ticket: Ticket | None
     has_overlapped: bool = False
     refusal: Answer | None = None
     decided: Future[None] = field(default_factory=Future)
@@ -69,7 +70,6 @@ class Submissions:
         clock: Clock,
         state: FleetState,
         link: Link,
-        term: int,
         decide: Callable[[Submission, float], Awaitable[Answer]],
     ) -> None:
         """`decide` admits or refuses a job, given the time of this try."""
@@ -78,26 +78,20 @@ class Submissions:
         """By key: the submissions that are being decided, or whose client may try again."""
         self._seen: set[tuple[str, str, float]] = set()
         """The tries that came promptly and may come again, each as its key, its site and when that received it."""
-        self._refusals = Decisions(term)
         self._refused_s = self._clock.now()
         """When any job was last refused.
 
-        It starts at this term's start, since an earlier leader may have refused one.
+        It starts at this shard's start, since an earlier one may have refused one.
         """
         self._tries: dict[tuple[str, str], _Try] = {}
         """The tries that have no answer yet, by their site and call."""
-        self._crowded_s = -math.inf, -math.inf
-        """Since when sites have been turning tries away by themselves, and when one last said so."""
 
-    async def answer(self, request: Admit) -> Answer:
-        """Answer one try, which a site has passed on."""
-        if request.crowded_since_s is not None:
-            crowded_s = max(request.received_s - request.crowded_since_s, self._crowded_for_s())
-            self._crowded_s = request.received_s - crowded_s, self._clock.now()
+    async def answer(self, request: Admit, crowded_s: float) -> Answer:
+        """Answer one try, which a site has passed on. Busy sites may have turned its client away for `crowded_s`."""
         call = request.caller, request.call_id
         waiting = self._tries[call] = _Try(request.job.key, request.until_s)
         try:
-            return await self._answer(request, waiting)
+            return await self._answer(request, waiting, crowded_s)
         finally:
             self._tries.pop(call, None)
 
@@ -109,18 +103,12 @@ class Submissions:
     def _say_wanted(self, submission: Submission) -> None:
         self._link.send(Wanted(submission.job.key, submission.wanted_until_s))
 
-    def _crowded_for_s(self) -> float:
-        """Return for how long sites may have turned a client away. It is taken to get through within its retries."""
-        (since_s, said_s), now_s = self._crowded_s, self._clock.now()
-        retry_s = self._state.membership.first_tries.retry_s
-        return min(now_s - since_s, retry_s) if now_s < said_s + retry_s else 0
-
-    async def _answer(self, request: Admit, waiting: _Try) -> Answer:
+    async def _answer(self, request: Admit, waiting: _Try, crowded_s: float) -> Answer:
         job, received_s, who, site = request.job, request.received_s, request.who, request.caller
         was_held_up = not self._is_listening(received_s)
         first_s, this_try = received_s, (job.key, site, received_s)
         came_promptly = not was_held_up or this_try in self._seen
-        shared_until_s, crowded_s = -math.inf, self._crowded_for_s()
+        shared_until_s = -math.inf
         while earlier := self.open.get(job.key):
             is_again = (earlier.job, earlier.who.name) == (job, who.name)
             first_s = min(first_s, earlier.first_s) if is_again else first_s
@@ -138,19 +126,25 @@ class Submissions:
                 await self._link.ask(Confirm())
                 return earlier.refusal
         submission = self.open[job.key] = Submission(
-            job, who, first_s, request.tried_s, crowded_s, [waiting], (site, received_s), shared_until_s
+            job,
+            who,
+            first_s,
+            request.tried_s,
+            crowded_s,
+            [waiting],
+            (site, received_s),
+            shared_until_s,
+            request.ticket,
         )
         may_come_again = True
         try:
             if was_held_up and received_s < self._refused_s:
                 raise Unavailable
-            self._refusals.check(request.ticket, job.key)
             answer = await self._decide(submission, received_s)
             if answer.code == 409:
                 submission.refusal, self._refused_s = answer, self._clock.now()
-                self._refusals.note(job.key)
             was_unheard = submission.refusal is not None and not self._is_listening(received_s)
-            may_come_again = answer.code == 503 or was_unheard
+            may_come_again = answer.code in (503, OVERTAKEN) or was_unheard
             return answer
         finally:
             first_tries, now_s = self._state.membership.first_tries, self._clock.now()
@@ -158,7 +152,7 @@ class Submissions:
                 self._seen.add(this_try)
                 self._clock.at(now_s + first_tries.retry_s, lambda: self._seen.discard(this_try))
             elif may_come_again:
-                self._state.membership.missed(site)
+                self._clock.at(now_s, lambda: self._link.send(HeldUp(site)))
             knows_first_try = first_s < received_s or came_promptly
             forget_s = now_s + first_tries.retry_s if may_come_again and knows_first_try else now_s
             if submission.has_overlapped:

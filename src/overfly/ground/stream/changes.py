@@ -1,7 +1,8 @@
 """The changes to what is known of the fleet. A `FleetState` changes in no other way.
 
-The sequencer applies each to its own state and sends it to the shard, which applies it to a replica. So the two go
+The sequencer applies each to its own state and sends it to every shard, which applies it to a replica. So all go
 through the same states, and a shard has every change that came before any other message that it gets.
+A shard that starts later is brought up to date by `FleetKeeper.so_far`.
 """
 
 from typing import Generic, TypeVar
@@ -28,17 +29,32 @@ class TermChanged(Change[None], frozen=True):
     """The fields of the sequencer's `Term`."""
 
     since_s: float
-    is_open: bool
     confirmed_s: float
     resumed_s: float
     hearings_s: tuple[float, ...]
 
     def apply(self, state: FleetState) -> None:
         term = state.term
-        term.since_s, term.confirmed_s, term.resumed_s = self.since_s, self.confirmed_s, self.resumed_s
-        term.hearings_s = self.hearings_s
-        if not self.is_open:
-            term.resign()
+        # A shard that has replaced another has none of the telemetry from before its own start.
+        term.since_s = max(term.since_s, self.since_s)
+        term.confirmed_s, term.resumed_s, term.hearings_s = self.confirmed_s, self.resumed_s, self.hearings_s
+
+
+class EvidenceRecalled(Change[None], frozen=True):
+    evidence: bytes
+
+    def apply(self, state: FleetState) -> None:
+        state.detector.recall(self.evidence)
+
+
+class Blamed(Change[None], frozen=True):
+    """When these nodes were blamed for the setback of some job."""
+
+    blamed_s: dict[str, float]
+
+    def apply(self, state: FleetState) -> None:
+        for node, at_s in self.blamed_s.items():
+            state.notes.blamed[node] = max(at_s, state.notes.blamed_s(node))
 
 
 class Heard(Change[bool], frozen=True):
@@ -144,6 +160,8 @@ class PlannersBehind(Change[None], frozen=True):
 
 AnyChange = (
     TermChanged
+    | EvidenceRecalled
+    | Blamed
     | Heard
     | Missed
     | OverdueGivenUp

@@ -1,8 +1,8 @@
 """One end of the stream between the sequencer and a shard.
 
-Messages arrive whole, once and in the order in which they were sent, and may take any time. Within one process they
-take none. A *notice* has no reply. A `Request` gets one, which fails with `Unavailable` if the other end cannot be sure
-or no longer leads, and with `RemoteBug` if it has met a bug.
+Messages arrive whole, once and in the order in which they were sent, and may take any time. A *notice* has no reply. A
+`Request` gets one, which fails with `Unavailable` if the other end cannot be sure, no longer leads or is lost, and with
+`RemoteBug` if it has met a bug.
 """
 
 from collections.abc import Awaitable, Callable
@@ -22,12 +22,11 @@ _Request = TypeVar("_Request", bound=Request[Any])
 _Result = TypeVar("_Result", bound=Result)
 
 
-class Link:
-    def __init__(self, term: Term, send: Callable[[Message], None]) -> None:
-        self._term, self.send = term, send
+class Handlers:
+    """Says who takes each kind of message."""
+
+    def __init__(self) -> None:
         self._handlers: dict[object, Callable[[Any], Any]] = {}
-        self._serial = count()
-        self._pending: dict[int, Future[Any]] = {}
 
     def hear(self, kind: type[_Notice], handle: Callable[[_Notice], object]) -> None:
         """Have `handle` take the notices of one kind."""
@@ -37,13 +36,38 @@ class Link:
         """Have `answer` reply to the requests of one kind."""
         self._handlers[_tag(kind)] = answer
 
+
+class Link(Handlers):
+    def __init__(self, term: Term, send: Callable[[Message], None], shared: Handlers | None = None) -> None:
+        """The link has handlers of its own, unless it is given `shared` ones."""
+        self._handlers = (shared or Handlers())._handlers
+        self._term, self._send = term, send
+        self.is_open = True
+        self._serial = count()
+        self._pending: dict[int, Future[Any]] = {}
+
+    def send(self, message: Message) -> None:
+        if self.is_open:
+            self._send(message)
+
     def ask(self, request: Request[_Result]) -> Future[_Result]:
         call, reply = next(self._serial), Future[_Result]()
-        self._pending[call] = reply
-        self.send(Asked(call, request))
+        if self.is_open:
+            self._pending[call] = reply
+            self._send(Asked(call, request))
+        else:
+            reply.fail(Unavailable())
         return reply
 
+    def close(self) -> None:
+        """Send and take nothing more, and fail the requests that have no reply."""
+        self.is_open, pending, self._pending = False, self._pending, {}
+        for reply in pending.values():
+            reply.fail(Unavailable())
+
     def receive(self, message: Message) -> None:
+        if not self.is_open:
+            return
         match message:
             case Asked():
                 spawn(self._reply(message))

@@ -1,21 +1,22 @@
 """What the sequencer and a shard say to each other, besides `changes.py`. All of it is plain data.
 
-Every write and every plan passes through the sequencer in the order of the stream. Otherwise a plan could be stored
-before the repair that freed its slots.
+Every write, plan, telecommand and event passes through the sequencer, in the order of its shard's stream.
 """
 
 from typing import TYPE_CHECKING, Any, Generic, TypeVar, Union
 
 from overfly.ground.bugs import Bug
+from overfly.ground.network import messages as msg
+from overfly.ground.network.stations import StationNews
+from overfly.ground.network.tickets import Ticket
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.stream.changes import AnyChange
-from overfly.model.codec import Extensible, Message
+from overfly.model.codec import Message
 from overfly.model.history import JobHistory
-from overfly.model.identity import Era
 from overfly.model.incident import Failure
 from overfly.model.job import Answer, Job, JobRecord
-from overfly.model.messages import Telemetry
-from overfly.model.plan import Plan, PlanChange, PlanRequest, Progress
+from overfly.model.messages import Telecommand, Telemetry
+from overfly.model.plan import CommandRoute, Plan, PlanRequest, Progress
 from overfly.model.principal import Principal
 from overfly.model.refusals import Refusal
 
@@ -27,16 +28,20 @@ class Verdict(Message, frozen=True):
 
 
 class Outcome(Message, frozen=True):
-    """Plans, which are committed unless they are a trial's, or else why there are none."""
+    """A plan, which is committed unless it is a trial's, or else why there is none."""
 
-    change: PlanChange | None = None
+    plan: Plan | None = None
     refusal: Refusal | None = None
 
 
-class Refused(Message, frozen=True):
-    """A new job has been refused. That has been logged, and this is the answer for its client."""
+class Answered(Message, frozen=True):
+    """The answer for a client. If it is a refusal, that has been logged."""
 
     answer: Answer
+
+
+class Found(Message, frozen=True):
+    record: JobRecord | None
 
 
 class Requests(Message, frozen=True):
@@ -47,7 +52,7 @@ class Slack(Message, frozen=True):
     slack_s: dict[str, float]
 
 
-Result = Verdict | Outcome | Refused | Requests | Slack | None
+Result = Verdict | Outcome | Answered | Found | Requests | Slack | None
 _Result = TypeVar("_Result", bound=Result)
 
 
@@ -58,14 +63,24 @@ class Request(Message, Generic[_Result], frozen=True):
 # From a shard, about a new job
 
 
-class TakeTurn(Request[Verdict], frozen=True):
-    """Asks for a submission's turn, which lasts until `EndTurn`. The verdict is no, at once, if the queue is full."""
+class Find(Request[Found], frozen=True):
+    """Asks for a job's record, as a client may be shown it."""
+
+    key: str
+
+
+class TakeTurn(Request[Verdict | Answered], frozen=True):
+    """Asks for a submission's turn, which lasts until `EndTurn`.
+
+    The verdict is no, at once, if the queue is full. A try whose ticket has been overtaken gets its answer instead.
+    """
 
     key: str
     who: Principal
     is_urgent: bool
     first_s: float
     wanted_until_s: float
+    ticket: Ticket | None
 
 
 class Wanted(Message, frozen=True):
@@ -79,16 +94,15 @@ class EndTurn(Message, frozen=True):
     key: str
 
 
-class PlanJob(Request[Outcome | Refused], frozen=True):
-    """Asks for the first plan of a job whose turn it is. The shard must then `Save` it or `Withdraw` it."""
+class PlanJob(Request[Outcome | Answered], frozen=True):
+    """Asks for the first plan of a job whose turn it is. The shard must then `Save` it or `Revert` it."""
 
     job: Job
     start_s: float
     due_s: float
-    era: Era
 
 
-class Refuse(Request[Refused], frozen=True):
+class Refuse(Request[Answered], frozen=True):
     """Asks for a new job to be refused, for a reason or for a bug that the shard has met."""
 
     key: str
@@ -97,10 +111,14 @@ class Refuse(Request[Refused], frozen=True):
     bug: Bug | None = None
 
 
-class Withdraw(Message, frozen=True):
-    """Says that a new job's plan will not be saved."""
+class Confirm(Request[None], frozen=True):
+    """Asks for a new read of the records, which shows that this term is still the latest."""
 
-    key: str
+
+class HeldUp(Message, frozen=True):
+    """Says that a try has taken long to come from this site."""
+
+    site: str
 
 
 class Undecided(Message, frozen=True):
@@ -127,21 +145,20 @@ class ExtendStorage(Request[Outcome], frozen=True):
 
 
 class Revert(Message, frozen=True):
-    """Says that a job's new plan will not be saved, so the one in the records holds again."""
+    """Says that a job's new plan will not be saved, so its whole change is taken back."""
 
     key: str
 
 
-class Saving(Extensible, frozen=True):
+class Save(Request[None], frozen=True):
+    """Asks for a job to be written, in one transaction with the others that got their plans by the same change.
+
+    It fails with `Unavailable` if that change has been taken back.
+    """
+
     record: JobRecord
     live: LiveJob | None = None
     """The job's entry, if it has a new plan."""
-
-
-class Save(Request[None], frozen=True):
-    """Asks for these jobs to be written in one transaction."""
-
-    jobs: tuple[Saving, ...]
 
 
 class SaveEnd(Request[None], frozen=True):
@@ -160,8 +177,31 @@ class Close(Request[Verdict], frozen=True):
     key: str
 
 
-class Confirm(Request[None], frozen=True):
-    """Asks for a new read of the records, which shows that this term is still the latest."""
+class Log(Message, frozen=True):
+    event: str
+    fields: dict[str, Any]
+
+
+class Tell(Message, frozen=True):
+    station: str
+    message: msg.Message
+
+
+class Transmit(Message, frozen=True):
+    key: str
+    satellite: str
+    telecommand: Telecommand
+    way: CommandRoute
+
+
+Deed = Log | Tell | Transmit
+
+
+class Fenced(Message, frozen=True):
+    """Deeds that are done once the term and the epoch of the key have been confirmed, and otherwise never."""
+
+    key: str
+    deeds: tuple[Deed, ...]
 
 
 class SetBack(Message, frozen=True):
@@ -171,6 +211,7 @@ class SetBack(Message, frozen=True):
     kind: str
     about: tuple[str, ...]
     from_s: float
+    at_s: float
 
 
 class Evidence(Message, frozen=True):
@@ -208,14 +249,16 @@ class Begin(Message, frozen=True):
     """Says that the ledger has been rebuilt, and that every inherited job has been handed over."""
 
 
+class Call(Request[Answered], frozen=True):
+    call: msg.Admit | msg.Cancel | msg.AskRuns
+    crowded_s: float = 0
+    """For how long busy sites may have turned its client away."""
+
+
 class Reported(Message, frozen=True):
-    """Passes on a node's telemetry, which has been checked, and which `FleetState` has taken in."""
+    """Passes on telemetry that `FleetState` has taken in, with the reports on this shard's jobs only."""
 
     telemetry: Telemetry
-    changed: tuple[str, ...]
-    """The nodes that it shows to have gone down, come back or restarted."""
-    strays: tuple[str, ...] = ()
-    """The closed jobs that the node holds without a reservation."""
 
 
 class NodeChanged(Message, frozen=True):
@@ -247,9 +290,15 @@ class AskMoves(Request[Requests], frozen=True):
 class Hold(Request[Verdict], frozen=True):
     """Asks whether the jobs of these plans can take them now.
 
-    If so, they stand still until an `Outcome` brings those plans, or until `LetGo`.
+    If so, they stand still until a `Move` brings those plans, or until `LetGo`.
     """
 
+    plans: tuple[Plan, ...]
+    share: float
+    """The share of one write that they may fill."""
+
+
+class Move(Message, frozen=True):
     plans: tuple[Plan, ...]
 
 
@@ -278,6 +327,32 @@ class Replied(Message, frozen=True):
 
 
 ToSequencer = (
-    Asked | Replied | Wanted | EndTurn | Withdraw | Undecided | Revert | SetBack | Evidence | Erred | Unfollow
+    Asked
+    | Replied
+    | Deed
+    | Fenced
+    | Wanted
+    | EndTurn
+    | HeldUp
+    | Undecided
+    | Revert
+    | SetBack
+    | Evidence
+    | Erred
+    | Unfollow
 )
-ToShard = Asked | Replied | AnyChange | Inherited | Begin | Reported | NodeChanged | OutageAnnounced | LetGo
+ToShard = (
+    Asked
+    | Replied
+    | AnyChange
+    | StationNews
+    | Inherited
+    | Begin
+    | Reported
+    | msg.StationReport
+    | msg.HungUp
+    | NodeChanged
+    | OutageAnnounced
+    | Move
+    | LetGo
+)

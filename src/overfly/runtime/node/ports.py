@@ -19,7 +19,7 @@ from overfly.imaging.computer import OnBoardComputer
 from overfly.model.bundles import Bundle
 from overfly.model.contact import Contact
 from overfly.model.inventory import Damaged
-from overfly.model.ports import Clock, Planners, PlugIns, Records, Room, Witnessing
+from overfly.model.ports import Clock, Planners, PlugIns, Records, Room, ShardProcesses, Witnessing
 from overfly.model.real_sizes import message_bytes
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.etcd.witnesses import SatelliteWitness, Witness
@@ -215,11 +215,13 @@ class StationProcessHost(ProcessHost):
 
 
 class SiteProcessHost(StationProcessHost):
+    behind_s = 0.0
+    shards: ShardProcesses
     records: Records
     planners: Planners
-    """`records` and `planners` are assigned after this host is built, because they log through it.
+    """These are assigned after this host is built, because they log through it.
 
-    Both are set before the core is created.
+    All are set before the core is created.
     """
 
     def __init__(self, deployment: Deployment, name: str, contacts: ContactPlan, steps: PlugIns) -> None:

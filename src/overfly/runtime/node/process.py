@@ -49,6 +49,7 @@ from overfly.runtime.node.ports import (
     crash_on_loop_errors,
 )
 from overfly.runtime.node.records_proxy import RecordsProxy
+from overfly.runtime.node.shards import InlineShards
 from overfly.runtime.node.site_folder import check_site, name_site
 from overfly.runtime.node.step_processes import StepProcesses, fork_step_processes
 from overfly.runtime.overrun import OverrunWatch
@@ -139,6 +140,7 @@ class NodeProcess:
         )
         host.listeners.append(self._note_loss)
         host.planners = pool = PlannerPool(fork_server, host.log, partial(self._count, Stat.WORKER_CRASHES))
+        host.shards = InlineShards(host, self._fleet, self._contacts)
         is_cut_from = partial(host.link_faults.cut, name)
         lender = Lender(fork_server, self._fleet.sites, deployment.planner_workers, is_cut_from, host.reject)
         host.network.on_stream = lender.lend

@@ -16,25 +16,27 @@ from statistics import median_high
 from msgspec.structs import replace
 
 from overfly.ground.bugs import Bug
-from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.network.calls import BUSY
+from overfly.ground.network.tickets import Decisions, Overtaken
+from overfly.ground.records.registry import Registry
 from overfly.ground.records.writer import Deposed, FencedWriter
 from overfly.ground.sequencer.admission.dry_runs import DryRuns
 from overfly.ground.sequencer.admission.intake import Intake
 from overfly.ground.sequencer.admission.limits import AnalystLimits, Busy, OverLimit
 from overfly.ground.sequencer.admission.unservable import refusal_unplanned
 from overfly.ground.sequencer.committer import Committer
+from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.sequencer.live_jobs import LiveJobs
 from overfly.ground.sequencer.loans import for_lone_pieces
 from overfly.ground.sequencer.planner_queue import MakeRequest, PlannerQueue, Priority
+from overfly.ground.sequencer.shards import Owner, Shards
 from overfly.ground.stream import messages as said
-from overfly.ground.stream.link import Link
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future, spawn
 from overfly.model.history import Revision
 from overfly.model.job import CAPTURE, Answer, Job, Quote
 from overfly.model.pause import Pause
-from overfly.model.plan import PlanChange, PlanRequest, Reservations
+from overfly.model.plan import PlanChange, PlanRequest
 from overfly.model.ports import SiteHost
 from overfly.model.principal import Principal
 from overfly.model.refusals import InternalError, Obstacle, Refusal
@@ -60,26 +62,29 @@ class Admissions:
     def __init__(
         self,
         host: SiteHost,
-        state: FleetState,
-        link: Link,
+        state: FleetKeeper,
+        shards: Shards,
+        registry: Registry,
         writer: FencedWriter,
         committer: Committer,
         planners: PlannerQueue,
         jobs: LiveJobs,
     ) -> None:
         self._host, self._state, self._writer, self._committer = host, state, writer, committer
-        self._planners, self._jobs = planners, jobs
+        self._planners, self._jobs, self._shards, self._registry = planners, jobs, shards, registry
+        self._refusals = Decisions(writer.term)
         self._limits, self.intake = AnalystLimits(host, state.fleet, jobs.usage), Intake(state, planners)
         self.pause: Pause | None = None
         """The pause that is in the records, if any."""
         self._turns: dict[str, _Turn] = {}
         self._dry_runs, self._tries = 0, DryRuns(host, state)
-        link.serve(said.TakeTurn, self._take_turn)
-        link.serve(said.PlanJob, self._plan_job)
-        link.serve(said.Refuse, self._refuse_as_asked)
-        link.hear(said.Wanted, self._wanted)
-        link.hear(said.Withdraw, self._withdraw)
-        link.hear(said.EndTurn, lambda word: self._turns.pop(word.key).ended.resolve(None))
+        shards.serve(said.TakeTurn, self._take_turn)
+        shards.serve(said.PlanJob, self._plan_job)
+        shards.serve(said.Refuse, self._refuse_as_asked)
+        shards.hear(said.Wanted, self._wanted)
+        shards.serve(said.Find, self._find)
+        shards.hear(said.HeldUp, lambda word: state.membership.missed(word.site))
+        shards.hear(said.EndTurn, lambda word: self._turns.pop(word.key).ended.resolve(None))
 
     async def settled(self) -> None:
         """Wait until every submission that has a place now has been decided."""
@@ -88,7 +93,24 @@ class Admissions:
 
     # Submissions
 
-    async def _take_turn(self, asked: said.TakeTurn) -> said.Verdict:
+    def has_turn(self, key: str) -> bool:
+        return key in self._turns
+
+    def abandon_turns(self, heir: Owner) -> list[Future[None]]:
+        """Give no plan to the submissions of the shard that `heir` replaces. Return what ends each one's turn."""
+        turns = [self._turns.pop(key) for key in list(self._turns) if self._shards.of(key) is heir]
+        for turn in turns:
+            turn.wanted_until_s = -math.inf
+        return [turn.ended for turn in turns]
+
+    async def _find(self, asked: said.Find) -> said.Found:
+        return said.Found(await self._registry.shown(asked.key))
+
+    async def _take_turn(self, asked: said.TakeTurn) -> said.Verdict | said.Answered:
+        try:
+            self._refusals.check(asked.ticket, asked.key)
+        except Overtaken as overtaken:
+            return said.Answered(overtaken.answer)
         turn = _Turn(asked.who, asked.first_s, asked.wanted_until_s)
 
         async def hold() -> None:
@@ -108,16 +130,14 @@ class Admissions:
         if turn := self._turns.get(word.key):
             turn.wanted_until_s = word.until_s
 
-    def _withdraw(self, word: said.Withdraw) -> None:
-        self._committer.release([Reservations(word.key)])
-        self._planners.note_withdrawn(word.key)
-
-    async def _plan_job(self, asked: said.PlanJob) -> said.Outcome | said.Refused:
-        job, turn = asked.job, self._turns[asked.job.key]
+    async def _plan_job(self, asked: said.PlanJob) -> said.Outcome | said.Answered:
+        job, turn, owner = asked.job, self._turns[asked.job.key], self._shards.of(asked.job.key)
         found: PlanChange | Refusal | OverLimit
         try:
             self._check_open()
             await self._limits.count(turn.who, job, asked.start_s)
+            if turn.ended.done and not (self.has_turn(job.key) or self._jobs.is_under_way(job.key)):
+                self._jobs.usage.discount(job.key)  # Its shard has been lost meanwhile.
             found = await self._plan_by_deadline(asked, turn)
         except OverLimit as over:
             found = over
@@ -126,9 +146,9 @@ class Admissions:
         except Exception as error:
             found = self._refusal_for(Bug.of(error), job.key)
         return (
-            said.Outcome(found)
+            said.Outcome(found.plan)
             if isinstance(found, PlanChange)
-            else await self._refuse(job.key, job.priority, found)
+            else await self._refuse(owner, job.key, job.priority, found)
         )
 
     def _plan_by_deadline(self, asked: said.PlanJob, turn: _Turn) -> Future[PlanChange | Refusal]:
@@ -142,7 +162,7 @@ class Admissions:
         host, fleet, job = self._host, self._state.fleet, asked.job
         priority = Priority.URGENT if job.priority == "urgent" else Priority.ROUTINE
         outcome: Future[PlanChange | Refusal] = Future()
-        began_s = math.inf
+        began_s, era = math.inf, self._registry.era
 
         async def request(from_s: float) -> PlanRequest:
             nonlocal began_s
@@ -150,7 +170,7 @@ class Admissions:
             grace_s = max(self._state.wall(SILENT_WALL_S), now_s - began_s)
             if outcome.done or now_s > turn.wanted_until_s + grace_s:
                 raise Unavailable("nobody waits for the job")
-            return replace(self._request(job, asked.start_s, asked.due_s, from_s), era=asked.era)
+            return replace(self._request(job, asked.start_s, asked.due_s, from_s), era=era)
 
         def is_wanted() -> bool:
             return not outcome.done and host.now() < turn.wanted_until_s
@@ -172,17 +192,20 @@ class Admissions:
         host.at(turn.first_s + self._state.wall(FROZEN_WALL_S), set_timer)
         return outcome
 
-    async def _refuse_as_asked(self, asked: said.Refuse) -> said.Refused:
+    async def _refuse_as_asked(self, asked: said.Refuse) -> said.Answered:
         refusal = self._refusal_for(asked.bug, asked.key) if asked.bug else asked.refusal
         assert refusal is not None
-        return await self._refuse(asked.key, asked.priority, refusal)
+        return await self._refuse(self._shards.of(asked.key), asked.key, asked.priority, refusal)
 
-    async def _refuse(self, key: str, priority: str, why: Refusal | OverLimit) -> said.Refused:
+    async def _refuse(self, owner: Owner, key: str, priority: str, why: Refusal | OverLimit) -> said.Answered:
         # A deposed leader's ledger is out of date, and the key may be in use by now.
         await self._writer.check()
+        if not owner.is_open:
+            raise Unavailable("another shard may be admitting the job")
+        self._refusals.note(key)
         reason = why.reason if isinstance(why, Refusal) else str(why)
         self._host.log("refused", job=key, priority=priority, reason=reason)
-        return said.Refused(self._refusal(why))
+        return said.Answered(self._refusal(why))
 
     # Dry runs
 

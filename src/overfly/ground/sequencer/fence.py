@@ -7,15 +7,14 @@ is trusted for that. One read serves all the orders that were waiting for it, an
 from collections.abc import Callable
 
 from overfly.ground.estimation.fleet_state import FleetState
-from overfly.ground.stream.link import Link
-from overfly.ground.stream.messages import Confirm
+from overfly.ground.records.writer import FencedWriter
 
 
 class OrderFence:
     """Lets a leader's orders through for as long as its term is the latest."""
 
-    def __init__(self, state: FleetState, link: Link) -> None:
-        self._state, self._link = state, link
+    def __init__(self, state: FleetState, writer: FencedWriter) -> None:
+        self._state, self._writer = state, writer
         self._waiting: list[Callable[[], object]] = []
 
     def add(self, give: Callable[[], object]) -> None:
@@ -27,7 +26,7 @@ class OrderFence:
     async def _drain(self) -> None:
         while self._waiting:
             count, frozen_s = len(self._waiting), self._state.frozen_s
-            await self._link.ask(Confirm())
+            await self._writer.check()
             # An answer that has waited out a pause says nothing of the present.
             if self._state.frozen_s == frozen_s:
                 for give in self._waiting[:count]:

@@ -1,0 +1,53 @@
+"""What the jobs' controllers may ask about the stations, and the message that brings the answers to a shard."""
+
+import math
+from collections.abc import Callable, Sequence, Set
+from typing import NamedTuple, Protocol
+
+from overfly.ground.network.first_try import FirstTries, Troubles
+from overfly.model.codec import Message
+
+
+class Unread(NamedTuple):
+    """For how long the oldest station's report and the oldest telemetry have waited here to be read."""
+
+    reports_s: float = 0
+    telemetry_s: float = 0
+
+
+class Stations(Protocol):
+    """The part of `Membership` that a shard has too."""
+
+    first_tries: FirstTries
+    is_founding: bool
+
+    @property
+    def lagging(self) -> Set[str]: ...
+
+    @property
+    def served_since_s(self) -> float: ...
+
+    @property
+    def unread(self) -> Callable[[], Unread]: ...
+
+    def hears(self, station: str) -> bool: ...
+
+    def silent(self) -> set[str]: ...
+
+    def heard_s(self, station: str) -> float:
+        """Return when a station that is silent was last heard."""
+
+    def product_sites(self, job: str, chosen: Sequence[str] = ()) -> list[str]: ...
+
+
+class StationNews(Message, frozen=True):
+    """A site's verdicts on the stations. A shard that judged heartbeats itself would take its own lag for silence."""
+
+    silent: dict[str, float] = {}
+    """The stations that are silent, and when each was last heard."""
+    lagging: frozenset[str] = frozenset()
+    cannot_keep: dict[str, tuple[str, ...] | str] = {}
+    served_since_s: float = -math.inf
+    unread: Unread = Unread()
+    troubles: Troubles | None = None
+    is_founding: bool = False

@@ -1,0 +1,111 @@
+"""Says which shard owns a key, and keeps a shard running for every key.
+
+A key falls into one of the *key slots* by a hash that never changes. Each slot has one owner, and an *epoch* that
+rises whenever it gets another. A shard can act only through its stream, and the sequencer takes a message only if it is
+of the present term and epoch. So no job has two controllers that can both act, whatever a lost shard believes.
+"""
+
+import math
+import zlib
+from collections.abc import Callable, Iterable, Iterator
+from itertools import count
+from typing import TypeVar
+
+from overfly.ground.stream.link import Handlers, Link
+from overfly.ground.stream.messages import Undecided
+from overfly.ground.term import Term
+from overfly.model.codec import Message
+from overfly.model.policy import KEY_SLOTS
+from overfly.model.ports import SiteHost
+
+_Item = TypeVar("_Item")
+
+
+def slot_of(key: str) -> int:
+    return zlib.crc32(key.encode()) % KEY_SLOTS
+
+
+class Owner(Link):
+    """The sequencer's end of the stream to one shard, for one epoch."""
+
+    def __init__(self, host: SiteHost, term: Term, shards: "Shards", number: int, epoch: int) -> None:
+        super().__init__(term, self._pass_on, shards)
+        self.number, self.epoch = number, epoch
+        self._host = host
+        self.started_s = self.heard_s = host.now()
+        self.undecided_s = math.inf
+        """When its earliest submission began whose client may still be trying, as of the last heartbeat."""
+        self._held_back: list[Message] | None = []
+        self.process = host.shards.start(self.receive, lambda how: shards.on_loss(self, how))
+
+    def receive(self, message: Message) -> None:
+        if isinstance(message, Undecided):
+            self.undecided_s, self.heard_s = message.since_s, self._host.now()
+        else:
+            super().receive(message)
+
+    def open(self) -> None:
+        """Send what has been held back. Until now the shard has had only what was sent to its `process` directly."""
+        for message in self._held_back or ():  # It may grow meanwhile.
+            self.process.send(message)
+        self._held_back = None
+
+    def close(self) -> None:
+        self.process.end()
+        super().close()
+
+    def _pass_on(self, message: Message) -> None:
+        if self._held_back is None:
+            self.process.send(message)
+        else:
+            self._held_back.append(message)
+
+
+class Shards(Handlers):
+    """The owners of all slots. A handler takes its kind of message from any of them."""
+
+    def __init__(self, host: SiteHost, wanted: int) -> None:
+        super().__init__()
+        self._host, self.wanted = host, wanted
+        self._owners: dict[int, Owner] = {}
+        self._epochs = count(1)
+        self.on_loss: Callable[[Owner, str], None] = lambda owner, how: None
+
+    def __iter__(self) -> Iterator[Owner]:
+        return iter(tuple(self._owners.values()))
+
+    def start(self, number: int, term: Term, first: Iterable[Message]) -> Owner:
+        """Give the slots of this number to a new shard, in a new epoch. It gets only `first`, until it is opened."""
+        owner = self._owners[number] = Owner(self._host, term, self, number, next(self._epochs))
+        for message in first:
+            owner.process.send(message)
+        return owner
+
+    def of(self, key: str) -> Owner:
+        """Return a key's owner. As a request about that key arrives, this is the shard that has sent it."""
+        return self._owners[slot_of(key) % self.wanted]
+
+    def divide(self, items: Iterable[_Item], key_of: Callable[[_Item], str]) -> dict[Owner, list[_Item]]:
+        """Return `items` by the owners of their keys."""
+        shares: dict[Owner, list[_Item]] = {}
+        for item in items:
+            shares.setdefault(self.of(key_of(item)), []).append(item)
+        return shares
+
+    def send_all(self, message: Message) -> None:
+        for owner in self:
+            owner.send(message)
+
+    def close(self) -> None:
+        for owner in self:
+            if owner.is_open:
+                owner.close()
+
+    @property
+    def undecided_s(self) -> float:
+        return min((owner.undecided_s for owner in self), default=math.inf)
+
+    @property
+    def started_s(self) -> float:
+        """When the youngest shard started."""
+        return max(owner.started_s for owner in self)

@@ -129,7 +129,13 @@ def test_no_controller_can_reach_anything_mutable_of_the_sequencers(tmp_path: Pa
     stage.until("replanned")
     leader, site = stage.ground_control, stage.world.machines[stage.leader()].core
     given = (*stage.shards(), *leader.sequencer.shards, site, site.host, leader.state.contacts, site.fleet)
-    stops = {*map(id, given), id(site.host.records), id(site.router), id(stage.world)}
+    stops = {
+        *map(id, given),
+        id(site.host.records),
+        id(site.router._labels),
+        id(site.fleet.index),
+        id(stage.world),
+    }
     ours, theirs = (mutable_parts(half, stops) for half in (stage.shard, leader.sequencer))
     assert id(stage.shard.jobs.controllers["a"]) in ours and id(leader.sequencer.committer.ledger) in theirs
     assert [ours[shared] for shared in ours.keys() & theirs.keys()] == []

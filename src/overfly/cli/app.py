@@ -10,6 +10,7 @@ from overfly.cli import (
     backups,
     cluster,
     contacts,
+    demand,
     demo,
     fleet,
     generate,
@@ -87,7 +88,14 @@ _add(
 )
 _add(app, cluster.host, cluster.play, cluster.merge, panel=_SPREADING)
 _add_group(
-    "generate", "Make a workload or churn from a seed.", generate.workload, generate.churn, panel=_RUNNING
+    "generate",
+    "Make a workload or churn from a seed.",
+    generate.workload,
+    demand.batch,
+    demand.standing,
+    demand.disaster,
+    generate.churn,
+    panel=_RUNNING,
 )
 _add_group(
     "token",

@@ -1,7 +1,7 @@
 """Commands that make a workload or churn from a seed."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
@@ -17,8 +17,17 @@ from overfly.cli.options import (
 )
 from overfly.cli.output import show
 
+if TYPE_CHECKING:
+    from overfly.workloads.workload import Submission
+
 Out = Annotated[Path, typer.Option("--out", "-o", help="The file to write; gzipped if it ends in .gz.")]
 Hours = Annotated[float, typer.Option(callback=positive, help="Mission hours to cover.")]
+MaxTiles = Annotated[int, typer.Option(min=1, max=100, help="Each job has 1 to this many tiles.")]
+Deadline = Annotated[float, typer.Option(callback=positive, help="Each job's deadline, in seconds.")]
+Daylight = Annotated[
+    bool,
+    typer.Option("--daylight", help="Capture only by day. A job that is ordered at night starts at dawn."),
+]
 
 
 def workload(
@@ -26,11 +35,10 @@ def workload(
     jobs: Annotated[int, typer.Option(min=1, help="How many jobs in all.")] = 9000,
     hours: Hours = 24,
     seed: Seed = 0,
-    max_tiles: Annotated[int, typer.Option(min=1, max=100, help="Each job has 1 to this many tiles.")] = 12,
+    max_tiles: MaxTiles = 12,
     max_lat: Annotated[float, typer.Option(min=1, max=85, help="Keep targets within this latitude.")] = 78,
-    deadline: Annotated[
-        float, typer.Option(callback=positive, help="Each job's deadline, in seconds.")
-    ] = 10800,
+    deadline: Deadline = 10800,
+    daylight: Daylight = False,
     as_json: AsJson = False,
 ) -> None:
     """Write jobs like the reference day's: a daily curve, popular places and grids of tiles.
@@ -38,9 +46,18 @@ def workload(
     Each seed has its own map.
     """
     from overfly.workloads.generate import make_workload
-    from overfly.workloads.workload import write_workload
 
     lines = make_workload(seed, jobs, hours, max_tiles=max_tiles, max_lat_deg=max_lat, deadline_s=deadline)
+    write_jobs(out, lines, None, daylight=daylight, as_json=as_json)
+
+
+def write_jobs(
+    out: Path, lines: list["Submission"], onto: Path | None, *, daylight: bool, as_json: bool
+) -> None:
+    from overfly.workloads.demand import at_first_light, combined
+    from overfly.workloads.workload import read_workload, write_workload
+
+    lines = combined(read_workload(onto) if onto else [], at_first_light(lines) if daylight else lines)
     write_workload(out, lines)
     show({"path": str(out), "jobs": len(lines)}, f"Wrote {len(lines):,} jobs to {out}", as_json)
 

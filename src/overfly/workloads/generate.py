@@ -94,7 +94,7 @@ def make_workload(
                 "key": f"s{seed}-{number:05d}",
                 "priority": "urgent" if rng.random() < URGENT_SHARE else "routine",
                 "deadline_s": deadline_s,
-                "steps": _steps(rng, geography.target(), rng.randint(1, max_tiles)),
+                "steps": grid_steps(rng, geography.target(), rng.randint(1, max_tiles)),
             },
         )
         for number, at_s in enumerate(times_s)
@@ -175,7 +175,7 @@ def _arrival_s(rng: random.Random, hours: float) -> float:
             return round(hour * 3600, 1)
 
 
-def _steps(rng: random.Random, corner: Place, tiles: int) -> list[dict[str, object]]:
+def grid_steps(rng: random.Random, corner: Place, tiles: int) -> list[dict[str, object]]:
     columns = math.ceil(math.sqrt(tiles))
     steps: list[dict[str, object]] = []
     for tile in range(tiles):

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from overfly.contacts.plan import SearchTable
 from overfly.contacts.table import ContactTable, tabulate
 from overfly.imaging.computer import OnBoardComputer
+from overfly.model.almanac import Almanac
 from overfly.model.bundles import Bundle, ControlBundle, CustodySignal, DataBundle
 from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND, Fleet, OpCost
@@ -53,6 +54,7 @@ class FixedContacts:
     def __init__(self) -> None:
         self.bookable_antennas: dict[str, int] = {}
         self.longest_s = 600
+        self.almanac = Almanac()
 
     def blocks(self, *_: object) -> list[ContactTable]:
         return [self.near(0).contacts]
@@ -69,6 +71,7 @@ class FixedContacts:
 class Bench:
     name, speed, signing_key, frozen_s = B, 1.0, None, 0.0
     maker_keys = WARRANTOR.keys_for(B)
+    true_orbits = Almanac()
     witness = SimpleNamespace(sealed=b"")
     seals = SimpleNamespace(seal=lambda body: body, open=lambda _, sealed: sealed)
 

@@ -20,7 +20,7 @@ from overfly.contacts.tuning import Tuning
 from overfly.model.fleet import Fleet
 from overfly.orbits.earth import ground_point
 from overfly.orbits.ephemeris import Ephemeris, Propagator, tracks_km
-from overfly.orbits.kernel import Ints
+from overfly.orbits.kernel import Floats, Ints
 from overfly.orbits.lru import LruCache
 from overfly.orbits.windows import Sight, screen, windows
 
@@ -30,7 +30,7 @@ _SHELL_KM, _HORIZON_KM, _SPEED_KM_S = 7000, 5000, 7.5
 """A typical low orbit's radius, how far one satellite in it can see another, and how fast they move apart."""
 
 
-class _Contacts(NamedTuple):
+class Contacts(NamedTuple):
     """Crosslinks, passes and openings, as rows with the columns in `terminals.py`. Times are ticks since 0."""
 
     crosslinks: Ints
@@ -38,7 +38,7 @@ class _Contacts(NamedTuple):
     openings: Ints
 
 
-_NONE = _Contacts(*np.empty((3, 0, COLUMNS), np.int32))
+_NONE = Contacts(*np.empty((3, 0, COLUMNS), np.int32))
 
 
 class BlockPlanner:
@@ -51,12 +51,12 @@ class BlockPlanner:
         self._tick_s = link.tick_s if any(time_s % 10 for time_s in times_s) else 10
         self._guards_s = fleet.margin_s
         self._crosslink_rules, self._pass_rules = self._rules_for_crosslinks(), self._rules_for_passes()
-        both = (self._crosslink_rules, self._pass_rules)
-        self._footprint = max(rules.longest + rules.repoint for rules in both)
-        self.longest_s = max(rules.longest for rules in both) * self._tick_s
+        kinds = (self._crosslink_rules, self._pass_rules)
+        self._footprint = max(rules.longest + rules.repoint for rules in kinds)
+        self.longest_s = max(rules.longest for rules in kinds) * self._tick_s
         # A block is long enough that the boundary contacts at its two ends cannot overlap.
         self.block_s = _TWO_HOURS_S * math.ceil(4 * self._footprint * self._tick_s / _TWO_HOURS_S)
-        self._boundaries: LruCache[int, _Contacts] = LruCache(2)
+        self._boundaries: LruCache[int, Contacts] = LruCache(2)
 
     def plan(self, block: int) -> ContactTable:
         """Return the contacts that start in this block. Blocks before the epoch are empty."""
@@ -65,22 +65,22 @@ class BlockPlanner:
         ticks = self.block_s // self._tick_s
         before = self._boundaries.get(block * ticks, self._boundary_contacts) if block else _NONE
         after = self._boundaries.get((block + 1) * ticks, self._boundary_contacts)
-        return self._table(_both(self._fill(block * ticks, ticks, _both(before, after)), after))
+        return self._table(both(self._fill(block * ticks, ticks, both(before, after)), after))
 
-    def _boundary_contacts(self, border: int) -> _Contacts:
+    def _boundary_contacts(self, border: int) -> Contacts:
         reach = self._footprint * 3 // 2
         around = self._fill(border - reach, 2 * reach, _NONE)
 
         def spanning(rows: Ints, repoint: int) -> Ints:
             return rows[(rows[:, START] < border) & (rows[:, END] + repoint > border)]
 
-        return _Contacts(
+        return Contacts(
             spanning(around.crosslinks, self._crosslink_rules.repoint),
             spanning(around.passes, self._pass_rules.repoint),
             _NONE.openings,
         )
 
-    def _fill(self, first: int, ticks: int, fixed: _Contacts) -> _Contacts:
+    def _fill(self, first: int, ticks: int, fixed: Contacts) -> Contacts:
         """Schedule contacts in the `ticks` ticks from `first`, around those in `fixed`, and return the new ones.
 
         Each new contact lies within that span, together with the time to repoint after it.
@@ -93,7 +93,7 @@ class BlockPlanner:
         between = self._crosslinks(ephemeris, first, links, fixed.crosslinks - shift)
         relays = links if self._is_dense else links[:0]
         down, openings = self._passes(ephemeris, first * self._tick_s, relays, fixed.passes - shift)
-        return _Contacts(between + shift, down + shift, openings + shift)
+        return Contacts(between + shift, down + shift, openings + shift)
 
     def _crosslinks(self, ephemeris: Ephemeris, first: int, busy: Ints, fixed: Ints) -> Ints:
         rules, start_s, ticks = self._crosslink_rules, first * self._tick_s, busy.shape[2]
@@ -103,10 +103,16 @@ class BlockPlanner:
         tracks[self._terminals == 0] = (
             np.nan
         )  # Such a satellite must not count among anyone's nearest neighbours.
+        return self._assign_terminals(tracks, first, busy)
+
+    def _assign_terminals(self, tracks: Floats, first: int, busy: Ints) -> Ints:
         if self._is_dense:
-            return slots.assign(tracks, first, busy, rules, self._tuning)
-        near = stretches(tracks, 60 // self._tick_s, rules.shortest, rules.reach_km, self._tuning.neighbours)
-        return crosslinks.assign(tracks, near, busy, rules)
+            return slots.assign(tracks, first, busy, self._crosslink_rules, self._tuning)
+        return crosslinks.assign(tracks, self._encounters(tracks), busy, self._crosslink_rules)
+
+    def _encounters(self, tracks: Floats) -> Ints:
+        rules = self._crosslink_rules
+        return stretches(tracks, 60 // self._tick_s, rules.shortest, rules.reach_km, self._tuning.neighbours)
 
     def _passes(self, ephemeris: Ephemeris, start_s: float, links: Ints, fixed: Ints) -> tuple[Ints, Ints]:
         """Return the standing passes, and the openings that they leave."""
@@ -140,7 +146,7 @@ class BlockPlanner:
                 found.append(rows)
         return np.concatenate(found)
 
-    def _table(self, contacts: _Contacts) -> ContactTable:
+    def _table(self, contacts: Contacts) -> ContactTable:
         link, ground = self._fleet.crosslink, self._fleet.ground_link
         rows, openings = np.concatenate((contacts.crosslinks, contacts.passes)), contacts.openings
         is_pass = np.arange(len(rows)) >= len(contacts.crosslinks)
@@ -244,5 +250,5 @@ class BlockPlanner:
         return Propagator(self._fleet, self._fleet.satellites)
 
 
-def _both(one: _Contacts, other: _Contacts) -> _Contacts:
-    return _Contacts(*(np.concatenate(rows) for rows in zip(one, other, strict=True)))
+def both(one: Contacts, other: Contacts) -> Contacts:
+    return Contacts(*(np.concatenate(rows) for rows in zip(one, other, strict=True)))

@@ -16,6 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from overfly.contacts.table import ContactTable
+from overfly.model.almanac import Almanac
 from overfly.model.fleet import Fleet, Power
 from overfly.orbits.earth import days_since_j2000
 from overfly.orbits.ephemeris import Propagator
@@ -58,9 +59,9 @@ def limits_of(fleet: Fleet, satellite: str) -> Limits:
 class StandingDrain:
     """Works out the standing drain of a run of consecutive satellites."""
 
-    def __init__(self, fleet: Fleet, satellites: range) -> None:
+    def __init__(self, fleet: Fleet, satellites: range, almanac: Almanac | None = None) -> None:
         self._fleet, self._satellites = fleet, satellites
-        self._orbits = Propagator(fleet, fleet.satellites[satellites.start : satellites.stop])
+        self._orbits = Propagator(fleet, fleet.satellites[satellites.start : satellites.stop], almanac)
         powers = [fleet.capabilities[fleet.names[satellite]].power for satellite in satellites]
         self.watts = Watts(*np.array([Watts.of(power) for power in powers]).T.copy())
 

@@ -1,4 +1,8 @@
-"""The contact plan: the schedule of all crosslinks and passes, computed for any time from the fleet file alone.
+"""The contact plan: the schedule of all crosslinks and passes, for any time and any version of the fleet.
+
+The first version's plan follows from the fleet file alone. A version's plan is *published* for `PUBLISHED_S` ahead: the
+next version keeps all of it that is still legal (see `mending.py`). For later times each version mends the first
+version's plan instead, so that the work for a block does not grow with the fleet's age.
 
 Every process computes the same plan, in blocks of time. Given a cache folder, the first process that needs a block or
 a table writes it there, and all of them map that one file into memory.
@@ -22,10 +26,12 @@ import numpy as np
 from msgspec.structs import replace
 
 from overfly.contacts.blocks import BlockPlanner
+from overfly.contacts.mending import BlockMender
 from overfly.contacts.table import ContactTable, is_intact, join, map_table, senders, write_table
 from overfly.contacts.thinning import REACH_S, thinned
 from overfly.contacts.tuning import Tuning
 from overfly.model import codec
+from overfly.model.almanac import FIRST_DIGEST, FIRST_VERSION, Almanac
 from overfly.model.contact import BrokenContact, Contact
 from overfly.model.fleet import Fleet
 from overfly.model.plan import Hop
@@ -38,8 +44,10 @@ __all__ = ["MAX_LOOKAHEAD_S", "ContactPlan", "ContactTable", "SearchTable"]
 MAX_LOOKAHEAD_S = 86400
 """A route search looks at most this far ahead."""
 
-_Span = tuple[int, int]
-"""A range of the contact plan's time blocks, as the numbers of the first and the last."""
+PUBLISHED_S = 10 * 86400
+
+_Span = tuple[int, int, int]
+"""The numbers of the first and the last of some time blocks, and the digest of the versions that bear on them."""
 
 
 class SearchTable(NamedTuple):
@@ -49,6 +57,8 @@ class SearchTable(NamedTuple):
     from_s: float
     renew_s: float
     until_s: float
+    digest: int = FIRST_DIGEST
+    """That of the almanac when the table was asked for."""
 
 
 class ContactPlan:
@@ -67,6 +77,17 @@ class ContactPlan:
         self._unlimited = ContactPlan(fleet.without_batteries(), cache, tuning) if fleet.power else None
         """The plan that the fleet would have without its batteries, of which this one is a part."""
         self._whole, self._broken = self, frozenset[BrokenContact]()
+        self.almanac = Almanac()
+        """The versions of the fleet that this plan follows."""
+
+    def following(self, almanac: Almanac) -> "ContactPlan":
+        """Return the plan by whatever versions `almanac` has, now or later. The two share their tables."""
+        view = copy.copy(self._whole)
+        view.almanac, view._whole = almanac, view
+        return view
+
+    def as_of(self, version: int) -> "ContactPlan":
+        return self.following(self.almanac.up_to(version))
 
     def without(self, broken: frozenset[BrokenContact]) -> "ContactPlan":
         """Return the plan as route searches are to see it, with no time left in the `broken` contacts."""
@@ -94,7 +115,7 @@ class ContactPlan:
         self._tables.drop(lambda span: span[1] < kept)
         if self._folder is not None:
             for path in self._folder.glob("*_*"):
-                if int(path.stem.partition("_")[2]) < kept:
+                if int(path.stem.split("_")[1]) < kept:
                     path.unlink(missing_ok=True)
 
     def discard_damaged(self) -> None:
@@ -123,6 +144,32 @@ class ContactPlan:
                     contacts.append(Contact(names[peer], opens_s, closes_s, mbps))
         return contacts
 
+    def around(self, node: str, peer: str, start_s: float, end_s: float) -> Contact | None:
+        """Return the contact of two nodes that lasts for all of a span, if they have one."""
+        found = (c for c in self.of(node, start_s, start_s + 1) if c.start_s <= start_s and end_s <= c.end_s)
+        return next((contact for contact in found if contact.peer == peer), None)
+
+    def allows_pass(self, satellite: str, station: str, start_s: float, end_s: float) -> bool:
+        """Return whether a pass that was booked, in this version or an earlier one, still lies in an opening."""
+        if self.almanac.number_at(end_s) == FIRST_VERSION:
+            return True
+        index = self._fleet.index
+        for table in self.blocks(start_s, end_s):
+            own = slice(*table.first[len(index) + index[satellite] :][:2])
+            is_around = (table.start_s[own] <= start_s) & (end_s <= table.end_s[own])
+            if index[station] in table.peer[own][is_around]:
+                return True
+        return False
+
+    def added_in(self, node: str, peer: str, start_s: float, end_s: float) -> int:
+        """Return the version since which the plan has had this contact, or one around it. Both ends need word of it."""
+        number = self.almanac.number_at(start_s)
+        if number == FIRST_VERSION or self.as_of(FIRST_VERSION).around(node, peer, start_s, end_s):
+            return FIRST_VERSION
+        while self.as_of(number - 1).around(node, peer, start_s, end_s):
+            number -= 1
+        return number
+
     def closes_s(self, sender: str, hop: Hop) -> float:
         """Return when the contact closes over which `sender` makes `hop`. A line between two stations never does."""
         if hop.booked_until_s:
@@ -132,7 +179,7 @@ class ContactPlan:
 
     def blocks(self, start_s: float, end_s: float) -> list[ContactTable]:
         """Return tables that between them have every contact that overlaps the span, each once."""
-        first, last = self._span(start_s, end_s)
+        first, last, _ = self._span(start_s, end_s)
         return [self._block(block) for block in range(first, last + 1)]
 
     def rows(self, start_s: float, end_s: float) -> Iterator[tuple[str, str, float, float, float]]:
@@ -184,15 +231,18 @@ class ContactPlan:
 
     def _span(self, start_s: float, end_s: float) -> _Span:
         first = max(0, int((start_s - self._planner.longest_s) // self._block_s))
-        return first, max(first, -int(-end_s // self._block_s) - 1)
+        return self._span_of(first, max(first, -int(-end_s // self._block_s) - 1))
+
+    def _span_of(self, first: int, last: int) -> _Span:
+        return first, last, self.almanac.digest_at((last + 1) * self._block_s + self.longest_s)
 
     def _block(self, block: int) -> ContactTable:
-        return self._blocks.get((block, block), self._load)
+        return self._blocks.get(self._span_of(block, block), self._load)
 
     def _load(self, span: _Span) -> ContactTable:
         if self._folder is None:
             return self._make(span)
-        path = self._folder / f"{span[0]}_{span[1]}.table"
+        path = self._folder / f"{'_'.join(map(str, span if span[2] else span[:2]))}.table"
         while True:
             try:
                 return map_table(path)
@@ -203,7 +253,9 @@ class ContactPlan:
                         write_table(self._make(span), path)
 
     def _make(self, span: _Span) -> ContactTable:
-        first, last = span
+        first, last, digest = span
+        if first == last and digest != FIRST_DIGEST:
+            return self._mended(first, self.almanac.up_to(self.almanac.number_of(digest)))
         if first == last and (unlimited := self._unlimited):
             from_s, until_s = first * self._block_s, (first + 1) * self._block_s + self.longest_s
             around = unlimited.blocks(from_s - REACH_S, until_s + REACH_S)
@@ -211,6 +263,13 @@ class ContactPlan:
         if first == last:
             return self._planner.plan(first)
         return join([self._block(block) for block in range(first, last + 1)])
+
+    def _mended(self, block: int, almanac: Almanac) -> ContactTable:
+        is_published = block * self._block_s < almanac.versions[-1].from_s + PUBLISHED_S
+        basis = almanac.latest - 1 if is_published else FIRST_VERSION
+        before = self.as_of(FIRST_VERSION)._block(block - 1) if block else self._planner.plan(-1)
+        mender = BlockMender(self._fleet, almanac, self._tuning, block)
+        return mender.mend(self.as_of(basis)._block(block), basis, before)
 
 
 @contextmanager

@@ -133,9 +133,10 @@ class Router:
         return _trace(self._fleet.names, self._labels.numbers, self._labels.times, node)
 
     def _near_table(self, at_s: float) -> SearchTable:
-        if self._near is None or not self._near.from_s <= at_s < self._near.renew_s:
-            self._near = self._plan.near(at_s)
-        return self._near
+        near = self._near
+        if near is None or not near.from_s <= at_s < near.renew_s or near.digest != self._plan.almanac.digest:
+            near = self._near = self._plan.near(at_s)
+        return near
 
     def _search_cone(self, goal: int, at_s: float, avoided: NDArray[np.int64]) -> bool:
         """Search for the best route from the ground to `goal`, using only the nodes that can reach `goal` soon.

@@ -11,9 +11,11 @@ from typing import NamedTuple
 import numpy as np
 from sgp4.api import WGS72, Satrec, SatrecArray
 
+from overfly.model.almanac import Almanac
 from overfly.model.fleet import Elements, Fleet
 from overfly.orbits.earth import J2000_JD, days_since_j2000, gmst_rad
 from overfly.orbits.kernel import Floats, kernel
+from overfly.orbits.lru import LruCache
 
 KNOT_S = 60
 TOP_SPEED_KM_S = 11.0
@@ -31,14 +33,24 @@ class Ephemeris(NamedTuple):
 
 
 class Propagator:
-    def __init__(self, fleet: Fleet, satellites: Sequence[Elements]) -> None:
+    def __init__(self, fleet: Fleet, satellites: Sequence[Elements], almanac: Almanac | None = None) -> None:
+        """With an `almanac`, a satellite jumps to each new orbit as its version begins."""
         self._epoch_days = days_since_j2000(fleet.epoch)
-        self._orbits = SatrecArray([_satrec(elements) for elements in satellites])
+        self._satellites, self._almanac = satellites, almanac or Almanac()
+        self._orbits: LruCache[int, SatrecArray] = LruCache(2)
 
     def positions_km(self, times_s: Floats) -> Floats:
-        """Return the positions, indexed by time, satellite and axis."""
+        """Return the positions at some times, which must be in order, indexed by time, satellite and axis."""
+        cuts = np.searchsorted(times_s, [version.from_s for version in self._almanac.versions])
+        return np.concatenate([self._in_one_version(part) for part in np.split(times_s, cuts) if len(part)])
+
+    def _in_one_version(self, times_s: Floats) -> Floats:
+        elements = (self._almanac.elements_at(first, times_s[0]) for first in self._satellites)
+        orbits = self._orbits.get(
+            self._almanac.digest_at(times_s[0]), lambda _: SatrecArray(list(map(_satrec, elements)))
+        )
         days = self._epoch_days + times_s / 86400
-        errors, teme_km, _ = self._orbits.sgp4(np.full_like(days, J2000_JD), days)
+        errors, teme_km, _ = orbits.sgp4(np.full_like(days, J2000_JD), days)
         teme_km[errors != 0] = np.nan
         x, y, z = teme_km.T
         turn = gmst_rad(days)[:, None]

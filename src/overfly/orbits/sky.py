@@ -6,13 +6,15 @@ for.
 
 import math
 from collections.abc import Sequence
-from functools import cached_property
+from functools import cached_property, partial
 from typing import NamedTuple
 
 import numpy as np
 
-from overfly.model.fleet import Fleet
+from overfly.model.almanac import Almanac
+from overfly.model.fleet import Elements, Fleet
 from overfly.model.job import Step
+from overfly.model.plan import Target
 from overfly.orbits.earth import ground_point
 from overfly.orbits.ephemeris import Ephemeris, Orbit, Propagator
 from overfly.orbits.kernel import Floats, Ints
@@ -35,21 +37,38 @@ class View(NamedTuple):
 
 
 class Sky:
-    def __init__(self, fleet: Fleet) -> None:
-        self._fleet = fleet
+    def __init__(self, fleet: Fleet, almanac: Almanac | None = None) -> None:
+        """Each answer is by the orbits that hold at its time, as far as the `almanac` has them by then."""
+        self._fleet, self._almanac = fleet, almanac or Almanac()
         self._steepest_deg = np.zeros(len(fleet.satellites))
         """How far off nadir each satellite can look. It is 0 for one without a camera."""
         for camera, satellites in fleet.cameras.items():
             self._steepest_deg[satellites] = camera.max_off_nadir_deg
         self._sight = Sight(_NEAR_SIDE_DEG, float(self._steepest_deg.max()))
         self._is_uniform = bool((self._steepest_deg == self._steepest_deg.max()).all())
-        self._orbits: LruCache[str, Orbit] = LruCache(512)
-        self._hours: LruCache[int, Ephemeris] = LruCache(36)
-        self._spans: LruCache[tuple[int, int], Ephemeris] = LruCache(8)
+        self._orbits: LruCache[Elements, Orbit] = LruCache(512)
+        self._hours: LruCache[tuple[int, int], Ephemeris] = LruCache(36)
+        self._spans: LruCache[tuple[int, int, int], Ephemeris] = LruCache(8)
+        self._versions: LruCache[int, Sky] = LruCache(2)
 
     def position_km(self, satellite: str, time_s: float) -> Floats:
         """Return the satellite's Earth-fixed position, which is NaN if it has decayed."""
-        return self._orbits.get(satellite, self._orbit).position_km(time_s)
+        elements = self._almanac.elements_at(self._fleet.satellites[self._fleet.index[satellite]], time_s)
+        return self._orbits.get(elements, partial(Orbit, self._fleet)).position_km(time_s)
+
+    def sees(self, satellite: str, target: Target, start_s: float) -> bool:
+        """Return whether `target` is in view throughout a capture that begins at `start_s`."""
+        camera, point = self._fleet.capabilities[satellite].camera, ground_point(target.lat, target.lon)
+        assert camera is not None
+        steepest_deg = min(camera.max_off_nadir_deg, target.max_off_nadir_deg or 90)
+
+        def is_in_view(time_s: float) -> bool:
+            is_on_near_side = (self.position_km(satellite, time_s) - point.km) @ point.up > 0
+            view = self.view(satellite, target.lat, target.lon, time_s)
+            return bool(is_on_near_side) and view.off_nadir_deg <= steepest_deg
+
+        spans_s = self._almanac.spans(start_s, start_s + camera.capture_s)
+        return all(is_in_view(from_s) and is_in_view(math.nextafter(to_s, 0)) for from_s, to_s in spans_s)
 
     def view(self, satellite: str, lat: float, lon: float, time_s: float) -> View:
         position, point = self.position_km(satellite, time_s), ground_point(lat, lon)
@@ -66,6 +85,20 @@ class Sky:
         Some of these access windows may be too short for a capture.
         """
         end_s = max(start_s, end_s)
+        if not self._almanac.versions:
+            return self._access_windows(targets, start_s, end_s)
+        spans_s = self._almanac.spans(start_s, end_s)
+        parts = [self._fixed_at(from_s)._access_windows(targets, from_s, to_s) for from_s, to_s in spans_s]
+        return [_merged(list(of_target)) for of_target in zip(*parts, strict=True)]
+
+    def _fixed_at(self, time_s: float) -> "Sky":
+        """Return a sky that always has the orbits of this time. No position can be interpolated across a jump."""
+        almanac = self._almanac
+        return self._versions.get(
+            almanac.digest_at(time_s), lambda _: Sky(almanac.fleet_at(self._fleet, time_s))
+        )
+
+    def _access_windows(self, targets: Sequence[Step], start_s: float, end_s: float) -> list[AccessWindows]:
         ephemeris = self.ephemeris(start_s, end_s)
         within_km = _SHARED_SCREEN_KM if len(targets) > 1 else 0
         screens: list[tuple[Floats, Ints]] = []
@@ -96,22 +129,22 @@ class Sky:
         groups = [(angle, screened[angles_deg == angle]) for angle in np.unique(angles_deg).tolist() if angle]
         return groups or [(at_most_deg, screened[:0])]
 
-    def _orbit(self, satellite: str) -> Orbit:
-        return Orbit(self._fleet, self._fleet.satellites[self._fleet.index[satellite]])
-
     @cached_property
     def _all(self) -> Propagator:
-        return Propagator(self._fleet, self._fleet.satellites)
+        return Propagator(self._fleet, self._fleet.satellites, self._almanac)
 
     def ephemeris(self, start_s: float, end_s: float) -> Ephemeris:
-        return self._spans.get((int(start_s // _HOUR_S), int(end_s // _HOUR_S)), self._join_hours)
+        return self._spans.get(
+            (int(start_s // _HOUR_S), int(end_s // _HOUR_S), self._almanac.digest), self._join_hours
+        )
 
-    def _join_hours(self, span: tuple[int, int]) -> Ephemeris:
-        hours = [self._hours.get(hour, self._hour) for hour in range(span[0], span[1] + 1)]
+    def _join_hours(self, span: tuple[int, int, int]) -> Ephemeris:
+        hours = [self._hours.get((hour, span[2]), self._hour) for hour in range(span[0], span[1] + 1)]
         km = np.concatenate([*(hour.km[:60] for hour in hours), hours[-1].km[60:]])
         return Ephemeris(hours[0].first_s, km, np.fmax.reduce([hour.top_km for hour in hours]))
 
-    def _hour(self, hour: int) -> Ephemeris:
+    def _hour(self, key: tuple[int, int]) -> Ephemeris:
+        hour, _ = key
         return self._all.ephemeris(hour * _HOUR_S, (hour + 1) * _HOUR_S)
 
 

@@ -50,6 +50,7 @@ def build_plan(
         job=key,
         revision=revision,
         era=_era(draft, residual),
+        fleet_version=residual.progress.fleet_version if residual else draft.problem.contacts.almanac.latest,
         tasks=tuple(tasks.values()),
         transfers=tuple(transfers),
         command_routes=routes,
@@ -121,7 +122,15 @@ def _tasks(draft: Draft, revision: int, residual: ResidualPlan | None) -> dict[s
             size_mb=graph.declared_mb[step.id],
             issued_s=issued_s,
             inputs=inputs,
-            target=Target(step.lat, step.lon, window_end_s, step.outline, step.baseline_s, step.baselines)
+            target=Target(
+                step.lat,
+                step.lon,
+                window_end_s,
+                step.outline,
+                step.baseline_s,
+                step.baselines,
+                step.max_off_nadir_deg,
+            )
             if step.op == CAPTURE
             else None,
         )

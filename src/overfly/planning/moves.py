@@ -22,6 +22,7 @@ from msgspec.structs import replace
 
 from overfly.contacts.plan import ContactPlan
 from overfly.contacts.routes import Router
+from overfly.model.almanac import Almanac
 from overfly.model.fleet import Fleet
 from overfly.model.plan import InTheWay, Plan, PlanRequest, Progress, Proposal, Reservations
 from overfly.model.refusals import Refusal
@@ -38,6 +39,8 @@ class Proposer:
     def __init__(self, fleet: Fleet, contacts: ContactPlan) -> None:
         self._fleet, self._policy = fleet, fleet.policy.moves
         self._notice_s = self._policy.notice_s + fleet.settings.command_guard_s
+        self.almanac = Almanac()
+        contacts = contacts.following(self.almanac)
         self._planner, self._router = Planner(fleet, contacts), Router(fleet, contacts)
         self.ledger = self._planner.ledger
         self.discard_damaged_contacts = contacts.discard_damaged

@@ -52,7 +52,11 @@ class Batteries:
 
     def __init__(self, fleet: Fleet, contacts: ContactPlan, ledger: Ledger) -> None:
         count, first = len(fleet.satellites), ledger.resources.first
-        self._contacts, self._ledger, self._standing = contacts, ledger, StandingDrain(fleet, range(count))
+        self._contacts, self._ledger, self._standing = (
+            contacts,
+            ledger,
+            StandingDrain(fleet, range(count), contacts.almanac),
+        )
         watts: Watts = self._standing.watts
         radios = first[TRANSMITTER, :count] + [fleet.capabilities[s.name].terminals for s in fleet.satellites]
         self._books = _Books(
@@ -63,7 +67,8 @@ class Batteries:
             limit_wh=np.array([limits_of(fleet, s.name).booked_wh for s in fleet.satellites]),
         )
         self._on_plan_wh = np.array([limits_of(fleet, s.name).on_plan_wh for s in fleet.satellites])
-        self._chunks = [-1] * _CHUNKS
+        self._chunks = [(-1, 0)] * _CHUNKS
+        """Which chunk each part of the ring holds, and the digest of the almanac that it was worked out by."""
         self.first_bin, self.depths_wh = 0, np.zeros(count)
         """How far each battery is below full when this bin begins. Nothing earlier is read from the ledger."""
         self._kept: set[tl.Row] | None = None
@@ -147,13 +152,13 @@ class Batteries:
 
     def _cover(self, first_bin: int, last_bin: int) -> None:
         for chunk in range(first_bin // _CHUNK_BINS, last_bin // _CHUNK_BINS + 1):
-            if self._chunks[chunk % _CHUNKS] != chunk:
+            if self._chunks[chunk % _CHUNKS] != (wanted := (chunk, self._contacts.almanac.digest)):
                 first = chunk * _CHUNK_BINS
                 tables = self._contacts.blocks(first * BIN_S, (first + _CHUNK_BINS) * BIN_S)
                 drain_wh, passing = self._standing.with_contacts(tables, first, _CHUNK_BINS)
                 here = slice(first % _RING, first % _RING + _CHUNK_BINS)
                 self._books.standing_wh[here], self._books.passing[here] = drain_wh.T, passing.T
-                self._chunks[chunk % _CHUNKS] = chunk
+                self._chunks[chunk % _CHUNKS] = wanted
 
 
 @njit(cache=True)

@@ -100,7 +100,7 @@ class FlightLog:
     """
 
     def __init__(self, fleet: Fleet, contacts: ContactPlan, ledger: Ledger, now: Callable[[], float]) -> None:
-        self.limits = FlightLimits(fleet, contacts, ledger, Sky(fleet))
+        self.limits = FlightLimits(fleet, contacts, ledger, Sky(fleet, contacts.almanac))
         self._fleet, self._ledger, self._now = fleet, ledger, now
         self._pass_s = (fleet.pointing_s + contacts.longest_s) * any(contacts.bookable_antennas.values())
         self._captures = tl.to_array([])

@@ -11,6 +11,7 @@ from collections.abc import Callable, Sequence
 
 from overfly.ground.site import SiteCore
 from overfly.ground.workers import workers_wanted
+from overfly.model.almanac import FleetVersion
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future
 from overfly.model.job import CAPTURE
@@ -59,6 +60,9 @@ class SimulatedPlanners:
 
     def apply(self, change: Sequence[Reservations]) -> None:
         self._replicas.change(Change(self._machine.name, change))
+
+    def follow(self, versions: Sequence[FleetVersion]) -> None:
+        self._replicas.change(Change(self._machine.name, (), versions))
 
     def plan(self, request: PlanRequest) -> Future[Proposal]:
         collect = self._replicas.start(self._machine.name, request)

@@ -14,6 +14,7 @@ from msgspec import Struct
 
 from overfly.contacts.plan import ContactPlan
 from overfly.model import codec
+from overfly.model.almanac import FleetVersion
 from overfly.model.errors import OverflyError
 from overfly.model.fleet import Fleet
 from overfly.model.plan import PlanRequest, Proposal, Reservations
@@ -25,6 +26,7 @@ class Change(Struct, array_like=True):
     site: str
     reservations: Sequence[Reservations] | None
     """The reservations to apply to the planners' replica of the site's ledger, or None to reset it to empty."""
+    versions: Sequence[FleetVersion] = ()
 
 
 class Result(Struct, array_like=True):
@@ -61,6 +63,7 @@ class InlineReplicas:
             self._planners[change.site] = Proposer(self._fleet, self._contacts)
         else:
             self._planners[change.site].ledger.apply(change.reservations)
+            self._planners[change.site].almanac.hear(change.versions)
 
     def start(self, site: str, request: PlanRequest) -> Callable[[], Result]:
         return partial(_decode_result, self.answer(codec.encode_bare(_Question([], site, request))))

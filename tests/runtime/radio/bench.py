@@ -10,6 +10,7 @@ from pathlib import Path
 
 import uvloop
 
+from overfly.model.almanac import FIRST_VERSION
 from overfly.model.bundles import Bundle, ControlBundle, DataBundle
 from overfly.model.contact import Contact
 from overfly.runtime.radio.link_faults import LinkFaults
@@ -54,6 +55,12 @@ class Windows:
 
     def closes_s(self, sender: str, hop: object) -> float:
         return math.inf
+
+    def added_in(self, *_: object) -> int:
+        return FIRST_VERSION
+
+    def allows_pass(self, *_: object) -> bool:
+        return True
 
 
 class Listener:

@@ -6,7 +6,7 @@ from overfly.model.contact import BrokenContact, StandingLink
 from overfly.model.messages import MissedContact
 from overfly.model.plan import Plan
 
-_REPORTED_S = 120
+REPORTED_S = 120
 """A satellite reports a missed contact at most this long after its end."""
 _REMEMBERED_S = 3600
 """A cancelled crosslink is remembered this long after its end, since such a report may take long to come down."""
@@ -30,7 +30,7 @@ class CancelledLinks:
     def explain(self, witness: str, miss: MissedContact) -> bool:
         """Return whether a missed contact is one of these, of which the witness had no word."""
         return not miss.cut_until_s and any(
-            {witness, miss.peer} == {link.a, link.b} and link.start_s <= miss.at_s <= link.end_s + _REPORTED_S
+            {witness, miss.peer} == {link.a, link.b} and link.start_s <= miss.at_s <= link.end_s + REPORTED_S
             for link in self.links
         )
 
@@ -38,10 +38,4 @@ class CancelledLinks:
         """Return whether `plan` sends data or a command over one that is not over."""
         if not (gone := {(frozenset((k.a, k.b)), k.start_s) for k in self.links if k.end_s > now_s}):
             return False
-        ways = [(transfer.source, transfer.route) for transfer in plan.transfers]
-        ways += [(way.station, way.route) for way in plan.command_routes.values()]
-        return any(
-            (frozenset((sender, hop.to)), hop.opens_s) in gone
-            for source, route in ways
-            for sender, hop in zip((source, *(hop.to for hop in route)), route, strict=False)
-        )
+        return any((frozenset((sender, hop.to)), hop.opens_s) in gone for sender, hop in plan.hops())

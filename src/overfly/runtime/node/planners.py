@@ -28,6 +28,7 @@ from msgspec.structs import replace
 
 from overfly.aio.rpc import BlockingChannel, Channel, Message
 from overfly.model import codec
+from overfly.model.almanac import FleetVersion
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.plan import PlanRequest, Proposal, Reservations
@@ -56,6 +57,10 @@ class _Apply(Message, frozen=True):
     change: Sequence[Reservations]
 
 
+class _Follow(Message, frozen=True):
+    versions: Sequence[FleetVersion]
+
+
 class _Solve(Message, frozen=True):
     request: Raw
     """An encoded `PlanRequest`. The worker decodes it as part of planning, so an invalid one fails only its own job."""
@@ -76,7 +81,7 @@ class _Raised(Message, frozen=True):
     """The last message of a worker whose planner raised an exception."""
 
 
-_Command = _Reset | _Apply | _Solve
+_Command = _Reset | _Apply | _Follow | _Solve
 Report = Ready | _Result | _Raised
 
 
@@ -120,6 +125,9 @@ def _work(planner: Proposer, connection: socket.socket) -> None:
     while command := site.receive():
         if isinstance(command, _Reset):
             planner.ledger.clear()
+            planner.almanac.set(())
+        elif isinstance(command, _Follow):
+            planner.almanac.set(command.versions)
         elif isinstance(command, _Apply):
             planner.ledger.apply(command.change)
         else:
@@ -198,6 +206,7 @@ class PlannerPool:
         self._log = log
         self._on_crash = on_crash
         self._held: dict[str, Reservations] = {}
+        self._versions: Sequence[FleetVersion] = ()
         self._workers: list[Worker] = []
         self._spares: list[Worker] = []
         self._starting = 0
@@ -231,7 +240,12 @@ class PlannerPool:
 
     def reset(self) -> None:
         self._held.clear()
+        self._versions = ()
         self._broadcast(_Reset())
+
+    def follow(self, versions: Sequence[FleetVersion]) -> None:
+        self._versions = versions
+        self._broadcast(_Follow(versions))
 
     def apply(self, change: Sequence[Reservations]) -> None:
         for new in change:
@@ -362,6 +376,8 @@ class PlannerPool:
                 return worker.dismiss()
 
     def _add(self, worker: Worker) -> None:
+        if self._versions:
+            worker.send(codec.encode(_Follow(self._versions)))
         for reservations in self._held.values():
             worker.send(codec.encode(_Apply([reservations])))
         self._workers.append(worker)

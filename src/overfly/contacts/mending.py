@@ -1,0 +1,145 @@
+"""Mends one block of the contact plan for new orbits, and changes nothing that is still legal.
+
+Planning a block again would change most of it, since each choice of a contact follows from all earlier ones. So:
+
+1. Each contact and opening of a satellite with a new orbit is *trimmed* to its longest part that the geometry still
+   allows, and a crosslink to the rate that it allows. It keeps its terminals. If too little is left, it is dropped.
+2. Terminals and antennas that are then idle are given *added* contacts, if one end has lost a contact or is far from
+   where the first version had it. So a satellite stays in touch however far it drifts.
+
+A trimmed contact lies within the old one, so it takes place even if neither end has heard of the new orbits. An added
+one needs word at both ends. A fleet with batteries gets none, since the work that is booked may need the energy.
+"""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+from overfly.contacts import crosslinks, encounters
+from overfly.contacts.blocks import BlockPlanner, Contacts, both
+from overfly.contacts.table import ContactTable, senders
+from overfly.contacts.terminals import COLUMNS, END, KBPS, LANE_A, LANE_B, START, A, B
+from overfly.contacts.tuning import Tuning
+from overfly.model.almanac import Almanac
+from overfly.model.fleet import Fleet
+from overfly.orbits.earth import ground_point
+from overfly.orbits.ephemeris import Ephemeris, Propagator, tracks_km
+from overfly.orbits.kernel import Floats, Ints, kernel
+
+NOTICE_S = 1800
+"""No contact is added that begins sooner than this after its version does, since word must reach both ends."""
+_FAR_KM = 50
+_ELEVATION_MARGIN_KM = 0.1
+"""It allows for interpolation, and is less than a new pass has, so that the smallest shifts trim nothing."""
+
+
+class BlockMender(BlockPlanner):
+    """Mends one block for the latest version in `almanac`."""
+
+    def __init__(self, first: Fleet, almanac: Almanac, tuning: Tuning, block: int) -> None:
+        super().__init__(almanac.fleet_at(first, math.inf), tuning)
+        self._first_fleet, self._almanac, self._version = first, almanac, almanac.versions[-1]
+        self._start_s, self._end_s = block * self.block_s, (block + 1) * self.block_s
+        self._is_in_need = np.zeros(len(first.names), np.bool_)
+        """For each node, whether contacts may be added for its sake."""
+
+    def mend(self, table: ContactTable, legal_in: int, before: ContactTable) -> ContactTable:
+        """Return the mended block, given the `table` that it had in the version `legal_in`.
+
+        `before` is the first version's previous block. No later version has more that reaches into this one.
+        """
+        is_moved = np.array([self._almanac.has_moved(node, legal_in) for node in self._fleet.names])
+        kept = self._trimmed(self._rows(table), is_moved)
+        self._is_in_need[: len(self._terminals)] |= is_moved[: len(self._terminals)] & self._is_far()
+        from_s = max(self._start_s, self._version.from_s + NOTICE_S)
+        first, last = math.ceil(from_s / self._tick_s), self._end_s // self._tick_s
+        if self._is_in_need.any() and last - first > self._footprint and not self._fleet.power:
+            fixed = both(kept, self._rows(before))
+            # A pass may have been booked in any opening, so the satellite's radio is not free there.
+            fixed = fixed._replace(passes=np.concatenate((fixed.passes, fixed.openings)))
+            kept = both(kept, self._fill(first, last - first, fixed))
+        return self._table(kept)
+
+    def _rows(self, table: ContactTable) -> Contacts:
+        """Return the rows that `table` was made from."""
+        nodes, sender = len(self._fleet.names), senders(table)
+        rows = np.zeros((len(sender), COLUMNS), np.int32)
+        rows[:, A], rows[:, B], rows[:, KBPS] = sender % nodes, table.peer, np.round(table.mbps * 1000)
+        rows[:, START], rows[:, END] = table.start_s // self._tick_s, table.end_s // self._tick_s
+        rows[:, LANE_A], rows[:, LANE_B] = table.lane * (table.peer < len(self._terminals)), table.lane
+        there, back = rows[sender < table.peer], rows[(table.peer < sender) & (sender < nodes)]
+        there = there[np.lexsort(there[:, [A, B, START]].T)]
+        there[:, LANE_B] = back[np.lexsort(back[:, [B, A, START]].T), LANE_B]
+        is_pass = there[:, B] >= len(self._terminals)
+        return Contacts(there[~is_pass], there[is_pass], rows[sender >= nodes])
+
+    def _trimmed(self, contacts: Contacts, is_moved: NDArray[np.bool_]) -> Contacts:
+        tick_s, rules, stations = self._tick_s, self._crosslink_rules, self._fleet.stations
+        first = int(max(self._start_s, self._version.from_s) // tick_s)
+        ticks = (self._end_s + self.longest_s) // tick_s - first + 1
+        ephemeris = self._propagator.ephemeris(first * tick_s, (first + ticks) * tick_s)
+        tracks = tracks_km(ephemeris.km, first * tick_s - ephemeris.first_s, float(tick_s), ticks)
+        points = np.array([ground_point(station.lat, station.lon) for station in stations])
+        sine = math.sin(math.radians(self._fleet.ground_link.min_elevation_deg))
+
+        def trim(rows: Ints, shortest: int) -> Ints:
+            _trim(rows, is_moved, tracks, first, points, sine, rules)
+            is_kept = rows[:, END] - rows[:, START] >= shortest
+            self._is_in_need[rows[~is_kept][:, [A, B]]] = True
+            return np.asarray(rows[is_kept])
+
+        return Contacts(*map(trim, contacts, (rules.shortest, math.ceil(self._pass_rules.shortest / 2), 1)))
+
+    def _is_far(self) -> NDArray[np.bool_]:
+        times_s = np.linspace(self._start_s, self._end_s, 5)
+        first_km = Propagator(self._first_fleet, self._first_fleet.satellites).positions_km(times_s)
+        apart_km = np.linalg.norm(self._propagator.positions_km(times_s) - first_km, axis=-1)
+        return np.asarray(~(apart_km < _FAR_KM).all(axis=0))
+
+    def _assign_terminals(self, tracks: Floats, first: int, busy: Ints) -> Ints:
+        near = self._encounters(tracks)
+        is_wanted = self._is_in_need[near[:, [encounters.A, encounters.B]]].any(axis=1)
+        near = near[is_wanted]
+        near[:, encounters.ENCOUNTER] = np.unique(near[:, encounters.ENCOUNTER], return_inverse=True)[1]
+        return crosslinks.assign(tracks, near, busy, self._crosslink_rules)
+
+    def _passes(self, ephemeris: Ephemeris, start_s: float, links: Ints, fixed: Ints) -> tuple[Ints, Ints]:
+        km = np.where(self._is_in_need[: len(self._terminals), None], ephemeris.km, np.nan)
+        return super()._passes(ephemeris._replace(km=km), start_s, links, fixed)
+
+
+@kernel
+def _trim(
+    rows: Ints,
+    is_moved: NDArray[np.bool_],
+    tracks: Floats,
+    first: int,
+    points: Floats,
+    sin_elevation: float,
+    rules: crosslinks.Rules,
+) -> None:
+    """Cut each row of a moved satellite down to its longest legal part. The `tracks` begin at the tick `first`."""
+
+    def kbps_at(row: Ints, tick: int) -> int:
+        if tick < first:
+            return int(row[KBPS])
+        if row[B] < len(tracks):
+            mbps = crosslinks.rate_mbps(tracks, row[A], row[B], tick - first, rules)
+            return min(int(row[KBPS]), int(1000 * mbps)) if mbps else -1
+        place, up = points[row[B] - len(tracks)]
+        line = tracks[row[A], tick - first] - place
+        spare_km = (line * up).sum() - sin_elevation * math.sqrt((line * line).sum())
+        return int(row[KBPS]) if spare_km >= _ELEVATION_MARGIN_KM else -1
+
+    for i, row in enumerate(rows):
+        if row[END] > first and (is_moved[row[A]] or is_moved[row[B]]):
+            since, kbps = int(row[START]), int(row[KBPS])
+            start, end, best_kbps = since, since, kbps
+            for tick in range(row[START], row[END] + 1):
+                kbps = min(kbps, kbps_at(row, tick))
+                if kbps < 0:
+                    since, kbps = tick + 1, int(row[KBPS])
+                elif tick - since > end - start:
+                    start, end, best_kbps = since, tick, kbps
+            rows[i, START], rows[i, END], rows[i, KBPS] = start, end, best_kbps

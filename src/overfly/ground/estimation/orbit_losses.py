@@ -1,0 +1,115 @@
+"""Finds what new orbits have taken away from a plan that was made for an earlier version of the fleet.
+
+Nearly every refresh slows some crosslinks and moves some access windows by a fraction of a second. That is no loss:
+a plan leaves a guard time after each hop and each capture, and only what no longer fits with that is lost.
+"""
+
+from collections.abc import Iterable, Mapping
+from functools import lru_cache
+from typing import NamedTuple
+
+from overfly.contacts.plan import ContactPlan
+from overfly.model.fleet import Fleet
+from overfly.model.plan import Hop, Plan, Route, Task, Transfer, hops_of
+from overfly.orbits.sky import Sky
+
+_REMEMBERED = 100_000
+"""How many verdicts are kept, since every estimate of a job asks for those of its plan again."""
+
+
+class OrbitLosses(NamedTuple):
+    """The parts of a plan that cannot take place, each with the satellites whose new orbits are the cause."""
+
+    captures: dict[Task, frozenset[str]]
+    transfers: dict[Transfer, frozenset[str]]
+    commands: dict[str, frozenset[str]]
+    """These are listed by the satellite that the command is for."""
+
+    @property
+    def about(self) -> frozenset[str]:
+        return frozenset(satellite for part in self for causes in part.values() for satellite in causes)
+
+
+_NONE = OrbitLosses({}, {}, {})
+
+
+class OrbitReview:
+    """Holds plans against the latest version that `contacts` follows."""
+
+    def __init__(self, fleet: Fleet, contacts: ContactPlan) -> None:
+        self._fleet, self._contacts, self._almanac = fleet, contacts, contacts.almanac
+        self.sky = Sky(fleet, contacts.almanac)
+        self._causes = lru_cache(_REMEMBERED)(self._find_causes)
+
+    @property
+    def version(self) -> int:
+        return self._almanac.latest
+
+    def losses(self, plan: Plan) -> OrbitLosses:
+        if plan.fleet_version >= self._almanac.latest:
+            return _NONE
+        versions = plan.fleet_version, self._almanac.digest
+        sizes_mb = {task.output: self._fleet.artifact(task.size_mb).size_of(1) for task in plan.tasks}
+        ways = {t: (t.source, t.route, sizes_mb.get(t.output, 0) * len(t.pieces)) for t in plan.transfers}
+        uplinks = {satellite: (way.station, way.route, 0.0) for satellite, way in plan.command_routes.items()}
+        return OrbitLosses(
+            {task: causes for task in plan.tasks if task.target and (causes := self._causes(versions, task))},
+            {transfer: causes for transfer, way in ways.items() if (causes := self._causes(versions, way))},
+            {
+                satellite: causes
+                for satellite, way in uplinks.items()
+                if (causes := self._causes(versions, way))
+            },
+        )
+
+    def unaware(self, plans: Iterable[Plan], behind: Mapping[str, int]) -> set[str]:
+        """Return the satellites that would not point for a contact of `plans`, by their versions in `behind`."""
+        return {
+            end
+            for plan in (plans if behind else ())
+            for sender, hop in plan.hops()
+            for end, peer in ((sender, hop.to), (hop.to, sender))
+            if end in behind
+            and not hop.booked_until_s
+            and self._contacts.added_in(end, peer, hop.opens_s, self._contacts.closes_s(sender, hop))
+            > behind[end]
+        }
+
+    def _find_causes(
+        self, versions: tuple[int, int], part: Task | tuple[str, Route, float]
+    ) -> frozenset[str]:
+        """Return the satellites that have spoiled a capture, or a route with its source and the size of its load."""
+        planned_in, _ = versions
+
+        def moved(*nodes: str) -> frozenset[str]:
+            return frozenset(node for node in nodes if self._almanac.has_moved(node, planned_in))
+
+        if isinstance(part, Task):
+            return causes if (causes := moved(part.node)) and not self._is_in_view(part) else frozenset()
+        (source, route, size_mb), before = part, self._contacts.as_of(planned_in)
+        for sender, hop in hops_of(source, route):
+            if (causes := moved(sender, hop.to)) and not self._still_fits(before, sender, hop, size_mb):
+                return causes
+        return frozenset()
+
+    def _is_in_view(self, task: Task) -> bool:
+        assert task.target is not None
+        starts_s = task.start_s, task.start_s + self._fleet.settings.hop_guard_s
+        return any(self.sky.sees(task.node, task.target, start_s) for start_s in starts_s)
+
+    def _still_fits(self, before: ContactPlan, sender: str, hop: Hop, size_mb: float) -> bool:
+        if hop.booked_until_s:
+            return self._contacts.allows_pass(sender, hop.to, hop.opens_s, hop.booked_until_s)
+        old, new = (plan.around(sender, hop.to, hop.opens_s, hop.end_s) for plan in (before, self._contacts))
+        if new is None or new.start_s != hop.opens_s:
+            return False
+        settings, slot_s, old = self._fleet.settings, hop.end_s - hop.start_s, old or new
+        if new.end_s < min(
+            old.end_s, hop.end_s + (settings.close_guard_s if size_mb else settings.command_guard_s)
+        ):
+            return False
+        megabits = min(size_mb * 8 / (1 - settings.control_share), slot_s * old.out_mbps)
+        # Each slot may overrun by its share of one guard time, so that a whole row of them overruns by no more.
+        return (
+            megabits / new.out_mbps <= slot_s * (1 + settings.hop_guard_s / (new.end_s - new.start_s)) + 1e-9
+        )

@@ -1,0 +1,78 @@
+"""The contact plan after new orbits: what is still legal stays, what is not goes, and nobody loses touch."""
+
+import math
+from datetime import timedelta
+from random import Random
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from overfly.audit.contacts import check_contacts
+from overfly.audit.geometry import Orbits
+from overfly.audit.record import Contact
+from overfly.contacts.mending import NOTICE_S
+from overfly.contacts.plan import PUBLISHED_S, ContactPlan
+from overfly.model.almanac import Almanac
+from tests.swarm.fleets import contacts_of, fleet_of
+
+FROM_S, SPAN_S = 5003, 8 * 3600
+
+
+def mended(shape: str, *changes: dict[str, float]) -> ContactPlan:
+    """Return the plan after each change has put some satellites so many seconds ahead of their first orbits."""
+    fleet, almanac = fleet_of(shape), Almanac()
+    for ahead_s in changes:
+        moved = (s for s in fleet.satellites if s.name in ahead_s)
+        orbits = [replace(s, epoch=s.epoch - timedelta(seconds=ahead_s[s.name])) for s in moved]
+        almanac.hear([almanac.next_version(fleet, orbits, 0, FROM_S)])
+    return contacts_of(shape).following(almanac)
+
+
+def all_by_up_to(shape: str, seconds: float, seed: int = 0) -> dict[str, float]:
+    rng = Random(seed)
+    return {s.name: rng.uniform(-seconds, seconds) for s in fleet_of(shape).satellites}
+
+
+@pytest.mark.parametrize("shape", ["dense", "crowded", "sparse", "mixed"])
+@pytest.mark.parametrize("seconds", [0.14, 20, 3000])
+@pytest.mark.parametrize("from_s", [FROM_S, PUBLISHED_S - SPAN_S / 4])
+def test_every_contact_is_legal_by_the_new_orbits(shape: str, seconds: float, from_s: float) -> None:
+    plan = mended(shape, all_by_up_to(shape, seconds), all_by_up_to(shape, seconds, seed=1))
+    fleet, flagged = plan.almanac.fleet_at(fleet_of(shape), math.inf), []
+    contacts = [Contact(*row, 0) for row in plan.rows(from_s, from_s + SPAN_S)]
+    audit = SimpleNamespace(
+        fleet=fleet,
+        record=SimpleNamespace(contacts=contacts),
+        stations={station.name for station in fleet.stations},
+        flag=lambda _, message: flagged.append(message),
+    )
+    check_contacts(audit, Orbits(fleet))
+    assert len(contacts) > 10
+    assert flagged == []
+
+
+def test_a_manoeuvre_leaves_the_contacts_of_all_other_satellites_as_they_were() -> None:
+    old, new = (set(plan.rows(0, SPAN_S)) for plan in (mended("crowded"), mended("crowded", {"s-007": 900})))
+    assert old - new
+    assert all("s-007" in row[:2] and row[3] > FROM_S - 10 for row in old - new)
+
+
+def test_a_refresh_keeps_nearly_every_contact_whole() -> None:
+    plans = mended("crowded"), mended("crowded", all_by_up_to("crowded", 0.14))
+    old, new = ({row[:4] for row in plan.rows(0, SPAN_S)} for plan in plans)
+    assert len(old - new) < 0.01 * len(old)
+
+
+def test_a_satellite_that_has_drifted_far_is_given_new_contacts_with_notice() -> None:
+    old, new = mended("dense"), mended("dense", {"s-007": 3000})
+    added = [row for row in new.rows(0, SPAN_S) if new.added_in(*row[:4]) == 2]
+    assert min(row[2] for row in added) >= FROM_S + NOTICE_S
+    assert len(new.of("s-007", 7200, SPAN_S)) > len(old.of("s-007", 7200, SPAN_S)) / 4
+
+
+def test_an_added_contact_is_published_too() -> None:
+    second, third = mended("dense", {"s-007": 3000}), mended("dense", {"s-007": 3000}, {"s-012": 500})
+    kept = [row for row in second.rows(0, SPAN_S) if "s-012" not in row[:2]]
+    assert set(kept) <= set(third.rows(0, SPAN_S))
+    assert {third.added_in(*row[:4]) for row in kept} == {1, 2}

@@ -192,17 +192,13 @@ def test_sites_that_lag_again_and_again_cause_no_repair(tmp_path: Path) -> None:
     assert len(stage.all("delivered")) == 6
 
 
-@pytest.mark.xfail(strict=True, reason="a site that lags for minutes is taken to be down")
 def test_a_site_that_lags_for_minutes_at_a_time_causes_no_repair(tmp_path: Path) -> None:
     stage = Stage(tmp_path, *(two_tiles(f"j{number}") for number in range(20)), shape="ground", gap_s=20)
     stage.until("booked")
     site = stage.world.machines[stage.leader()]
     for _ in range(15):
-        site.pause()
-        stage.run(120)
-        site.pause()  # As in `lag_again_and_again`.
-        site.resume()
-        stage.run(5)
+        site.stay_busy(120)
+        stage.run(125)
     assert not stage.all("replanned", cause="plan_broken")
 
 

@@ -72,7 +72,8 @@ class ComputingStation(StationCore, Worker):
                 self.obey(message.telecommand)
             case msg.Heartbeat():
                 self.custody.copies.suspect({message.station: message.boot_s})
-                self._lag.note(message.sent_s + SKEW_S)
+                if not message.is_repeat:
+                    self._lag.note(message.sent_s + SKEW_S)
                 super().handle(message)
             case msg.AskTurn():
                 self._answer_turn(message)

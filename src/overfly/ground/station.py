@@ -351,11 +351,22 @@ class StationCore(Agent):
                 self.host.log("failure", kind="delivery_held_up", about=sorted(about), jobs=jobs)
 
     def send_heartbeat(self) -> None:
-        beat = self.heartbeat()
+        beat, leader = self.heartbeat(), self.membership.leader
         if self.host.name in self.fleet.sites:
-            # Only a control site can become the leader, so only control sites get the list of nodes that are down.
-            whole, brief = msg.encode(beat), msg.encode(replace(beat, down={}, suspicions=()))
-            for station in self.fleet.stations:
-                self.host.tell(station.name, whole if station.control else brief)
-        elif (leader := self.membership.leader) is not None:
-            self.tell(leader, beat)
+            stations = [station.name for station in self.fleet.stations]
+        else:
+            stations = [leader] if leader else []
+        for station, encoded in self._encoded(beat, stations).items():
+            self.host.tell(station, encoded)
+        self.membership.stand_in.brief(partial(self._repeated, beat, stations))
+
+    def _repeated(self, beat: msg.Heartbeat, stations: list[str]) -> dict[str, bytes]:
+        return self._encoded(
+            replace(beat, lags=True, is_repeat=True), [name for name in stations if name != beat.station]
+        )
+
+    def _encoded(self, beat: msg.Heartbeat, stations: list[str]) -> dict[str, bytes]:
+        """Only a control site can become the leader, so only control sites get the list of nodes that are down."""
+        whole = msg.encode(beat)
+        brief = msg.encode(replace(beat, down={}, suspicions=())) if beat.term else whole
+        return {station: whole if station in self.fleet.sites else brief for station in stations}

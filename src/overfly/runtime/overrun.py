@@ -29,12 +29,11 @@ from msgspec.structs import replace
 from overfly.model.fleet import Fleet, Settings
 from overfly.model.messages import ON_TIME_S
 from overfly.model.timeouts import ROUND_WALL_S, SILENT_WALL_S
+from overfly.runs.overruns import OverrunReports, tolerance_s
 from overfly.runtime.clock import MissionClock
 
 GUARDED_SPEED = 120
 """The highest clock speed for which the guard times in a fleet file are long enough without being scaled up."""
-REPEAT_S = 600
-"""The shortest mission time between two overrun reports from one node that name the same job."""
 
 ROUNDS = 10
 MANY_SHARE = 0.1
@@ -54,14 +53,6 @@ CEILING_SHARE, CREEP = 0.85, 1.001
 """The ceiling is this share of the speed at which nodes lagged. In the nth calm round since, it gains `CREEP**n`."""
 PATIENT_ROUNDS = 3
 """Below half of the ceiling, the clock is slowed only once in so many rounds, since a backlog takes time to clear."""
-
-
-def tolerance_s(settings: Settings) -> float:
-    """Return how late a timer may fire without counting as an overrun: the guard times at a contact's two ends.
-
-    A lag this short can spoil a capture only if the capture is at the very end of its access window.
-    """
-    return max(1.0, settings.open_guard_s + settings.close_guard_s)
 
 
 def ground_tolerance_s(settings: Settings) -> float:
@@ -122,18 +113,15 @@ class OverrunWatch:
         """Start watching `clock` for late timers.
 
         `count` is called with the length, in the governor's rounds, of each lag that counts toward slowing the clock.
-        `report` is called with the lag and the jobs that it may have delayed, but names each job at most
-        once in `REPEAT_S`. A station `has_slots` in a fleet that may process on the ground.
+        `report` is as in `OverrunReports`. A station `has_slots` in a fleet that may process on the ground.
         """
         self._count = count
         self._on_ground, self._has_slots = on_ground, has_slots
         self._uncounted_s = leader_tolerance_s(settings) if on_ground and not has_slots else 0.0
         self._clock = clock
         self._tolerance_s = ground_tolerance_s(settings) if has_slots else tolerance_s(settings)
-        self._jobs = jobs
-        self._report = report
-        self._checked_s = self._reported_s = -math.inf
-        self._named: set[str] = set()
+        self._reports = OverrunReports(jobs, report)
+        self._checked_s = -math.inf
         clock.watch(self._tolerance_s, self._late)
 
     def _late(self, due_s: float) -> None:
@@ -147,13 +135,7 @@ class OverrunWatch:
         elif now_s - due_s > self._uncounted_s:
             has_lost_slots = self._has_slots and now_s - due_s > ON_TIME_S
             self._count(max(rounds, LOST_SLOT_ROUNDS) if has_lost_slots else rounds)
-        jobs = set(self._jobs())
-        if now_s - self._reported_s > REPEAT_S:
-            self._reported_s, self._named = now_s, set()
-        elif jobs <= self._named:
-            return
-        self._report(now_s - due_s, sorted(jobs - self._named))
-        self._named |= jobs
+        self._reports.note(due_s, now_s)
 
 
 class Governor:

@@ -8,9 +8,12 @@ from typing import Protocol
 
 from overfly.dtn.agent import Agent
 from overfly.dtn.proofs import Warrantor
+from overfly.ground.station import StationCore
 from overfly.model.bundles import Bundle
 from overfly.model.contact import Contact
 from overfly.model.ports import Computer, Gauge, MakerKeys, Planners, PlugIns, Records, Room, ShardProcesses
+from overfly.model.timeouts import BEAT_WALL_S
+from overfly.runs.overruns import OverrunReports, log_overrun, tolerance_s
 from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.timeline import Timeline
 
@@ -84,7 +87,9 @@ class Machine:
         self.alive = True
         self.running = True
         """Whether the machine is alive and not paused."""
-        self.frozen_s = self._paused_s = 0.0
+        self.is_busy = False
+        """Whether its loop is held up by work. That is no fault, and does not count as frozen."""
+        self.frozen_s = self._paused_s = self._busy_until_s = 0.0
 
     @cached_property
     def maker_keys(self) -> MakerKeys:
@@ -129,8 +134,8 @@ class Machine:
         return 0
 
     def call(self, callback: Callable[[], None]) -> None:
-        """Run the callback now. A paused machine runs it when it resumes, and a dead one never does."""
-        if self.running:
+        """Run the callback now. A paused or busy machine runs it later, and a dead one never does."""
+        if self.running and not self.is_busy:
             callback()
         elif self.alive:
             self._deferred.append(callback)
@@ -146,6 +151,33 @@ class Machine:
     def resume(self) -> None:
         self.running = self.alive
         self.frozen_s += self.now() - self._paused_s
+        self._catch_up()
+
+    def stay_busy(self, for_s: float) -> None:
+        """Hold up the loop for so much longer. A station's stand-in speaks for it meanwhile."""
+        self._busy_until_s = max(self._busy_until_s, self.now()) + for_s
+        if not self.is_busy:
+            self.is_busy = True
+            self._work(self.now())
+
+    def _work(self, since_s: float) -> None:
+        if self.now() >= self._busy_until_s:
+            self.is_busy = False
+            if self.alive and self.now() - since_s > tolerance_s(self.core.fleet.settings):
+                self._overruns.note(since_s, self.now())
+            return self._catch_up()
+        if self.running and isinstance(self.core, StationCore):
+            for station, beat in self.core.membership.stand_in.look().items():
+                self.tell(station, beat)
+        self._timeline.at(
+            min(self._busy_until_s, self.now() + BEAT_WALL_S * self.speed), partial(self._work, since_s)
+        )
+
+    @cached_property
+    def _overruns(self) -> OverrunReports:
+        return OverrunReports(self.core.jobs, partial(log_overrun, self.log, self.name))
+
+    def _catch_up(self) -> None:
         deferred, self._deferred = self._deferred, []
         for callback in deferred:
-            callback()
+            self.call(callback)

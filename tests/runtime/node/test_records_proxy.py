@@ -1,5 +1,6 @@
 import asyncio
 import socket
+import time
 
 import pytest
 import uvloop
@@ -28,6 +29,12 @@ def test_a_call_ends_as_the_api_process_says_or_fails_if_it_is_stuck(monkeypatch
         assert events == [("etcd_idle", {"term": 3})]
         revision = await awaited(site.commit({"k": 7}, {"new": b"w"}))
         assert revision is not None and await awaited(site.get("new")) == Entry("new", b"w", revision)
+        with monkeypatch.context() as patch:
+            patch.setattr(records_proxy, "TIMEOUT_WALL_S", 0.01)
+            patch.setattr(records_proxy, "BEAT_WALL_S", 60)
+            unread = site.get("k")
+            time.sleep(0.1)  # The site lags past its own timeout.
+            assert await awaited(unread) == Entry("k", b"v", 7)
         records.down = True
         with pytest.raises(Unavailable):
             await awaited(site.get("k"))

@@ -7,25 +7,30 @@ To be in touch, two stations must each hear the other. So every heartbeat names 
 not hear, and a site that goes on being named in a station's heartbeats counts that station as silent. A control site
 that hears no other counts as silent everywhere.
 
+Silence counts only while this station listens. After its loop has been busy, the heartbeats that wait are read first.
+
 A clock that has been set back stands for a while, and then nothing would ever grow old. So whatever was heard until it
 runs again is old at once. The station hears nobody meanwhile, and afterwards it is as if it had been paused.
 """
 
 import hashlib
 import math
+from collections import deque
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from itertools import takewhile
 from typing import NamedTuple
 
 from overfly.ground.network.first_try import FirstTries
 from overfly.ground.network.messages import Heartbeat
+from overfly.ground.network.stand_in import StandIn
 from overfly.ground.network.stations import StationNews, Unread
 from overfly.model.fleet import Fleet
 from overfly.model.ports import Host
-from overfly.model.timeouts import CALL_WALL_S, LEADER_WALL_S, PATIENCE_WALL_S, SILENT_WALL_S
+from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, LEADER_WALL_S, PATIENCE_WALL_S, SILENT_WALL_S
 
 FIRST_BEAT_WALL_S = CALL_WALL_S + SILENT_WALL_S
 """Two sites that have both been up for this long, and have yet to hear each other, are cut off."""
+REPEATS_KEPT = 100
 
 
 class Places(NamedTuple):
@@ -49,6 +54,8 @@ class Membership:
         """The products for which each site has given up its place, if it has for any."""
         self.lagging: set[str] = set()
         """The stations whose last heartbeats said that they lag."""
+        self._busy_s: dict[str, deque[float]] = {}
+        """When each station's stand-in has lately been heard."""
         self._arrived_s = dict.fromkeys(self._heard_s, -math.inf)
         """When each station's last heartbeat arrived, whether or not it counted."""
         self._deaf_since_s: dict[str, float] = {}
@@ -62,6 +69,8 @@ class Membership:
         """The latest heartbeat of the latest leader."""
         self._led_s = self._served_since_s = self._term_since_s = -math.inf
         self._ticked_s = host.now()
+        self.stand_in = StandIn(lambda: host.now() / host.speed)
+        self._busy_since_s = self._caught_up_s = -math.inf
         self.woke_s = -math.inf
         """When this station last woke from a pause."""
         self.first_tries = FirstTries(host, fleet, self.hears)
@@ -94,6 +103,8 @@ class Membership:
         self._heard_s.pop(beat.station, None)
         self._heard_s[beat.station], self._boot_s[beat.station] = now_s, beat.boot_s
         (self.lagging.add if beat.lags else self.lagging.discard)(beat.station)
+        if beat.is_repeat:
+            self._busy_s.setdefault(beat.station, deque(maxlen=REPEATS_KEPT)).append(now_s)
         (self._behind.add if beat.is_repair_behind else self._behind.discard)(beat.station)
         self._cannot_keep.pop(beat.station, None)
         if beat.cannot_keep and beat.station in self._sites:
@@ -180,6 +191,7 @@ class Membership:
 
         Call it at every heartbeat.
         """
+        self._notice_lag()
         if not self._is_recent(self._ticked_s):
             self.woke_s = self._host.now()
             self.first_tries.trouble(self._host.name)
@@ -192,6 +204,13 @@ class Membership:
 
     def hears(self, station: str) -> bool:
         return self._is_recent(self._heard_s.get(station, -math.inf))
+
+    def was_busy(self, station: str, at_s: float) -> bool:
+        """Return whether `station` was alive at about that time, but too busy to answer."""
+        near_s = 2 * BEAT_WALL_S * self._host.speed
+        if station == self._host.name:
+            return self._busy_since_s < at_s < self._caught_up_s
+        return any(abs(heard_s - at_s) < near_s for heard_s in self._busy_s.get(station, ()))
 
     def misses(self, station: str) -> bool:
         """Return whether heartbeats of `station` should come here and do not. A plain one's go only to the leader."""
@@ -267,7 +286,16 @@ class Membership:
         return self._is_within_silence(time_s) and time_s > self.set_back_s()
 
     def _is_within_silence(self, time_s: float) -> bool:
-        return self._host.now() - time_s < SILENT_WALL_S * self._host.speed
+        now_s, speed = self._host.now(), self._host.speed
+        if now_s - time_s < SILENT_WALL_S * speed:
+            return True
+        self._notice_lag()
+        return now_s < self._caught_up_s and self._busy_since_s - time_s < SILENT_WALL_S * speed
+
+    def _notice_lag(self) -> None:
+        if self.stand_in.is_speaking:
+            self._busy_since_s = self._ticked_s
+            self._caught_up_s = self._host.now() + BEAT_WALL_S * self._host.speed
 
 
 def product_sites_in_order(

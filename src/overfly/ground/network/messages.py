@@ -91,6 +91,8 @@ class Heartbeat(codec.Message, frozen=True):
     """The jobs whose products the sender has failed to receive or to read back, or "any" if they are many."""
     is_first_start: bool = False
     """Whether the sender's host had never run it before `boot_s`. The hosts of a cluster start at any time."""
+    is_repeat: bool = False
+    """Whether it comes from the sender's stand-in, since the sender has been busy since `sent_s`."""
 
 
 class BookedPasses(codec.Message, frozen=True):

@@ -129,6 +129,8 @@ class FleetWatch:
         if self._state.cancelled.explain(witness, miss):
             return []
         self._incidents.missed_contact(witness, miss)
+        if any(self._state.membership.was_busy(end, miss.at_s) for end in (witness, miss.peer)):
+            return []
         changed = self._state.publish(Missed(witness, miss))
         for node in changed:
             self._incidents.review(node, self._state.detector.heard_s(node))

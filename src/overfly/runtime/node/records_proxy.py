@@ -7,6 +7,7 @@ without the other: the API process dies with the site, and the site crashes when
 
 import asyncio
 import itertools
+import time
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from typing import Any
@@ -18,7 +19,7 @@ from overfly.model import codec
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.ports import Entry, Records
-from overfly.model.timeouts import RECORDS_WALL_S, SILENT_WALL_S
+from overfly.model.timeouts import BEAT_WALL_S, POLL_WALL_S, RECORDS_WALL_S, SILENT_WALL_S
 
 TIMEOUT_WALL_S = RECORDS_WALL_S + SILENT_WALL_S
 """How long the site waits for its API process to answer a call on the job records.
@@ -93,12 +94,23 @@ class RecordsProxy:
 
     def _call(self, method: str, *arguments: object) -> Future[Any]:
         call = _Call(next(self._ids), method, Raw(codec.encode(arguments)))
-        timed_out = _Reply(call.id, Raw(), "this site's API process does not answer")
-        timer = asyncio.get_running_loop().call_later(TIMEOUT_WALL_S, self._settle, timed_out)
         outcome: Future[Any] = Future()
-        self._pending[call.id] = method, outcome, timer
+        self._pending[call.id] = method, outcome, self._time_out(call.id)
         self._channel.send(call)
         return outcome
+
+    def _time_out(self, call_id: int, *, is_last: bool = False) -> asyncio.TimerHandle:
+        after_wall_s = BEAT_WALL_S if is_last else TIMEOUT_WALL_S
+        loop, due_wall_s = asyncio.get_running_loop(), time.monotonic() + after_wall_s
+
+        def expire() -> None:
+            if not is_last and time.monotonic() > due_wall_s + POLL_WALL_S:
+                # This process has lagged, so the answer may only be unread.
+                self._pending[call_id] = *self._pending[call_id][:2], self._time_out(call_id, is_last=True)
+            else:
+                self._settle(_Reply(call_id, Raw(), "this site's API process does not answer"))
+
+        return loop.call_later(after_wall_s, expire)
 
     def _settle(self, reply: _Reply) -> None:
         if reply.mark:

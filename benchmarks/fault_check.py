@@ -49,7 +49,7 @@ SMALL = Path(__file__).parents[1] / "examples" / "small.toml"
 SPEED, HOURS, JOBS, POLLERS = 120, 7, 800, 6
 MAX_HOURS = 240
 ACTS = ("reboot", "pause", "isolate", "dropout", "all", "isolate two", "rollback", "two")
-PARTS = ("overfly api", "site", "etcd", "overfly planner", "overfly forks")
+PARTS = ("overfly api", "site", "etcd", "overfly planner", "overfly shard", "overfly forks")
 
 
 class Clients:

@@ -18,6 +18,7 @@ from statistics import fmean
 from msgspec.structs import replace
 
 from benchmarks.harness import ROOT, add_fleet, add_hours, add_seed, minutes, print_table
+from benchmarks.process_times import cpu_by_kind
 from overfly.audit.critical_path import PARTS, critical_path, time_spent_s
 from overfly.audit.job_log import JobLog, gather_job_logs
 from overfly.audit.record import read_record
@@ -76,8 +77,12 @@ def play(args: argparse.Namespace, lead_in_s: float, scratch: Path, out: Path) -
     write_faults(faults, sliced, read_variation(args.faults))
     driver = ["simulate"] if args.simulate else ["run", "--speed", args.speed]
     files = ["--fleet", args.fleet, "--workload", workload, "--faults", faults, "--out", out]
-    if overfly(args.checkout, *driver, *files).returncode:
-        sys.exit("The run failed.")
+    with cpu_by_kind(fleet) as cpu_s:
+        if overfly(args.checkout, *driver, *files).returncode:
+            sys.exit("The run failed.")
+    jobs = max(1, len(read_workload(workload)))
+    rows = [(kind, used_s, 1000 * used_s / jobs) for kind, used_s in sorted(cpu_s.items())]
+    print_table(("processes", "CPU, s", "ms a job"), rows)
 
 
 def print_latencies(logs: Sequence[JobLog]) -> None:

@@ -38,6 +38,8 @@ from tests.swarm.copies import CopyBound
 
 CHECKS_TO_CATCH_UP = 4
 """This many checks outlast any write to the records. A leader's memory may differ from them for that long."""
+CHECKS_TO_REPLACE = 24
+"""This many outlast the replacement of as many frozen shards in a row as a trial has."""
 PLANS_PER_FAULT = 3
 
 
@@ -54,6 +56,7 @@ class Invariants:
         self._changes = 0
         self._agreed: object = None
         self._mismatches: Counter[object] = Counter()
+        self._unfollowed: Counter[str] = Counter()
         self._commit = world.cluster.commit
         world.cluster.commit = self._watch_commit
 
@@ -68,6 +71,7 @@ class Invariants:
                 self._watch_archive(machine)
             if machine.running and isinstance(machine.core, SiteCore) and machine.core.leader:
                 self._watch_leader(machine)
+                self._watch_shards(machine)
 
     def _flag(self, invariant: str, what: str) -> None:
         self.broken.setdefault(invariant, f"{invariant}: at {self._world.timeline.now_s:.1f} s, {what}")
@@ -109,6 +113,20 @@ class Invariants:
                 self._mismatches[state] += 1
                 if self._mismatches[state] > CHECKS_TO_CATCH_UP:
                     self._flag("ledger", f"the ledger of {machine.name} is not the sum of the live plans")
+
+    def _watch_shards(self, machine: Machine) -> None:
+        """Check that only a key's owner has a controller for it, and that no job stays without one."""
+        sequencer, followed = machine.core.leader.sequencer, set()
+        for shard in machine.shards.running:
+            for key in shard.core.jobs.controllers:
+                followed.add(key)
+                if sequencer.shards.of(key).process is not shard:
+                    self._flag("one-controller", f"{key} has a controller in a shard that does not own it")
+        unfollowed = sequencer.jobs.saved.keys() - followed
+        self._unfollowed = Counter({key: self._unfollowed[key] + 1 for key in unfollowed})
+        for key in sorted(unfollowed):
+            if self._unfollowed[key] > CHECKS_TO_REPLACE:
+                self._flag("one-controller", f"{key} has no controller")
 
     def _watch_commit(
         self, expect: Mapping[str, int], put: Mapping[str, bytes], delete: Sequence[str]

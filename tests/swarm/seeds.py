@@ -27,6 +27,7 @@ from tests.swarm.fleets import (
 from tests.swarm.growth import grown
 from tests.swarm.jobs import LONGEST_DEADLINE_S, random_surge, random_workload, with_terms
 from tests.swarm.nemesis import COUNTS, DURATIONS_S, Nemesis
+from tests.swarm.sharded import sharded
 from tests.swarm.trial import Trial
 
 JOBS_SPAN_S = 3600
@@ -70,6 +71,8 @@ MIXED_SEEDS = HARD_SEEDS[5_000_000:]
 """These may have any of the other hardships together."""
 FIRST_GROWN = 200_000_000
 """The seeds from this one on play the world of the seed that is this much smaller, with outputs in fragments."""
+FIRST_SHARDED = 1_000_000_000
+"""The seeds from this one on play the seed that is this much smaller, with several shards, which are struck too."""
 LOW_SPEEDS = (30, 10, 30, 10, 30, 10, 3, 1)
 """Seeds take these in turn. The lowest are rare, since a seed's cost is that of its heartbeats."""
 BRIEF_DURATIONS_WALL_S = (0.3, 0.9, 1.2, 2.5, 6, 25)
@@ -98,6 +101,10 @@ def play(seed: int, folder: Path | None = None) -> Result:
     if folder is None:
         with tempfile.TemporaryDirectory() as scratch:
             return play(seed, Path(scratch))
+    if seed >= FIRST_SHARDED:
+        with sharded(seed):
+            result = play(seed - FIRST_SHARDED, folder)
+        return result._replace(seed=seed, setting=f"{result.setting}, shards")
     if seed >= FIRST_GROWN:
         with grown(fragments := Random(seed).choice((2, 3, 3, 7))):
             result = play(seed - FIRST_GROWN, folder)

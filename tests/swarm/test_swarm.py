@@ -14,6 +14,7 @@ from tests.swarm.seeds import (
     FIRST_BOOKING_SEED,
     FIRST_GROWN,
     FIRST_OVERLOADED,
+    FIRST_SHARDED,
     FIRST_SURGE,
     FIRST_VARIED,
     FLIGHT_SEEDS,
@@ -74,6 +75,17 @@ def test_every_promise_holds_with_processors_on_the_ground() -> None:
 @pytest.mark.parametrize("first", [FIRST_GROWN, FIRST_GROWN + GROUND_SEEDS.start])
 def test_every_promise_holds_while_outputs_grow_into_fragments(first: int) -> None:
     assert problems(range(first, first + BATCH)) == {}
+
+
+@pytest.mark.parametrize("first", [0, BATCH, 2 * BATCH, FIRST_SURGE, GROUND_SEEDS.start, FLIGHT_SEEDS.start])
+def test_every_promise_holds_while_shards_die_and_freeze(first: int) -> None:
+    results = [play(FIRST_SHARDED + seed) for seed in range(first, first + BATCH)]
+    assert {result.seed: result.problems[:3] for result in results if result.problems} == {}
+    assert sum(result.figures["shards lost"] for result in results) > 0
+
+
+def test_every_promise_holds_with_shards_at_a_low_speed() -> None:
+    assert problems(range(first := FIRST_SHARDED + LOW_SPEED_SEEDS.start, first + 3)) == {}
 
 
 def test_every_promise_holds_under_night_and_cloud() -> None:

@@ -103,7 +103,8 @@ class Trial:
         scenario.fleet_path.write_text(text_of(shape) + tables)
         write_workload(scenario.workload_path, workload)
         self._simulation = Simulation(scenario, seed, noise, contacts_of(shape), speed)
-        self._noise = noise
+        self._has_other_faults = noise is not None
+        """Whether there is noise, or a shard has been struck. The contract has no such faults."""
         self.world = self._simulation.world
         self.world.planning_delay_s = planning_delay_s
         self.faults: list[Fault] = []
@@ -115,7 +116,11 @@ class Trial:
         self._invariants = Invariants(self.world)
         self._write = self.world.events.write
         self.world.events.write = self._on_event
+        self.prepare()
         self._simulation.start()
+
+    def prepare(self) -> None:
+        """A subclass changes the world here, before its nodes start."""
 
     @property
     def now_s(self) -> float:
@@ -125,6 +130,15 @@ class Trial:
         self.faults.append(fault)
         self.busy_until_s = max(self.busy_until_s, fault.at + (fault.for_s or 0))
         self._simulation.injector.add(fault)
+
+    def strike_shard(self, shard: SimulatedShard, for_s: float | None = None) -> None:
+        """Freeze a shard for so long, or else kill it."""
+        self._has_other_faults = True
+        self.busy_until_s = max(self.busy_until_s, self.now_s + (for_s or 0))
+        if for_s is None:
+            shard.kill()
+        else:
+            shard.freeze(for_s)
 
     def cut(self, side: Sequence[str], cut: Cut, for_s: float) -> None:
         """Cut some of the links between the stations of `side` and the others.
@@ -174,19 +188,19 @@ class Trial:
         # What is waived below must not crowd the rest out of the verdict.
         with patch("overfly.audit.verdict.SHOWN_PER_RULE", math.inf) if self._cuts else nullcontext():
             verdict = check(folder)
-        # Noise is no fault of the contract's, so nothing that it delays can name a faulty node. It is still named.
-        excused = (Rule.LATE, Rule.FAILED, Rule.SET_BACK) if self._noise else ()
+        # Nothing that is delayed by a fault outside the contract can name a faulty node. It is still named.
+        excused = (Rule.LATE, Rule.FAILED, Rule.SET_BACK) if self._has_other_faults else ()
         broken = (str(violation) for violation in verdict.violations if violation.rule not in excused)
         problems += [problem for problem in broken if not self._blames_a_cut_for_its_open_links(problem)]
-        if self._noise and (verdict.counts[Rule.LATE] or verdict.counts[Rule.FAILED]):
+        if self._has_other_faults and (verdict.counts[Rule.LATE] or verdict.counts[Rule.FAILED]):
             problems += [f"unnamed: {problem}" for problem in unnamed(folder)]
         alarms = (e for e in self.events if e.get("kind") in ("product_lost", "archive_lost"))
         problems += [f"alarm: within the promises, {event}" for event in alarms]
         # Variation counts as one fault, which holds from the start.
         begun_s = [fault.at for fault in self.faults] + [0.0] * (self.world.variation != EXACT)
-        if begun_s and not self._noise:
+        if begun_s and not self._has_other_faults:
             problems += [f"repairs: {excess}" for excess in excess_repairs(self.events, begun_s)]
-        if not begun_s and not self._noise:
+        if not begun_s and not self._has_other_faults:
             failures = (e for e in self.events if e["event"] in ("failure", "replanned", "failed"))
             problems += [
                 f"calm: with no fault, {event}" for event in without_cloud(failures) if not is_move(event)

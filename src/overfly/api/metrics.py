@@ -7,13 +7,13 @@ the fleet are read when they are scraped, and are 0 at a site that is not the le
 import asyncio
 import shutil
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 from pathlib import Path
 from typing import Any
 
 from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector, generate_latest
-from prometheus_client.core import GaugeMetricFamily
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 from prometheus_client.registry import Collector
 
 from overfly.ground.products.scrubber import RepairProgress
@@ -78,14 +78,25 @@ class _Vitals(Collector):
         return (GaugeMetricFamily(f"overfly_{name}", words, value) for name, words, value in gauges)
 
 
+class _ShardsCpu(Collector):
+    def __init__(self, cpu_s: Callable[[], float]) -> None:
+        self._cpu_s = cpu_s
+
+    def collect(self) -> Iterator[CounterMetricFamily]:
+        yield CounterMetricFamily(
+            "overfly_shard_cpu_seconds", "Processor time of this site's shards.", self._cpu_s()
+        )
+
+
 class Metrics:
     """The metrics of the control site `site`, whose data is in `folder`."""
 
-    def __init__(self, site: SiteCore, folder: Path) -> None:
+    def __init__(self, site: SiteCore, folder: Path, shards_cpu_s: Callable[[], float] = float) -> None:
         self._registry = CollectorRegistry()
         ProcessCollector(registry=self._registry)
         self._registry.register(_Figures(site))
         self._registry.register(_Vitals(site, folder))
+        self._registry.register(_ShardsCpu(shards_cpu_s))
         own: dict[str, Any] = {"namespace": "overfly", "registry": self._registry}
         self._admitted = Counter("admissions", "Jobs admitted.", ["priority"], **own)
         self._refused = Counter("refusals", "Submissions refused for want of a plan.", ["priority"], **own)
@@ -95,6 +106,7 @@ class Metrics:
         self._failures = Counter("failures", "Failures that this site noticed.", ["kind"], **own)
         self._incidents = Counter("incidents", "Incidents that this site has opened.", ["kind"], **own)
         self._elections = Counter("elections", "Terms that this site has begun.", **own)
+        self._shards_lost = Counter("shards_lost", "Shards that have died or were frozen.", **own)
         self._latencies = Histogram(
             "wait_seconds", "Start to delivery, in mission time.", ["priority"], buckets=_LATENCIES_S, **own
         )
@@ -171,6 +183,8 @@ class Metrics:
                 self._incidents.labels(fields["kind"]).inc()
             case "elected":
                 self._elections.inc()
+            case "shard_lost":
+                self._shards_lost.inc()
 
     async def watch_lag(self) -> None:
         while True:

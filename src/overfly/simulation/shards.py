@@ -84,7 +84,7 @@ class SimulatedShard:
         self._up.then(partial(self._lost, "died"))
 
     def freeze(self, for_s: float) -> None:
-        if self._deferred is None:
+        if self._is_alive and self._deferred is None:
             self._deferred = []
             self._machine.at(self.now() + for_s, partial(self._thaw, for_s))
             if for_s > (notice_s := CALL_WALL_S * self.speed):

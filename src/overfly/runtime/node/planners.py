@@ -41,6 +41,8 @@ from overfly.runtime.node.frozen import until_frozen, used_ticks
 HUNG_REPAIR_WALL_S = 10 * HUNG_WALL_S
 """How long a repair may be planned. Its job has been promised, so only a planner that would never end is stopped."""
 _MAX_SPARES = 4
+WORKER, SHARD = b"w", b"s"
+"""The kinds of process that the fork server can be asked for."""
 
 _BATCH = 16
 """The most ledger changes that are buffered for a worker.
@@ -96,15 +98,19 @@ class _Task(NamedTuple):
     """Whether a worker has stood still with it. If another does too, the request is the cause."""
 
 
-def start_fork_server(planner: Proposer) -> socket.socket:
-    """Fork a process that starts a worker for each socket that it is sent. Return the socket to send them on."""
+def start_fork_server(
+    planner: Proposer, shard: Callable[[socket.socket], None] = socket.socket.close
+) -> socket.socket:
+    """Fork a process that starts a worker or a `shard` for each socket that it is sent. Return where to send them."""
     ours, theirs = socket.socketpair()
+    kinds = {WORKER: ("overfly planner", partial(_work, planner)), SHARD: ("overfly shard", partial(shard))}
 
     def serve() -> None:
         ours.close()
-        while descriptors := socket.recv_fds(theirs, 1, 1)[1]:
+        while (order := socket.recv_fds(theirs, 1, 1))[1]:
+            (title, work), descriptors = kinds[order[0]], order[1]
             with socket.socket(fileno=descriptors[0]) as connection:
-                fork("overfly planner", partial(_work, planner, connection))
+                fork(title, partial(work, connection))
             while (ended := os.waitpid(-1, os.WNOHANG))[0]:
                 if os.waitstatus_to_exitcode(ended[1]) == -signal.SIGBUS:
                     with contextlib.suppress(OSError):
@@ -146,7 +152,7 @@ async def start_worker(fork_server: socket.socket) -> tuple[Channel[Report], Rea
     while True:
         ours, theirs = socket.socketpair()
         with theirs:
-            socket.send_fds(fork_server, [b"w"], [theirs.fileno()])
+            socket.send_fds(fork_server, [WORKER], [theirs.fileno()])
         channel = await Channel[Report].open(ours, Report)
         if isinstance(ready := await channel.receive(), Ready):
             return channel, ready

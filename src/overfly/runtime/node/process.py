@@ -49,7 +49,8 @@ from overfly.runtime.node.ports import (
     crash_on_loop_errors,
 )
 from overfly.runtime.node.records_proxy import RecordsProxy
-from overfly.runtime.node.shards import InlineShards
+from overfly.runtime.node.shard_process import prepare_shards
+from overfly.runtime.node.shards import ForkedShards
 from overfly.runtime.node.site_folder import check_site, name_site
 from overfly.runtime.node.step_processes import StepProcesses, fork_step_processes
 from overfly.runtime.overrun import OverrunWatch
@@ -91,7 +92,9 @@ class NodeProcess:
         if self._name in self._fleet.sites:
             # Every job depends on a control site, so give sites a higher CPU priority than satellites.
             raise_priority()
-            fork_server = start_fork_server(planner)
+            fork_server = start_fork_server(
+                planner, prepare_shards(self._deployment, self._name, self._contacts)
+            )
             # Only a cluster marks its sites as new. On one host the clock waits for them, so any delay is a fault.
             is_new = note_first_start(folder / RECORDS_FOLDER)
             uvloop.run(self._as_site(fork_server, *self._fork_api_process(founding), is_new=is_new))
@@ -140,7 +143,7 @@ class NodeProcess:
         )
         host.listeners.append(self._note_loss)
         host.planners = pool = PlannerPool(fork_server, host.log, partial(self._count, Stat.WORKER_CRASHES))
-        host.shards = InlineShards(host, self._fleet, self._contacts)
+        host.shards = self._shards = ForkedShards(host, fork_server, partial(self._count, Stat.LAGS))
         is_cut_from = partial(host.link_faults.cut, name)
         lender = Lender(fork_server, self._fleet.sites, deployment.planner_workers, is_cut_from, host.reject)
         host.network.on_stream = lender.lend
@@ -181,7 +184,7 @@ class NodeProcess:
                 await asyncio.sleep(0.05)
         core = site_core(host, self._fleet, self._contacts)
         core.membership.is_founding = is_new
-        metrics = Metrics(core, self._deployment.folders.node(self._name))
+        metrics = Metrics(core, self._deployment.folders.node(self._name), self._shards.cpu_s)
         host.listeners.append(metrics.note)
         await self._start(host, core)
         borrower = Borrower(pool, host.network.open_stream, core.membership.hears, host.log)

@@ -1,27 +1,112 @@
-"""Runs a leader's shards in its site's own process."""
+"""A leading site's shards, as child processes. They come from the site's fork server, so one starts in milliseconds.
 
+A shard is lost if its stream ends, if it stands stopped, or if it is silent and does not run. One that is only slow is
+left alone, and slows the clock. The sequencer replaces a lost one: see `ground/sequencer/succession.py`.
+"""
+
+import asyncio
+import os
+import socket
 from collections.abc import Callable
-from dataclasses import dataclass
 
-from overfly.contacts.plan import ContactPlan
-from overfly.ground.site import shard_core
-from overfly.model.codec import Message
-from overfly.model.fleet import Fleet
-from overfly.model.ports import ShardHost, ShardLoss
-
-
-@dataclass
-class _InlineShard:
-    send: Callable[[Message], None]
-    end: Callable[[], None]
+from overfly.aio.rpc import Message
+from overfly.ground.stream.messages import ToSequencer
+from overfly.model.errors import OverflyError
+from overfly.model.ports import ShardLoss
+from overfly.model.timeouts import BEAT_WALL_S, FROZEN_WALL_S, HUNG_WALL_S
+from overfly.runtime.node.frozen import until_frozen, used_ticks
+from overfly.runtime.node.planners import SHARD, kill
+from overfly.runtime.node.ports import ProcessHost
+from overfly.runtime.node.shard_process import Crashed, Lagged, Ping, Started
+from overfly.runtime.node.shard_stream import ShardStream
 
 
-@dataclass
-class InlineShards:
-    _host: ShardHost
-    _fleet: Fleet
-    _contacts: ContactPlan
+class ForkedShards:
+    """Implements the `ShardProcesses` port."""
 
-    def start(self, hear: Callable[[Message], None], lost: Callable[[ShardLoss], None]) -> _InlineShard:
-        shard = shard_core(self._host, self._fleet, self._contacts, hear)
-        return _InlineShard(shard.link.receive, shard.term.resign)
+    def __init__(
+        self, host: ProcessHost, fork_server: socket.socket, count_lag: Callable[[float], None]
+    ) -> None:
+        self.host, self._fork_server, self.count_lag = host, fork_server, count_lag
+        self.ticks = 0
+        self._running: set[asyncio.Task[None]] = set()
+
+    def cpu_s(self) -> float:
+        """Return the processor time that all of this site's shards have used, including those that have ended."""
+        return self.ticks / os.sysconf("SC_CLK_TCK")
+
+    def start(self, hear: Callable[[Message], None], lost: Callable[[ShardLoss], None]) -> "ForkedShard":
+        ours, theirs = socket.socketpair()
+        with theirs:
+            socket.send_fds(self._fork_server, [SHARD], [theirs.fileno()])
+        shard = ForkedShard(self, hear, lost)
+        self._running.add(task := asyncio.create_task(shard.run(ours)))
+        task.add_done_callback(self._running.discard)
+        return shard
+
+
+class ForkedShard:
+    def __init__(
+        self, shards: ForkedShards, hear: Callable[[Message], None], lost: Callable[[ShardLoss], None]
+    ) -> None:
+        self._shards, self._host, self._pass_on, self._lost = shards, shards.host, hear, lost
+        self._stream = ShardStream(shards.host, ToSequencer | Started | Lagged | Crashed | Ping)
+        self._pid: int | None = None
+        self._ticks = 0
+
+    def send(self, message: Message) -> None:
+        self._stream.send(message)
+
+    def end(self) -> None:
+        if self._pid and self._stream.is_open:
+            kill(self._pid)
+        self._stream.close()
+
+    async def run(self, connection: socket.socket) -> None:
+        try:
+            async with asyncio.TaskGroup() as self._tasks:
+                self._watches = [self._tasks.create_task(self._give_up_if_silent())]
+                await self._stream.run(connection, self._hear)
+                for watch in self._watches:
+                    watch.cancel()
+            self._lost("died")
+        except Exception as error:
+            self._host.crash(error)
+
+    def _hear(self, message: Message) -> None:
+        match message:
+            case Started():
+                self._pid = message.pid
+                self._watches.append(self._tasks.create_task(self._give_up_if_stopped(message.pid)))
+            case Lagged():
+                self._shards.count_lag(message.rounds)
+            case Crashed():
+                self._host.log("failure", kind="crash", about=[self._host.name], jobs=[], error=message.error)
+            case Ping():
+                pass
+            case _:
+                self._pass_on(message)
+
+    async def _give_up_if_stopped(self, pid: int) -> None:
+        await until_frozen(pid)
+        self._lost("frozen")
+
+    async def _give_up_if_silent(self) -> None:
+        """Samples are counted, and not seconds, so that a pause of this site is held against nobody."""
+        batches, silent_wall_s, still_wall_s = 0, 0.0, 0.0
+        while still_wall_s < FROZEN_WALL_S and silent_wall_s < HUNG_WALL_S:
+            if silent_wall_s:
+                self._stream.send(Ping())
+            await asyncio.sleep(BEAT_WALL_S)
+            has_spoken, has_run = batches < (batches := self._stream.batches), self._count_ticks()
+            silent_wall_s = 0 if has_spoken else silent_wall_s + BEAT_WALL_S
+            still_wall_s = 0 if has_spoken or has_run else still_wall_s + BEAT_WALL_S
+        if self._pid is None:
+            raise OverflyError("the fork server starts no shard")
+        self._lost("frozen")
+
+    def _count_ticks(self) -> bool:
+        """Add the shard's processor time since the last call to the total. Return whether there was any."""
+        more = max(0, ((self._pid and used_ticks(self._pid)) or 0) - self._ticks)
+        self._ticks, self._shards.ticks = self._ticks + more, self._shards.ticks + more
+        return more > 0

@@ -52,7 +52,7 @@ class Api(Client):
     def __init__(self) -> None:
         self.records: dict[str, JobRecord] = {}
         self.lost: set[str] = set()
-        self.era = 0
+        self.era, self.fleet_id = 0, "ours"
         self.while_fetching: Callable[[], None] = lambda: None
         self.deliver("archived")
         self.deliver("recent")
@@ -65,7 +65,7 @@ class Api(Client):
     def snapshot(self) -> Snapshot:
         jobs = tuple(Change(cursor, record) for cursor, record in enumerate(self.records.values()))[1:]
         tokens = (TokenHash("00" * 32, Principal("ada", "analyst")),)
-        return Snapshot("small", small().epoch, 10, 1, jobs, (), tokens, era=self.era, fleet_id="ours")
+        return Snapshot("small", small().epoch, 10, 1, jobs, (), tokens, era=self.era, fleet_id=self.fleet_id)
 
     def trail(self, query: object = None) -> Iterator[TrailEntry]:
         yield TrailEntry(1, "(first token)", "token_added", "ada", number=1)

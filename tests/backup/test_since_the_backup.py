@@ -3,7 +3,7 @@
 import hashlib
 import json
 import shutil
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from contextlib import closing
 from io import BytesIO
 from pathlib import Path
@@ -19,7 +19,7 @@ from overfly.dtn.index import Held
 from overfly.ground.products.parts import output_of, parts_of, place_of, put_product, read_part
 from overfly.ground.records.archive import ArchivedJob, Segment, append_segment, segment_in, summaries_in
 from overfly.ground.records.carrying_over import entries_of
-from overfly.ground.records.schema import HEAD, Head, pack
+from overfly.ground.records.schema import BACKED_UP, HEAD, Head, pack
 from overfly.model import codec
 from overfly.model.bundles import Piece
 from overfly.model.errors import InputError
@@ -31,6 +31,7 @@ from overfly.runtime.etcd.copies import RECORDS_FOLDER, Copy, write_first_copy
 from overfly.runtime.etcd.owner import OWNER, write_owner
 from overfly.runtime.node.database import DATABASE
 from overfly.runtime.node.disk import SqliteDisk
+from overfly.security.tokens import initial_records
 from tests.backup.test_backups import STEPS, Api, product_of
 from tests.fleets import SMALL, small
 from tests.pieces import cut
@@ -51,6 +52,8 @@ def site(
     recent: Iterable[JobRecord] = (),
     archived: Iterable[JobRecord] = (),
     products: Iterable[JobRecord] = (),
+    owner: str = "ours",
+    also: Mapping[str, bytes] = {},
 ) -> Path:
     """Make the folder of a control site that has these jobs in its records and its archive, and their products."""
 
@@ -65,7 +68,9 @@ def site(
             assert put_product(disk, record.key, record.delivery, data.read)
         disk.sync()
     entries = {name: value for record in recent for name, value in entries_of(history(record)).items()}
-    write_first_copy(folder / RECORDS_FOLDER, entries | {HEAD: codec.encode(Head())})
+    write_first_copy(folder / RECORDS_FOLDER, {**entries, **also, HEAD: codec.encode(Head())})
+    if owner:
+        write_owner(folder / OWNER, owner)
     return folder
 
 
@@ -229,6 +234,73 @@ def test_a_folder_that_names_another_fleet_is_refused_whatever_keys_it_has(
     write_owner(folder / OWNER, "ours")
     fleet = NewFleet(tmp_path / "second", find_leftovers(disks=[folder]))
     assert fleet.jobs[job.key] == job and '"fleet_id":"ours"' in (fleet.data / "state.json").read_text()
+
+
+def nameless() -> Api:
+    """Return a fleet whose backups name none, as those of formats 1 and 2 do."""
+    api = Api()
+    api.fleet_id, api.records["recent"] = "", replace(api.records["recent"], submitted_s=1.2345)
+    return api
+
+
+@pytest.mark.parametrize(("fleet_id", "owner"), [("", ""), ("", "theirs"), ("ours", "")])
+@pytest.mark.parametrize("where", ["recent", "archived", "products"])
+def test_a_folder_with_nothing_in_common_with_the_backup_is_refused_until_the_operator_vouches_for_it(
+    tmp_path: Path, fleet_id: str, owner: str, where: str
+) -> None:
+    api, lost = nameless(), tmp_path / "lost"
+    api.fleet_id = fleet_id
+    site(lost / "own", recent=[api.records["recent"], delivered("later")])
+    site(lost / "strange", owner=owner, **{where: [delivered("foreign")]})
+    with pytest.raises(InputError, match=r"^[^,]*strange: would add jobs.*--same-fleet"):
+        NewFleet(tmp_path / "first", find_leftovers(disks=[lost], same_fleet=[lost / "own"]), api)
+    assert not (tmp_path / "first/data").exists()
+    fleet = NewFleet(tmp_path / "second", find_leftovers(disks=[lost], same_fleet=[lost]), api)
+    assert {"later", "foreign"} <= fleet.jobs.keys()
+
+
+def test_a_job_that_was_submitted_before_the_clock_ran_does_not_show_whose_a_folder_is(
+    tmp_path: Path,
+) -> None:
+    site(tmp_path / "lost", recent=[nameless().records["archived"], delivered("foreign")], owner="")
+    with pytest.raises(InputError, match="lost: would add jobs"):
+        NewFleet(tmp_path, find_leftovers(disks=[tmp_path / "lost"]), nameless())
+
+
+@pytest.mark.parametrize("with_backup", ["recent job", "archived job", "token", "time of the backup"])
+@pytest.mark.parametrize("with_first", ["name", "job", "segment"])
+def test_what_folders_have_in_common_with_a_nameless_backup_or_with_each_other_shows_whose_they_are(
+    tmp_path: Path, with_backup: str, with_first: str
+) -> None:
+    api, shared, filed = nameless(), replace(delivered("shared"), submitted_s=2.5), delivered("filed")
+    first = {
+        "recent job": {"recent": [shared, api.records["recent"]]},
+        "archived job": {"archived": [filed, api.records["recent"]]},
+        "token": {"also": initial_records(api.snapshot().tokens)},
+        "time of the backup": {"also": {BACKED_UP: codec.encode(10.0)}},
+    }[with_backup]
+    site(tmp_path / "lost/a", **{"recent": [shared], "archived": [filed]} | first)
+    second = {"name": {"owner": "ours"}, "job": {"recent": [shared]}, "segment": {"archived": [filed]}}
+    site(tmp_path / "lost/b", products=[delivered("later")], **{"owner": ""} | second[with_first])
+    fleet = NewFleet(tmp_path, find_leftovers(disks=[tmp_path / "lost"]), api)
+    assert fleet.product("later") == product_of("later")
+
+
+@pytest.mark.parametrize("shown_by", ["nothing", "a job", "a disk beside them"])
+def test_logs_add_to_a_nameless_backup_only_if_something_shows_whose_they_are(
+    tmp_path: Path, shown_by: str
+) -> None:
+    api, events = nameless(), [{"event": "admitted", "job": "later", "submitted_s": 20}]
+    if shown_by == "a job":
+        events.append({"event": "admitted", "job": "recent", "submitted_s": 1.2345})
+    if shown_by == "a disk beside them":
+        site(tmp_path / "lost/disks/nodes/one", recent=[api.records["recent"]], owner="")
+    left = log(tmp_path / "lost", *events)
+    if shown_by == "nothing":
+        with pytest.raises(InputError, match="lost: would add jobs"):
+            NewFleet(tmp_path, left, api)
+    else:
+        assert NewFleet(tmp_path, left, api).told.admitted_later == ("later",)
 
 
 def test_a_restore_does_not_guess_between_two_jobs_of_an_id_that_the_backup_lacks(tmp_path: Path) -> None:

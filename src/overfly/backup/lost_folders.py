@@ -25,9 +25,18 @@ class Leftovers(NamedTuple):
     """The folders that have a node's disk, or a control site's copy of the job records."""
     restores_endings: bool = False
     """Whether jobs that ended after the backup are restored as those folders have them. Otherwise they fail."""
+    vouched: tuple[Path, ...] = ()
+    """The folders of which the operator says that all within them is of the backup's fleet."""
+
+    def homes_of_logs(self) -> dict[Path, Path]:
+        """Return the --data folder of each log."""
+        above = {log: _data_folder(log.parent) for log in self.logs}
+        return {log: folder.parent if folder.name == RECORD else folder for log, folder in above.items()}
 
 
-def find_leftovers(*, disks: Sequence[Path] = (), events: Sequence[Path] = ()) -> Leftovers:
+def find_leftovers(
+    *, disks: Sequence[Path] = (), events: Sequence[Path] = (), same_fleet: Sequence[Path] = ()
+) -> Leftovers:
     """Return what is within these folders. Each of `disks` must have a node's folder, and each of `events` a log."""
     logs, nodes = set[Path](), set[Path]()
     for folder in (*disks, *events):
@@ -38,7 +47,12 @@ def find_leftovers(*, disks: Sequence[Path] = (), events: Sequence[Path] = ()) -
             raise InputError(f"--events: {folder} has no event logs; name the lost fleet's --data folder")
         logs.update(found.logs)
         nodes.update(found.nodes)
-    return Leftovers(tuple(sorted(logs)), tuple(sorted(nodes)), restores_endings=bool(disks))
+    vouched = tuple(folder.resolve() for folder in same_fleet)
+    return Leftovers(tuple(sorted(logs)), tuple(sorted(nodes)), bool(disks), vouched)
+
+
+def _data_folder(events: Path) -> Path:
+    return events.parent.parent if events.parent.name == ARCHIVE else events.parent
 
 
 def _search(folder: Path) -> Leftovers:
@@ -47,7 +61,7 @@ def _search(folder: Path) -> Leftovers:
     waiting = [Path(os.path.abspath(folder))]  # noqa: PTH100 (it keeps links, and drops `..`)
     while waiting:
         if (path := waiting.pop()).name in _LOG_FOLDERS:
-            data_folders.add((path.parent.parent if path.parent.name == ARCHIVE else path.parent).resolve())
+            data_folders.add(_data_folder(path).resolve())
         if (real := os.path.realpath(path)) not in seen:
             seen.add(real)
             inside = [inner for inner in _listed(path) if inner.name != "lost+found"]

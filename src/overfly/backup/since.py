@@ -1,6 +1,6 @@
 """What became of the jobs after a backup, as far as the lost fleet's disks and logs show it."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from itertools import chain
 from pathlib import Path
@@ -9,12 +9,14 @@ from tempfile import TemporaryDirectory
 from msgspec.structs import replace
 
 from overfly.backup.folder import PRODUCTS, Backup, product_name
+from overfly.backup.kinship import Kinship, signs_of_job
 from overfly.backup.later_events import mentions_in_logs
 from overfly.backup.lost_folders import Leftovers
 from overfly.backup.mention import Mention, news_in
 from overfly.backup.survivors import Survivors
 from overfly.ground.records.carrying_over import bare_record, carried_over, is_own
 from overfly.ground.records.schema import pack
+from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
 from overfly.model.history import JobHistory
 from overfly.model.identity import JobId
@@ -26,6 +28,7 @@ class Since:
         """Read all that is `left`. Each good product that the backup lacks is copied into the new folder `data`."""
         self._backup, self._data, self._restores_endings = backup, data, left.restores_endings
         self._saved = {record.key: record for record in backup.records()}
+        self._homes = left.homes_of_logs()
         with TemporaryDirectory(dir=data) as scratch:
             self._read(left, Survivors(left.nodes, Path(scratch)), fleet)
 
@@ -39,7 +42,8 @@ class Since:
         shelved = [(at, key, its) for at, products in disks.shelved.items() for key, its in products.items()]
         only_products = (Mention(at, bare_record(JobId(key, its.era), taken_s)) for at, key, its in shelved)
         mentions = chain(disks.mentions(fleet), under_way, logged, only_products)
-        self._news = news_in(mentions, self._saved, backup.manifest.era)
+        self._news = news_in(self._noted(mentions, disks.kinship), self._saved, backup.manifest.era)
+        self._refuse_strangers(disks.kinship.kin_of(backup, left.vouched))
         records = [mention.record for mentions in self._news.values() for mention in mentions]
         self._products: dict[JobId, list[Delivery]] = {}
         self._files: dict[str, str] = {}
@@ -57,6 +61,29 @@ class Since:
         self.damaged = sorted(disks.damaged)
         self.under_way, self.admitted_later, self.ended_later = list[str](), list[str](), list[str]()
         self._taken: set[str] = set()
+
+    def _noted(self, mentions: Iterable[Mention], kinship: Kinship) -> Iterator[Mention]:
+        for mention in mentions:
+            kinship.note(self._homes.get(mention.source, mention.source), signs_of_job(mention))
+            yield mention
+
+    def _refuse_strangers(self, kin: set[Path]) -> None:
+        """Raise `InputError` if a folder would add to the backup, and is not known to be of its fleet.
+
+        Logs are of the fleet whose nodes' folders lie beside them. They name no fleet, and one host's may have no job
+        that another's has, so they are not doubted if the backup names its fleet.
+        """
+        nodes, homes = kin - set(self._homes.values()), set(self._homes.values())
+        if not self._backup.manifest.fleet_id:
+            homes = {home for home in homes if any(node.is_relative_to(home) for node in nodes)}
+        sources = {mention.source for mentions in self._news.values() for mention in mentions}
+        folders = {self._homes.get(source, source) for source in sources}
+        if strangers := sorted(folders - kin - homes - {self._backup.folder}):
+            raise InputError(
+                f"{', '.join(map(str, strangers))}: would add jobs to the backup, but nothing shows that both are of "
+                "one fleet, so nothing was restored. Leave out what is another fleet's. If you are sure that a folder "
+                "is this fleet's, say so with --same-fleet FOLDER"
+            )
 
     def jobs(self, now_s: float) -> Iterator[JobHistory]:
         """Yield each job that the backup does not show ended, as the new era has it, and note its key."""

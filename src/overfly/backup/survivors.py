@@ -17,6 +17,7 @@ from itertools import chain
 from pathlib import Path
 
 from overfly.backup.folder import product_file
+from overfly.backup.kinship import Kinship, signs_of_records
 from overfly.backup.mention import Mention
 from overfly.backup.unclaimed import PieceCopy, copies_in, parts_among
 from overfly.ground.products.parts import output_of, parts_of, products_in, read_part
@@ -30,6 +31,7 @@ from overfly.model.job import Delivery
 from overfly.model.plan import Output
 from overfly.model.ports import DAMAGE, Entry
 from overfly.runtime.etcd.checksums import ReadError
+from overfly.runtime.etcd.owner import OWNER, read_owner
 from overfly.runtime.migrations.disks import UpgradedReader, read_labels
 from overfly.runtime.migrations.records import read_copies
 from overfly.runtime.node.database import BLOBS, COMMITS, DATABASE, WAL
@@ -46,12 +48,19 @@ class Survivors:
         """The eras of the copies of the records that have been read."""
         self.shelved = {folder: products_in(partial(self._labels, folder)) for folder in nodes}
         """The products of which each folder has anything, by key."""
+        self.kinship = Kinship()
+        """What has been read that tells whose each folder is, apart from its jobs."""
+        for folder in nodes:
+            if named := read_owner(folder / OWNER):
+                self.kinship.note(folder, [("name", named)])
 
     def mentions(self, fleet: Fleet) -> Iterator[Mention]:
         """Yield what the archives say of each job, and then the copies of the records, the newest first."""
         seen: set[bytes] = set()
         for folder, disk in self._disks.items():
             for number, summary in summaries_in(partial(self._labels, folder)).items():
+                if summary.keys:
+                    self.kinship.note(folder, [("segment", summary.digest)])
                 if summary.digest in seen:
                     continue
                 if (segment := segment_in(disk.get, number)) is None:
@@ -64,7 +73,9 @@ class Survivors:
             for name, entry in entries.items():
                 if name.startswith(SEGMENT) and (segment := Segment.verified(entry.value)):
                     yield from _mentions_in(folder, segment)
-            for history in jobs_in({name: entry.value for name, entry in entries.items()}, fleet):
+            records = {name: entry.value for name, entry in entries.items()}
+            self.kinship.note(folder, signs_of_records(records))
+            for history in jobs_in(records, fleet):
                 yield Mention.of_record(folder, history.record, pack(history))
 
     def save_product(self, key: str, delivery: Delivery, path: Path) -> bool:

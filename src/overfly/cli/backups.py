@@ -61,6 +61,12 @@ def restore(
             help="A lost --data or record folder. Without --disks, its later jobs fail and keep their keys. Repeat it."
         ),
     ] = None,
+    same_fleet: Annotated[
+        list[Path] | None,
+        typer.Option(
+            help="Such a folder is of the backup's fleet, although nothing in it shows that. Repeat it."
+        ),
+    ] = None,
     keep_token: Annotated[
         list[str] | None,
         typer.Option(metavar="NAME", help="Restore this token, which you know was not revoked. Repeat it."),
@@ -80,7 +86,8 @@ def restore(
             "give --data a new folder, and either --fleet (for `overfly up`) or --bundles (for a cluster); "
             "or give --verify to check the backup only"
         )
-    source, left = Backup.verified(folder), find_leftovers(disks=disks or (), events=events or ())
+    source = Backup.verified(folder)
+    left = find_leftovers(disks=disks or (), events=events or (), same_fleet=same_fleet or ())
     if bundles is not None:
         restored = restore_cluster(source, bundles, data, keep_token or (), left)
     else:

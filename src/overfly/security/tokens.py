@@ -22,7 +22,7 @@ import math
 import re
 import secrets
 import time
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 
 from msgspec.structs import replace
 
@@ -54,6 +54,11 @@ def new_token() -> str:
 def initial_records(tokens: Iterable[TokenHash]) -> dict[str, bytes]:
     """Return the entries to put in a restored fleet's job records so that it accepts `tokens`."""
     return {KEY: codec.encode({bytes.fromhex(token.sha256): token.holder for token in tokens})}
+
+
+def hashes_in(records: Mapping[str, bytes]) -> list[str]:
+    """Return the SHA-256 of each token that a copy of the job records accepts."""
+    return [digest.hex() for digest in _decode(records[KEY])] if KEY in records else []
 
 
 def _rights_of(holder: Principal) -> str:

@@ -89,6 +89,31 @@ def test_most_sites_name_the_silent_one_without_which_they_cannot_go_on(tmp_path
         assert fleet.product(JOB["key"]).startswith(b"II")
 
 
+def test_ending_the_wait_for_a_witness_is_in_the_audit_trail_and_gives_nothing_up(tmp_path: Path) -> None:
+    file, data = three_site_fleet(tmp_path), tmp_path / "data"
+    plain = [
+        name for name in load_fleet(file).names if load_fleet(file).is_station(name) and name not in SITES
+    ]
+    with up(file, data) as fleet, Client.from_folder(data, retry_for_s=PATIENCE_WALL_S) as client:
+        client.add_token(Principal("ada", "operator"))
+        for witness in [process for name in plain for process in fleet.named(name)]:
+            witness.suspend()
+        for site in [process for name in SITES for process in fleet.named(name)]:
+            site.kill()
+        eventually(
+            lambda: all("no plain station answers" in str(readiness(fleet, url)) for url in fleet.urls)
+        )
+        assert client.accept_loss()
+        accepted, added = client.trail()
+        assert (accepted.action, accepted.by, added.action) == (
+            "loss_accepted",
+            "(first token)",
+            "token_added",
+        )
+        assert "nothing was given up" in accepted.detail
+        assert [holder.name for holder in client.token_holders()] == ["ada"]
+
+
 def accept_loss(fleet: Up, data: Path, *keys: str) -> None:
     """See that every site has raised the alarm and answers 503, and then run the operator's command."""
     for url in fleet.urls:

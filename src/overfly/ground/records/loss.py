@@ -95,6 +95,12 @@ def records_after_loss(
     return appending(Act(now_s, FIRST_OPERATOR.signature, "loss_accepted", detail=detail), records)
 
 
+def records_without_witness(records: Mapping[str, bytes], now_s: float) -> dict[str, bytes]:
+    """Return the records with which to go on once an operator has ended the wait for a witness. Nothing is given up."""
+    detail = "nothing was given up, but no plain station had confirmed that the sites' disks were current"
+    return appending(Act(now_s, FIRST_OPERATOR.signature, "loss_accepted", detail=detail), dict(records))
+
+
 class _Chosen:
     """The archive and the products of the era from which the fleet goes on."""
 

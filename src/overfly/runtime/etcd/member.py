@@ -85,7 +85,7 @@ class Mended(NamedTuple):
 
 
 class AfterLoss(NamedTuple):
-    """How to go on once an operator has accepted a loss of the records. Both calls may block."""
+    """How to go on once an operator has accepted a loss of the records. The calls may block."""
 
     remains: Callable[[], bytes] = lambda: b""
     """Return what this site knows about jobs apart from the records. It may raise `Unavailable`."""
@@ -94,6 +94,8 @@ class AfterLoss(NamedTuple):
 
     It may raise `Disputed`.
     """
+    note_consent: Callable[[Mapping[str, bytes]], Mapping[str, bytes]] = lambda records: records
+    """Return the records with which to go on if nothing is known to be lost, and the sites only awaited a witness."""
 
 
 _AS_THEY_ARE = AfterLoss()
@@ -378,7 +380,10 @@ class Member:
                     "failure", kind="records_lost", about=sorted(before), jobs=[], reason=str(error)
                 )
             self._log("loss_accepted", about=rules.without_whole_copy(before))
-        elif self._status.newest == Position():
+        elif rules.has_consent(before):
+            noted = self._after_loss.note_consent({entry.key: entry.value for entry in records.entries})
+            records = records.changed_to(noted, after=0)
+        if not is_lost and self._status.newest == Position():
             self._log("records_created")
         self._log("etcd_recovering", generation=generation, logs={s: c.newest for s, c in before.items()})
         self._status = replace(self._status, phase=Phase.VOTING)

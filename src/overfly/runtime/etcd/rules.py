@@ -208,7 +208,12 @@ def is_unwitnessed(statuses: Statuses, sites: int) -> bool:
 def awaits_operator(statuses: Statuses, sites: int) -> bool:
     """Return whether the records are lost or unwitnessed, and no operator has told these sites to go on."""
     is_in_doubt = is_lost(statuses, sites) or is_unwitnessed(statuses, sites)
-    return is_in_doubt and all(status.accepted != labels_of(statuses) for status in statuses.values())
+    return is_in_doubt and not has_consent(statuses)
+
+
+def has_consent(statuses: Statuses) -> bool:
+    """Return whether an operator has told these sites to go on (rule 9)."""
+    return any(status.accepted == labels_of(statuses) for status in statuses.values())
 
 
 def awaits_silent_sites(statuses: Statuses, sites: int) -> bool:

@@ -21,7 +21,7 @@ from typing import NoReturn
 from overfly.api import make_front, relay_to, serve
 from overfly.api.loss import explaining_loss, naming_awaited, with_acceptance, witnessed
 from overfly.ground.records.archive import record_in
-from overfly.ground.records.loss import Remains, records_after_loss, remains_in
+from overfly.ground.records.loss import Remains, records_after_loss, records_without_witness, remains_in
 from overfly.ground.records.schema import HEAD, Head, digest_key
 from overfly.model import codec
 from overfly.model.errors import Refused
@@ -114,17 +114,23 @@ def _witnesses(
 
 
 def _after_loss(deployment: Deployment, name: str, folder: Path) -> AfterLoss:
+    def now() -> float:
+        return MissionClock.open(deployment.folders.clock).now()
+
     def mend(old: Mapping[str, bytes], sent: Mapping[str, bytes]) -> Mended:
         remains = {site: codec.decode(encoded, Remains) for site, encoded in sent.items()}
-        now_s = MissionClock.open(deployment.folders.clock).now()
         try:
-            records = records_after_loss(old, name, remains, deployment.fleet, now_s, time.time())
+            records = records_after_loss(old, name, remains, deployment.fleet, now(), time.time())
         except Refused as dispute:
             raise Disputed(str(dispute)) from None
         records.pop(TOKENS, None)  # Any of them may have been revoked since.
         return Mended(records, codec.decode(records[HEAD], Head).cursor_base)
 
-    return AfterLoss(lambda: codec.encode(remains_in(partial(read_labels, folder))), mend)
+    return AfterLoss(
+        lambda: codec.encode(remains_in(partial(read_labels, folder))),
+        mend,
+        lambda records: records_without_witness(records, now()),
+    )
 
 
 def _crash(name: str, error: BaseException) -> NoReturn:

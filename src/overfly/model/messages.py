@@ -66,6 +66,8 @@ class Command(Extensible, frozen=True, array_like=True):
     era: Era = FIRST_ERA
     warrant: bytes = b""
     """Ground control's signature that this node may make the `outputs`: see `dtn/proofs.py`."""
+    delivery_s: float = 0
+    """As in `Plan.delivery_s`."""
 
     @property
     def job_id(self) -> JobId:
@@ -321,6 +323,8 @@ class Telemetry(Message, frozen=True, tag=0):
     charge_wh: float | None = None
     """The least charge that the satellite's battery has, if it has one: see `satellite/battery.py`."""
     lone: LonePieces | None = None
+    coming_mb: dict[str, float] = {}
+    """How much of `stored_mb` is for outputs that have not been made yet."""
     is_first_start: bool = False
     """Whether the sender's host had never run it before `boot_s`. The hosts of a cluster start at any time."""
 

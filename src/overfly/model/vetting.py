@@ -145,7 +145,7 @@ def check_telemetry(fleet: Fleet, telemetry: Telemetry, now_s: float) -> None:
     for report in telemetry.reports:
         _check_report(fleet, report, now_s)
     require(all(map(is_name, telemetry.stored_mb | telemetry.found_mb)), "a job has no valid name")
-    _check_amounts(*telemetry.stored_mb.values(), *telemetry.found_mb.values())
+    _check_amounts(*telemetry.stored_mb.values(), *telemetry.found_mb.values(), *telemetry.coming_mb.values())
     if telemetry.lone:
         require(not fleet.is_station(telemetry.node), "a station borrows no room")
         _check_amounts(telemetry.lone.borrowed_mb, telemetry.lone.wanted_mb)

@@ -47,6 +47,11 @@ class Assignment:
     """
     cloudy: dict[Output, float] = field(default_factory=dict)
     """The captures that the mask has found too cloudy here, and their cloud in per cent."""
+    since_s: float = field(init=False)
+    """When this satellite first heard of the job."""
+
+    def __post_init__(self) -> None:
+        self.since_s = self.reported_s
 
     @property
     def tasks(self) -> tuple[Task, ...]:

@@ -12,7 +12,7 @@ does not know of. An answer that has come stands for `ANSWER_STANDS_S`, since it
 A holder whose spare is refused tells ground control too. If that answer is overdue, its spares say so, and a neighbour
 need not wait for one of its own. Otherwise each new neighbour would begin the wait again.
 
-A job that has booked more than the other half may find its room taken, and is then named in a `room_taken` failure.
+A job that has booked more than the other half may find its room taken, and is then named: see `taken_room.py`.
 """
 
 import math
@@ -26,6 +26,7 @@ from overfly.model.fleet import GROUND
 from overfly.model.messages import Loan
 from overfly.model.plan import Output
 from overfly.model.ports import Host
+from overfly.satellite.taken_room import TakenRoom
 
 WANT_S = 3600
 """A loan is asked for until the share has been enough for this long, and no refused piece counts for longer."""
@@ -47,6 +48,7 @@ class Borrowing:
         spare_storage: SpareStorage,
         taken_mb: Callable[[], float],
         send_telemetry: Callable[[], None],
+        taken_room: TakenRoom,
     ) -> None:
         """`taken_mb` tells how much of the store is in use, with the outputs that its commands are soon to make."""
         self._host, self._storage_mb, self._store, self._spare_storage = (
@@ -56,6 +58,7 @@ class Borrowing:
             spare_storage,
         )
         self._links, self._taken_mb, self._send_telemetry = links, taken_mb, send_telemetry
+        self._taken_room = taken_room
         self._loan = Loan(0, -math.inf)
         self._refused: dict[tuple[Output, int], tuple[float, float]] = {}
         """The size of each lone piece that has found no room, and when that last happened."""
@@ -66,10 +69,6 @@ class Borrowing:
         """When a peer last refused a spare of this satellite's."""
         self._unasked_from_s = -math.inf
         """From when lone pieces may come in without a loan, unless ground control answers before."""
-        self._unasked: dict[Output, dict[int, SourceRoute]] = {}
-        """How each piece came that was let in without a loan."""
-        self._named: set[tuple[str, str]] = set()
-        """The jobs whose room has been logged as taken, each with the job that took it."""
 
     @property
     def borrowed_mb(self) -> float:
@@ -125,26 +124,8 @@ class Borrowing:
             self._refused[place] = piece.size_mb, now_s
         self.review()
         if is_admitted and not self._is_lent(piece.size_mb):
-            self._unasked.setdefault(piece.output, {})[piece.index] = source_route
+            self._taken_room.note_unasked(piece.output.job, source_route)
         return is_admitted
-
-    def notice_no_room(self, job: str, size_mb: float) -> None:
-        """Log that `job` has found no room for `size_mb`, if there would be some without the pieces that came unasked.
-
-        The fault that left those alone is at their sender, or at a node that the sender had reason to suspect.
-        """
-        taken_mb, suspects = 0.0, dict[str, set[str]]()
-        for output, routes in self._unasked.items():
-            for index, held in self._store.pieces(output).items():
-                if route := routes.get(index):
-                    taken_mb += held.piece.size_mb
-                    suspects.setdefault(output.job, set()).update((route.origin, *route.avoid))
-        if self._store.used_mb - taken_mb + size_mb <= self._storage_mb:
-            for by, about in suspects.items():
-                if by != job and (job, by) not in self._named:
-                    self._named.add((job, by))
-                    named = {"about": sorted(about), "jobs": [job], "store": self._host.name, "by": by}
-                    self._host.log("failure", kind="room_taken", **named)
 
     def _is_lent(self, size_mb: float) -> bool:
         loan = self._loan
@@ -167,10 +148,6 @@ class Borrowing:
             for (output, index), (size_mb, at_s) in self._refused.items()
             if now_s < at_s + WANT_S and index not in self._store.pieces(output)
         }
-        self._unasked = {
-            output: routes for output, routes in self._unasked.items() if self._store.pieces(output)
-        }
-        self._named = self._named if self._unasked else set()
         if self.expects_word and now_s >= self._asked_s + ASK_AGAIN_S:
             self._asked_s = now_s
             self._send_telemetry()

@@ -35,6 +35,7 @@ from overfly.satellite.other_holders import OtherHolders
 from overfly.satellite.payload import Camera, TaskOutput
 from overfly.satellite.spool import Spool, clear_spools
 from overfly.satellite.sure_time import SureTime
+from overfly.satellite.taken_room import TakenRoom
 from overfly.satellite.unit import Unit
 from overfly.satellite.worker import SWEEP_S, Worker
 
@@ -65,14 +66,16 @@ class SatelliteCore(Worker):
             self._is_look,
             lambda: self._borrowing.is_unanswered,
         )
+        self._taken_room = TakenRoom(host, fleet, self.store, self._assignments)
         self._borrowing: Borrowing = Borrowing(
             host,
             fleet.capabilities[host.name].storage_mb,
             self.links,
             self.store,
             self.custody.spare_storage,
-            lambda: sum(self._stored_mb().values()),
+            lambda: sum(self._stored_mb(self._coming_mb()).values()),
             self._outbox.send_soon,
+            self._taken_room,
         )
         self._others = OtherHolders(host, fleet, self.store, self.custody, self.forwarder.send)
         self._signer = Signer(host, on_ground=False)
@@ -168,6 +171,7 @@ class SatelliteCore(Worker):
         self._others.ask()
         self._copies.review()
         self._borrowing.review()
+        self._taken_room.forget_gone()
 
     def give_up_surplus_spare(self) -> bool:
         for held in self.custody.spare_storage.spares():
@@ -185,7 +189,7 @@ class SatelliteCore(Worker):
 
     def make_room(self, job: str, size_mb: float, ending: Task | None = None) -> bool:
         if not (has_room := super().make_room(job, size_mb, ending)):
-            self._borrowing.notice_no_room(job, size_mb)
+            self._taken_room.notice_no_room(job, size_mb)
         return has_room
 
     def _lone_pieces(self) -> LonePieces | None:

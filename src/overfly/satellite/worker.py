@@ -353,8 +353,8 @@ class Worker(Agent):
     def _is_being_read(self, output: Output) -> bool:
         return bool(self._processors.reading(output))
 
-    def _stored_mb(self) -> dict[str, float]:
-        """Return the storage that each job takes, counting the outputs of its tasks unless it is only waiting.
+    def _stored_mb(self, coming_mb: dict[str, float]) -> dict[str, float]:
+        """Return the storage that each job takes, with what is coming.
 
         The trail does not count, since it gives way.
         """
@@ -362,10 +362,14 @@ class Worker(Agent):
         stored_mb = {
             job: mb for job in self.store.jobs if (mb := self.store.size_mb(job) - trail_mb[job]) > 1e-6
         }
-        for job in self._active_jobs():
-            if coming_mb := sum(task.size_mb for task in self._assignments[job].to_run()):
-                stored_mb[job] = stored_mb.get(job, 0.0) + coming_mb
+        for job, size_mb in coming_mb.items():
+            stored_mb[job] = stored_mb.get(job, 0.0) + size_mb
         return stored_mb
+
+    def _coming_mb(self) -> dict[str, float]:
+        """Return the size of the outputs that each job has yet to make here, unless it is only waiting."""
+        to_run = ((job, self._assignments[job].to_run()) for job in self._active_jobs())
+        return {job: sum(task.size_mb for task in tasks) for job, tasks in to_run if tasks}
 
     # Pieces
 
@@ -472,14 +476,15 @@ class Worker(Agent):
         self._outbox.report(job)
 
     def _describe(self, jobs: Collection[str]) -> Telemetry:
-        overdue = self._overdue()
+        overdue, coming_mb = self._overdue(), self._coming_mb()
         return Telemetry(
             self.host.name,
             self.boot_s,
             self.host.now(),
             tuple(self._report(job, overdue=job in overdue) for job in jobs),
             missed_contacts=(),
-            stored_mb=self._stored_mb(),
+            stored_mb=self._stored_mb(coming_mb),
+            coming_mb=coming_mb,
             found_mb=self.store.found_mb(),
             charge_wh=self._battery.charge_wh() if self._battery else None,
             lone=self._lone_pieces(),

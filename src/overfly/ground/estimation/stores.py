@@ -4,12 +4,25 @@ import math
 from typing import NamedTuple
 
 from overfly.ground.records.schema import LiveJob
+from overfly.model.codec import Message
 from overfly.model.messages import LonePieces, Telemetry
+
+
+class RoomTaken(Message, frozen=True):
+    """Says that a store will not have the room which a job's plan needs from `from_s`: see `sequencer/overstays.py`."""
+
+    key: str
+    revision: int
+    store: str
+    from_s: float
+    takers: dict[str, tuple[str, ...]]
+    """The jobs whose data has overstayed there, each with the nodes whose faults may be the cause."""
 
 
 class _StoreReport(NamedTuple):
     at_s: float
     stored_mb: dict[str, float]
+    coming_mb: dict[str, float]
 
 
 class StoreReports:
@@ -27,7 +40,9 @@ class StoreReports:
         last = self._latest.get(telemetry.node)
         if last is not None and last.at_s >= telemetry.at_s:
             return False
-        self._latest[telemetry.node] = _StoreReport(telemetry.at_s, dict(telemetry.stored_mb))
+        self._latest[telemetry.node] = _StoreReport(
+            telemetry.at_s, dict(telemetry.stored_mb), telemetry.coming_mb
+        )
         if telemetry.lone:
             self.lone[telemetry.node] = telemetry.lone
         else:
@@ -45,6 +60,13 @@ class StoreReports:
         """Return how many MB the job takes on the satellite, or None if that has not reported since `time_s`."""
         report = self._latest.get(satellite)
         return report.stored_mb.get(job, 0.0) if report and report.at_s > time_s else None
+
+    def held_mb(self, satellite: str) -> dict[str, float]:
+        """Return how many MB the satellite has of each job, without the outputs that it has yet to make."""
+        _, stored_mb, coming_mb = self._latest.get(satellite) or _StoreReport(0, {}, {})
+        return {
+            job: held_mb for job, mb in stored_mb.items() if (held_mb := mb - coming_mb.get(job, 0)) > 1e-6
+        }
 
     def used_mb(self, satellite: str) -> float:
         """Return how many MB all jobs take on the satellite, by its latest report."""

@@ -20,7 +20,9 @@ class Log(Struct):
     fields: dict[str, object]
 
 
-SetbackKind = Repair | Literal["plan_slipped", "admission_held_up", "delivery_held_up", "plug_in_failed"]
+SetbackKind = (
+    Repair | Literal["plan_slipped", "admission_held_up", "delivery_held_up", "plug_in_failed", "room_taken"]
+)
 """The kinds of `failure` event that ground control logs for a job. `setbacks.py` says when."""
 
 
@@ -29,6 +31,7 @@ class LogFailure(Struct):
 
     kind: SetbackKind
     about: list[str]
+    fields: dict[str, str] = {}
 
 
 class SendToSatellite(Struct):
@@ -75,6 +78,8 @@ class Terms(Struct, frozen=True):
     """With `slack`, the plan leaves slack after a step that is behind. If `lenient`, it may use nodes that could not
     read a scene for this job.
     """
+    full_s: dict[str, float] = {}
+    """The stores that the plan must do without, since other data is in their room, and from when it needed that."""
 
 
 class RequestPlan(Struct):

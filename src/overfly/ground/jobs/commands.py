@@ -157,4 +157,5 @@ def _command(
         cloud_limits={step: limit for step, limit in limits if limit},
         seal=live.seal,
         era=plan.era,
+        delivery_s=plan.delivery_s,
     )

@@ -18,6 +18,7 @@ from overfly.ground.bugs import Bug
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.holders import Holders
 from overfly.ground.estimation.job_estimate import JobEstimate
+from overfly.ground.estimation.stores import RoomTaken
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs import actions as act
 from overfly.ground.jobs import events, failures
@@ -295,6 +296,8 @@ class JobController:
                 self._reviews.node_changed(event.node)
             case events.OutageAnnounced():
                 self._reviews.check_outages(self.live.plan)
+            case RoomTaken():
+                self._reviews.rooms_taken[event.store] = event
             case events.CancelRequested():
                 self._is_cancelled = True
         return True

@@ -1,7 +1,8 @@
-"""The events that a job controller handles. The network message `StationReport` is also such an event."""
+"""The events that a job controller handles. The messages `StationReport` and `RoomTaken` are such events too."""
 
 from msgspec import Struct
 
+from overfly.ground.estimation.stores import RoomTaken
 from overfly.ground.network.messages import StationReport
 from overfly.ground.records.schema import LiveJob
 from overfly.model.job import JobRecord
@@ -60,7 +61,7 @@ class Saved(Struct):
     live: LiveJob
 
 
-News = Reported | StationReport | NodeChanged | OutageAnnounced | CancelRequested
+News = Reported | StationReport | NodeChanged | OutageAnnounced | RoomTaken | CancelRequested
 """The events that come from outside, and so at any time."""
 
 Event = Started | News | TimerFired | Planned | Moved | Saved

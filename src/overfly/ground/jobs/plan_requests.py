@@ -42,7 +42,7 @@ class PlanRequests:
         """
         lost = live.settled & self.missing(asked.terms.basis) if live.settled else ()
         basis = self._retakes.basis(asked.terms.basis, live, asked.terms.settle, lost)
-        leaving = self._state.outages.crossing(basis, self._state.now_s)
+        leaving = self._state.outages.crossing(basis, self._state.now_s) | asked.terms.full_s
         estimate = JobEstimate(self._state, basis, self._telemetry, Outlook(leaving))
         is_broken = asked.cause == "plan_broken" and estimate.is_delayed
         self.planned_around = (

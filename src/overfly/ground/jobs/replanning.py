@@ -7,6 +7,7 @@
 | `cloudy` | the mask has found a capture too cloudy: see `retakes.py` | it keeps the job on time |
 | `plan_broken` | the product would come late, or never | there is one; on old news of a node, only if it is on time |
 | `copy_lost` | a protected output is down to one holder: see `copies.py` | there is one |
+| `plan_broken` | other data has overstayed in room that the plan needs | it keeps the job on time |
 | `outage` | the plan needs a node during its announced outage | it keeps the job on time |
 | `improved` | after a repair, a node or a lost output is back, or a step began early | it is clearly sooner |
 
@@ -88,12 +89,21 @@ class Replanner:
     # The review
 
     def review(self, record: JobRecord, live: LiveJob) -> Decision:
+        for_room = self._if_room_taken(record, live)
         if self._reviews.is_held_back:
             is_lost = self._state.now_s >= self._reviews.lost_s(live.plan)
-            return self._if_broken(record, live) if is_lost else self._if_outage_ahead(record, live)
+            return (
+                self._if_broken(record, live) if is_lost else for_room or self._if_outage_ahead(record, live)
+            )
         self._reviews.is_wanted = False
         return self._first_decision(
-            record, live, self._if_cloudy, self._if_broken, self._if_outage_ahead, self._if_good_news
+            record,
+            live,
+            self._if_cloudy,
+            self._if_broken,
+            lambda *_: for_room,
+            self._if_outage_ahead,
+            self._if_good_news,
         )
 
     def review_overdue(self, record: JobRecord, live: LiveJob) -> GiveUp:
@@ -123,7 +133,7 @@ class Replanner:
         Such a job is not given up here, and none of its steps runs again, since idle time on the lines will do.
         Only a product that is stranded may have to come down again, or be made again.
         """
-        self._reviews.is_wanted = False
+        self._reviews.is_wanted, self._reviews.rooms_taken = False, {}
         estimate = JobEstimate(self._state, live.plan, self._telemetry)
         has_lost_its_way = self._telemetry.holders.stranded or (estimate.has_landed and estimate.is_delayed)
         rules = (self._if_broken,) if has_lost_its_way else ()
@@ -213,6 +223,21 @@ class Replanner:
         is_old_news = all(node in detector.down and detector.troubled_s(node) < made_s for node in causes)
         return bool(causes) and is_old_news and self._state.now_s < live.plan.delivery_s
 
+    def _if_room_taken(self, record: JobRecord, live: LiveJob) -> Decision:
+        """Log whose data is in room that the plan needs, and request a plan without those stores.
+
+        That data may yet go in time. So the new plan must be on time, or no later than the current one.
+        """
+        words = [word for word in self._reviews.rooms_taken.values() if word.revision == live.plan.revision]
+        self._reviews.rooms_taken, blamed = {}, set[str]()
+        for word in words:
+            for by, about in word.takers.items():
+                self._setbacks.log("room_taken", about, live, store=word.store, by=by)
+                blamed.update(about)
+        by_s = max(record.due_s - live.unseen_s, live.plan.delivery_s)
+        terms = Terms(live.plan, by_s, full_s={word.store: word.from_s for word in words})
+        return RequestPlan("plan_broken", sorted(blamed), terms) if words else None
+
     def _if_outage_ahead(self, record: JobRecord, live: LiveJob) -> Decision:
         """Request a repair if a planned outage would break the plan.
 
@@ -262,7 +287,7 @@ class Replanner:
         if refusal is None:
             self._reviews.wait(self._policy.min_gap_s, then_review=True)
             return None
-        if asked.cause == "outage":
+        if asked.cause == "outage" or asked.terms.full_s:
             return self._first_decision(record, live, self._if_good_news)
         if asked.fallbacks:
             return asked.on(*asked.fallbacks)

@@ -1,10 +1,10 @@
 """Decides when a job is next *reviewed*. `replanning.py` has what a review does.
 
 A job is reviewed when telemetry shows it off plan, when a node that it depends on changes, when an outage is
-announced, and when its product is overdue.
+announced, when its room in a store is taken, and when its product is overdue.
 
 A plan whose commands are still held back is reviewed when they leave, since what is over by then does it no harm. Only
-an announced outage, or a satellite that seems to be lost for good, has it reviewed before.
+an announced outage, taken room, or a satellite that seems to be lost for good, has it reviewed before.
 
 A repair never waits for a lost node. But most nodes come back within minutes with all that they held, and by then the
 repair may have cost half an hour. That is why the return of a node that was blamed causes a search for a faster plan.
@@ -17,6 +17,7 @@ for the next, up to `max_gap_s`.
 import math
 
 from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.estimation.stores import RoomTaken
 from overfly.ground.jobs.events import Reported
 from overfly.ground.records.schema import LiveJob
 from overfly.model.history import REPAIRS, Cause
@@ -37,6 +38,8 @@ class Reviews:
         """Whether there is news that no review has seen."""
         self.outage_s = math.inf
         """When the plan is next to be held against the announced outages."""
+        self.rooms_taken: dict[str, RoomTaken] = {}
+        """The word of each store that lacks room for the job, if no review has seen it."""
         self._may_improve = False
         self._improve_s = 0.0
         """The earliest time for the next search for a faster plan."""
@@ -70,7 +73,9 @@ class Reviews:
 
     @property
     def is_pending(self) -> bool:
-        return (self.is_wanted and not self.is_held_back) or self.outage_s < math.inf
+        return (
+            (self.is_wanted and not self.is_held_back) or self.outage_s < math.inf or bool(self.rooms_taken)
+        )
 
     @property
     def is_held_back(self) -> bool:
@@ -88,6 +93,8 @@ class Reviews:
             state.term.since_s + state.wall(self._policy.settle_wall_s),
             0 if state.is_in_touch else state.now_s + state.wall(BEAT_WALL_S),
         )
+        if self.rooms_taken:
+            return from_s
         if self.is_held_back:
             return max(from_s, min(self._uplink_s, self.outage_s, self.lost_s(plan)))
         due_s = 0 if self.is_wanted else min(self.outage_s, plan.delivery_s + self._policy.overdue_s)

@@ -5,7 +5,8 @@ lent what no plan has booked, so no admitted job loses anything. If that is too 
 before any new plan can. A *loan* is reserved in the ledger, and is in the records before the satellite hears of it.
 
 The satellite may draw on a loan only until its `until_s`. So a later report shows all that it has taken, and the rest
-is freed. What it has taken stays reserved until it reports that free.
+is freed. What it has taken stays reserved until it reports that free. So does the *excess* of other data that has
+overstayed there: see `overstays.py`.
 
 A holder whose contacts leave no time for its lone pieces is *crowded out*. No new job is planned on it until they have
 left, nor a repair that can do without it, so its links empty as the plans that have booked them end.
@@ -54,6 +55,7 @@ class Loans:
         self._state, self._writer, self._committer, self._uplinks = state, writer, committer, uplinks
         self._lent: dict[str, Lent] = {}
         self._answers_due_s: dict[str, float] = {}
+        self._excess_mb: dict[str, float] = {}
 
     async def recover(self, records: Records) -> None:
         """Reserve what earlier leaders have lent, to satellites that the fleet still has."""
@@ -62,10 +64,10 @@ class Loans:
                 self._lent[node] = decode_lent(entry.value)
                 self._committer.release([self._committer.ledger.known_part(self._lent[node].reservations)])
 
-    async def review(self) -> None:
+    async def review(self, excess_mb: dict[str, float]) -> None:
         """Bring each loan into line with its satellite's latest report, and answer those that wait or owe a report."""
-        state = self._state
-        concerned = sorted(self._lent.keys() | state.stores.lone.keys())
+        state, self._excess_mb = self._state, excess_mb
+        concerned = sorted({*self._lent, *state.stores.lone, *excess_mb})
         revised = {node: self._revised(node) for node in concerned}
         changed = [node for node, loan in revised.items() if loan != self._loan(node)]
         for node in changed:
@@ -91,7 +93,9 @@ class Loans:
             return old if state.now_s <= old.until_s else _NO_LOAN
         lone = state.stores.lone.get(node)
         is_open = state.stores.reported_s(node) <= old.until_s + SKEW_S
-        size_mb = max(old.size_mb if is_open else 0, lone.borrowed_mb if lone else 0)
+        size_mb = max(
+            old.size_mb if is_open else 0, lone.borrowed_mb if lone else 0, self._excess_mb.get(node, 0)
+        )
         until_s = old.until_s
         if lone and lone.wanted_mb and node not in state.stores.overfull:
             free_mb = self._committer.ledger.free_mb(node, state.now_s)
@@ -101,8 +105,11 @@ class Loans:
         return Loan(size_mb, until_s) if size_mb else _NO_LOAN
 
     def _offer(self, node: str) -> Loan:
-        """Return what `node` is told. One that is overfull may have borrowed before a restart, and forgotten it."""
-        return _NO_LOAN if node in self._state.stores.overfull else self._loan(node)
+        """Return what `node` is told. It may not draw on what it has taken without counting it, as before a restart."""
+        stores, loan = self._state.stores, self._loan(node)
+        counted_mb = stores.lone[node].borrowed_mb if node in stores.lone else 0
+        uncounted_mb = max(self._excess_mb.get(node, 0) - counted_mb, 0)
+        return _NO_LOAN if node in stores.overfull else replace(loan, size_mb=loan.size_mb - uncounted_mb)
 
     def _reserve(self, node: str, loan: Loan) -> None:
         """Replace the satellite's loan in the ledger. It has no end, since nobody knows how long its pieces stay."""

@@ -1,6 +1,7 @@
 """Builds the sequencer for one term, rebuilds what it owns from the records, and answers calls about the fleet."""
 
 import math
+from functools import partial
 
 from msgspec import json
 
@@ -34,6 +35,7 @@ from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.sequencer.learning import Learning
 from overfly.ground.sequencer.live_jobs import JOBS_PER_TURN, LiveJobs
 from overfly.ground.sequencer.outlet import Outlet
+from overfly.ground.sequencer.overstays import Overstays
 from overfly.ground.sequencer.pass_schedule import PassSchedule
 from overfly.ground.sequencer.planner_queue import PlannerQueue
 from overfly.ground.sequencer.repairs import Repairs
@@ -92,6 +94,7 @@ class Sequencer:
         self.jobs = jobs = LiveJobs(
             host, state, shards, writer, committer, planners, incidents, passes, vacating
         )
+        self._overstays = Overstays(state, shards, committer.ledger, jobs.saved)
         self._repairs = Repairs(state, shards, committer, planners, jobs)
         self.admissions = Admissions(host, state, shards, registry, writer, committer, planners, jobs)
         fence = OrderFence(state, writer)
@@ -168,7 +171,7 @@ class Sequencer:
         self.passes.begin()
         self.shards.send_all(said.Begin())
         self.term.spawn(self.watch.watch)
-        self.term.spawn(self._vacating.watch)
+        self.term.spawn(partial(self._vacating.watch, self._overstays.review))
         self.term.spawn(self.learning.watch)
         self.term.spawn(self._savings.watch)
         self.term.spawn(self._keep_flight_recent)

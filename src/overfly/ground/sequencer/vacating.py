@@ -136,7 +136,7 @@ class Vacating:
         parts = rows[is_there & (rows[:, tl.FLAGS] & tl.UNTIL_JOB_ENDS > 0), tl.PARTS].sum()
         return float(parts / self._ledger.resources.parts_per_mb[number])
 
-    async def watch(self) -> None:
+    async def watch(self, review_overstays: Callable[[], dict[str, float]]) -> None:
         """For as long as this site leads, free the storage that has been vacated and ask about the rest."""
         while self._state.term.is_open:
             await sleep(self._host, self._state.fleet.policy.transfers.vacate_check_s)
@@ -145,7 +145,7 @@ class Vacating:
             self._ask(lefts.items())
             for first in range(0, len(changed), JOBS_PER_WRITE):
                 await self._free({key: lefts[key] for key in changed[first : first + JOBS_PER_WRITE]})
-            await self._loans.review()
+            await self._loans.review(review_overstays())
 
     def _unvacated(self, reservations: Reservations, last_uses_s: dict[str, float], era: Era) -> _Unvacated:
         """Return the part of a job's `reservations` that can outlast its plan."""

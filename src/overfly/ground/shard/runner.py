@@ -9,6 +9,7 @@ from functools import partial
 
 from overfly.ground.bugs import Bug, RemoteBug
 from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.estimation.stores import RoomTaken
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs import actions as act
 from overfly.ground.jobs import events
@@ -47,6 +48,7 @@ class JobRunner:
             said.OutageAnnounced, lambda word: self._tell_dependents(word.node, events.OutageAnnounced())
         )
         link.hear(said.Move, self._move)
+        link.hear(RoomTaken, lambda word: self._tell((word.key, word)))
         link.hear(said.LetGo, lambda word: self._let_go(word.keys))
         link.serve(said.AskRepair, self._plan_request)
 
@@ -147,7 +149,10 @@ class JobRunner:
             case act.LogFailure():
                 first_try_s = controller.record.submitted_s - controller.live.unseen_s
                 self._link.send(
-                    said.Log("failure", {"kind": action.kind, "about": action.about, "jobs": [key]})
+                    said.Log(
+                        "failure",
+                        {"kind": action.kind, "about": action.about, "jobs": [key], **action.fields},
+                    )
                 )
                 self._link.send(
                     said.SetBack(key, action.kind, tuple(action.about), first_try_s, self._host.now())

@@ -6,6 +6,7 @@ Every write, plan, telecommand and event passes through the sequencer, in the or
 from typing import TYPE_CHECKING, Any, Generic, TypeVar, Union
 
 from overfly.ground.bugs import Bug
+from overfly.ground.estimation.stores import RoomTaken
 from overfly.ground.network import messages as msg
 from overfly.ground.network.stations import StationNews
 from overfly.ground.network.tickets import Ticket
@@ -353,6 +354,7 @@ ToShard = (
     | msg.HungUp
     | NodeChanged
     | OutageAnnounced
+    | RoomTaken
     | Move
     | LetGo
 )

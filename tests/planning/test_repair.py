@@ -1,5 +1,6 @@
 import random
 from collections import Counter
+from itertools import pairwise
 
 import pytest
 from msgspec.structs import replace
@@ -52,22 +53,37 @@ def test_repairs_book_room_for_each_copy_once() -> None:
     assert first / 2 < stores.sum() <= first
 
 
-def test_a_job_that_waits_for_hours_keeps_its_room_until_its_data_expires() -> None:
+def test_a_job_that_waits_for_hours_has_its_room_only_until_word_of_its_end_can_have_come() -> None:
     bench, job = Bench(), replace(JOB, not_before_s=5 * HOUR_S)
     plan = bench.ask(PlanRequest(job, 0, 5 * HOUR_S, 8 * HOUR_S))
+    assert isinstance(plan, Plan)
+    joiner = tasks(plan)["change"].node
+    assert bench.booked_mb(joiner, 4 * HOUR_S) == 0 < bench.booked_mb(joiner, plan.delivery_s + HOUR_S / 2)
+    assert bench.booked_mb(joiner, plan.delivery_s + 2 * HOUR_S) == 0
+
+
+@pytest.mark.parametrize(("spare_share", "cloud_percent"), [(0.001, None), (0.1, 100)])
+def test_a_large_output_or_one_that_cloud_may_hold_up_keeps_its_room_until_it_expires(
+    spare_share: float, cloud_percent: float | None
+) -> None:
+    bench = Bench(replace(small(), settings=replace(small().settings, spare_storage_share=spare_share)))
+    steps = (step if step.inputs else replace(step, max_cloud_percent=cloud_percent) for step in JOB.steps)
+    plan = bench.ask(PlanRequest(replace(JOB, steps=tuple(steps)), 0, 5 * HOUR_S, 8 * HOUR_S))
     assert isinstance(plan, Plan)
     joiner = tasks(plan)["change"].node
     assert bench.booked_mb(joiner, 14 * HOUR_S - 1) > 0 == bench.booked_mb(joiner, 15 * HOUR_S)
 
 
 @pytest.mark.parametrize("spare_share", [0.001, 0.5])
-def test_a_relay_keeps_its_room_for_good_however_large_its_spare_storage(
+def test_a_relay_has_its_room_until_soon_after_the_piece_has_left_however_small_its_spare_storage(
     spare_share: float,
 ) -> None:
     bench = Bench(replace(small(), settings=replace(small().settings, spare_storage_share=spare_share)))
     plan = bench.admit(JOB)
     relayed = [r for r in bench.ledger.describe(plan.reservations) if r.purpose == "relay"]
-    assert {r.end_s > plan.delivery_s + HOUR_S for r in relayed} == {True}
+    assert relayed and all(r.end_s <= plan.delivery_s + 600 for r in relayed)
+    for hop, onward in (pair for transfer in plan.transfers for pair in pairwise(transfer.route)):
+        assert all(bench.booked_mb(hop.to, at_s) > 0 for at_s in (hop.start_s, onward.end_s + 599))
 
 
 @pytest.mark.parametrize("has_reported", [False, True])
@@ -76,8 +92,9 @@ def test_a_repair_keeps_the_room_on_a_lost_joiner_until_that_reports_it_free(has
     plan = bench.admit(JOB)
     lost, now_s = tasks(plan)["change"].node, plan.tasks[0].end_s
     progress = replace(bench.after_loss(plan, {lost}, now_s), stored_mb={lost: 0} if has_reported else {})
-    assert isinstance(bench.ask(PlanRequest(JOB, now_s, 0, 9 * HOUR_S, frozenset({lost}), progress)), Plan)
-    assert (bench.booked_mb(lost, 5 * HOUR_S) == 0) == has_reported
+    repair = bench.ask(PlanRequest(JOB, now_s, 0, 9 * HOUR_S, frozenset({lost}), progress))
+    assert isinstance(repair, Plan)
+    assert (bench.booked_mb(lost, repair.delivery_s + HOUR_S / 2) == 0) == has_reported
 
 
 def test_a_repair_keeps_the_room_that_its_relays_need() -> None:

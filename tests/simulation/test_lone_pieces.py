@@ -182,14 +182,14 @@ def test_a_satellite_that_gets_no_answer_keeps_half_of_its_store_free(tmp_path: 
     assert min(map(len, stage.holders_by_piece(stage.plan("a").tasks[0].output, 39))) >= 2
 
 
-def with_a_loss_and_no_leader(folder: Path, lon: float) -> tuple[Stage, str]:
+def with_a_loss_and_no_leader(folder: Path, lon: float, deadline_s: float = 4000) -> tuple[Stage, str]:
     """Job a loses a holder, which is returned. Jobs that need over half of a store begin once a site leads again."""
     steps = ("cap", "capture"), ("far", "capture"), ("join", "mosaic", "cap", "far")
     waits = job("a", *steps, size_mb=1800, lon=lon, deadline_s=14 * 3600)
     waits["steps"][0] |= {"window": ["2027-01-04T00:00:00Z", "2027-01-04T02:00:00Z"]}
     waits["steps"][1] |= {"size_mb": 50, "window": ["2027-01-04T10:00:00Z", "2027-01-04T13:00:00Z"]}
     large = (
-        job(f"b{at}", ("cap", "capture"), size_mb=2400, lon=at, not_before_s=7 * 3600, deadline_s=4000)
+        job(f"b{at}", ("cap", "capture"), size_mb=2400, lon=at, not_before_s=7 * 3600, deadline_s=deadline_s)
         for at in range(-180, 180, 20)
     )
     stage = Stage(folder, waits, *large, shape="tight", gap_s=5)
@@ -203,19 +203,49 @@ def with_a_loss_and_no_leader(folder: Path, lon: float) -> tuple[Stage, str]:
     return stage, lost
 
 
-def test_a_job_whose_room_lone_pieces_took_unasked_is_named_with_the_fault_that_left_them_alone(
-    tmp_path: Path,
-) -> None:
-    stage, lost = with_a_loss_and_no_leader(tmp_path, lon=20)
+def with_lone_pieces_in_booked_room(folder: Path, deadline_s: float = 4000) -> tuple[Stage, str]:
+    stage, lost = with_a_loss_and_no_leader(folder, 20, deadline_s)
     large = {event["job"] for event in stage.all("booked")} - {"a"}
     cameras = {stage.plan(key).tasks[0].node for key in large}
     others = {satellite.name for satellite in stage.world.fleet.satellites} - cameras - {lost}
     stage.strike("blackout", *sorted(others - stage.holders("a", "cap")), for_s=6 * 3600 - stage.now_s)
+    return stage, lost
+
+
+def test_a_job_whose_room_lone_pieces_took_unasked_is_named_with_the_fault_that_left_them_alone(
+    tmp_path: Path,
+) -> None:
+    stage, lost = with_lone_pieces_in_booked_room(tmp_path)
     stage.keeps_every_promise()
     dropped = {(e["node"], *e["jobs"]) for e in stage.all("failure", kind="store_full")}
     taken = stage.all("failure", kind="room_taken", by="a")
     assert dropped and dropped <= {(e["store"], *e["jobs"]) for e in taken}
     assert all(lost in e["about"] for e in taken)
+
+
+def takers(stage: Stage) -> list[str]:
+    return sorted(node for node in stage.holders("a", "cap") if not stage.world.fleet.is_station(node))
+
+
+def test_a_satellite_that_has_restarted_still_names_the_fault_that_left_its_lone_pieces_alone(
+    tmp_path: Path,
+) -> None:
+    stage, lost = with_lone_pieces_in_booked_room(tmp_path)
+    stage.run(6 * 3600 - 600 - stage.now_s)
+    stage.strike("reboot", *takers(stage), for_s=60)
+    stage.keeps_every_promise()
+    dropped = {(e["node"], *e["jobs"]) for e in stage.all("failure", kind="store_full")}
+    taken = stage.all("failure", kind="room_taken", by="a")
+    assert dropped and dropped <= {(e["node"], *e["jobs"]) for e in taken if lost in e["about"]}
+
+
+def test_a_job_whose_room_lone_pieces_took_is_planned_again_before_it_needs_that(tmp_path: Path) -> None:
+    stage, lost = with_lone_pieces_in_booked_room(tmp_path, deadline_s=8 * 3600)
+    stage.keeps_every_promise()
+    taken = stage.all("failure", kind="room_taken", by="a")
+    assert taken and all(lost in e["about"] for e in taken)
+    assert all(stage.all("replanned", job=e["jobs"][0]) for e in taken)
+    assert not stage.all("failure", kind="store_full")
 
 
 @pytest.mark.parametrize("lon", [-140, -60, 20, 100])

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from pathlib import Path
+from statistics import median
 
 import pytest
 
@@ -51,9 +52,13 @@ def test_each_job_of_a_flood_is_answered_and_none_is_late(tmp_path: Path, monkey
 
 def test_a_clock_that_slows_for_the_planners_turns_nobody_away(tmp_path: Path, monkeypatch: Patch) -> None:
     stage = flood(tmp_path, monkeypatch)
-    stage.run(SUBMITTED_S + 3000)
-    backlog_s = stage.world.machines[stage.leader()].core.planning_backlog_s
-    assert POLICY.slow_clock_backlog_s < backlog_s < FROZEN_WALL_S * stage.world.timeline.speed
+    stage.run(SUBMITTED_S + 2000)
+    backlogs_s = []  # The backlog swings, since all the planners answer at about the same time.
+    for _ in range(10):
+        stage.run(100)
+        backlogs_s.append(stage.world.machines[stage.leader()].core.planning_backlog_s)
+        assert backlogs_s[-1] < FROZEN_WALL_S * stage.world.timeline.speed
+    assert POLICY.slow_clock_backlog_s < median(backlogs_s)
     assert not [e for e in stage.all("refused") if "more jobs than" in e["reason"]]
 
 

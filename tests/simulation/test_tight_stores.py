@@ -83,6 +83,9 @@ def test_a_job_that_is_refused_for_storage_is_admitted_when_it_was_told_to_come_
         large = job(f"j{number}", ("cap", "capture"), size_mb=3000, deadline_s=7200)
         if (answer := stage.ask(stage.leader(), "submit", large["key"], large)).code == 409:
             break
+    while "margin of time" in answer.reason:  # There is a plan that is only just too late.
+        large["deadline_s"] -= 1200
+        answer = stage.ask(stage.leader(), "submit", large["key"], large)
     assert "storage" in answer.reason
     stage.run(answer.retry_after_s)
     assert stage.ask(stage.leader(), "submit", large["key"], large).code == 201

@@ -41,7 +41,7 @@ class StoreReports:
         if last is not None and last.at_s >= telemetry.at_s:
             return False
         self._latest[telemetry.node] = _StoreReport(
-            telemetry.at_s, dict(telemetry.stored_mb), telemetry.coming_mb
+            telemetry.at_s, dict(telemetry.stored_mb), dict(telemetry.coming_mb)
         )
         if telemetry.lone:
             self.lone[telemetry.node] = telemetry.lone

@@ -1,7 +1,7 @@
 """Keeps an ended job's storage reserved until each satellite has said that it is free.
 
 A satellite may not delete saved data before it hears that the job has ended, and a fault can keep it from hearing.
-So a plan reserves its storage until the data expires. When the job is closed, its plan goes and that storage stays, in
+So when the job is closed, its plan goes, and its storage is extended until the data expires. That stays in
 the ledger and in the records. It is freed satellite by satellite, as their telemetry stops listing the job.
 
 Most satellites report often enough anyway. The others, and those that still list the job, are told again that it has

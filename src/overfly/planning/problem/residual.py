@@ -142,7 +142,7 @@ class ResidualPlan:
         """
         relayed = [
             Copy(transfer.output, transfer.pieces, hop.to, hop.opens_s)
-            for transfer in self.transfers
+            for transfer in dict.fromkeys(self._going_ahead)
             for hop, onward in pairwise(transfer.route)
             if onward.end_s > self._problem.now_s
         ]

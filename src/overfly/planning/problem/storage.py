@@ -104,4 +104,4 @@ class HeldStorage:
 
 
 def _is_lasting(row: Row) -> bool:
-    return bool(row.flags & UNTIL_JOB_ENDS) and row.purpose != tl.HOLD_INTERMEDIATE
+    return bool(row.flags & UNTIL_JOB_ENDS) and row.purpose not in (tl.HOLD_INTERMEDIATE, tl.RELAY)

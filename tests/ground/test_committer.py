@@ -56,3 +56,20 @@ def test_a_leader_that_has_resigned_leaves_the_replicas_to_its_successor() -> No
     term.resign()
     committer.release([Reservations("a")])
     assert not replicas
+
+
+def test_the_room_that_a_change_frees_is_used_only_once_that_is_saved() -> None:
+    committer, *_ = with_two_jobs()
+    assert committer.commit(PlanChange(plan("a", 2, 300)))
+    assert not committer.commit(PlanChange(plan("c", 1, 0)))
+    assert committer.commit(PlanChange(plan("d", 1, 500)))
+    committer.note_saved(["a"])
+    assert committer.commit(PlanChange(plan("c", 1, 0)))
+
+
+def test_an_unsaved_change_is_taken_back_whole() -> None:
+    committer, *_ = with_two_jobs()
+    before, change = dict(committer.ledger.held), PlanChange(plan("c", 1, 0), (plan("a", 2, 200),))
+    assert committer.commit(change) and sorted(committer.revert("a")) == ["a", "c"]
+    assert committer.ledger.held == before and not any(map(committer.is_current, change.plans))
+    assert committer.commit(change)

@@ -38,6 +38,8 @@ _LEVELS = {
     **dict.fromkeys(
         ("failed", "planner_died", "planner_hung", "planner_frozen", "etcd_join_failed"), "error"
     ),
+    "shard_lost": "error",
+    "shard_replaced": "info",
 }
 _ERROR_KINDS = (
     "crash",

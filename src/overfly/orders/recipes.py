@@ -5,7 +5,7 @@ Every recipe captures each tile, masks its clouds and rectifies it, and then joi
 
 import math
 import secrets
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from datetime import datetime
 from functools import partial
 from typing import TYPE_CHECKING, Literal, NamedTuple
@@ -48,6 +48,11 @@ RECIPES = {
         "Where vegetation came (green) or went (red) since the last imagery.", ("mosaic", "change")
     ),
 }
+
+
+def recipe_named(name: str) -> Recipe:
+    """Return one of `RECIPES`, or else the recipe of the plug-in with that name."""
+    return RECIPES.get(name) or Recipe(f"What the plug-in {name} makes of the mosaic.", ("mosaic", name))
 
 
 class Look(NamedTuple):
@@ -112,6 +117,15 @@ def _overlap(look: Look, tile: "Tile") -> bool:
 DEFAULT_TERMS = Terms()
 
 
+def at_resolution(resolution_m: float, recipe: str, terms: Terms, usual_m: Mapping[str, float]) -> Terms:
+    """Return `terms` with the `tile_mb` that gives pixels of that size. `usual_m` has each recipe's at `TILE_MB`."""
+    if recipe not in usual_m:
+        raise InputError(f"this fleet has no recipe {recipe!r}; {suggestion(recipe, usual_m)}")
+    if not 0.01 <= resolution_m <= 10_000:
+        raise InputError(f"a resolution must be from 0.01 to 10,000 m, not {resolution_m}")
+    return replace(terms, tile_mb=TILE_MB * (usual_m[recipe] / resolution_m) ** 2)
+
+
 def write_job(recipe: str, area: object, terms: Terms = DEFAULT_TERMS) -> Job:
     """Return the job that applies `recipe` to `area`, which is decoded GeoJSON.
 
@@ -125,7 +139,7 @@ def write_job(recipe: str, area: object, terms: Terms = DEFAULT_TERMS) -> Job:
 
 
 def job_over(tiles: Iterable["Tile"], recipe: str, terms: Terms) -> Job:
-    """Return the job for a recipe and a list of tiles. Any other name is that of a plug-in, which reads the mosaic."""
+    """Return the job for a recipe and a list of tiles."""
     steps, ends = [], []
     capture = Step(
         "",
@@ -143,8 +157,7 @@ def job_over(tiles: Iterable["Tile"], recipe: str, terms: Terms) -> Job:
         for name, op in _FOR_EACH_TILE.items():
             steps.append(Step(f"{name}{number}", op, (steps[-1].id,)))
         ends.append(steps[-1].id)
-    joining = RECIPES[recipe].joining if recipe in RECIPES else ("mosaic", recipe)
-    for op in (*joining, DOWNLINK):
+    for op in (*recipe_named(recipe).joining, DOWNLINK):
         steps.append(Step(op, op, tuple(ends)))
         ends = [op]
     key = new_key(recipe) if terms.key is None else terms.key

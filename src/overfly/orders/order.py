@@ -1,0 +1,135 @@
+"""Orders of any area, and standing orders, as an analyst asks for them and as the order desk keeps them.
+
+Their times are dates on the fleet's clock.
+"""
+
+from datetime import datetime
+from typing import Annotated, Any, Literal
+
+from msgspec import Meta, Struct
+
+from overfly.model.codec import Extensible
+from overfly.model.fields import Latitude, Longitude, ZonedTime
+from overfly.model.job import UNDER_WAY, Status
+from overfly.orders.recipes import Terms
+
+MAX_PER_PAGE = 100
+
+Box = tuple[Longitude, Latitude, Longitude, Latitude]
+"""West, south, east and north. Across the antimeridian, the west is the greater."""
+OrderStatus = Literal["under_way", "cancelling", "delivered", "partly_delivered", "failed", "cancelled"]
+
+
+class AreaFile(Extensible, frozen=True):
+    """A GeoPackage, a KML or KMZ file, or a ZIP archive that holds one of those or a Shapefile."""
+
+    name: str
+    """Its suffix says which."""
+    data: bytes
+
+
+class OrderRequest(Terms, frozen=True, kw_only=True):
+    """What an analyst orders. The terms are those of each of its jobs, and `key` is the order's own."""
+
+    recipe: str
+    """`mosaic`, `change`, or the name of one of the fleet's plug-ins."""
+    area: dict[str, Any] | Box | None = None
+    """GeoJSON, or a bounding box."""
+    area_file: AreaFile | None = None
+    width_km: Annotated[float, Meta(ge=0.01, le=500)] | None = None
+    """Makes a corridor of each line and a circle of each point, and gives each polygon a margin of half as much."""
+    resolution_m: Annotated[float, Meta(ge=0.01, le=10_000)] | None = None
+
+
+class StandingRequest(OrderRequest, frozen=True, kw_only=True):
+    schedule: str
+    """An RRULE of RFC 5545, in UTC, such as `FREQ=DAILY;COUNT=7`. Each period lasts until the next begins."""
+    starts: ZonedTime | None = None
+    """The rule's DTSTART. By default it is now."""
+    paused: bool = False
+
+
+class Part(Extensible, frozen=True, omit_defaults=True):
+    job: str
+    """The key that its job has, or will have."""
+    status: Literal["waiting", Status]
+    """It is `waiting` until its job is admitted, and then has the job's status."""
+    bbox: tuple[float, float, float, float]
+    area_km2: float
+    reason: str | None = None
+    """Why it is waiting, or has no product."""
+    expected: datetime | None = None
+    """When its product should be on the ground. A part that has had no job has none."""
+
+    @property
+    def ended(self) -> bool:
+        return self.status not in ("waiting", *UNDER_WAY)
+
+
+class Order(Extensible, frozen=True):
+    key: str
+    status: OrderStatus
+    owner: str
+    recipe: str
+    terms: Terms
+    fingerprint: str
+    created: datetime
+    waits_until: datetime
+    """A part that has not been admitted by then fails."""
+    parts: tuple[Part, ...]
+    share_covered: float = 0.0
+    """The share of the ordered ground whose parts are delivered."""
+    reason: str | None = None
+    """Why it has ended without all of its products."""
+    ended: datetime | None = None
+    standing: str | None = None
+    """The key of the standing order of which this is one period."""
+
+
+class Period(Extensible, frozen=True):
+    opens: datetime
+    closes: datetime
+
+
+class StandingOrder(Extensible, frozen=True):
+    """Makes one order for each period of its schedule."""
+
+    key: str
+    status: Literal["active", "paused", "finished", "cancelled"]
+    owner: str
+    recipe: str
+    terms: Terms
+    fingerprint: str
+    """That of the request which made it, whatever has been edited since."""
+    created: datetime
+    schedule: str
+    starts: datetime
+    next: Period | None
+    ended: datetime | None = None
+
+
+class OrderPage(Struct, frozen=True):
+    orders: tuple[Order, ...]
+    """Newest first."""
+    next: str | None
+    """The `after` for the next page, or None on the last."""
+
+
+class PartQuote(Struct, frozen=True):
+    bbox: tuple[float, float, float, float]
+    area_km2: float
+    tiles: int
+    expected: datetime | None
+    reason: str | None
+    """Why it has no `expected`."""
+
+
+class OrderQuote(Struct, frozen=True):
+    """The result of a dry run. Each part is planned as if it were the only one, so neighbours may come later."""
+
+    parts: tuple[PartQuote, ...]
+    share_covered: float
+    """The share of the ordered ground whose parts would be admitted now."""
+    capture_gb: float
+    expected: datetime | None
+    """When the last of those parts would be on the ground."""

@@ -1,0 +1,36 @@
+"""Webhooks, through which an analyst's own service hears of each job and order that ends."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from overfly.model.codec import Extensible
+
+Subject = Literal["job", "order"]
+
+
+class WebhookRequest(Struct, frozen=True, forbid_unknown_fields=True):
+    url: Annotated[str, Meta(max_length=2000)]
+    about: Annotated[tuple[Subject, ...], Meta(min_length=1, max_length=2)] = ("job", "order")
+
+
+class Webhook(Extensible, frozen=True):
+    name: str
+    owner: str
+    url: str
+    about: tuple[Subject, ...]
+    secret: str
+    """What its messages are signed with. A list of webhooks leaves it empty."""
+    trouble: str | None = None
+    """Why its latest message has not been delivered."""
+
+    @property
+    def key(self) -> str:
+        return f"{self.owner}/{self.name}"
+
+
+class Destinations(Extensible, frozen=True):
+    """Where an operator lets webhooks go."""
+
+    origins: Annotated[tuple[str, ...], Meta(max_length=1000)]
+    """Each is a scheme, a host and perhaps a port, such as `https://hooks.example.com`."""

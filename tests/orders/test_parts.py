@@ -1,0 +1,82 @@
+"""Areas of any size and shape are cut into parts that cover them, and that ground control takes as jobs."""
+
+import random
+
+import pytest
+import shapely
+from pyproj import Geod
+from shapely.geometry.base import BaseGeometry
+
+from overfly.imaging.footprints import cut_at_antimeridian, ground_of
+from overfly.model.errors import InputError
+from overfly.model.fleet_file import load_fleet
+from overfly.model.job_format import job_to_json, parse_job
+from overfly.orders.geojson import parts_of
+from overfly.orders.parts import Cut, cut_into_parts, widened
+from overfly.orders.recipes import TILE_MB, Terms, job_over
+from tests.fleets import SMALL
+
+FLOOD = shapely.box(89.0, 23.0, 90.95, 24.8)
+
+
+def captured(cuts: list[Cut]) -> BaseGeometry:
+    return shapely.union_all([ground_of(tile) for cut in cuts for tile in cut.tiles])
+
+
+def test_a_flood_of_200_km_takes_no_more_tiles_for_being_cut() -> None:
+    cuts = cut_into_parts([FLOOD])
+    assert sum(len(cut.tiles) for cut in cuts) == 100 and max(len(cut.tiles) for cut in cuts) == 9
+    assert sum(cut.area_km2 for cut in cuts) == pytest.approx(200 * 200, rel=0.01)
+
+
+def test_finer_pixels_make_smaller_parts() -> None:
+    assert {len(cut.tiles) for cut in cut_into_parts([FLOOD], 4 * TILE_MB)} == {1}
+
+
+def test_each_of_fifty_ports_is_a_part_and_two_quays_are_one() -> None:
+    ports = [shapely.Point(-170 + 7 * n, 37 * n % 120 - 60).buffer(0.02) for n in range(50)]
+    cuts = cut_into_parts([*ports, shapely.affinity.translate(ports[0], 0.05)])
+    assert [len(cut.tiles) for cut in cuts] == [1] * 50
+
+
+@pytest.mark.parametrize("line", [[(40, 30), (49, 32)], [(175, 66), (185, 72)], [(10, -4), (10, 4)]])
+def test_a_corridor_is_as_wide_as_was_asked(line: list[tuple[float, float]]) -> None:
+    earth, pipeline = Geod(ellps="WGS84"), shapely.LineString(line).segmentize(0.01)
+    corridor = shapely.union_all([cut_at_antimeridian(it) for it in widened([shapely.LineString(line)], 2)])
+    assert abs(earth.geometry_area_perimeter(corridor)[0]) / earth.geometry_length(pipeline) == pytest.approx(
+        2000, rel=0.01
+    )
+    assert corridor.covers(cut_at_antimeridian(pipeline))
+
+
+@pytest.mark.parametrize(
+    "area", [[shapely.box(-180, -90, 180, 90)], [shapely.Point(n / 2, 0) for n in range(-300, 300)]]
+)
+def test_an_area_past_the_limits_is_refused(area: list[BaseGeometry]) -> None:
+    with pytest.raises(InputError, match="2,000 tiles of 20 km, in 500 parts"):
+        cut_into_parts(area)
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_the_parts_cover_any_area_and_each_is_a_valid_job(seed: int) -> None:
+    draw, fleet = random.Random(seed), load_fleet(SMALL)
+    lon, lat = draw.choice([179.5, -0.3, draw.uniform(-180, 180)]), draw.uniform(-84, 84)
+
+    def shape() -> BaseGeometry:
+        points = [
+            (lon + draw.uniform(-1.5, 1.5), lat + draw.uniform(-1, 1)) for _ in range(draw.randint(3, 6))
+        ]
+        hull = shapely.MultiPoint(points).convex_hull
+        return draw.choice(
+            [hull, hull - hull.buffer(-0.1), shapely.LineString(points), shapely.MultiPoint(points)]
+        )
+
+    shapes = parts_of(
+        shapely.GeometryCollection([shape() for _ in range(draw.randint(1, 3))]).__geo_interface__
+    )
+    shapes = widened(shapes, draw.uniform(0.05, 30)) if draw.random() < 0.4 else shapes
+    cuts = cut_into_parts(shapes)
+    ground = captured(cuts).buffer(1e-5)
+    assert all(ground.covers(cut_at_antimeridian(shape)) for shape in shapes)
+    for cut in cuts:
+        assert parse_job(job_to_json(job_over(cut.tiles, "mosaic", Terms())), fleet) and cut.area_km2 > 0

@@ -21,6 +21,8 @@ from overfly.model.codec import Extensible, Message
 PINNED = Path(__file__).with_name("schema.json")
 WITHIN_ONE_NODE = (
     "api.stapi",
+    "desk.worker",
+    "runtime.node.desk_process",
     "ground.stream",
     "runtime.supervision",
     "runtime.node.records_proxy",

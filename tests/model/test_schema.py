@@ -17,6 +17,7 @@ from tests.model.later import additions, later
 from tests.model.schema import PINNED, all_types, harms, name_of, schema_of, structs_in
 
 EXAMPLES = {
+    Any: "a",
     str: "a",
     bytes: b"a",
     int: 1,

@@ -24,6 +24,7 @@ from overfly.security.tokens import FRESH_WALL_S, Tokens
 ON_TOKEN = "on token"
 """The ASGI scope key of the server's callback, which is called with the holder's name once a token is verified."""
 
+_READS_BY_POST = ("/v1/quotes", "/v1/order-quotes")
 _HOW = "send the token from endpoints.json as 'Authorization: Bearer <token>'"
 _UNSURE = "this site cannot read the tokens just now; ask again, here or at another site"
 _HELD_UP = "this request was held up here for so long that it may have been given up; ask again"
@@ -65,7 +66,7 @@ def _only_reads(scope: Scope) -> bool:
     """Return whether the request changes nothing. A dry run and a search are sent by POST."""
     path: str = scope["path"]
     is_search = path.startswith("/v1/stapi/") and path.endswith("/opportunities")
-    return scope["method"] == "GET" or (scope["method"] == "POST" and (path == "/v1/quotes" or is_search))
+    return scope["method"] == "GET" or (scope["method"] == "POST" and (path in _READS_BY_POST or is_search))
 
 
 def guard_again(site: ASGIApp, tokens: Tokens, reject: Rejections) -> ASGIApp:

@@ -9,7 +9,7 @@ Authentication, rate limits and status reads run in a site's API process. The ro
 
 from collections.abc import Callable
 
-from fastapi import APIRouter, Request, Response
+from fastapi import APIRouter, FastAPI, Request, Response
 from fastapi.exceptions import RequestValidationError
 from starlette.exceptions import HTTPException
 from starlette.types import ASGIApp, Receive, Scope, Send
@@ -87,6 +87,12 @@ def make_api(service: JobService, tokens: Tokens, *more: APIRouter) -> ASGIApp:
         *more,
     ):
         app.include_router(routes)
+    explain_errors(app)
+    return with_stapi(app, service)
+
+
+def explain_errors(app: FastAPI) -> None:
+    """Have `app` answer each error as JSON with a `reason`."""
 
     @app.exception_handler(HTTPException)
     async def explain(_: Request, error: HTTPException) -> Response:
@@ -101,5 +107,3 @@ def make_api(service: JobService, tokens: Tokens, *more: APIRouter) -> ASGIApp:
     async def explain_invalid(_: Request, error: RequestValidationError) -> Response:
         faults = (f"{'.'.join(map(str, fault['loc']))}: {fault['msg']}" for fault in error.errors()[:10])
         return as_json(422, {"reason": "; ".join(faults)})
-
-    return with_stapi(app, service)

@@ -25,7 +25,7 @@ from fastapi import APIRouter, Header, Query, Request, Response
 from starlette.responses import StreamingResponse
 
 from overfly.aio.bridge import awaited
-from overfly.api.access import holder_of
+from overfly.api.access import OBSERVERS_TOO, holder_of
 from overfly.api.cursors import Cursors
 from overfly.api.replies import refuse_other_parameters, respond
 from overfly.ground.service.jobs import JobService
@@ -131,5 +131,14 @@ def change_routes(service: JobService, cursors: Cursors) -> APIRouter:
         return StreamingResponse(
             events, headers={"Cache-Control": "no-store"}, media_type="text/event-stream"
         )
+
+    @routes.get("/v1/changes/batch", dependencies=[OBSERVERS_TOO])
+    async def batch(
+        request: Request,
+        after: Annotated[int | None, Query(ge=0, lt=2**63, description="A cursor. Default: now.")] = None,
+    ) -> Response:
+        """Get the next changes after a cursor, without waiting for any. Ask again at once while there are `more`."""
+        refuse_other_parameters(request, ("after",))
+        return respond(await awaited(service.changes(after, holder_of(request))))
 
     return routes

@@ -17,7 +17,7 @@ from overfly.model.backup import BackupTaken, SavedJob, Snapshot
 from overfly.model.history import JobHistory
 from overfly.model.incident import Incidents
 from overfly.model.job import ErrorBody, Job, JobRecord, Quote
-from overfly.model.listing import Page
+from overfly.model.listing import Changes, Page
 from overfly.model.outage import PlannedOutage, PlannedOutages
 from overfly.model.overview import Overview
 from overfly.model.pause import AdmissionStatus, PauseRequest
@@ -50,6 +50,7 @@ _CALLS = {
     "get /v1/jobs/{key}/stac": Call("application/geo+json", _ABOUT_A_PRODUCT),
     "get /v1/jobs/{key}/quicklook": Call("image/png", _ABOUT_A_PRODUCT),
     "get /v1/changes": Call("text/event-stream", (200, 422)),
+    "get /v1/changes/batch": Call(Changes, (200, 403, 422)),
     "post /v1/tokens": Call(dict[str, str], (201, 403, 409, 422), Principal, "/v1/tokens"),
     "get /v1/tokens": Call(list[Principal], (200, 403)),
     "patch /v1/tokens/{name}/quota": Call(

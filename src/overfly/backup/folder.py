@@ -44,6 +44,7 @@ MANIFEST_CHECKSUM = "manifest.sha256"
 JOBS = "jobs.jsonl.gz"
 OUTAGES = "outages.json"
 TOKENS = "tokens.json"
+DESK = "desk.json"
 TRAIL = "trail.json"
 ARCHIVE = "archive"
 PRODUCTS = "products"
@@ -161,6 +162,10 @@ class Backup(Struct, frozen=True):
 
     def trail(self) -> list[TrailEntry]:
         return codec.decode_json(self._read(TRAIL), list[TrailEntry])
+
+    def desk(self) -> dict[str, bytes]:
+        """Return the order desk's entries in the records. A fleet that has none writes no file."""
+        return codec.decode_json(self._read(DESK), dict[str, bytes]) if DESK in self.manifest.files else {}
 
     def product(self, delivery: Delivery) -> Path | None:
         name = product_name(delivery)

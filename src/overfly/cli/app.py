@@ -17,12 +17,15 @@ from overfly.cli import (
     incidents,
     jobs,
     order,
+    orders,
     outages,
     performance,
     reports,
+    standing,
     study,
     tokens,
     trail,
+    webhooks,
 )
 from overfly.cli.address import with_address_options
 from overfly.cli.exits import EXIT_CODES_HELP, Command, with_exit_codes
@@ -96,6 +99,36 @@ _add_group(
     demand.disaster,
     generate.churn,
     panel=_RUNNING,
+)
+_add_group(
+    "orders",
+    "Follow orders that have several parts.",
+    orders.list_orders,
+    orders.status,
+    orders.wait,
+    orders.download,
+    orders.cancel,
+    panel=_ORDERING,
+)
+_add_group(
+    "standing",
+    "Manage standing orders.",
+    standing.list_standing,
+    standing.edit,
+    standing.pause,
+    standing.resume,
+    standing.cancel,
+    panel=_ORDERING,
+)
+_add_group(
+    "webhook",
+    "Be called when a job or an order ends.",
+    webhooks.add,
+    webhooks.list_webhooks,
+    webhooks.remove,
+    webhooks.allow,
+    webhooks.forbid,
+    panel=_ORDERING,
 )
 _add_group(
     "token",

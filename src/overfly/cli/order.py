@@ -1,38 +1,47 @@
-"""`overfly order`: orders a product of a GeoJSON area, without the user having to write a job file."""
+"""`overfly order`: orders a product of an area, without the user having to write a job file."""
 
 import math
 import sys
 from datetime import UTC, datetime
-from enum import StrEnum
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from overfly.cli import orders
 from overfly.cli.address import FleetAddress
-from overfly.cli.jobs import Download, DryRun, ThenWait, Timeout, place, read_json
+from overfly.cli.jobs import Download, DryRun, ThenWait, Timeout, place
 from overfly.cli.options import AsJson, positive
+from overfly.cli.standing import show_standing
 from overfly.model.errors import InputError, NoAnswer, NotFound, Refused
 from overfly.model.job_format import DAYLIGHT_DEG, job_to_json
 from overfly.orders.recipes import DEFAULT_TERMS, RECIPES, TILE_MB, Terms, job_over
 
 if TYPE_CHECKING:
     from overfly.client import Client
+    from overfly.orders.areas import Tile
 
-RecipeName = StrEnum("RecipeName", list(RECIPES))  # type: ignore[misc]
 _WINDOW = "2027-01-05T09:00Z/2027-01-05T12:00Z"
 _RECIPES_HELP = " ".join(f"{name}: {recipe.description}" for name, recipe in RECIPES.items())
 
 
 def order(
     address: FleetAddress,
-    recipe: Annotated[RecipeName, typer.Argument(help=_RECIPES_HELP)],
-    aoi: Annotated[Path, typer.Option(help="The area as GeoJSON, or - for standard input.", allow_dash=True)],
+    recipe: Annotated[str, typer.Argument(help=f"{_RECIPES_HELP} Or one of the fleet's plug-ins.")],
+    aoi: orders.Aoi = None,
+    bbox: orders.Bbox = None,
+    width_km: orders.Width = None,
+    in_parts: Annotated[
+        bool,
+        typer.Option("--in-parts", help="Make a job of each site or part, even if one job could take all."),
+    ] = False,
+    every: orders.Every = None,
+    starts: orders.Starts = None,
     then_wait: ThenWait = False,
     download: Download = None,
     dry_run: DryRun = False,
     key: Annotated[
-        str | None, typer.Option(help="The job's key; by default a new one. With it, ordering again is safe.")
+        str | None, typer.Option(help="Its key; by default a new one. With it, ordering again is safe.")
     ] = None,
     deadline: Annotated[
         float,
@@ -62,10 +71,7 @@ def order(
     max_off_nadir: Annotated[
         float | None, typer.Option(min=0.1, max=90, help="The steepest view, in degrees from straight down.")
     ] = None,
-    max_cloud: Annotated[
-        float | None,
-        typer.Option(min=0, max=100, help="Capture a tile again if it has more cloud, in per cent."),
-    ] = None,
+    max_cloud: orders.MaxCloud = None,
     # This gives a product where cloud would fail the job; how often was not measured. It is off since that product
     # may be cloudier than was asked. Turn it on if any picture is better than none. See `journal/light-and-cloud.md`.
     best_effort: Annotated[
@@ -74,9 +80,7 @@ def order(
             "--or-best", help="If --max-cloud cannot be met in time, deliver the clearest captures."
         ),
     ] = False,
-    resolution: Annotated[
-        float | None, typer.Option(min=0.01, max=10_000, help="The size of the product's pixels, in metres.")
-    ] = None,
+    resolution: orders.Resolution = None,
     tile_mb: Annotated[
         float,
         typer.Option(callback=positive, help="The size of a whole tile's capture, without --resolution."),
@@ -92,13 +96,18 @@ def order(
 ) -> None:
     """Order a product of an area. The area is cut into tiles of 20 km, and the steps come from a recipe.
 
-    It is captured in daylight, and its deadline counts from the next daylight.
+    It is captured in daylight, and its deadline counts from the next daylight. A GeoJSON area that one job can take
+    becomes that job. Any other becomes an order in parts, which `overfly orders` follows.
     """
-    from overfly.orders.areas import tiles_of  # loads GEOS, which most commands can do without
-
+    if starts and not every:
+        raise InputError("--starts says when a standing order begins; give --every too")
+    if every and (then_wait or download):
+        raise InputError(
+            "a standing order cannot be waited for; `overfly orders list --standing KEY` shows its periods"
+        )
     if best_effort and max_cloud is None:
         raise InputError("--or-best applies to a limit on cloud; give --max-cloud too")
-    if since is not None and recipe.value != "change":
+    if since is not None and recipe != "change":
         raise InputError("--since says what a change is measured from; order `change`, or leave it out")
     terms = Terms(
         key=key,
@@ -113,17 +122,30 @@ def order(
         if_cloudy="deliver_best" if best_effort else "fail",
         tile_mb=tile_mb,
     )
-    area = read_json(aoi, "examples/port.geojson")
-    try:
-        tiles = tiles_of(area)
-    except InputError as error:
-        raise InputError(f"{aoi}: {error}") from None
+    area = orders.area_in(aoi, bbox)
+    may_be_one_job = recipe in RECIPES and not (
+        in_parts or every or width_km or isinstance(area, Path | tuple)
+    )
+    tiles = _tiles_of_one_job(area, aoi) if may_be_one_job else None
     with address.connect() as client:
         if resolution is not None:
-            terms = client.at_resolution(resolution, recipe.value, terms)
+            terms = client.at_resolution(resolution, recipe, terms)
         if since is not None:
             terms = client.since(_time_or_key(client, since, key), terms)
-        job = job_over(tiles, recipe.value, terms)
+        if tiles is None:
+            if dry_run:
+                return orders.show_quote(client.quote_parts(recipe, area, terms, width_km=width_km), as_json)
+            if every:
+                rule, begins = orders.rule_in(every), orders.time_in(starts, "--starts") if starts else None
+                standing = client.place_standing_order(
+                    recipe, area, rule, terms, starts=begins, width_km=width_km
+                )
+                return show_standing(standing, as_json)
+            placed = client.place_order(recipe, area, terms, width_km=width_km)
+            if then_wait or download:
+                return orders.follow(client, placed.key, download, timeout, as_json)
+            return orders.show_order(placed, as_json)
+        job = job_over(tiles, recipe, terms)
         hint = (
             ""
             if dry_run or key is not None
@@ -141,6 +163,20 @@ def order(
             if hint:
                 print(f"overfly: {hint}", file=sys.stderr)
             raise
+
+
+def _tiles_of_one_job(area: object, aoi: Path | None) -> "list[Tile] | None":
+    from overfly.orders.areas import (
+        TooLargeForOneJob,
+        tiles_of,
+    )  # loads GEOS, which most commands can do without
+
+    try:
+        return tiles_of(area)
+    except TooLargeForOneJob:
+        return None
+    except InputError as error:
+        raise InputError(f"{aoi}: {error}") from None
 
 
 def _sizes_at(resolution_m: float, tile_mb: float) -> str:

@@ -12,11 +12,12 @@ confirms that it is still waiting for a change to a job, and names the version t
 
 from overfly.client.jobs import Update
 from overfly.client.operators import OperatorCalls
-from overfly.client.products import Files, ProductCalls, files_for
+from overfly.client.orders import OrderCalls
+from overfly.client.products import Files, files_for
 from overfly.orders.recipes import Terms
 
 __all__ = ["Client", "Files", "Terms", "Update", "files_for"]
 
 
-class Client(ProductCalls, OperatorCalls):
+class Client(OrderCalls, OperatorCalls):
     """A connection to a fleet's control sites, which fails over between them."""

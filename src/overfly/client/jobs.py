@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import closing
 from datetime import datetime
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import httpx
 import msgspec
@@ -18,14 +18,17 @@ from overfly.model.errors import (
     InputError,
     NoAnswer,
 )
-from overfly.model.fields import suggestion
 from overfly.model.history import JobHistory
 from overfly.model.job import JobRecord, Quote
 from overfly.model.job_format import job_to_json
 from overfly.model.listing import Cursor, Page, Query
-from overfly.orders.recipes import DEFAULT_TERMS, TILE_MB, Terms, write_job
+from overfly.orders.order import Order
+from overfly.orders.recipes import DEFAULT_TERMS, Terms, at_resolution, write_job
 
 _ALL = Query()
+
+
+Ending = TypeVar("Ending", JobRecord, Order)
 
 
 class Update(NamedTuple):
@@ -59,12 +62,9 @@ class JobCalls(Connection):
 
     def at_resolution(self, resolution_m: float, recipe: str, terms: Terms = DEFAULT_TERMS) -> Terms:
         """Return `terms` with the `tile_mb` that gives this fleet's products of `recipe` pixels of that size."""
-        known = self._ask(FleetFacts, "GET", "/v1/fleet").resolution_m
-        if recipe not in known:
-            raise InputError(f"this fleet has no recipe {recipe!r}; {suggestion(recipe, known)}")
-        if not 0.01 <= resolution_m <= 10_000:
-            raise InputError(f"a resolution must be from 0.01 to 10,000 m, not {resolution_m}")
-        return replace(terms, tile_mb=TILE_MB * (known[recipe] / resolution_m) ** 2)
+        return at_resolution(
+            resolution_m, recipe, terms, self._ask(FleetFacts, "GET", "/v1/fleet").resolution_m
+        )
 
     def quote(self, job: object) -> Quote:
         """Do a dry run of `submit`. It reserves nothing, and raises `Refused` if the job does not fit."""
@@ -134,8 +134,18 @@ class JobCalls(Connection):
         After `timeout_s` of wall time, return the latest record that a site gave. Only the first record is waited
         for longer, as by `status`.
         """
+        return self._wait(JobRecord, job_path(key), timeout_s, poll_s, on_status)
+
+    def _wait(
+        self,
+        kind: type[Ending],
+        path: str,
+        timeout_s: float,
+        poll_s: float,
+        on_status: Callable[[Ending], None] | None,
+    ) -> Ending:
         give_up_s = time.monotonic() + timeout_s
-        job = self.status(key)
+        job = self._ask(kind, "GET", path)
         while True:
             if on_status is not None:
                 on_status(job)
@@ -144,7 +154,7 @@ class JobCalls(Connection):
                 return job
             time.sleep(min(poll_s, left_s))
             try:
-                job = self._ask(JobRecord, "GET", job_path(key), until_s=give_up_s)
+                job = self._ask(kind, "GET", path, until_s=give_up_s)
             except NoAnswer:
                 if time.monotonic() < give_up_s:
                     raise

@@ -13,6 +13,9 @@ from overfly.model.outage import PlannedOutage
 from overfly.model.pause import Pause
 from overfly.model.principal import Principal
 
+DESK = "desk/"
+"""How the keys of the order desk's entries in the records begin."""
+
 
 class TokenHash(Extensible, frozen=True):
     """An API token as the fleet stores it: its hash and its holder, but not the token itself."""
@@ -36,6 +39,8 @@ class Snapshot(Struct, frozen=True):
     era: Era = FIRST_ERA
     fleet_id: str = ""
     """What the folders of this fleet's control sites name as their owner."""
+    desk: dict[str, bytes] = {}
+    """The order desk's entries. They are read before the jobs, so they tell of no job that the snapshot lacks."""
 
 
 class BackupTaken(Struct, frozen=True, forbid_unknown_fields=True):

@@ -4,13 +4,12 @@ An analyst may access the jobs that they submitted, and an operator everything. 
 read every job's record, but gets no product and changes nothing.
 """
 
-from typing import Annotated, Literal
+from typing import Annotated, Literal, Protocol
 
 from msgspec import Meta, Struct
 from msgspec.structs import force_setattr, replace
 
 from overfly.model.codec import Extensible
-from overfly.model.job import JobRecord
 
 Role = Literal["analyst", "observer", "operator"]
 _Amount = Annotated[int, Meta(ge=0, le=10**9)]
@@ -42,6 +41,13 @@ class QuotaChange(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
             jobs=quota.jobs if self.jobs is None else self.jobs,
             capture_gb=quota.capture_gb if self.capture_gb is None else self.capture_gb,
         )
+
+
+class Owned(Protocol):
+    """A job's record, or an order."""
+
+    @property
+    def owner(self) -> str: ...
 
 
 class Principal(Extensible, frozen=True):
@@ -76,8 +82,13 @@ class Principal(Extensible, frozen=True):
         """The name in the audit trail. The first token has none of its own, and no other's can have brackets."""
         return self.name or "(first token)"
 
-    def may_see(self, record: JobRecord) -> bool:
-        return self.sees_all or record.owner == self.name
+    @property
+    def owner(self) -> str:
+        """The name to which the caller's jobs and orders belong."""
+        return self.name
+
+    def may_see(self, record: Owned) -> bool:
+        return self.sees_all or record.owner == self.owner
 
 
 FIRST_OPERATOR = Principal("", "operator")

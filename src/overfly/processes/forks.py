@@ -44,6 +44,11 @@ def how_it_ended(code: int) -> str:
     return f"was killed by {names.get(-code, 'a real-time signal')} (signal {-code})"
 
 
+def set_title(title: str) -> None:
+    """Set the name under which `top` shows this process."""
+    _libc.prctl(_PR_SET_NAME, title.encode(), 0, 0, 0)
+
+
 def fork(title: str, main: Callable[[], None]) -> int:
     """Run `main` in a child process that `top` shows under this title. Return the child's process id."""
     parent = os.getpid()
@@ -52,7 +57,7 @@ def fork(title: str, main: Callable[[], None]) -> int:
     code = 1
     try:
         die_with(parent)
-        _libc.prctl(_PR_SET_NAME, title.encode(), 0, 0, 0)
+        set_title(title)
         main()
         code = 0
     except BaseException:

@@ -75,6 +75,10 @@ class Folders(Struct, frozen=True):
     def node(self, name: str) -> Path:
         return self.nodes / name
 
+    def catalogue(self, site: str) -> Path:
+        """Return the folder of a site's index of products, which is built again if it is lost."""
+        return self.work / "catalogues" / site
+
     def log(self, name: str) -> Path:
         return self.logs / f"{name}.log"
 
@@ -144,6 +148,8 @@ class Deployment(Struct, frozen=True):
     """The token that the fleet began with, if `token` has replaced it. It then opens nothing, and is only `secret`."""
     fleet_id: str = ""
     """What the control sites' folders and the backups name, so that a restore can tell another fleet's folder."""
+    has_desks: bool = False
+    """Whether each control site has an order desk. A run that plays a workload needs none."""
 
     def __post_init__(self) -> None:
         for node, host in () if self.tls else self.layout.hosts.items():

@@ -96,6 +96,12 @@ class LimitedWorker:
         self._holders = defaultdict[str, _Holder](_Holder)
         self._worker: tuple[subprocess.Popen[bytes], Channel[_Answer]] | None = None
 
+    def close(self) -> None:
+        """End the worker process, if one is idle."""
+        if self._worker is not None:
+            self._worker[0].kill()
+            self._worker[0].wait()
+
     async def _ask(self, request: Message, by: str, if_over_limit: str = _TOO_INTRICATE) -> Any:
         holder = self._holders[by]
         async with holder.turn:

@@ -207,7 +207,7 @@ def _deploy(bundle: HostBundle, folders: Folders, names: Sequence[str]) -> Deplo
     workers = planner_workers(fleet, beside_satellites=not all(map(fleet.is_station, names)))
     layout, several = bundle.cluster.layout(fleet), len(bundle.cluster.hosts) > 1
     deployment = Deployment(fleet, layout, folders, token, etcd, workers, bundle.credentials)
-    return replace(deployment, is_in_cluster=several, owner=bundle.owner, fleet_id=bundle.id)
+    return replace(deployment, is_in_cluster=several, owner=bundle.owner, fleet_id=bundle.id, has_desks=True)
 
 
 def _last_status(path: Path, bundle: HostBundle) -> Status | None:

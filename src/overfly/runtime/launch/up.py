@@ -127,6 +127,7 @@ def up(
                 copied = load_fleet(copy)
                 own = replace(fleet, scenes=copied.scenes, weather=copied.weather)
                 deployment = replace(deployment, fleet=own)
+        deployment = replace(deployment, has_desks=True)
         renew_credentials(deployment)
         supervisor = Supervisor(deployment, fleet.names, speed, start_s)
         supervisor.will_govern()

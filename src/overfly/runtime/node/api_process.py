@@ -19,6 +19,7 @@ from pathlib import Path
 from typing import NoReturn
 
 from overfly.api import make_front, relay_to, serve
+from overfly.api.desk import with_desk
 from overfly.api.loss import explaining_loss, naming_awaited, with_acceptance, witnessed
 from overfly.ground.records.archive import record_in
 from overfly.ground.records.loss import Remains, records_after_loss, records_without_witness, remains_in
@@ -32,6 +33,7 @@ from overfly.runtime.etcd.member import AfterLoss, Disputed, Member, Mended
 from overfly.runtime.etcd.records import EtcdRecords
 from overfly.runtime.etcd.witnesses import Witness, Witnesses
 from overfly.runtime.layout import Deployment
+from overfly.runtime.node.desk_process import DeskProcess
 from overfly.runtime.node.disk import DiskReader, read_labels
 from overfly.runtime.node.disk_errors import end_if_disk_error
 from overfly.runtime.node.ports import crash_on_loop_errors
@@ -89,14 +91,18 @@ async def run_api_process(
 
         return record_in(disk.label, key, digest_of)
 
-    behind = with_acceptance(relay_to(relay), member.loss, member.accept_loss, member.refusal)
+    desk = DeskProcess(deployment, name, relay) if deployment.has_desks else None
+    behind = with_desk(relay_to(relay), desk.app if desk else None)
+    behind = with_acceptance(behind, member.loss, member.accept_loss, member.refusal)
     front = make_front(behind, records, archived, Tokens(records, deployment.token), reject)
     front = naming_awaited(witnessed(front, member.tell_witness), member.awaited_sites)
     api = serve(
         explaining_loss(front, member.why_lost), listener, crash, identity if deployment.tls else None
     )
     try:
-        await asyncio.gather(member.run(), site.run(records, member.sealed_mark), api)
+        await asyncio.gather(
+            member.run(), site.run(records, member.sealed_mark), api, *([desk.run(records)] if desk else [])
+        )
     except Exception as error:
         crash(error)
 

@@ -1,0 +1,209 @@
+"""Commands that list, follow, download and cancel orders in parts."""
+
+import math
+import shlex
+import sys
+from collections import Counter
+from datetime import UTC, datetime
+from itertools import islice
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import msgspec
+import typer
+
+from overfly.cli.address import FleetAddress
+from overfly.cli.exits import Exit
+from overfly.cli.jobs import Download, Timeout, read_json
+from overfly.cli.options import AsJson
+from overfly.cli.output import printable, show
+from overfly.model.errors import InputError
+from overfly.orders.order import Order, OrderQuote, Part, PartQuote
+
+if TYPE_CHECKING:
+    from overfly.client import Client
+
+Key = Annotated[str, typer.Argument(help="The order's key.")]
+Aoi = Annotated[
+    Path | None,
+    typer.Option(
+        help="The area: a GeoJSON, Shapefile, GeoPackage or KML file, or - for standard input.",
+        allow_dash=True,
+    ),
+]
+Bbox = Annotated[str | None, typer.Option(metavar="W,S,E,N", help="The area as a box, in degrees.")]
+Width = Annotated[
+    float | None,
+    typer.Option(min=0.01, max=500, help="Make each line a corridor so wide, and each point a circle."),
+]
+Every = Annotated[
+    str | None,
+    typer.Option(
+        metavar="RRULE", help="Repeat it: hour, day, week, month, or a rule such as 'FREQ=DAILY;COUNT=7'."
+    ),
+]
+Starts = Annotated[
+    str | None, typer.Option(metavar="TIME", help="When --every begins, such as 2027-01-05T06:00Z.")
+]
+MaxCloud = Annotated[
+    float | None, typer.Option(min=0, max=100, help="Capture a tile again if it has more cloud, in per cent.")
+]
+Resolution = Annotated[
+    float | None, typer.Option(min=0.01, max=10_000, help="The size of the product's pixels, in metres.")
+]
+_RULES = {"hour": "FREQ=HOURLY", "day": "FREQ=DAILY", "week": "FREQ=WEEKLY", "month": "FREQ=MONTHLY"}
+
+
+def list_orders(
+    address: FleetAddress,
+    standing: Annotated[str | None, typer.Option(help="Only the periods of this standing order.")] = None,
+    limit: Annotated[int, typer.Option(min=1, max=10**9, help="The most orders to list.")] = 20,
+    as_json: AsJson = False,
+) -> None:
+    """List orders, newest first. An analyst sees only their own."""
+    with address.connect() as client:
+        orders = list(islice(client.orders(standing=standing), limit))
+    show(orders, "\n".join(map(_order_line, orders)) or "No orders.", as_json)
+
+
+def status(address: FleetAddress, key: Key, as_json: AsJson = False) -> None:
+    """Show an order and each of its parts."""
+    with address.connect() as client:
+        show_order(client.order_status(key), as_json)
+
+
+def wait(
+    address: FleetAddress,
+    key: Key,
+    download: Download = None,
+    timeout: Timeout = None,
+    as_json: AsJson = False,
+) -> None:
+    """Wait for an order to end. Exits 0 only if every part is delivered."""
+    with address.connect() as client:
+        follow(client, key, download, timeout, as_json)
+
+
+def download(
+    address: FleetAddress,
+    key: Key,
+    out: Annotated[Path, typer.Option("--out", "-o", help="A folder.")] = Path(),
+    as_json: AsJson = False,
+) -> None:
+    """Fetch the parts that have been delivered so far."""
+    with address.connect() as client:
+        products = [str(files.product) for files in client.download_order(key, out)]
+    show({"key": key, "products": products}, "\n".join(products) or "No part has been delivered.", as_json)
+
+
+def cancel(address: FleetAddress, key: Key, as_json: AsJson = False) -> None:
+    """Cancel every part of an order that has not ended."""
+    with address.connect() as client:
+        order = client.cancel_order(key)
+    show(order, _order_line(order), as_json)
+
+
+def area_in(aoi: Path | None, bbox: str | None) -> object:
+    """Return the area that --aoi or --bbox gives: a box, decoded GeoJSON, or the path of another kind of file."""
+    from overfly.client.orders import GIS_SUFFIXES
+
+    if aoi is not None and bbox is None:
+        return aoi if aoi.suffix.lower() in GIS_SUFFIXES else read_json(aoi, "examples/port.geojson")
+    if bbox is None or aoi is not None:
+        raise InputError("give the area with either --aoi or --bbox")
+    return box_in(bbox)
+
+
+def box_in(bbox: str) -> tuple[float, float, float, float]:
+    try:
+        west, south, east, north = map(float, bbox.split(","))
+    except ValueError:
+        raise InputError("--bbox must be west,south,east,north, such as 4.0,51.9,4.2,52.0") from None
+    return west, south, east, north
+
+
+def rule_in(every: str) -> str:
+    return _RULES.get(every, every)
+
+
+def time_in(text: str, option: str) -> datetime:
+    """Return the time that an option gives. One without a zone is in UTC."""
+    try:
+        time = datetime.fromisoformat(text)
+    except ValueError:
+        raise InputError(f"{option} must be a time such as 2027-01-05T06:00Z") from None
+    return time.replace(tzinfo=time.tzinfo or UTC)
+
+
+def follow(client: "Client", key: str, folder: Path | None, timeout_s: float | None, as_json: bool) -> None:
+    """Wait for an order, and download each part into `folder` as it arrives."""
+    shown, products = "", dict[str, str]()
+
+    def on_status(order: Order) -> None:
+        nonlocal shown
+        if not order.ended and _order_line(order) != shown:
+            print(shown := _order_line(order), file=sys.stderr)
+        for part in order.parts:
+            if folder is not None and part.status == "delivered" and part.job not in products:
+                products[part.job] = str(client.download(part.job, folder).product)
+
+    order = client.wait_for_order(
+        key, timeout_s=math.inf if timeout_s is None else timeout_s, on_status=on_status
+    )
+    result = msgspec.to_builtins(order) | ({"products": products} if products else {})
+    show(result, "\n".join([_order_text(order), *products.values()]), as_json)
+    if not order.ended:
+        print(
+            f"overfly: --timeout is over, but the order goes on: overfly orders wait {shlex.quote(key)}",
+            file=sys.stderr,
+        )
+    if order.status != "delivered":
+        raise typer.Exit(Exit.FAILED if order.ended else Exit.NO_ANSWER)
+
+
+def show_order(order: Order, as_json: bool) -> None:
+    show(order, _order_text(order), as_json)
+
+
+def show_quote(quote: OrderQuote, as_json: bool) -> None:
+    """Print a quote, and exit as refused if no part fits."""
+    last = f", by {date_text(quote.expected)}" if quote.expected else ""
+    head = f"{len(quote.parts)} parts, {quote.capture_gb:,.1f} GB to capture; "
+    head += f"{_share_text(quote.share_covered)} fits now{last}"
+    lines = (
+        f"  {number}  {part.tiles} tiles{_part_details(part)}" for number, part in enumerate(quote.parts, 1)
+    )
+    show(quote, "\n".join([head, *lines]), as_json)
+    if not quote.expected:
+        raise typer.Exit(Exit.REFUSED)
+
+
+def date_text(time: datetime) -> str:
+    return f"{time.astimezone(UTC):%Y-%m-%d %H:%M} UTC"
+
+
+def _share_text(share: float) -> str:
+    return f"{math.floor(100 * share)}% of the area"
+
+
+def _order_line(order: Order) -> str:
+    parts = ", ".join(
+        f"{count} {status}" for status, count in Counter(part.status for part in order.parts).items()
+    )
+    line = (
+        f"{order.key}  {order.status.replace('_', ' ')}  {_share_text(order.share_covered)}  parts: {parts}"
+    )
+    return printable(f"{line}  ({order.reason})" if order.reason else line)
+
+
+def _order_text(order: Order) -> str:
+    return "\n".join(
+        [_order_line(order), *(f"  {it.job}  {it.status}{_part_details(it)}" for it in order.parts)]
+    )
+
+
+def _part_details(part: Part | PartQuote) -> str:
+    what = part.reason or (date_text(part.expected) if part.expected else "")
+    return printable(
+        f"  {part.area_km2:,.1f} km2 from {part.bbox[0]:.2f},{part.bbox[1]:.2f}  {what}".rstrip()
+    )

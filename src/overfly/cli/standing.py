@@ -1,0 +1,82 @@
+"""Commands that list, edit, pause and cancel standing orders. `overfly order --every` places one."""
+
+from overfly.cli.address import FleetAddress
+from overfly.cli.options import AsJson
+from overfly.cli.orders import (
+    Aoi,
+    Bbox,
+    Every,
+    Key,
+    MaxCloud,
+    Resolution,
+    Starts,
+    Width,
+    area_in,
+    date_text,
+    rule_in,
+    time_in,
+)
+from overfly.cli.output import printable, show
+from overfly.model.errors import InputError
+from overfly.orders.order import StandingOrder
+
+
+def list_standing(address: FleetAddress, as_json: AsJson = False) -> None:
+    """List standing orders. `overfly orders list --standing KEY` lists the periods of one."""
+    with address.connect() as client:
+        orders = client.standing_orders()
+    show(orders, "\n".join(map(_line, orders)) or "No standing orders.", as_json)
+
+
+def edit(
+    address: FleetAddress,
+    key: Key,
+    every: Every = None,
+    starts: Starts = None,
+    aoi: Aoi = None,
+    bbox: Bbox = None,
+    width_km: Width = None,
+    max_cloud: MaxCloud = None,
+    resolution: Resolution = None,
+    as_json: AsJson = False,
+) -> None:
+    """Change a standing order, from its next period on."""
+    given = {
+        "schedule": every and rule_in(every),
+        "starts": starts and time_in(starts, "--starts"),
+        "area": area_in(aoi, bbox) if aoi or bbox or width_km else None,
+        "width_km": width_km,
+        "max_cloud_percent": max_cloud,
+        "resolution_m": resolution,
+    }
+    if not (changes := {name: value for name, value in given.items() if value is not None}):
+        raise InputError("say what is to change, such as --every week")
+    with address.connect() as client:
+        show_standing(client.edit_standing_order(key, **changes), as_json)
+
+
+def pause(address: FleetAddress, key: Key, as_json: AsJson = False) -> None:
+    """Skip the periods that open until it is resumed. One that is under way goes on."""
+    with address.connect() as client:
+        show_standing(client.edit_standing_order(key, paused=True), as_json)
+
+
+def resume(address: FleetAddress, key: Key, as_json: AsJson = False) -> None:
+    """Go on with a paused standing order, from its next period."""
+    with address.connect() as client:
+        show_standing(client.edit_standing_order(key, paused=False), as_json)
+
+
+def cancel(address: FleetAddress, key: Key, as_json: AsJson = False) -> None:
+    """Cancel a standing order, and those of its periods that are under way."""
+    with address.connect() as client:
+        show_standing(client.cancel_standing_order(key), as_json)
+
+
+def show_standing(standing: StandingOrder, as_json: bool) -> None:
+    show(standing, _line(standing), as_json)
+
+
+def _line(standing: StandingOrder) -> str:
+    following = f"  next: {date_text(standing.next.opens)}" if standing.next else ""
+    return printable(f"{standing.key}  {standing.status}  {standing.recipe}  {standing.schedule}{following}")

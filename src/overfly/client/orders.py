@@ -1,0 +1,205 @@
+"""The calls to the order desk: orders of any area, standing orders and webhooks."""
+
+import io
+import math
+import zipfile
+from collections.abc import Callable, Iterable, Iterator
+from datetime import datetime
+from os import PathLike
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+from msgspec.structs import asdict
+
+from overfly.client.connection import AnyPath, decoded, query_string, segment_of
+from overfly.client.products import Files, ProductCalls
+from overfly.model.errors import InputError, NoAnswer
+from overfly.model.timeouts import HUNG_WALL_S
+from overfly.orders.order import MAX_PER_PAGE, AreaFile, Order, OrderPage, OrderQuote, StandingOrder
+from overfly.orders.recipes import DEFAULT_TERMS, Terms, new_key
+from overfly.orders.webhook import Destinations, Subject, Webhook, WebhookRequest
+
+T = TypeVar("T")
+GIS_SUFFIXES = (".shp", ".gpkg", ".kml", ".kmz", ".zip")
+_ORDERS, _STANDING, _WEBHOOKS, _DESTINATIONS = (
+    "/v1/orders",
+    "/v1/standing-orders",
+    "/v1/webhooks",
+    "/v1/webhook-destinations",
+)
+
+
+class OrderCalls(ProductCalls):
+    """An `area` is decoded GeoJSON, a Shapely geometry, a box as (west, south, east, north), or the path of a
+    GeoJSON, Shapefile, GeoPackage, KML or KMZ file.
+    """
+
+    def place_order(
+        self,
+        recipe: str,
+        area: object,
+        terms: Terms = DEFAULT_TERMS,
+        *,
+        width_km: float | None = None,
+        resolution_m: float | None = None,
+    ) -> Order:
+        """Order an area of any shape, as one job for each of its parts. `width_km` makes a corridor of a line."""
+        return self._place(Order, _ORDERS, recipe, _request(recipe, area, terms, width_km, resolution_m))
+
+    def quote_parts(
+        self,
+        recipe: str,
+        area: object,
+        terms: Terms = DEFAULT_TERMS,
+        *,
+        width_km: float | None = None,
+        resolution_m: float | None = None,
+    ) -> OrderQuote:
+        """Do a dry run of `place_order`."""
+        body = msgspec.json.encode(_request(recipe, area, terms, width_km, resolution_m))
+        return decoded(OrderQuote, self._call("POST", "/v1/order-quotes", body, read_s=2 * HUNG_WALL_S))
+
+    def order_status(self, key: str) -> Order:
+        return self._ask(Order, "GET", _at(_ORDERS, key))
+
+    def orders(self, *, standing: str | None = None) -> Iterator[Order]:
+        """Yield all orders, or the periods of one standing order, newest first."""
+        after = None
+        while True:
+            page = self._ask(
+                OrderPage,
+                "GET",
+                f"{_ORDERS}?{query_string(standing=standing, after=after, limit=MAX_PER_PAGE)}",
+            )
+            yield from page.orders
+            if (after := page.next) is None:
+                return
+
+    def wait_for_order(
+        self,
+        key: str,
+        *,
+        timeout_s: float = math.inf,
+        poll_s: float = 0.5,
+        on_status: Callable[[Order], None] | None = None,
+    ) -> Order:
+        """Wait for an order to end, as `wait` does for a job."""
+        return self._wait(Order, _at(_ORDERS, key), timeout_s, poll_s, on_status)
+
+    def download_order(self, key: str, folder: AnyPath) -> list[Files]:
+        """Download the parts that have been delivered so far. A product that the folder has is not fetched again."""
+        return [
+            self.download(it.job, folder) for it in self.order_status(key).parts if it.status == "delivered"
+        ]
+
+    def cancel_order(self, key: str) -> Order:
+        """Cancel every part that has not ended. Raises `Refused` if the order has already ended in another way."""
+        return self._ask(Order, "DELETE", _at(_ORDERS, key))
+
+    def place_standing_order(
+        self,
+        recipe: str,
+        area: object,
+        schedule: str,
+        terms: Terms = DEFAULT_TERMS,
+        *,
+        starts: datetime | None = None,
+        width_km: float | None = None,
+        resolution_m: float | None = None,
+    ) -> StandingOrder:
+        """Order an area once in each period of an RRULE, such as "FREQ=DAILY;COUNT=7", which begins at `starts`."""
+        fields = _request(recipe, area, terms, width_km, resolution_m) | {
+            "schedule": schedule,
+            "starts": starts,
+        }
+        return self._place(StandingOrder, _STANDING, recipe, fields)
+
+    def standing_order(self, key: str) -> StandingOrder:
+        return self._ask(StandingOrder, "GET", _at(_STANDING, key))
+
+    def standing_orders(self) -> list[StandingOrder]:
+        return self._ask(list[StandingOrder], "GET", _STANDING)
+
+    def edit_standing_order(self, key: str, *, area: object = None, **changes: object) -> StandingOrder:
+        """Change a standing order from its next period on.
+
+        `changes` may have `paused`, `schedule`, `starts`, `width_km`, `resolution_m`, and any field of `Terms`.
+        """
+        fields = changes | ({} if area is None else _area_field(area))
+        return self._ask(StandingOrder, "PATCH", _at(_STANDING, key), msgspec.json.encode(fields))
+
+    def cancel_standing_order(self, key: str) -> StandingOrder:
+        """Cancel a standing order, and those of its periods that are under way."""
+        return self._ask(StandingOrder, "DELETE", _at(_STANDING, key))
+
+    def set_webhook(self, name: str, url: str, about: Iterable[Subject] = ("job", "order")) -> Webhook:
+        """Have `url` told of each of your jobs and orders that ends. The result has the `secret` that signs those."""
+        return self._ask(
+            Webhook, "PUT", _at(_WEBHOOKS, name), msgspec.json.encode(WebhookRequest(url, tuple(about)))
+        )
+
+    def webhooks(self) -> list[Webhook]:
+        return self._ask(list[Webhook], "GET", _WEBHOOKS)
+
+    def remove_webhook(self, name: str) -> None:
+        self._delete(
+            _WEBHOOKS, _at("", name), list[Webhook], lambda hooks: any(it.name == name for it in hooks)
+        )
+
+    def webhook_destinations(self) -> tuple[str, ...]:
+        return self._ask(Destinations, "GET", _DESTINATIONS).origins
+
+    def set_webhook_destinations(self, origins: Iterable[str]) -> tuple[str, ...]:
+        """Let webhooks go to these origins, such as "https://hooks.example.com", and no others. For operators."""
+        body = msgspec.json.encode(Destinations(tuple(origins)))
+        return decoded(Destinations, self._change("PUT", _DESTINATIONS, body=body)).origins
+
+    def _place(self, kind: type[T], path: str, recipe: str, fields: dict[str, object]) -> T:
+        key = new_key(recipe) if fields["key"] is None else fields["key"]
+        try:
+            return self._ask(kind, "POST", path, msgspec.json.encode(fields | {"key": key}))
+        except NoAnswer as error:
+            raise NoAnswer(
+                f"{error} (it may have been placed: order it again with the key {key!r})"
+            ) from error
+
+
+def _at(path: str, key: str) -> str:
+    if not key:
+        raise InputError("the key or name is empty")
+    return f"{path}/{segment_of(key)}"
+
+
+def _request(
+    recipe: str, area: object, terms: Terms, width_km: float | None, resolution_m: float | None
+) -> dict[str, object]:
+    return (
+        asdict(terms)
+        | _area_field(area)
+        | {"recipe": recipe, "width_km": width_km, "resolution_m": resolution_m}
+    )
+
+
+def _area_field(area: object) -> dict[str, object]:
+    if isinstance(area, str | PathLike) and (path := Path(area)).suffix.lower() in GIS_SUFFIXES:
+        try:
+            return {"area_file": _packed(path)}
+        except OSError as error:
+            raise InputError(f"{error.filename}: {error.strerror}") from None
+    from overfly.orders.areas import as_geojson  # loads GEOS, which most calls can do without
+
+    return {"area": as_geojson(area)}
+
+
+def _packed(path: Path) -> AreaFile:
+    if path.suffix.lower() in (".zip", ".kmz"):
+        return AreaFile("area.zip", path.read_bytes())
+    sidecars = {".shp": (".shx", ".prj"), ".SHP": (".SHX", ".PRJ")}.get(path.suffix, ())
+    with zipfile.ZipFile(packed := io.BytesIO(), "w", zipfile.ZIP_DEFLATED) as archive:
+        for suffix in (path.suffix, *sidecars):
+            # Without its date, the same file makes the same order.
+            archive.writestr(
+                zipfile.ZipInfo("area" + suffix), path.with_suffix(suffix).read_bytes(), zipfile.ZIP_DEFLATED
+            )
+    return AreaFile("area.zip", packed.getvalue())

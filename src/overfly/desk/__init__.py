@@ -1,0 +1,11 @@
+"""The order desk: large and standing orders, webhooks, and the catalogue of products.
+
+Each control site has a desk, in a process of its own. To ground control it is one more client, which follows the stream
+of changes and submits ordinary jobs in their owners' names.
+
+    books.py     what the desks keep in the replicated records
+    progress.py  how an order moves on, as functions without I/O
+    clerk.py     the one desk at a time that submits jobs and opens periods
+    courier.py   delivers one webhook's messages
+    routes/      the HTTP calls, which any desk answers
+"""

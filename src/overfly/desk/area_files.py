@@ -1,0 +1,99 @@
+"""Reads the shapes in a Shapefile, a GeoPackage or a KML file.
+
+GDAL chooses a driver by a file's content, and some drivers open whatever files and URLs that names. So every other
+driver is removed from the process, which is why only the desk's worker may import this module.
+"""
+
+import io
+import warnings
+import zipfile
+import zlib
+from collections.abc import Iterator
+from pathlib import Path, PurePosixPath
+from tempfile import TemporaryDirectory
+
+import pyogrio
+import shapely
+from pyogrio._ogr import _register_drivers
+from pyogrio.errors import DataLayerError, DataSourceError
+from shapely.geometry.base import BaseGeometry, BaseMultipartGeometry
+
+from overfly.model.errors import InputError
+from overfly.orders.geojson import on_wgs_84
+from overfly.orders.order import AreaFile
+
+MAX_UNPACKED_BYTES = 32_000_000
+_DRIVERS = {".shp": "ESRI Shapefile", ".gpkg": "GPKG", ".kml": "KML"}
+_SIDECARS = (".shx", ".prj")
+
+pyogrio.set_gdal_config_options({"GDAL_SKIP": ",".join(pyogrio.list_drivers().keys() - _DRIVERS.values())})
+_register_drivers()
+assert set(pyogrio.list_drivers()) == set(_DRIVERS.values())
+
+
+def shapes_in(file: AreaFile) -> list[BaseGeometry]:
+    """Return the points, lines and polygons of every layer, in degrees."""
+    members = _unpacked(file)
+    if len(kinds := members.keys() & _DRIVERS) != 1:
+        raise InputError(
+            "area_file: give one .gpkg, .kml or .kmz file, or a .zip with one of those or a Shapefile"
+        )
+    suffix = kinds.pop()
+    with TemporaryDirectory() as folder, warnings.catch_warnings(action="ignore"):
+        for its_suffix, data in members.items():
+            Path(folder, "area" + its_suffix).write_bytes(data)
+        try:
+            return on_wgs_84(_layers(Path(folder, "area" + suffix)))
+        except (DataSourceError, DataLayerError, ValueError, shapely.errors.ShapelyError) as error:
+            why = str(error).replace(f"{folder}/", "").partition(";")[0][:200]
+            raise InputError(
+                f"area_file: cannot be read as {_DRIVERS[suffix]} ({why}); export it again"
+            ) from None
+
+
+def _unpacked(file: AreaFile) -> dict[str, bytes]:
+    """Return the files that matter, each by its suffix. No name that the user gave reaches the disk."""
+    if (suffix := PurePosixPath(file.name).suffix.lower()) not in (".zip", ".kmz"):
+        return {suffix: file.data}
+    members: dict[str, bytes] = {}
+    try:
+        with zipfile.ZipFile(io.BytesIO(file.data)) as archive:
+            for member in archive.infolist():
+                path = PurePosixPath(member.filename.lower())
+                if path.suffix not in (*_DRIVERS, *_SIDECARS) or path.name.startswith("."):
+                    continue
+                if path.suffix in members:
+                    raise InputError(f"area_file: holds more than one {path.suffix} file; give one at a time")
+                if member.file_size > MAX_UNPACKED_BYTES:
+                    raise InputError(f"area_file: unpacks to over {MAX_UNPACKED_BYTES:,} bytes; simplify it")
+                with archive.open(member) as opened:
+                    members[path.suffix] = opened.read(MAX_UNPACKED_BYTES)
+    except (zipfile.BadZipFile, zlib.error, RuntimeError, EOFError, OSError, ValueError) as error:
+        raise InputError(f"area_file: is no ZIP archive that can be read ({error}); pack it again") from None
+    return members
+
+
+def _layers(path: Path) -> Iterator[tuple[BaseGeometry, str]]:
+    for number, (_, kind) in enumerate(pyogrio.list_layers(path)):
+        if kind is not None:
+            facts, _, shapes, _ = pyogrio.raw.read(path, layer=number, columns=[], force_2d=True)
+            if not facts["crs"]:
+                raise InputError(
+                    "area_file: names no coordinate system; give it one, as in a Shapefile's .prj"
+                )
+            if any(
+                shape is None for shape in shapes
+            ):  # That is also how GDAL reads a file that was cut short.
+                raise InputError(
+                    "area_file: has a feature without a shape that can be read; remove it, or export it again"
+                )
+            for shape in shapely.from_wkb(shapes):
+                yield from ((single, facts["crs"]) for single in _singles(shape))
+
+
+def _singles(shape: BaseGeometry) -> Iterator[BaseGeometry]:
+    if isinstance(shape, BaseMultipartGeometry):
+        for member in shape.geoms:
+            yield from _singles(member)
+    else:
+        yield shape

@@ -1,0 +1,174 @@
+"""What the order desks keep in the replicated records, and one desk's mirror of it.
+
+    desk/books/order/KEY            an order, with the status of each part
+    desk/books/standing/KEY         a standing order
+    desk/books/webhook/OWNER/NAME   a webhook
+    desk/books/destinations/        where webhooks may go
+    desk/books/duty/                which desk is the clerk, and how far it has followed the jobs
+    desk/books/edition              rewritten when an entry above is removed, or a webhook is added
+    desk/area/order/KEY             the tiles of an order that has not ended, and likewise of a standing order
+    desk/cursor/OWNER/NAME          up to which change a webhook has been told of the jobs that ended
+    desk/news/OWNER/NAME/ID         a message about an order, until that webhook has taken it
+
+Only `desk/books/` is mirrored. Every write is a compare-and-swap on the entry that it was worked out from and on the
+edition, so a desk that is out of date changes nothing. An order's end and its messages are one commit.
+"""
+
+import asyncio
+import hashlib
+from collections import defaultdict
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, TypeVar
+
+import msgspec
+
+from overfly.aio.bridge import awaited
+from overfly.ground.records.schema import HEAD, head_of
+from overfly.model import codec
+from overfly.model.backup import DESK
+from overfly.model.codec import Extensible
+from overfly.model.identity import Era
+from overfly.model.ports import Records
+from overfly.orders.order import Order, StandingOrder
+from overfly.orders.parts import Cut
+from overfly.orders.webhook import Destinations, Webhook
+
+_BOOKS = DESK + "books/"
+_EDITION = _BOOKS + "edition"
+
+
+class Duty(Extensible, frozen=True):
+    site: str
+    cursor: int
+    """The orders have taken in every change of a job up to this one."""
+
+
+Kept = Order | StandingOrder | Webhook | Destinations | Duty
+T = TypeVar("T", bound=Kept)
+_KINDS: dict[str, type[Kept]] = {
+    "order": Order,
+    "standing": StandingOrder,
+    "webhook": Webhook,
+    "destinations": Destinations,
+    "duty": Duty,
+}
+
+
+def _name_of(value: Kept) -> str:
+    kind = next(name for name, kind in _KINDS.items() if isinstance(value, kind))
+    return f"{kind}/{getattr(value, 'key', '')}"
+
+
+def area_key(order: Order | StandingOrder) -> str:
+    return f"{DESK}area/{_name_of(order)}"
+
+
+def cursor_key(hook: Webhook) -> str:
+    return f"{DESK}cursor/{hook.key}"
+
+
+def news_prefix(hook: Webhook) -> str:
+    return f"{DESK}news/{hook.key}/"
+
+
+def message_id(*identity: object) -> str:
+    return "msg_" + hashlib.sha256(msgspec.json.encode(identity)).hexdigest()[:32]
+
+
+class Books:
+    """Any call that waits may raise `Unavailable`. The others give what the latest `refresh` read."""
+
+    def __init__(self, records: Records) -> None:
+        self.records = records
+        self.era: Era | None = None
+        self._values = defaultdict[type, dict[str, Any]](dict)
+        self._revisions: dict[str, int] = {}
+        self._revision = self._reads_begun = self._last_read = 0
+        self._reading = asyncio.Lock()
+
+    def get(self, kind: type[T], key: str = "") -> T | None:
+        return self._values[kind].get(key)
+
+    def all(self, kind: type[T]) -> list[T]:
+        return list(self._values[kind].values())
+
+    def revision(self, value: Kept) -> int:
+        return self._revisions.get(_BOOKS + _name_of(value), 0)
+
+    async def area(self, order: Order | StandingOrder) -> list[Cut]:
+        """Return the ground of each part, or nothing if the order has ended."""
+        entry = await awaited(self.records.get(area_key(order)))
+        return codec.decode(entry.value, list[Cut]) if entry else []
+
+    async def refresh(self) -> None:
+        """Bring the mirror up to date, by a read that begins after this call. Callers that wait together share it."""
+        begun = self._reads_begun
+        async with self._reading:
+            if self._last_read <= begun:
+                self._reads_begun += 1
+                await self._read()
+                self._last_read = self._reads_begun
+
+    async def _read(self) -> None:
+        entries = await awaited(self.records.changed(_BOOKS, self._revision))
+        era = head_of(await awaited(self.records.get(HEAD))).era
+        if era != self.era or any(entry.key == _EDITION for entry in entries):
+            entries = await awaited(self.records.changed(_BOOKS, 0))
+            self.era, self._revision, self._revisions = era, 0, {}
+            self._values.clear()
+        for entry in entries:
+            self._revisions[entry.key], self._revision = entry.revision, max(self._revision, entry.revision)
+            name, _, key = entry.key.removeprefix(_BOOKS).partition("/")
+            if kind := _KINDS.get(name):
+                self._values[kind][key] = codec.decode(entry.value, kind)
+
+    async def swap(
+        self,
+        *changes: tuple[Kept | None, Kept | None],
+        put: Mapping[str, bytes] | None = None,
+        delete: Sequence[str] = (),
+    ) -> bool:
+        """Replace each old value, which this mirror gave, by its new one. None stands for no entry.
+
+        Return False, and write nothing, if any has changed. The mirror is up to date afterwards in either case.
+        """
+        expect, put, delete = {_EDITION: self._revisions.get(_EDITION, 0)}, dict(put or {}), list(delete)
+        for old, new in changes:
+            either = old or new
+            assert either is not None
+            kind, _, key = (name := _name_of(either)).partition("/")
+            if self.get(_KINDS[kind], key) is not old:
+                return False
+            expect[_BOOKS + name] = self.revision(either)
+            if new is None:
+                delete.append(_BOOKS + name)
+            else:
+                put[_BOOKS + name] = codec.encode(new)
+            if new is None or (old is None and isinstance(new, Webhook)):
+                put[_EDITION] = codec.encode(None)
+            if isinstance(new, Order | StandingOrder) and new.ended:
+                delete.append(area_key(new))
+                put |= self._news_of(new) if isinstance(new, Order) else {}
+        is_done = await awaited(self.records.commit(expect, put, delete)) is not None
+        await self.refresh()
+        return is_done
+
+    async def change(self, kind: type[T], key: str, change: Callable[[T], T]) -> None:
+        """Apply `change` to the latest value, if there is one."""
+        while (
+            (old := self.get(kind, key)) and (new := change(old)) != old and not await self.swap((old, new))
+        ):
+            pass
+
+    def _news_of(self, order: Order) -> dict[str, bytes]:
+        data = {
+            name: getattr(order, name) for name in ("key", "status", "share_covered", "reason", "standing")
+        }
+        message = msgspec.json.encode(
+            {"type": f"order.{order.status}", "timestamp": order.ended, "data": data}
+        )
+        hooks = (hook for hook in self.all(Webhook) if hook.owner == order.owner and "order" in hook.about)
+        return {
+            news_prefix(hook) + message_id("order", order.key, order.created): codec.encode(message)
+            for hook in hooks
+        }

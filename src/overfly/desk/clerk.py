@@ -1,0 +1,154 @@
+"""The clerk: the one desk at a time that follows orders' jobs, submits their parts, opens periods and calls webhooks.
+
+The clerk rewrites its `Duty` in every round, and another desk takes over once that has stood still. This only saves
+work. Two clerks at once do no harm, since a job is admitted once and every write is a compare-and-swap.
+
+Whatever may be slow is an *errand*, which runs beside the rounds. Each owner and each webhook has errands of its own,
+so none delays another.
+"""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Awaitable, Callable
+from datetime import datetime
+from functools import partial
+
+from msgspec.structs import replace
+
+from overfly.desk import progress
+from overfly.desk.books import Duty, area_key
+from overfly.desk.courier import Courier, Post
+from overfly.desk.desk import Desk
+from overfly.desk.submitter import Submitter
+from overfly.model import codec
+from overfly.model.errors import Unavailable
+from overfly.model.job import UNDER_WAY, JobRecord
+from overfly.model.timeouts import SILENT_WALL_S, STUCK_WALL_S
+from overfly.orders.order import Order, StandingOrder
+from overfly.orders.webhook import Webhook
+
+KEPT_ORDERS = 1000
+"""So many of an owner's orders are kept once they have ended. The jobs of older ones stay in the archive."""
+_PATIENT_ROUNDS = round(STUCK_WALL_S / SILENT_WALL_S)
+
+
+class Clerk:
+    def __init__(self, desk: Desk, post: Post, on_bug: Callable[[Exception], None]) -> None:
+        self._desk, self._books, self._ground, self._post, self._on_bug = (
+            desk,
+            desk.books,
+            desk.ground,
+            post,
+            on_bug,
+        )
+        self._submitter = Submitter(desk)
+        self._couriers: dict[str, Courier] = {}
+        self._errands: dict[tuple[str, str], asyncio.Task[None]] = {}
+        self._stood_still = 0, 0
+        """The revision of the duty, and for how many rounds it has had it."""
+
+    async def round(self) -> None:
+        """Do what is due, if this desk is the clerk or should be. Call it every `SILENT_WALL_S`."""
+        await self._books.refresh()
+        if not any([self._books.all(Order), self._books.all(StandingOrder), self._books.all(Webhook)]):
+            return
+        duty = self._books.get(Duty)
+        if duty is None:
+            await self._books.swap((None, Duty(self._desk.site, (await self._ground.changes(None)).cursor)))
+        elif duty.site != self._desk.site and self._has_lapsed(duty):
+            await self._books.swap((duty, replace(duty, site=self._desk.site)))
+        now = await self._ground.now()
+        if await self._follow_jobs(now):
+            self._start_errands(now)
+            await self._forget_old_orders()
+
+    def _has_lapsed(self, duty: Duty) -> bool:
+        (seen, rounds), revision = self._stood_still, self._books.revision(duty)
+        self._stood_still = revision, rounds + 1 if revision == seen else 0
+        return self._stood_still[1] >= _PATIENT_ROUNDS
+
+    async def _follow_jobs(self, now: datetime) -> bool:
+        """Bring the orders up to date with their jobs. Return False if this desk is not the clerk."""
+        while (duty := self._books.get(Duty)) and duty.site == self._desk.site:
+            batch, by_order = await self._ground.changes(duty.cursor), defaultdict[str, list[JobRecord]](list)
+            for change in batch.changes:
+                by_order[progress.order_key_of(change.job.key)].append(change.job)
+            for key, records in by_order.items():
+                follow = partial(progress.with_jobs, records=records, epoch=self._ground.fleet.epoch, now=now)
+                await self._books.change(Order, key, follow)
+                for record in records:
+                    if (order := self._books.get(Order, key)) and progress.is_stray(order, record):
+                        await self._ground.cancel(record.key, order.owner)
+            if await self._books.swap((duty, replace(duty, cursor=batch.cursor))) and not batch.more:
+                return True
+        return False
+
+    def _start_errands(self, now: datetime) -> None:
+        for order in self._books.all(Order):
+            if order.status == "cancelling" or (not order.ended and now >= order.waits_until):
+                self._start("give up", order.key, partial(self._give_up, order, now))
+        for order in self._submitter.due(now):
+            if now < order.waits_until:
+                self._start(
+                    f"submit {order.terms.priority}", order.owner, partial(self._submitter.submit, order)
+                )
+        for standing in self._books.all(StandingOrder):
+            if standing.next and standing.next.opens <= now:
+                self._start("open", standing.key, partial(self._open_periods, standing.key, now))
+        hooks = {hook.secret: hook for hook in self._books.all(Webhook)}
+        self._couriers = {
+            it: self._couriers.get(it) or Courier(self._desk, hooks[it], self._post) for it in hooks
+        }
+        for secret, courier in self._couriers.items():
+            self._start("tell", secret, courier.round)
+
+    def _start(self, kind: str, subject: str, work: Callable[[], Awaitable[None]]) -> None:
+        """Start an errand, unless the last of its kind for this subject is still running."""
+
+        async def run() -> None:
+            try:
+                await work()
+            except Unavailable:
+                pass  # A later round finds it still to be done.
+            except Exception as error:
+                self._on_bug(error)
+            finally:
+                del self._errands[kind, subject]
+
+        if (kind, subject) not in self._errands:
+            self._errands[kind, subject] = asyncio.create_task(run())
+
+    async def _give_up(self, order: Order, now: datetime) -> None:
+        await self._books.change(Order, order.key, partial(progress.without_unwanted, now=now))
+        for part in order.parts if order.status == "cancelling" else ():
+            if part.status in UNDER_WAY:
+                await self._ground.cancel(part.job, order.owner)
+
+    async def _open_periods(self, key: str, now: datetime) -> None:
+        """Make the order of each period that is due, in the same commit that moves the standing order past it."""
+        while (old := self._books.get(StandingOrder, key)) and old.next and old.next.opens <= now:
+            following = await self._desk.worker.first_period(
+                old.schedule, old.starts, old.next.opens, old.owner
+            )
+            new = (
+                replace(old, next=following)
+                if following
+                else replace(old, next=None, status="finished", ended=now)
+            )
+            if not (cuts := await self._books.area(old)):
+                return
+            order = progress.order_for_period(old, cuts, now)
+            await self._books.swap((old, new), (None, order), put={area_key(order): codec.encode(cuts)})
+
+    async def _forget_old_orders(self) -> None:
+        """Remove many at a time, since a removal makes every desk read the books anew."""
+        by_owner = defaultdict[str, list[Order | StandingOrder]](list)
+        orders: list[Order | StandingOrder] = [*self._books.all(Order), *self._books.all(StandingOrder)]
+        with_periods = {order.standing for order in self._books.all(Order)}
+        for order in orders:
+            if order.ended and (isinstance(order, Order) or order.key not in with_periods):
+                by_owner[order.owner].append(order)
+        for ended in by_owner.values():
+            if len(ended) > 1.1 * KEPT_ORDERS:
+                oldest = sorted(ended, key=lambda order: order.ended or order.created)[:-KEPT_ORDERS]
+                await self._books.swap(*((order, None) for order in oldest))

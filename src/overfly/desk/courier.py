@@ -1,0 +1,134 @@
+"""Tells one webhook of each of its owner's jobs and orders that ends, at least once.
+
+A message is tried until its receiver answers 2xx, and only then noted as delivered. Its id follows from what has ended,
+so it is the same at every try and from every site. The jobs' messages come from the stream of changes, in which the
+webhook has a cursor, so nothing piles up for a receiver that is away.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from datetime import UTC, datetime
+from functools import cache
+
+import httpx
+import msgspec
+import standardwebhooks
+from msgspec.structs import replace
+
+from overfly.aio.bridge import awaited
+from overfly.desk.books import Duty, cursor_key, message_id, news_prefix
+from overfly.desk.desk import Desk
+from overfly.model import codec
+from overfly.model.errors import InputError, Unavailable
+from overfly.model.timeouts import FROZEN_WALL_S, HUNG_WALL_S, SILENT_WALL_S
+from overfly.orders.webhook import Destinations, Webhook
+
+Post = Callable[[Webhook, str, bytes], Awaitable[str | None]]
+"""Sends a webhook the message with this id and body. It returns what went wrong, if anything did."""
+_MOST_RESTED_ROUNDS = round(HUNG_WALL_S / SILENT_WALL_S)
+_UNSAVED_CHANGES = 1000
+"""How far a cursor may move past other owners' jobs before it is saved."""
+_trust = cache(httpx.create_ssl_context)
+
+
+def origin_of(url: str) -> str:
+    """Return the scheme, host and port of a URL, as the library that sends to it reads them."""
+    try:
+        parsed = httpx.URL(url)
+        if parsed.scheme in ("http", "https") and parsed.host and not parsed.userinfo:
+            return f"{parsed.scheme}://{parsed.netloc.decode()}"
+    except (httpx.InvalidURL, UnicodeError):
+        pass
+    raise InputError(f"{url[:100]!r}: give a URL that starts with https:// or http://, and has no password")
+
+
+def is_allowed(url: str, destinations: Destinations | None) -> bool:
+    return destinations is not None and origin_of(url) in destinations.origins
+
+
+async def post(hook: Webhook, its_id: str, body: bytes) -> str | None:
+    """Send one message, signed as Standard Webhooks says. No redirect is followed, and no answer's body is read."""
+    now = datetime.now(UTC).replace(microsecond=0)
+    headers = {
+        "content-type": "application/json",
+        "webhook-id": its_id,
+        "webhook-timestamp": str(int(now.timestamp())),
+        "webhook-signature": standardwebhooks.Webhook(hook.secret).sign(its_id, now, body.decode()),
+    }
+    try:
+        async with (
+            asyncio.timeout(FROZEN_WALL_S),
+            httpx.AsyncClient(verify=_trust(), timeout=None, trust_env=False) as http,
+            http.stream("POST", hook.url, content=body, headers=headers) as response,
+        ):
+            return None if response.is_success else f"it answered {response.status_code}"
+    except (httpx.HTTPError, TimeoutError) as error:
+        return f"it did not answer ({type(error).__name__})"
+
+
+class Courier:
+    def __init__(self, desk: Desk, hook: Webhook, send: Post) -> None:
+        self._desk, self._books, self._hook, self._post = desk, desk.books, hook, send
+        self._cursor: int | None = None
+        self._saved_cursor = self._rested_rounds = self._rounds_to_rest = 0
+
+    async def round(self) -> None:
+        """Deliver all that is due. After a failure, raise `Unavailable`, and rest for ever more rounds."""
+        self._rested_rounds += 1
+        if self._rested_rounds < self._rounds_to_rest:
+            return
+        prefix, records = news_prefix(self._hook), self._books.records
+        news = await awaited(
+            records.scan(prefix)
+        )  # It is read first, so that an order is told of after its jobs.
+        if "job" in self._hook.about:
+            await self._tell_of_jobs()
+        for entry in news:
+            await self._tell(entry.key.removeprefix(prefix), codec.decode(entry.value, bytes))
+            await awaited(records.commit({entry.key: entry.revision}, {}, [entry.key]))
+
+    async def _tell_of_jobs(self) -> None:
+        ground, key = self._desk.ground, cursor_key(self._hook)
+        if self._cursor is None:
+            if (saved := await awaited(self._books.records.get(key))) is None:
+                return
+            self._cursor = self._saved_cursor = codec.decode(saved.value, int)
+        while (duty := self._books.get(Duty)) and self._cursor < duty.cursor:
+            batch = await ground.changes(self._cursor)
+            ended = [it.job for it in batch.changes if it.job.ended and it.job.owner == self._hook.owner]
+            for job in ended:
+                message = {
+                    "type": f"job.{job.status}",
+                    "timestamp": ground.fleet.date_of(job.ended_s or 0),
+                    "data": job,
+                }
+                await self._tell(message_id("job", job.key, job.era), msgspec.json.encode(message))
+            self._cursor = batch.cursor
+            if ended or batch.cursor > self._saved_cursor + _UNSAVED_CHANGES:
+                hook, self._saved_cursor = self._latest(), batch.cursor
+                await self._books.swap((hook, hook), put={key: codec.encode(batch.cursor)})
+            if not batch.more:
+                return
+
+    def _latest(self) -> Webhook:
+        hook, duty = self._books.get(Webhook, self._hook.key), self._books.get(Duty)
+        if hook is None or hook.secret != self._hook.secret or duty is None or duty.site != self._desk.site:
+            raise Unavailable("the webhook has been removed, or another desk is the clerk")
+        return hook
+
+    async def _tell(self, its_id: str, body: bytes) -> None:
+        who = await self._desk.acting_for(self._hook.owner)
+        await self._books.refresh()
+        trouble: str | None
+        if not is_allowed(self._latest().url, self._books.get(Destinations)):
+            trouble = "its destination is no longer allowed"
+        elif who is None:
+            trouble = "its owner has no token"
+        else:
+            trouble = await self._post(self._hook, its_id, body)
+        rounds = min(2 * self._rounds_to_rest + 1, _MOST_RESTED_ROUNDS) if trouble else 0
+        self._rested_rounds, self._rounds_to_rest = 0, rounds
+        if (hook := self._latest()).trouble != trouble:
+            await self._books.swap((hook, replace(hook, trouble=trouble)))
+        if trouble:
+            raise Unavailable(trouble)

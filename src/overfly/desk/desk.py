@@ -1,0 +1,23 @@
+"""What the parts of one order desk share."""
+
+from dataclasses import dataclass
+
+from overfly.desk.books import Books
+from overfly.desk.ground_control import GroundControl
+from overfly.desk.worker import Worker
+from overfly.model.principal import FIRST_OPERATOR, Principal
+from overfly.security.tokens import Tokens
+
+
+@dataclass(frozen=True)
+class Desk:
+    site: str
+    books: Books
+    ground: GroundControl
+    tokens: Tokens
+    worker: Worker
+
+    async def acting_for(self, owner: str) -> Principal | None:
+        """Return the rights that an owner has now, or None if no token of theirs may order."""
+        holders = [FIRST_OPERATOR, *await self.tokens.holders()]
+        return next((it for it in holders if it.owner == owner and not it.is_read_only), None)

@@ -1,0 +1,120 @@
+"""The calls that a desk makes on its own site. They are those of any client, in the name of an order's owner."""
+
+import asyncio
+from datetime import datetime, timedelta
+from typing import Any, TypeVar
+
+import msgspec
+from starlette.types import ASGIApp, Message
+
+from overfly.api.replies import segment_of
+from overfly.api.waiting import HAS_LEFT, IS_WAITING
+from overfly.ground.network.tickets import IsWaiting, always_waiting
+from overfly.model.codec import decode_json
+from overfly.model.errors import Unavailable
+from overfly.model.history import JobHistory
+from overfly.model.job import ErrorBody, Job, JobRecord, Quote
+from overfly.model.job_format import job_to_json
+from overfly.model.listing import Changes
+from overfly.model.principal import FIRST_OPERATOR, Principal
+from overfly.model.timeouts import HUNG_WALL_S
+
+T = TypeVar("T")
+
+
+class FleetFacts(msgspec.Struct, frozen=True):
+    name: str
+    epoch: datetime
+    resolution_m: dict[str, float]
+
+    def date_of(self, time_s: float) -> datetime:
+        return self.epoch + timedelta(seconds=round(time_s))
+
+
+class GroundControl:
+    """Every call raises `Unavailable` if the site cannot be sure, or does not answer."""
+
+    fleet: FleetFacts
+
+    def __init__(self, site: ASGIApp) -> None:
+        self._site = site
+
+    async def connect(self) -> None:
+        self.fleet = await self._read(FleetFacts, "/v1/fleet")
+
+    async def now(self) -> datetime:
+        return self.fleet.date_of((await self._read(dict[str, float], "/v1/fleet/clock"))["now_s"])
+
+    async def changes(self, after: int | None) -> Changes:
+        return await self._read(Changes, "/v1/changes/batch" + ("" if after is None else f"?after={after}"))
+
+    async def submit(self, job: Job, who: Principal, is_wanted: IsWaiting) -> JobRecord | ErrorBody:
+        """Submit a job. If one with its key has been admitted before, on whatever terms, return that one's record."""
+        answer = await self._ask(JobRecord, "POST", "/v1/jobs", who, job_to_json(job), is_wanted)
+        if isinstance(answer, ErrorBody) and not answer.refused:
+            earlier = await self._ask(JobRecord, "GET", _path(job.key), who)
+            return earlier if isinstance(earlier, JobRecord) else answer
+        return answer
+
+    async def quote(self, job: Job, who: Principal) -> Quote | ErrorBody:
+        return await self._ask(Quote, "POST", "/v1/quotes", who, job_to_json(job))
+
+    async def cancel(self, key: str, owner: str) -> None:
+        await self._ask(JobRecord, "DELETE", _path(key), Principal(owner, "operator"))
+
+    async def history(self, key: str) -> JobHistory | None:
+        answer = await self._ask(JobHistory, "GET", f"{_path(key)}/history")
+        return answer if isinstance(answer, JobHistory) else None
+
+    async def item(self, key: str) -> dict[str, Any] | None:
+        """Return the STAC item of a job's product, or None if that is no image and no set of detections."""
+        answer = await self._ask(dict[str, Any], "GET", f"{_path(key)}/stac")
+        return answer if isinstance(answer, dict) else None
+
+    async def _read(self, kind: type[T], path: str) -> T:
+        if isinstance(answer := await self._ask(kind, "GET", path), ErrorBody):
+            raise Unavailable(answer.reason)
+        return answer
+
+    async def _ask(
+        self,
+        kind: type[T],
+        method: str,
+        target: str,
+        who: Principal = FIRST_OPERATOR,
+        body: object = None,
+        is_waiting: IsWaiting = always_waiting,
+    ) -> T | ErrorBody:
+        path, _, query = target.partition("?")
+        scope = {
+            "type": "http",
+            "method": method,
+            "path": path,
+            "root_path": "",
+            "query_string": query.encode(),
+            "headers": [(b"host", b"site")],
+            "holder": who,
+            IS_WAITING: is_waiting,
+            HAS_LEFT: lambda: False,
+        }
+        request: asyncio.Queue[Message] = asyncio.Queue()
+        request.put_nowait(
+            {"type": "http.request", "body": msgspec.json.encode(body) if body else b"", "more_body": False}
+        )
+        answer: list[Message] = []
+
+        async def note(message: Message) -> None:
+            answer.append(message)
+
+        try:
+            await asyncio.wait_for(self._site(scope, request.get, note), HUNG_WALL_S)
+        except TimeoutError:
+            answer.clear()
+        if len(answer) < 2 or answer[-1].get("more_body") or answer[0]["status"] >= 500:
+            raise Unavailable("this site cannot be sure just now; ask again, here or at another site")
+        content = b"".join(message.get("body", b"") for message in answer)
+        return decode_json(content, kind) if answer[0]["status"] < 300 else decode_json(content, ErrorBody)
+
+
+def _path(key: str) -> str:
+    return f"/v1/jobs/{segment_of(key)}"

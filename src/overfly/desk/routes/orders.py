@@ -1,0 +1,129 @@
+"""Serves the calls about orders: place, quote, list, status and cancel."""
+
+import asyncio
+import time
+from contextlib import suppress
+from typing import Annotated
+
+from fastapi import APIRouter, Query, Request, Response
+
+from overfly.api.access import holder_of
+from overfly.api.description import Call
+from overfly.api.replies import as_json, refuse_other_parameters
+from overfly.desk import progress
+from overfly.desk.books import area_key
+from overfly.desk.desk import Desk
+from overfly.desk.routes import requests
+from overfly.model import codec
+from overfly.model.errors import Refused, Unavailable
+from overfly.model.job import ErrorBody, Job, Quote
+from overfly.model.principal import Principal
+from overfly.model.timeouts import BEAT_WALL_S, HUNG_WALL_S
+from overfly.orders.order import MAX_PER_PAGE, Order, OrderPage, OrderQuote, OrderRequest, PartQuote
+from overfly.orders.recipes import job_over
+
+MAX_OPEN_ORDERS = 100
+CALLS = {
+    "post /v1/orders": Call(Order, (200, 201, 403, 409, 413, 422), OrderRequest),
+    "post /v1/order-quotes": Call(OrderQuote, (200, 403, 413, 422), OrderRequest),
+    "get /v1/orders": Call(OrderPage, (200, 422)),
+    "get /v1/orders/{key}": Call(Order, (200, 403, 404)),
+    "delete /v1/orders/{key}": Call(Order, (200, 403, 404, 409)),
+}
+
+
+def order_routes(desk: Desk) -> APIRouter:
+    routes, books = APIRouter(tags=["orders"]), desk.books
+
+    @routes.post("/v1/orders")
+    async def place(request: Request) -> Response:
+        """Order an area of any shape. It is cut into parts, each of which becomes a job. Sending it again is safe."""
+        asked, who = requests.read_as(OrderRequest, await requests.fields_of(request)), holder_of(request)
+        key, fingerprint = requests.identity_of(asked)
+        await books.refresh()
+        if old := requests.repeated(desk, Order, key, fingerprint, who):
+            return as_json(200, old)
+        cuts = await requests.cuts_of(desk, asked, terms := requests.terms_of(desk, asked), who)
+        await requests.check_terms(desk, asked.recipe, terms, cuts, who)
+        order = progress.new_order(
+            key, who.owner, asked.recipe, terms, fingerprint, cuts, await desk.ground.now()
+        )
+        if order.waits_until <= order.created:
+            raise Refused(f"window: is over, since by this fleet's clock it is {order.created.isoformat()}")
+        await requests.require_waiting(request)
+        while not (old := requests.repeated(desk, Order, key, fingerprint, who)):
+            if (
+                sum(it.owner == who.owner and not (it.ended or it.standing) for it in books.all(Order))
+                >= MAX_OPEN_ORDERS
+            ):
+                raise Refused(
+                    f"you may have {MAX_OPEN_ORDERS} orders under way; wait for one to end, or cancel one"
+                )
+            if await books.swap((None, order), put={area_key(order): codec.encode(cuts)}):
+                return as_json(201, order)
+        return as_json(200, old)
+
+    @routes.post("/v1/order-quotes")
+    async def quote(request: Request) -> Response:
+        """Ask how an order would be cut, and when each part would arrive. Nothing is reserved."""
+        asked, who = requests.read_as(OrderRequest, await requests.fields_of(request)), holder_of(request)
+        cuts = await requests.cuts_of(desk, asked, terms := requests.terms_of(desk, asked), who)
+        await requests.check_terms(desk, asked.recipe, terms, cuts, who)
+        parts, capture_mb, last_wall_s = [], 0.0, time.monotonic() + HUNG_WALL_S
+        for cut in cuts:
+            answer = await _dry_run(desk, job := job_over(cut.tiles, asked.recipe, terms), who, last_wall_s)
+            expected = desk.ground.fleet.date_of(answer.expected_s) if isinstance(answer, Quote) else None
+            reason = None if isinstance(answer, Quote) else answer.reason
+            parts.append(PartQuote(cut.bbox, cut.area_km2, len(cut.tiles), expected, reason))
+            capture_mb += sum(step.size_mb for step in job.steps)
+        share = sum(part.area_km2 for part in parts if part.expected) / sum(part.area_km2 for part in parts)
+        last = max((part.expected for part in parts if part.expected), default=None)
+        return as_json(200, OrderQuote(tuple(parts), share, capture_mb / 1000, last))
+
+    @routes.get("/v1/orders")
+    async def page(
+        request: Request,
+        standing: Annotated[str | None, Query(description="Only the periods of this standing order.")] = None,
+        after: Annotated[str | None, Query(description="The `next` of the page before.")] = None,
+        limit: Annotated[int, Query(ge=1, le=MAX_PER_PAGE)] = 20,
+    ) -> Response:
+        """List orders, newest first. An analyst gets only their own."""
+        refuse_other_parameters(request, ("standing", "after", "limit"))
+        await books.refresh()
+        shown = (
+            it
+            for it in books.all(Order)
+            if holder_of(request).may_see(it) and standing in (None, it.standing)
+        )
+        by_place = {f"{order.created:%Y%m%d%H%M%S}.{order.key}": order for order in shown}
+        places = sorted((place for place in by_place if after is None or place < after), reverse=True)
+        orders = tuple(by_place[place] for place in places[:limit])
+        return as_json(200, OrderPage(orders, places[limit - 1] if len(places) > limit else None))
+
+    @routes.get("/v1/orders/{key}")
+    async def status(request: Request, key: str) -> Response:
+        """Get an order, with the job and the status of each part."""
+        return as_json(200, await requests.find(desk, Order, key, request))
+
+    @routes.delete("/v1/orders/{key}")
+    async def cancel(request: Request, key: str) -> Response:
+        """Cancel an order. It is `cancelling` until all of its jobs have ended, and delivered parts are kept."""
+        order = await requests.find(desk, Order, key, request)
+        await requests.require_waiting(request)
+        await books.change(Order, order.key, progress.cancelling)
+        if (order := await requests.find(desk, Order, key, request)).status not in (
+            "cancelling",
+            "cancelled",
+        ):
+            raise Refused(f"order {order.key!r} cannot be cancelled: it has ended as {order.status}")
+        return as_json(200, order)
+
+    return routes
+
+
+async def _dry_run(desk: Desk, job: Job, who: Principal, last_wall_s: float) -> Quote | ErrorBody:
+    while time.monotonic() < last_wall_s:
+        with suppress(Unavailable):
+            return await desk.ground.quote(job, who)
+        await asyncio.sleep(BEAT_WALL_S)
+    return ErrorBody(f"it was not planned, since a quote ends after {HUNG_WALL_S:.0f} s")

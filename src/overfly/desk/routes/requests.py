@@ -1,0 +1,100 @@
+"""What the desk's routes do alike: read a request, check who may see what, and work out an order's ground."""
+
+import hashlib
+from typing import TypeVar
+
+import msgspec
+from fastapi import Request
+from msgspec import Struct
+from msgspec.structs import replace
+from starlette.exceptions import HTTPException
+
+from overfly.aio.bridge import awaited
+from overfly.api.access import holder_of
+from overfly.api.replies import key_in
+from overfly.api.waiting import waiting_for
+from overfly.desk.desk import Desk
+from overfly.model.decoding import decode_json
+from overfly.model.errors import InputError, NotFound, Refused, Unavailable
+from overfly.model.fields import is_name, suggestion
+from overfly.model.future import spawn
+from overfly.model.job import ErrorBody
+from overfly.model.principal import Principal
+from overfly.orders.order import Order, OrderRequest, StandingOrder
+from overfly.orders.parts import Cut
+from overfly.orders.recipes import Terms, at_resolution, job_over
+
+MAX_KEY_CHARS = 200
+MAX_EARLIER = 500
+S = TypeVar("S", bound=Struct)
+AnyOrder = TypeVar("AnyOrder", Order, StandingOrder)
+
+
+async def fields_of(request: Request) -> dict[str, object]:
+    try:
+        fields = decode_json(await request.body())
+    except ValueError as error:
+        raise InputError(f"the body must be JSON: {error}") from None
+    if not isinstance(fields, dict):
+        raise InputError("the body must be a JSON object in braces")
+    return fields
+
+
+def read_as(kind: type[S], fields: dict[str, object]) -> S:
+    for name in fields.keys() - kind.__struct_fields__:
+        raise InputError(f"there is no field {name[:64]!r}; {suggestion(name, kind.__struct_fields__)}")
+    try:
+        return msgspec.json.decode(msgspec.json.encode(fields), type=kind)
+    except (ValueError, RecursionError) as error:
+        raise InputError(f"{error}; /docs/orders shows the form") from None
+
+
+async def require_waiting(request: Request) -> None:
+    if not await awaited(spawn(waiting_for(request)())):
+        raise Unavailable("this request may have been given up; ask again")
+
+
+async def find(desk: Desk, kind: type[AnyOrder], segment: str, request: Request) -> AnyOrder:
+    await desk.books.refresh()
+    if (found := desk.books.get(kind, key := key_in(segment))) is None:
+        raise NotFound(f"there is no {'order' if kind is Order else 'standing order'} with the key {key!r}")
+    if not holder_of(request).may_see(found):
+        raise HTTPException(403, f"the key {key!r} belongs to somebody else's order")
+    return found
+
+
+def identity_of(asked: OrderRequest) -> tuple[str, str]:
+    """Return a new order's key, and a hash that is equal for two requests for the same order."""
+    if not (asked.key and is_name(asked.key) and len(asked.key) <= MAX_KEY_CHARS and "@" not in asked.key):
+        raise InputError(f"key: give printable text of 1 to {MAX_KEY_CHARS} characters, without an @")
+    return asked.key, hashlib.sha256(msgspec.json.encode(asked, order="sorted")).hexdigest()[:32]
+
+
+def repeated(desk: Desk, kind: type[AnyOrder], key: str, fingerprint: str, who: Principal) -> AnyOrder | None:
+    """Return the order that a request repeats, or None if its key is free."""
+    old = desk.books.get(kind, key)
+    if old and not (who.may_see(old) and old.fingerprint == fingerprint):
+        raise Refused(f"key: {key!r} is taken by a different order; choose another key")
+    return old
+
+
+def terms_of(desk: Desk, asked: OrderRequest) -> Terms:
+    if asked.recipe not in (recipes := desk.ground.fleet.resolution_m):
+        raise InputError(
+            f"recipe: this fleet has no {asked.recipe[:64]!r}; {suggestion(asked.recipe, recipes)}"
+        )
+    if len(asked.earlier) > MAX_EARLIER:
+        raise InputError(f"earlier: may list {MAX_EARLIER} captures at most; give `baseline_s` instead")
+    terms = Terms(**{name: getattr(asked, name) for name in Terms.__struct_fields__ if name != "key"})
+    return at_resolution(asked.resolution_m, asked.recipe, terms, recipes) if asked.resolution_m else terms
+
+
+async def cuts_of(desk: Desk, asked: OrderRequest, terms: Terms, who: Principal) -> list[Cut]:
+    return await desk.worker.cut(replace(asked, tile_mb=terms.tile_mb), who.name)
+
+
+async def check_terms(desk: Desk, recipe: str, terms: Terms, cuts: list[Cut], who: Principal) -> None:
+    """Raise `InputError` if ground control finds the order's jobs invalid. A dry run of one tile shows that."""
+    answer = await desk.ground.quote(job_over(cuts[0].tiles[:1], recipe, terms), who)
+    if isinstance(answer, ErrorBody) and not answer.refused:
+        raise InputError(answer.reason)

@@ -1,0 +1,154 @@
+"""Serves the calls about standing orders: place, list, status, edit, pause and cancel."""
+
+from datetime import datetime
+
+import msgspec
+from fastapi import APIRouter, Request, Response
+from msgspec.structs import replace
+
+from overfly.api.access import holder_of
+from overfly.api.description import Call
+from overfly.api.replies import as_json, refuse_other_parameters
+from overfly.desk import progress
+from overfly.desk.books import area_key
+from overfly.desk.desk import Desk
+from overfly.desk.routes import requests
+from overfly.model import codec
+from overfly.model.errors import InputError, Refused, Unavailable
+from overfly.model.principal import Principal
+from overfly.orders.order import Order, Period, StandingOrder, StandingRequest
+from overfly.orders.parts import Cut
+
+MAX_STANDING_ORDERS = 100
+CALLS = {
+    "post /v1/standing-orders": Call(StandingOrder, (200, 201, 403, 409, 413, 422), StandingRequest),
+    "get /v1/standing-orders": Call(list[StandingOrder], (200, 422)),
+    "get /v1/standing-orders/{key}": Call(StandingOrder, (200, 403, 404)),
+    "patch /v1/standing-orders/{key}": Call(StandingOrder, (200, 403, 404, 409, 413, 422), dict),
+    "delete /v1/standing-orders/{key}": Call(StandingOrder, (200, 403, 404)),
+}
+_OF_THE_AREA = {"area", "area_file", "width_km"}
+
+
+def standing_routes(desk: Desk) -> APIRouter:
+    routes, books = APIRouter(prefix="/v1/standing-orders", tags=["standing orders"]), desk.books
+
+    @routes.post("")
+    async def place(request: Request) -> Response:
+        """Order an area once in each period of a schedule. Each period becomes an order. Sending it again is safe."""
+        asked, who = _read(await requests.fields_of(request)), holder_of(request)
+        key, fingerprint = requests.identity_of(asked)
+        await books.refresh()
+        if old := requests.repeated(desk, StandingOrder, key, fingerprint, who):
+            return as_json(200, old)
+        cuts = await requests.cuts_of(desk, asked, terms := requests.terms_of(desk, asked), who)
+        await requests.check_terms(desk, asked.recipe, terms, cuts, who)
+        now = await desk.ground.now()
+        starts = asked.starts or now.replace(second=0)
+        first = await _first_period(desk, asked.schedule, starts, now, who, may_have_begun=True)
+        new = StandingOrder(
+            key,
+            "paused" if asked.paused else "active",
+            who.owner,
+            asked.recipe,
+            terms,
+            fingerprint,
+            now,
+            asked.schedule,
+            starts,
+            first,
+        )
+        await requests.require_waiting(request)
+        while not (old := requests.repeated(desk, StandingOrder, key, fingerprint, who)):
+            if (
+                sum(it.owner == who.owner and not it.ended for it in books.all(StandingOrder))
+                >= MAX_STANDING_ORDERS
+            ):
+                raise Refused(
+                    f"you may have {MAX_STANDING_ORDERS} standing orders; cancel one, or put many sites in one"
+                )
+            if await books.swap((None, new), put={area_key(new): codec.encode(cuts)}):
+                return as_json(201, new)
+        return as_json(200, old)
+
+    @routes.get("")
+    async def list_all(request: Request) -> Response:
+        """List standing orders, newest first. An analyst gets only their own."""
+        refuse_other_parameters(request, ())
+        await books.refresh()
+        shown = filter(holder_of(request).may_see, books.all(StandingOrder))
+        return as_json(200, sorted(shown, key=lambda standing: standing.created, reverse=True))
+
+    @routes.get("/{key}")
+    async def status(request: Request, key: str) -> Response:
+        """Get a standing order. `GET /v1/orders?standing=KEY` lists its periods."""
+        return as_json(200, await requests.find(desk, StandingOrder, key, request))
+
+    @routes.patch("/{key}")
+    async def edit(request: Request, key: str) -> Response:
+        """Edit, pause or resume a standing order, from its next period on. Give only the fields that change."""
+        changes = await requests.fields_of(request)
+        while True:
+            old = await requests.find(desk, StandingOrder, key, request)
+            new, cuts = await _edited(desk, old, changes, holder_of(request))
+            await requests.require_waiting(request)
+            if await books.swap((old, new), put={area_key(new): codec.encode(cuts)} if cuts else {}):
+                return as_json(200, new)
+
+    @routes.delete("/{key}")
+    async def cancel(request: Request, key: str) -> Response:
+        """Cancel a standing order, and those of its periods that are under way."""
+        old = await requests.find(desk, StandingOrder, key, request)
+        await requests.require_waiting(request)
+        while True:
+            new = replace(old, status="cancelled", next=None, ended=old.ended or await desk.ground.now())
+            periods = (it for it in books.all(Order) if it.standing == old.key and not it.ended)
+            if await books.swap((old, new), *((order, progress.cancelling(order)) for order in periods)):
+                return as_json(200, new)
+            old = await requests.find(desk, StandingOrder, key, request)
+
+    return routes
+
+
+def _read(fields: dict[str, object]) -> StandingRequest:
+    if (asked := requests.read_as(StandingRequest, fields)).window:
+        raise InputError("window: each period of a standing order is its own; leave it out")
+    return asked
+
+
+async def _first_period(
+    desk: Desk, schedule: str, starts: datetime, now: datetime, who: Principal, *, may_have_begun: bool
+) -> Period:
+    if first := await desk.worker.first_period(
+        schedule, starts, now, who.name, may_have_begun=may_have_begun
+    ):
+        return first
+    raise InputError(f"schedule: has no period left, since by this fleet's clock it is {now.isoformat()}")
+
+
+async def _edited(
+    desk: Desk, old: StandingOrder, changes: dict[str, object], who: Principal
+) -> tuple[StandingOrder, list[Cut]]:
+    """Return a standing order with `changes`, and its new ground if that is among them."""
+    if old.ended:
+        raise Refused(f"standing order {old.key!r} cannot be changed: it is {old.status}")
+    if changes.keys() & {"key", "recipe"}:
+        raise InputError("a standing order keeps its `key` and its `recipe`; cancel it, and place another")
+    kept = {
+        "recipe": old.recipe,
+        "schedule": old.schedule,
+        "starts": old.starts,
+        "paused": old.status == "paused",
+    }
+    asked = _read(msgspec.to_builtins(codec.known_fields(old.terms) | kept) | changes)
+    terms = replace(old.terms, **codec.known_fields(requests.terms_of(desk, asked)))
+    cuts = await requests.cuts_of(desk, asked, terms, who) if changes.keys() & _OF_THE_AREA else []
+    if terms != old.terms:
+        if not (ground := cuts or await desk.books.area(old)):
+            raise Unavailable("this standing order has just ended; ask again")
+        await requests.check_terms(desk, old.recipe, terms, ground, who)
+    new = replace(old, status="paused" if asked.paused else "active", terms=terms)
+    if (timing := (asked.schedule, asked.starts or old.starts)) != (old.schedule, old.starts):
+        first = await _first_period(desk, *timing, await desk.ground.now(), who, may_have_begun=False)
+        new = replace(new, schedule=timing[0], starts=timing[1], next=first)
+    return new, cuts

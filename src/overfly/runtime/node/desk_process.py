@@ -1,0 +1,82 @@
+"""A control site's order desk, as a child of its API process.
+
+The desk is in the site's process group, so a fault of the site is one of the desk too. But the site goes on if the desk
+ends, and starts another. Only the child imports the desk and its libraries.
+"""
+
+import asyncio
+import os
+import socket
+import sys
+from contextlib import suppress
+from pathlib import Path
+
+import uvloop
+
+from overfly.aio.rpc import BlockingChannel, Message
+from overfly.api import relay_to
+from overfly.model.ports import Records
+from overfly.model.timeouts import SILENT_WALL_S
+from overfly.processes.forks import how_it_ended, set_title
+from overfly.processes.spawn import spawn
+from overfly.runtime.layout import Deployment
+from overfly.runtime.node.records_proxy import RecordsProxy, RecordsServer
+from overfly.security.tokens import Tokens
+
+
+class _Start(Message, frozen=True):
+    site: str
+    token: str
+    relay: str
+    catalogue: str
+
+
+class DeskProcess:
+    """Keeps a desk running. `relay` is the Unix socket on which the site takes requests."""
+
+    def __init__(self, deployment: Deployment, site: str, relay: Path) -> None:
+        self._start = _Start(site, deployment.token, str(relay), str(deployment.folders.catalogue(site)))
+        path = relay.with_name("desk")
+        # This outlives each desk, so that requests wait for one that is starting.
+        self._listener = socket.create_server(str(path), family=socket.AF_UNIX, backlog=socket.SOMAXCONN)
+        self.app = relay_to(path)
+
+    async def run(self, records: Records) -> None:
+        while True:
+            ours, theirs = socket.socketpair()
+            with theirs:
+                socket.send_fds(ours, [b"\0"], [self._listener.fileno()])
+                BlockingChannel[None](ours, None).send(self._start)
+                process = spawn(_run_desk, stdin=theirs.fileno())
+            streams = await asyncio.open_unix_connection(sock=ours)
+            with suppress(EOFError):
+                await RecordsServer(streams).run(records)
+            streams[1].close()
+            process.kill()
+            ending = how_it_ended(await asyncio.to_thread(process.wait))
+            with suppress(OSError):
+                print(f"The order desk {ending}, and is started again.", file=sys.stderr, flush=True)
+            await asyncio.sleep(SILENT_WALL_S)
+
+
+def _run_desk() -> None:
+    set_title("overfly desk")
+    os.setpriority(os.PRIO_PROCESS, 0, max(5, os.getpriority(os.PRIO_PROCESS, 0)))  # Behind every node.
+    from overfly.desk.app import serve
+    from overfly.desk.books import Books
+    from overfly.desk.desk import Desk
+    from overfly.desk.ground_control import GroundControl
+    from overfly.desk.worker import Worker
+
+    connection = socket.socket(fileno=sys.stdin.fileno())
+    listener = socket.socket(fileno=socket.recv_fds(connection, 1, 1)[1][0])
+    start = BlockingChannel[_Start](connection, _Start).receive()
+    assert start is not None
+
+    async def run() -> None:
+        records = RecordsProxy(await asyncio.open_unix_connection(sock=connection))
+        ground = GroundControl(relay_to(Path(start.relay)))
+        desk = Desk(start.site, Books(records), ground, Tokens(records, start.token), Worker())
+        await asyncio.gather(records.run(print), serve(desk, listener))
+
+    uvloop.run(run())

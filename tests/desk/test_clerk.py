@@ -1,0 +1,182 @@
+"""The clerks keep the promises about orders, periods and webhooks, whatever is lost, delayed or restarted."""
+
+import asyncio
+import functools
+import json
+from collections.abc import Callable, Coroutine
+from datetime import timedelta
+from typing import Any
+
+import pytest
+from msgspec.structs import replace
+
+from overfly.desk import progress
+from overfly.desk.books import area_key, cursor_key
+from overfly.desk.schedules import first_period
+from overfly.ground.network.tickets import always_waiting
+from overfly.model import codec
+from overfly.model.job import UNDER_WAY, ErrorBody
+from overfly.orders.areas import Tile
+from overfly.orders.order import Order, StandingOrder
+from overfly.orders.parts import Cut
+from overfly.orders.recipes import Terms, job_over
+from overfly.orders.webhook import Destinations, Webhook
+from tests.desk.world import EPOCH, World
+
+HOUR_S = 3600
+NO_ROOM, OVER_QUOTA = ErrorBody("no room", refused=True), ErrorBody("over quota", refused=True, limit="jobs")
+
+
+def played(test: Callable[..., Coroutine[Any, Any, None]]) -> Callable[..., None]:
+    return functools.wraps(test)(lambda **given: asyncio.run(test(**given)))
+
+
+def ground(parts: int) -> list[Cut]:
+    return [Cut((Tile(0, lon),), (lon, 0, lon, 0), 100) for lon in range(parts)]
+
+
+async def place(world: World, key: str, parts: int, owner: str = "ada", **terms: Any) -> None:
+    order = progress.new_order(
+        key, owner, "mosaic", Terms(**terms), "", ground(parts), world.fleet.date_of(world.now_s)
+    )
+    while not await world.books.swap((None, order), put={area_key(order): codec.encode(ground(parts))}):
+        pass
+
+
+async def place_standing(world: World, schedule: str, recipe: str = "mosaic") -> None:
+    first = first_period(schedule, EPOCH, EPOCH, may_have_begun=True)
+    standing = StandingOrder("watch", "active", "ada", recipe, Terms(), "", EPOCH, schedule, EPOCH, first)
+    assert await world.books.swap((None, standing), put={area_key(standing): codec.encode(ground(1))})
+
+
+async def add_webhooks(world: World, *keys: str) -> None:
+    hooks = [Webhook(key[4:], key[:3], "http://receiver/", ("job", "order"), key) for key in keys]
+    new = [(None, it) for it in (*hooks, Destinations(("http://receiver",)))]
+    assert await world.books.swap(*new, put={cursor_key(hook): codec.encode(0) for hook in hooks})
+
+
+def periods(world: World) -> list[Order]:
+    return sorted(
+        (order for order in world.books.all(Order) if order.standing), key=lambda order: order.created
+    )
+
+
+@pytest.mark.parametrize("seed", range(40))
+@played
+async def test_every_promise_holds_through_lost_calls_restarts_and_rival_clerks(seed: int) -> None:
+    world = World(seed, faults=0.03)
+    draw, seen, stages = world.draw, dict[str, Order](), ("waiting", *UNDER_WAY)
+    world.ends, world.refusal_of = (
+        ["delivered"] * 4 + ["failed"],
+        lambda _: draw.choice([None] * 4 + [NO_ROOM, OVER_QUOTA]),
+    )
+    await add_webhooks(world, "ada/own", "bob/own", "ada/dead")
+    await place_standing(world, "FREQ=HOURLY;INTERVAL=3;COUNT=5", draw.choice(["mosaic", "change"]))
+    for step in range(160):
+        world.faults *= step < 100
+        if world.faults and draw.random() < 0.15:
+            await place(world, f"order-{step}", draw.randint(1, 5), draw.choice(["ada", "bob"]))
+        if world.faults and draw.random() < 0.1 and seen:
+            await world.books.change(Order, draw.choice(list(seen)[-2:]), progress.cancelling)
+        if world.faults and draw.random() < 0.1:
+            world.restart(draw.choice("abc"))
+        await world.play(600)
+        for order in world.books.all(Order):
+            before, seen[order.key] = seen.get(order.key, order), order
+            assert before == order or not before.ended
+            for old, new in zip(before.parts, order.parts, strict=True):
+                assert (
+                    old == new
+                    if old.ended
+                    else new.ended or stages.index(new.status) >= stages.index(old.status)
+                )
+
+    parts = {part.job: part for order in seen.values() for part in order.parts}
+    assert all(order.ended and (order.status == "delivered") != bool(order.reason) for order in seen.values())
+    assert world.admitted.keys() <= parts.keys() and all(change.job.ended for change in world.latest.values())
+    for key, part in parts.items():
+        assert (part.status == "delivered") != bool(part.reason)
+        assert part.status == world.latest[key].job.status if part.expected else part.status != "delivered"
+    assert [order.created for order in periods(world)] == [EPOCH + timedelta(hours=3 * n) for n in range(5)]
+    for owner in ("ada", "bob"):
+        told = [json.loads(body) for hook, _, body in world.posts if hook == f"{owner}/own"]
+        ended = [("job", it.job) for it in world.latest.values()] + [("order", it) for it in seen.values()]
+        due = [(f"{kind}.{it.status}", it.key) for kind, it in ended if it.owner == owner]
+        assert sorted((message["type"], message["data"]["key"]) for message in told) == sorted(due)
+    assert len({its_id for _, its_id, _ in world.posts}) == len(world.posts)
+    assert not world.state.changed("desk/area/", 0) and not world.state.changed("desk/news/ada/own", 0)
+
+
+@played
+async def test_a_job_that_is_admitted_after_its_order_was_cancelled_is_cancelled_too() -> None:
+    world = World()
+    world.refusal_of = lambda _: OVER_QUOTA
+    await place(world, "port", 1)
+    await world.books.change(Order, "port", progress.cancelling)
+    await world.play(HOUR_S)
+    [order], world.refusal_of = world.books.all(Order), lambda _: None
+    await world.submit(
+        job_over([Tile(0, 0)], "mosaic", Terms(key=order.parts[0].job)), world.holders[0], always_waiting
+    )
+    await world.play(HOUR_S)
+    assert order.status == world.latest[order.parts[0].job].job.status == "cancelled"
+
+
+@pytest.mark.parametrize("refusal", [NO_ROOM, OVER_QUOTA])
+@played
+async def test_parts_that_do_not_fit_together_take_turns(refusal: ErrorBody) -> None:
+    world = World()
+    world.refusal_of = lambda _: (
+        None if all(change.job.ended for change in world.latest.values()) else refusal
+    )
+    await place(world, "flood", 4)
+    await world.play(10 * HOUR_S)
+    assert [(order.status, order.share_covered) for order in world.books.all(Order)] == [("delivered", 1)]
+
+
+@played
+async def test_a_part_that_never_fits_fails_with_its_reason_and_the_rest_are_delivered() -> None:
+    world = World()
+    world.refusal_of = lambda job: NO_ROOM if job.key.endswith(".3") else None
+    await place(world, "ports", 4)
+    await world.play(5 * HOUR_S)
+    [order] = world.books.all(Order)
+    assert (order.status, order.share_covered, order.parts[2].reason) == ("partly_delivered", 0.75, "no room")
+
+
+@played
+async def test_an_owner_without_a_token_gets_no_job_and_no_message() -> None:
+    world = World()
+    world.holders = []
+    await add_webhooks(world, "ada/own")
+    await place(world, "port", 1, start="now", deadline_s=HOUR_S)
+    await world.play(2 * HOUR_S)
+    [order], [hook] = world.books.all(Order), world.books.all(Webhook)
+    assert order.status == "failed" and "ada has no token" in str(order.reason)
+    assert not world.admitted and not world.posts and hook.trouble == "its owner has no token"
+
+
+@played
+async def test_a_change_looks_back_to_the_last_product_across_a_period_that_was_paused() -> None:
+    world = World()
+    await place_standing(world, "FREQ=HOURLY;INTERVAL=4;COUNT=4", "change")
+    for hours, status in ((6, "paused"), (4, "active")):
+        await world.play(hours * HOUR_S)
+        await world.books.change(StandingOrder, "watch", functools.partial(replace, status=status))
+    await world.play(8 * HOUR_S)
+    assert [order.status for order in periods(world)] == ["delivered", "delivered", "cancelled", "delivered"]
+    assert (
+        "paused" in str(periods(world)[2].reason) and world.books.all(StandingOrder)[0].status == "finished"
+    )
+    captured_s = [world.latest[key].job.start_s for key in world.admitted]
+    assert [job.steps[0].baseline_s for job in world.admitted.values()] == [None, *captured_s[:2]]
+
+
+@played
+async def test_only_an_owners_oldest_ended_orders_are_forgotten(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("overfly.desk.clerk.KEPT_ORDERS", 2)
+    world = World()
+    for key in ("bob-0", "ada-0", "ada-1", "ada-2"):
+        await place(world, key, 1, key[:3])
+        await world.play(3 * HOUR_S)
+    assert {order.key for order in world.books.all(Order)} == {"bob-0", "ada-1", "ada-2"}

@@ -1,0 +1,128 @@
+"""The desk's worker reads each kind of area, opens nothing else, and refuses what would take too long."""
+
+import asyncio
+import io
+import json
+import zipfile
+from collections.abc import Callable, Coroutine, Iterator
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pyogrio
+import pytest
+import shapely
+from pyproj import Transformer
+
+from overfly.desk.worker import Worker
+from overfly.model.errors import InputError
+from overfly.orders.order import AreaFile, OrderRequest, Period
+
+BOX = (4.05, 51.93, 4.12, 51.98)
+MONDAY = datetime(2027, 1, 4, tzinfo=UTC)
+Ask = Callable[[Callable[[Worker], Coroutine[Any, Any, Any]]], Any]
+
+
+@pytest.fixture(scope="module")
+def ask() -> Iterator[Ask]:
+    with asyncio.Runner() as runner:
+        worker = Worker()
+        yield lambda call: runner.run(call(worker))
+        worker.close()
+
+
+def write_area(path: Path, shape: shapely.Geometry, crs: str = "EPSG:4326") -> Path:
+    there = shapely.transform(
+        shape, Transformer.from_crs(4326, crs, always_xy=True).transform, interleaved=False
+    )
+    driver = "KML" if path.suffix == ".kml" else None
+    pyogrio.raw.write(
+        path, np.array([there.wkb], object), [], [], geometry_type=shape.geom_type, crs=crs, driver=driver
+    )
+    return path
+
+
+def zipped(files: dict[str, bytes]) -> AreaFile:
+    with zipfile.ZipFile(data := io.BytesIO(), "w", zipfile.ZIP_DEFLATED) as archive:
+        for name, content in files.items():
+            archive.writestr(name, content)
+    return AreaFile("area.zip", data.getvalue())
+
+
+def cut(ask: Ask, **area: Any) -> Any:
+    return ask(lambda worker: worker.cut(OrderRequest(recipe="mosaic", **area), repr(area)))
+
+
+@pytest.mark.parametrize(
+    ("name", "crs"), [("a.shp", "EPSG:28992"), ("a.gpkg", "EPSG:32631"), ("a.kml", "EPSG:4326")]
+)
+def test_each_kind_of_file_is_read_in_its_own_coordinate_system(
+    ask: Ask, tmp_path: Path, name: str, crs: str
+) -> None:
+    write_area(tmp_path / name, shapely.box(*BOX), crs)
+    [part] = cut(ask, area_file=zipped({f"in/{path.name}": path.read_bytes() for path in tmp_path.iterdir()}))
+    assert part.bbox == pytest.approx(BOX, abs=1e-4)
+
+
+def test_a_box_may_cross_the_antimeridian(ask: Ask) -> None:
+    assert [part.bbox for part in cut(ask, area=(179.95, -17, -179.95, -16.9))] == [
+        (179.95, -17, -179.95, -16.9)
+    ]
+
+
+@pytest.mark.parametrize(
+    ("damage", "said"), [({"a.prj": None}, "no coordinate system"), ({"a.shp": 120}, "export it again")]
+)
+def test_a_shapefile_that_is_not_whole_is_refused(
+    ask: Ask, tmp_path: Path, damage: dict[str, int | None], said: str
+) -> None:
+    write_area(tmp_path / "a.shp", shapely.box(*BOX))
+    files = {
+        it.name: it.read_bytes()[:size] for it in tmp_path.iterdir() if (size := damage.get(it.name, 10**6))
+    }
+    with pytest.raises(InputError, match=said):
+        cut(ask, area_file=zipped(files))
+
+
+@pytest.mark.parametrize("suffix", [".kml", ".gpkg", ".shp", ".vrt"])
+def test_a_file_cannot_have_another_file_read(ask: Ask, tmp_path: Path, suffix: str) -> None:
+    (other := tmp_path / "other.geojson").write_text(json.dumps(shapely.box(*BOX).__geo_interface__))
+    layer = f'<OGRVRTLayer name="other"><SrcDataSource>{other}</SrcDataSource></OGRVRTLayer>'
+    with pytest.raises(InputError, match="area_file: "):
+        cut(ask, area_file=AreaFile("a" + suffix, f"<OGRVRTDataSource>{layer}</OGRVRTDataSource>".encode()))
+
+
+def test_an_archive_that_unpacks_to_too_much_is_refused(ask: Ask) -> None:
+    with pytest.raises(InputError, match="unpacks to over"):
+        cut(ask, area_file=zipped({"a.kml": bytes(40_000_000)}))
+
+
+def test_a_period_lasts_until_the_next_and_the_last_as_long_as_the_one_before(ask: Ask) -> None:
+    def first(day: float, **how: bool) -> Period | None:
+        return ask(
+            lambda it: it.first_period(
+                "FREQ=WEEKLY;BYDAY=MO,TH;COUNT=2", MONDAY, MONDAY + timedelta(day), "", **how
+            )
+        )
+
+    assert first(1, may_have_begun=True) == Period(MONDAY, MONDAY + timedelta(3))
+    assert first(1) == Period(MONDAY + timedelta(3), MONDAY + timedelta(6))
+    assert first(3) is None
+
+
+@pytest.mark.parametrize(
+    "rule",
+    [
+        "",
+        "daily",
+        "COUNT=3",
+        "FREQ=MINUTELY",
+        "FREQ=DAILY;INTERVAL=0",
+        "FREQ=DAILY\nEXDATE:20270105",
+        "FREQ=HOURLY;BYSETPOS=2",
+    ],
+)
+def test_a_rule_that_is_wrong_or_never_yields_a_date_is_refused(ask: Ask, rule: str) -> None:
+    with pytest.raises(InputError, match="schedule: "):
+        ask(lambda worker: worker.first_period(rule, MONDAY, MONDAY, rule))

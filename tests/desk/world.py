@@ -1,0 +1,202 @@
+"""Three order desks on records and a ground control that lose, delay and refuse calls, all drawn from one seed."""
+
+import asyncio
+import random
+from collections import Counter
+from collections.abc import Callable, Coroutine, Mapping, Sequence
+from contextlib import suppress
+from datetime import UTC, datetime
+from types import SimpleNamespace
+from typing import Any
+
+from msgspec.structs import replace
+
+from overfly.desk.books import Books
+from overfly.desk.clerk import Clerk
+from overfly.desk.desk import Desk
+from overfly.desk.ground_control import FleetFacts
+from overfly.desk.schedules import first_period
+from overfly.ground.network.tickets import IsWaiting
+from overfly.model.errors import Unavailable
+from overfly.model.future import Future
+from overfly.model.history import JobHistory, PlacedStep
+from overfly.model.job import UNDER_WAY, ErrorBody, Job, JobRecord
+from overfly.model.listing import Change, Changes
+from overfly.model.principal import Principal
+from overfly.orders.order import Period
+from overfly.orders.webhook import Webhook
+from overfly.runtime.etcd.state import Snapshot, State, encode_commit
+
+EPOCH = datetime(2027, 1, 4, tzinfo=UTC)
+TICK_S = 10
+"""The mission time of one pass of the event loop."""
+
+
+class World:
+    """It is also each desk's ground control."""
+
+    fleet = FleetFacts("test", EPOCH, {})
+
+    def __init__(self, seed: int = 0, faults: float = 0) -> None:
+        self.draw, self.faults, self.now_s = random.Random(seed), faults, 0
+        self.state = State(Snapshot())
+        self.holders = [Principal("ada", "analyst"), Principal("bob", "analyst")]
+        self.latest: dict[str, Change] = {}
+        self.admitted: dict[str, Job] = {}
+        self.refusal_of: Callable[[Job], ErrorBody | None] = lambda _: None
+        self.ends = ["delivered"]
+        self.posts = Counter[tuple[str, str, bytes]]()
+        self.bugs: list[Exception] = []
+        self.books = Books(_Records(self, is_sound=True))  # type: ignore[arg-type]
+        self._tasks: list[asyncio.Task[None]] = []
+        self._records: dict[str, _Records] = {}
+        self._cursor = 0
+        for site in "abc":
+            self.restart(site)
+
+    def restart(self, site: str) -> None:
+        """Replace a desk. The old one can reach the records no more, but what it has sent may still arrive."""
+
+        async def holders() -> list[Principal]:
+            return self.holders
+
+        async def period(schedule: str, starts: datetime, time: datetime, _: str) -> Period | None:
+            return first_period(schedule, starts, time, may_have_begun=False)
+
+        async def run() -> None:
+            while not records.is_closed:
+                with suppress(Unavailable):
+                    await clerk.round()
+                await self._ticks(10)
+
+        if site in self._records:
+            self._records[site].is_closed = True
+        records = self._records[site] = _Records(self)
+        tokens, worker = SimpleNamespace(holders=holders), SimpleNamespace(first_period=period)
+        clerk = Clerk(Desk(site, Books(records), self, tokens, worker), self.post, self.bugs.append)  # type: ignore[arg-type]
+        self.start(run())
+
+    def start(self, work: Coroutine[Any, Any, None]) -> None:
+        self._tasks.append(asyncio.create_task(work))
+
+    async def play(self, seconds: float) -> None:
+        for _ in range(round(seconds / TICK_S)):
+            self.now_s += TICK_S
+            if self.now_s % 300 == 0:
+                for job in [
+                    it.job for it in self.latest.values() if not it.job.ended and self.draw.random() < 0.5
+                ]:
+                    stages = (*UNDER_WAY, self.draw.choice(self.ends))
+                    self._write(replace(job, status=stages[stages.index(job.status) + 1]))
+            await asyncio.sleep(0)
+        await self.books.refresh()
+        self._tasks = [task for task in self._tasks if not task.done() or task.result()]
+        assert not self.bugs
+
+    async def call(self, act: Callable[[], Any]) -> Any:
+        """Do something far away. Either the request or its answer may be lost, or be held up for long."""
+        await self._on_the_way()
+        result = act()
+        await self._on_the_way()
+        return result
+
+    async def _on_the_way(self) -> None:
+        await self._ticks(self.draw.randrange(600) if self.draw.random() < self.faults / 10 else 1)
+        if self.draw.random() < self.faults:
+            raise Unavailable
+
+    async def _ticks(self, count: int) -> None:
+        for _ in range(count):
+            await asyncio.sleep(0)
+
+    async def now(self) -> datetime:
+        return await self.call(lambda: self.fleet.date_of(self.now_s))
+
+    async def changes(self, after: int | None) -> Changes:
+        def batch() -> Changes:
+            newer = [change for change in self.latest.values() if after is not None and change.cursor > after]
+            return Changes(
+                tuple(newer[:20]), newer[19].cursor if newer[20:] else self._cursor, bool(newer[20:])
+            )
+
+        return await self.call(batch)
+
+    async def submit(self, job: Job, who: Principal, is_wanted: IsWaiting) -> JobRecord | ErrorBody:
+        def admit() -> JobRecord | ErrorBody:
+            if job.key not in self.latest:
+                if refusal := self.refusal_of(job):
+                    return refusal
+                self.admitted[job.key] = job
+                self._write(
+                    JobRecord(
+                        job.key,
+                        "accepted",
+                        "",
+                        job.priority,
+                        self.now_s,
+                        0,
+                        self.now_s + 3000,
+                        owner=who.name,
+                    )
+                )
+            return self.latest[job.key].job
+
+        if not await is_wanted():
+            raise Unavailable
+        await self._ticks(self.draw.randrange(2000) if self.draw.random() < self.faults else 0)
+        return await self.call(admit)
+
+    async def cancel(self, key: str, owner: str) -> None:
+        await self.call(
+            lambda: (
+                self.latest[key].job.ended or self._write(replace(self.latest[key].job, status="cancelled"))
+            )
+        )
+
+    async def history(self, key: str) -> JobHistory:
+        record, job = self.latest[key].job, self.admitted[key]
+        tasks = tuple(
+            PlacedStep(step.id, 0, step.op, "a-000", record.start_s, record.start_s, 0, None)
+            for step in job.steps
+        )
+        return JobHistory(record, job, (), tasks, ())
+
+    async def post(self, hook: Webhook, its_id: str, body: bytes) -> str | None:
+        if hook.name == "dead":
+            await asyncio.Future()
+        try:
+            return await self.call(lambda: self.posts.update([(hook.key, its_id, body)]))
+        except Unavailable:
+            return "it did not answer"
+
+    def _write(self, job: JobRecord) -> None:
+        self._cursor += 1
+        self.latest.pop(job.key, None)
+        self.latest[job.key] = Change(self._cursor, job)
+
+
+class _Records:
+    def __init__(self, world: World, *, is_sound: bool = False) -> None:
+        self._world, self._is_sound, self.is_closed = world, is_sound, False
+
+    def __getattr__(self, read: str) -> Callable[..., Future[Any]]:
+        more = ("", 500) if read == "scan" else ()
+        return lambda *given: self._call(lambda: getattr(self._world.state, read)(*given, *more))
+
+    def commit(
+        self, expect: Mapping[str, int], put: Mapping[str, bytes], delete: Sequence[str]
+    ) -> Future[Any]:
+        return self._call(lambda: self._world.state.apply(encode_commit(expect, put, delete)))
+
+    def _call(self, act: Callable[[], Any]) -> Future[Any]:
+        async def settle() -> None:
+            try:
+                if self.is_closed:
+                    raise Unavailable
+                outcome.resolve(act() if self._is_sound else await self._world.call(act))
+            except Unavailable as error:
+                outcome.fail(error)
+
+        outcome: Future[Any] = Future()
+        self._world.start(settle())
+        return outcome

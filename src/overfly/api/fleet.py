@@ -1,6 +1,7 @@
 """Serves the state of the whole fleet: its nodes, their positions and contacts, and the leader's state estimate."""
 
 import asyncio
+import math
 from functools import cache, lru_cache
 
 import msgspec
@@ -25,20 +26,22 @@ INTERVAL_S = 600
 
 def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
     routes, fleet, host = APIRouter(prefix="/v1/fleet", tags=["operators"]), site.fleet, site.host
-    propagator = cache(lambda: Propagator(fleet, fleet.satellites))
+    propagator = cache(lambda: Propagator(fleet, fleet.satellites, site.almanac))
 
     def clock() -> dict[str, float]:
         return {"now_s": host.now(), "speed": round(host.speed, 1)}
 
     @lru_cache(maxsize=4)
-    def interval(number: int) -> asyncio.Task[bytes]:
+    def interval(number: int, _digest: int) -> asyncio.Task[bytes]:
         from_s = number * INTERVAL_S
         table = contacts.near(from_s).contacts
         return asyncio.create_task(asyncio.to_thread(encode_sky, propagator(), table, from_s))
 
     @lru_cache(maxsize=1)
-    def doubts_in(hour: int) -> asyncio.Task[dict[str, list[str]]]:
-        return asyncio.create_task(asyncio.to_thread(doubts_about, fleet, hour * 3600))
+    def doubts_in(hour: int, _digest: int) -> asyncio.Task[dict[str, list[str]]]:
+        return asyncio.create_task(
+            asyncio.to_thread(doubts_about, site.almanac.fleet_at(fleet, math.inf), hour * 3600)
+        )
 
     @routes.get("")
     async def describe(request: Request) -> Response:
@@ -84,7 +87,7 @@ def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
     @routes.get("/doubts", dependencies=[OBSERVERS_TOO])
     async def list_doubts() -> Response:
         """Get the satellites whose orbits allow no contact in this hour, and each doubt about the orbits in words."""
-        return as_json(200, await asyncio.shield(doubts_in(int(host.now() // 3600))))
+        return as_json(200, await asyncio.shield(doubts_in(int(host.now() // 3600), site.almanac.digest)))
 
     @routes.get("/sky/{number}", dependencies=[OBSERVERS_TOO])
     async def sky(number: int) -> Response:
@@ -96,7 +99,9 @@ def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
             raise HTTPException(
                 404, f"that interval is not near: the present one is {host.now() // INTERVAL_S:.0f}"
             )
-        return Response(await asyncio.shield(interval(number)), media_type="application/json")
+        return Response(
+            await asyncio.shield(interval(number, site.almanac.digest)), media_type="application/json"
+        )
 
     return routes
 

@@ -26,6 +26,7 @@ from overfly.audit.geometry import Orbits
 from overfly.audit.holdings import Traces, trace_outputs
 from overfly.audit.injection import check_inactive_nodes, check_injection
 from overfly.audit.job_log import JobLog, gather_job_logs
+from overfly.audit.orbit_changes import check_versions
 from overfly.audit.products import Products
 from overfly.audit.record import gc_paused, read_record
 from overfly.audit.status import check_status
@@ -88,8 +89,9 @@ def _check_jobs(audit: Audit, logs: Sequence[JobLog]) -> Figures:
 
 
 def _check_contacts(audit: Audit, _: Sequence[JobLog]) -> Figures:
-    check_contacts(audit, Orbits(audit.fleet))
+    check_contacts(audit, Orbits(audit.fleet, audit.record.versions))
     check_injection(audit)
+    check_versions(audit)
     return {"control_tb": sum(contact.control_mb for contact in audit.record.contacts) / 1e6}
 
 
@@ -98,7 +100,7 @@ def _check_executions(audit: Audit, logs: Sequence[JobLog]) -> Figures:
     for log, job, sizes_mb, traces in _traced(audit, logs, flag=True):
         executions.add(log, job, sizes_mb, traces)
         stores.add(log, traces)
-    executions.finish(Orbits(audit.fleet))
+    executions.finish(Orbits(audit.fleet, audit.record.versions))
     stores.finish()
     return {"peak_storage_mb": stores.peak_mb, "left_in_orbit_mb": stores.left_mb}
 

@@ -39,6 +39,16 @@ class Started(Logged):
     pass
 
 
+class FleetChanged(Logged, tag="fleet_changed"):
+    version: int
+    from_s: float
+    at_s: float = 0.0
+    by: str = ""
+    satellites: tuple[str, ...] = ()
+    orbits: str = ""
+    """These are the version itself. Only a record that was merged from a cluster's hosts needs them."""
+
+
 class Failure(Logged):
     kind: str
     about: tuple[str, ...] = ()
@@ -191,7 +201,7 @@ class ReadAgain(PieceEvent, tag="read_again"):
 
 
 Event = (
-    Started | Failure | Incident | Fault | Booked | Ordered | Replanned | Delivered | Failed
+    Started | FleetChanged | Failure | Incident | Fault | Booked | Ordered | Replanned | Delivered | Failed
     | Captured | Computed | Saved | Superseded | Stored | Kept | Released | SetAside | ReadAgain
 )  # fmt: skip
 

@@ -17,6 +17,8 @@ Cloud over a capture that asked for a limit excuses both: see `cloud.py`.
 A step, output or contact that is worse than its figure is a fault too, but only for the jobs that an event which names
 it says it has held up: see `variation.py`.
 
+A new orbit excuses a job that had booked that satellite: see `orbit_changes.py`.
+
 A `room_taken` excuses a job that had booked its `store`, if the job `by` had data there and was hit by the fault.
 
 In a run without faults, no failure event may name a job, unless an overrun, variation, cloud or the job's own
@@ -32,6 +34,7 @@ from overfly.audit.context import Audit
 from overfly.audit.dependencies import Dependencies
 from overfly.audit.events import Booked, Failure, Ordered, Stored
 from overfly.audit.job_log import JobLog
+from overfly.audit.orbit_changes import ORBIT_CHANGED, orbit_objection
 from overfly.audit.outages import ONE_SHOT, STOPS, Outage
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.variation import KINDS, variation_objection
@@ -58,9 +61,15 @@ def check_feasibility(audit: Audit, log: JobLog) -> None:
         audit.outages.all
         or plug_in_failed(audit, log)
         or cloudy_looks(audit, log)
+        or _lost_to_a_new_orbit(audit, log)
         or _was_held_up_by_variation(audit, log)
     ):
         _check_never_set_back(audit, log)
+
+
+def _lost_to_a_new_orbit(audit: Audit, log: JobLog) -> bool:
+    failures = (failure for failure in audit.setbacks[log.key] if failure.kind == ORBIT_CHANGED)
+    return any(orbit_objection(audit, log, failure) is None for failure in failures)
 
 
 def _was_held_up_by_variation(audit: Audit, log: JobLog) -> bool:
@@ -161,6 +170,9 @@ def _objection(audit: Audit, log: JobLog, dependencies: Dependencies, failure: F
     if failure.kind in KINDS:
         is_in_time = failure.t <= log.due_s + SKEW_S
         return variation_objection(audit, dependencies, failure) if is_in_time else _TOO_LATE
+    if failure.kind == ORBIT_CHANGED:
+        is_in_time = failure.t <= log.due_s + SKEW_S or _ground_was_recovering(audit, failure.t, [])
+        return orbit_objection(audit, log, failure) if is_in_time else _TOO_LATE
     if not (faults := list(_faults(audit, failure))):
         return "names no node that had had a fault"
     if failure.kind == "room_taken":

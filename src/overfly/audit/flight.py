@@ -39,7 +39,7 @@ class _Load(NamedTuple):
 
 
 def check_flight(audit: Audit, logs: Sequence[JobLog]) -> Figures:
-    fleet, orbits, figures = audit.fleet, Orbits(audit.fleet), Figures()
+    fleet, orbits, figures = audit.fleet, Orbits(audit.fleet, audit.record.versions), Figures()
     captures: defaultdict[str, list[_Capture]] = defaultdict(list)
     steps: defaultdict[str, list[Computed]] = defaultdict(list)
     for log in logs if fleet.longest_turn_s or fleet.power else ():

@@ -4,12 +4,14 @@ Nothing is shared with the code that plans. Vectors are Earth-fixed, in km, one 
 """
 
 import math
+from collections.abc import Sequence
 from datetime import UTC, datetime
 
 import numpy as np
 from numpy.typing import NDArray
 from sgp4.api import WGS72, Satrec
 
+from overfly.model.almanac import FleetVersion
 from overfly.model.fleet import Elements, Fleet
 
 Floats = NDArray[np.float64]
@@ -24,9 +26,13 @@ _SGP4_ZERO = datetime(1949, 12, 31, tzinfo=UTC)
 
 
 class Orbits:
-    def __init__(self, fleet: Fleet) -> None:
+    def __init__(self, fleet: Fleet, versions: Sequence[FleetVersion] = ()) -> None:
         self._epoch_days = (fleet.epoch - _J2000).total_seconds() / 86400
-        self._satellites = [_propagator(elements) for elements in fleet.satellites]
+        self._satellites = [[(-math.inf, _propagator(elements))] for elements in fleet.satellites]
+        """Each satellite's orbits, with the time from which each holds."""
+        for version in versions:
+            for elements in version.elements():
+                self._satellites[fleet.index[elements.name]].append((version.from_s, _propagator(elements)))
 
     def positions(self, satellite: Ints, time_s: Floats) -> Floats:
         """Return the position of each `satellite[i]` at `time_s[i]`. It is NaN if SGP4 fails, as after re-entry."""
@@ -35,8 +41,13 @@ class Orbits:
         order = np.argsort(satellite, kind="stable")
         for rows in np.split(order, np.flatnonzero(np.diff(satellite[order])) + 1):
             if len(rows):
-                propagator = self._satellites[satellite[rows[0]]]
-                _, teme[rows], _ = propagator.sgp4_array(np.full(len(rows), _J2000_JD), days[rows])
+                from_s, propagators = zip(*self._satellites[satellite[rows[0]]], strict=True)
+                holding = np.searchsorted(from_s, time_s[rows], "right") - 1
+                for which in np.unique(holding):
+                    some = rows[holding == which]
+                    _, teme[some], _ = propagators[which].sgp4_array(
+                        np.full(len(some), _J2000_JD), days[some]
+                    )
         return _earth_fixed(teme, days)
 
     def inertial(self, vectors: Floats, time_s: Floats) -> Floats:

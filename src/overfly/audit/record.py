@@ -19,6 +19,7 @@ from overfly.audit.events import (
     Event,
     Failure,
     Fault,
+    FleetChanged,
     Incident,
     JobEvent,
     Started,
@@ -26,12 +27,15 @@ from overfly.audit.events import (
     read_events,
     read_lines,
 )
+from overfly.model.almanac import Almanac, FleetVersion
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
+from overfly.model.new_orbits import require_known
 from overfly.model.variation import EXACT, Variation
 from overfly.workloads import faults
+from overfly.workloads.changes import read_changes, versions_of
 from overfly.workloads.workload import Submission, read_workload
 
 
@@ -88,6 +92,9 @@ class Record:
     failures: list[Failure] = field(default_factory=list)
     incidents: list[Incident] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
+    commits: list[FleetChanged] = field(default_factory=list)
+    versions: tuple[FleetVersion, ...] = ()
+    """Every version of the fleet but the first. The world follows them, whether or not they were committed."""
     end_s: float = 0.0
     """The time of the last event or call."""
 
@@ -96,6 +103,8 @@ class Record:
             self.job_events[event.job].append(event)
         elif isinstance(event, Started):
             self.starts.append(event)
+        elif isinstance(event, FleetChanged):
+            self.commits.append(event)
         elif isinstance(event, Failure):
             self.failures.append(event)
         elif isinstance(event, Incident):
@@ -151,7 +160,24 @@ def read_record(folder: Path, only: str | None = None) -> Record:
     ]
     for events in logs:
         events.sort(key=attrgetter("t"))
+    record.versions = _read_versions(folder, record)
     return record
+
+
+def _read_versions(folder: Path, record: Record) -> tuple[FleetVersion, ...]:
+    """Return the versions by the run's change file, or without one by what ground control has logged."""
+    if path := _find(folder, "changes.jsonl"):
+        return versions_of(read_changes(path, record.fleet))
+    almanac = Almanac()
+    for number, event in sorted({event.version: event for event in record.commits}.items()):
+        if event.orbits:
+            version = FleetVersion.from_log(msgspec.structs.asdict(event))
+        else:
+            orbits = load_fleet(_required(folder, f"fleets/{number}/fleet.toml")).satellites
+            require_known(orbits, record.fleet, f"{folder}, version {number}")
+            version = almanac.next_version(record.fleet, orbits, event.at_s, event.from_s)
+        almanac.hear([version])
+    return almanac.versions
 
 
 def _find(folder: Path, name: str) -> Path | None:

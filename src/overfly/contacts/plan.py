@@ -64,7 +64,7 @@ class SearchTable(NamedTuple):
 class ContactPlan:
     def __init__(self, fleet: Fleet, cache: Path | None = None, tuning: Tuning | None = None) -> None:
         tuning = tuning or Tuning()
-        self._fleet, self._tuning = fleet, tuning
+        self.fleet, self._tuning = fleet, tuning
         self._planner = BlockPlanner(fleet, tuning)
         self._block_s = self._planner.block_s
         self.bookable_antennas = self._planner.bookable_antennas
@@ -133,7 +133,7 @@ class ContactPlan:
 
     def of(self, node: str, start_s: float, end_s: float) -> list[Contact]:
         """Return the node's contacts that overlap the span, sorted by start."""
-        names, index = self._fleet.names, self._fleet.index[node]
+        names, index = self.fleet.names, self.fleet.index[node]
         contacts = []
         for table in self.blocks(start_s, end_s):
             own = slice(table.first[index], table.first[index + 1])
@@ -153,7 +153,7 @@ class ContactPlan:
         """Return whether a pass that was booked, in this version or an earlier one, still lies in an opening."""
         if self.almanac.number_at(end_s) == FIRST_VERSION:
             return True
-        index = self._fleet.index
+        index = self.fleet.index
         for table in self.blocks(start_s, end_s):
             own = slice(*table.first[len(index) + index[satellite] :][:2])
             is_around = (table.start_s[own] <= start_s) & (end_s <= table.end_s[own])
@@ -187,7 +187,7 @@ class ContactPlan:
 
         In a pass, the first node is the satellite.
         """
-        names = self._fleet.names
+        names = self.fleet.names
         for block in range(int(start_s // self._block_s), self._span(start_s, end_s)[1] + 1):
             table = self._block(block)
             sender = senders(table)
@@ -206,7 +206,7 @@ class ContactPlan:
         )
 
     def _load_unbroken(self, span: _Span) -> ContactTable:
-        table, index = self._whole._tables.get(span, self._load), self._fleet.index
+        table, index = self._whole._tables.get(span, self._load), self.fleet.index
         end_s = table.end_s.copy()
         for contact in self._broken:
             for sender, peer in permutations((index[contact.witness], index[contact.peer])):
@@ -259,7 +259,7 @@ class ContactPlan:
         if first == last and (unlimited := self._unlimited):
             from_s, until_s = first * self._block_s, (first + 1) * self._block_s + self.longest_s
             around = unlimited.blocks(from_s - REACH_S, until_s + REACH_S)
-            return thinned(self._fleet, unlimited._block(first), around, self._tuning.work_share)
+            return thinned(self.fleet, unlimited._block(first), around, self._tuning.work_share)
         if first == last:
             return self._planner.plan(first)
         return join([self._block(block) for block in range(first, last + 1)])
@@ -268,7 +268,7 @@ class ContactPlan:
         is_published = block * self._block_s < almanac.versions[-1].from_s + PUBLISHED_S
         basis = almanac.latest - 1 if is_published else FIRST_VERSION
         before = self.as_of(FIRST_VERSION)._block(block - 1) if block else self._planner.plan(-1)
-        mender = BlockMender(self._fleet, almanac, self._tuning, block)
+        mender = BlockMender(self.fleet, almanac, self._tuning, block)
         return mender.mend(self.as_of(basis)._block(block), basis, before)
 
 

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 
 from overfly.contacts.plan import ContactPlan
 from overfly.contacts.routes import Router
+from overfly.dtn.almanac_keeper import AlmanacKeeper
 from overfly.dtn.bookings import Bookings
 from overfly.dtn.custody import Custody, CustodyOwner
 from overfly.dtn.forwarding import Forwarder
@@ -30,6 +31,8 @@ class Agent(CustodyOwner):
         """Whether this node's host has never run it before. Only the driver can know that."""
         self.linked_s = -math.inf
         """When a contact last came up here."""
+        self.almanac = contacts.almanac
+        self.almanac_keeper = AlmanacKeeper(host, fleet, contacts.almanac)
         self.router = Router(fleet, contacts)
         self.bookings = Bookings(host, fleet, contacts.bookable_antennas.get(host.name, 1))
         self.links = Links(host, self.router, self.bookings)
@@ -52,6 +55,7 @@ class Agent(CustodyOwner):
         with self.host.logging_together():
             self.host.log("started")
             self.load()
+        self.almanac_keeper.load()
         if (reason := self.host.disk.label(DAMAGE, DAMAGE)) is not None:
             self.report_damage(reason.decode())
             self.host.disk.delete(DAMAGE, DAMAGE)
@@ -80,6 +84,9 @@ class Agent(CustodyOwner):
     def jobs(self) -> list[str]:
         """Return the keys of the jobs whose data this node stores. Subclasses add those that they run or control."""
         return list(self.store.jobs)
+
+    def would_point(self, added_in: int, start_s: float) -> bool:
+        return self.almanac_keeper.heard_s(added_in) < start_s - self.fleet.pointing_s
 
     def link_up(self, contact: Contact) -> None:
         self.linked_s = self.host.now()

@@ -173,6 +173,13 @@ class Almanac:
         return FleetVersion.of(self.latest + 1, at_s, max(from_s, self.last_from_s), new, by)
 
 
+def basis_of(first: Fleet) -> str:
+    """Return a hash of the first version's nodes and orbits. Versions that were made on another basis do not count."""
+    # The last digits of a computed number, such as a mean motion, may differ between machines.
+    numbers = [f"{number:.12g}" for one in first.satellites for number in _PACKED.unpack(_pack(one))]
+    return f"{_hash(first.names, numbers):x}"
+
+
 def _pack(elements: Elements) -> bytes:
     return _PACKED.pack(elements.epoch.timestamp(), *(getattr(elements, name) for name in _NUMBERS))
 

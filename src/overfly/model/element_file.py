@@ -182,7 +182,7 @@ def _elements(raw: object, place: str) -> Elements:
     omm = convert(raw, _Omm, place)
     fields = structs.asdict(omm)
     fields["title"] = "".join(filter(str.isprintable, re.sub(r"\s", " ", omm.title))).strip()[:_TITLE_CHARS]
-    fields.update(name=str(omm.name), epoch=_epoch(omm.epoch, place))
+    fields.update(name=str(omm.name), epoch=read_epoch(omm.epoch, place))
     return Elements(**fields)
 
 
@@ -197,7 +197,7 @@ def _value(key: str, value: object) -> object:
     return text or None
 
 
-def _epoch(text: str, place: str) -> datetime:
+def read_epoch(text: str, place: str) -> datetime:
     try:
         day = (
             f"{datetime.strptime(text[:8], '%Y-%j'):%Y-%m-%d}"

@@ -131,6 +131,18 @@ def parse_fleet(text: str, folder: Path) -> Fleet:
     return _parse(text, folder, "fleet file")
 
 
+def parse_fleet_alone(text: str, elements: str) -> Fleet:
+    """Parse the text of a fleet file with that of its element file. No file is opened, so the fleet has no `scenes`."""
+    return _parse(text, elements, "fleet")
+
+
+def texts_of(path: Path) -> tuple[str, str | None]:
+    """Return the text of the fleet file at `path`, and that of its element file if it has one."""
+    load_fleet(path)
+    elements = decode_toml(text := read_text(path)).get("elements")
+    return text, elements and read_text(path.parent / elements)
+
+
 class FleetCopy(NamedTuple):
     """What makes a copy of a fleet file that works in any folder."""
 
@@ -190,7 +202,8 @@ def _copy_files(sources: dict[str, Path], folder: Path) -> None:
             shutil.copyfile(source, folder / name)
 
 
-def _parse(text: str, folder: Path, place: str) -> Fleet:
+def _parse(text: str, beside: Path | str, place: str) -> Fleet:
+    """`beside` is the folder of the files that `text` names, or else the text of its element file."""
     try:
         raw = decode_toml(text)
     except ValueError as error:
@@ -199,7 +212,7 @@ def _parse(text: str, folder: Path, place: str) -> Fleet:
     _check_crosslink(file.crosslink, file.settings, f"{place}, [crosslink]")
     file = replace(file, epoch=file.epoch.astimezone(UTC))
     passed_on = {key: value for key, value in asdict(file).items() if key in Fleet.__struct_fields__}
-    fleet = Fleet(satellites=_satellites(file, folder), **passed_on)
+    fleet = Fleet(satellites=_satellites(file, beside), **passed_on)
     fleet = replace(fleet, variants=_named_variants(file, fleet, place))
     name, count = Counter((GROUND, *fleet.names)).most_common(1)[0]
     if count > 1:
@@ -207,10 +220,10 @@ def _parse(text: str, folder: Path, place: str) -> Fleet:
         raise InputError(f"{place}: the name `{name}` {why}; give each shell and station a name of its own")
     _check_hardware(fleet, place)
     settings, chosen = fleet.settings, raw.get("overfly", {})
-    if "imagery" in chosen:
-        scenes = scenes_at(folder / settings.imagery, f"{place}, [overfly]")
+    if "imagery" in chosen and isinstance(beside, Path):
+        scenes = scenes_at(beside / settings.imagery, f"{place}, [overfly]")
         fleet = replace(fleet, scenes=tuple(str(scene.absolute()) for scene in scenes))
-    for number, table in enumerate(settings.scene, 1):
+    for number, table in enumerate(settings.scene if isinstance(beside, Path) else (), 1):
         if not any(table.names(Path(scene).name) for scene in fleet.scenes):
             raise InputError(
                 f"{place}, [overfly], scene {number}: `files` is {shown(table.files)}, which names no scene of "
@@ -219,8 +232,8 @@ def _parse(text: str, folder: Path, place: str) -> Fleet:
     for op in BUILT_IN_OPS:
         if op in fleet.ops and fleet.ops[op].yields != "raster":
             raise InputError(f"{place}, [op], [{op}]: a built-in operation has no `yields`; remove it")
-    if fleet.weather and fleet.weather.grib:
-        if not os.path.isfile(path := folder / fleet.weather.grib):  # noqa: PTH113 (`is_file` raises on a long name)
+    if fleet.weather and fleet.weather.grib and isinstance(beside, Path):
+        if not os.path.isfile(path := beside / fleet.weather.grib):  # noqa: PTH113 (`is_file` raises on a long name)
             raise InputError(f"{place}, [weather]: `grib` names {path}, which is not a file; check the path")
         fleet = replace(fleet, weather=replace(fleet.weather, grib=str(path.resolve())))
     if "piece_mb" not in chosen:
@@ -233,9 +246,13 @@ def _parse(text: str, folder: Path, place: str) -> Fleet:
     return replace(fleet, settings=settings)
 
 
-def _satellites(file: _FleetFile, folder: Path) -> tuple[Elements, ...]:
-    if file.elements:
-        given = parse_elements(read_text(folder / file.elements), folder / file.elements, file.epoch)
+def _satellites(file: _FleetFile, beside: Path | str) -> tuple[Elements, ...]:
+    if file.elements and isinstance(beside, str):
+        given = parse_elements(beside, Path("elements"), file.epoch)
+    elif file.elements:
+        given = parse_elements(
+            read_text(Path(beside, file.elements)), Path(beside) / file.elements, file.epoch
+        )
     else:
         given = tuple(one for shell in file.shell or () for one in _walker_delta(shell, file.epoch))
     return tuple(replace(one, epoch=one.epoch - timedelta(seconds=file.orbits_ahead_s)) for one in given)

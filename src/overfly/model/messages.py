@@ -10,6 +10,7 @@ the next one makes up for it.
 import zlib
 
 from overfly.model import codec
+from overfly.model.almanac import FIRST_DIGEST, FleetVersion
 from overfly.model.codec import Extensible, Message
 from overfly.model.contact import StandingLink
 from overfly.model.identity import FIRST_ERA, Era, JobId
@@ -167,6 +168,15 @@ class GatherStrays(Message, frozen=True, tag=10):
     destination: str
 
 
+class NewVersions(Message, frozen=True, tag=20):
+    """The versions of the fleet that a node lacks. With none, it only asks for the digest of the node's almanac."""
+
+    versions: tuple[FleetVersion, ...]
+    latest: int
+    since_s: float
+    """When the sender began to lead. A node forgets any version after the `latest` that it had before then."""
+
+
 Telecommand = (
     Poll
     | Execute
@@ -178,6 +188,7 @@ Telecommand = (
     | CancelLinks
     | Loan
     | GatherStrays
+    | NewVersions
 )
 """An order from ground control. Its tag is a number, since a name would cost room on the uplink."""
 
@@ -327,6 +338,8 @@ class Telemetry(Message, frozen=True, tag=0):
     """How much of `stored_mb` is for outputs that have not been made yet."""
     is_first_start: bool = False
     """Whether the sender's host had never run it before `boot_s`. The hosts of a cluster start at any time."""
+    almanac: int = FIRST_DIGEST
+    """The digest of the versions of the fleet that the satellite has."""
 
 
 COMPRESS_FROM_BYTES = 8000

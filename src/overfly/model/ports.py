@@ -9,6 +9,7 @@ from typing import Literal, Protocol
 
 from msgspec import Struct
 
+from overfly.model.almanac import FleetVersion
 from overfly.model.bundles import Bundle, ControlBundle, DataBundle
 from overfly.model.codec import Extensible, Message
 from overfly.model.contact import Contact
@@ -255,6 +256,9 @@ class Node(Protocol):
     def timed(self, contact: Contact, rate_share: float) -> None:
         """Note the share of its planned rate that a contact has carried. It is told once, after bytes have crossed."""
 
+    def would_point(self, added_in: int, start_s: float) -> bool:
+        """Return whether the node has heard in time of the version of the fleet that has added a contact."""
+
 
 class Entry(Extensible, frozen=True):
     key: str
@@ -314,6 +318,9 @@ class Planners(Protocol):
 
     def apply(self, change: Sequence[Reservations]) -> None:
         """Replace some jobs' reservations with those in `change`, in every worker's replica of the ledger."""
+
+    def follow(self, versions: Sequence[FleetVersion]) -> None:
+        """Have every worker plan by these versions of the fleet, until the next `reset`."""
 
     def plan(self, request: PlanRequest) -> Future[Proposal]:
         """Plan a job: repairs go first, then urgent jobs. The future fails with `Unavailable` if the worker dies."""

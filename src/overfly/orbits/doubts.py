@@ -38,14 +38,19 @@ def out_of_reach(fleet: Fleet, time_s: float) -> list[str]:
     return [one.name for one, unseen in zip(alone, is_unseen, strict=True) if unseen]
 
 
-def doubts(fleet: Fleet, time_s: float = 0) -> Iterator[str]:
-    """Yield a sentence for each kind of doubt about the fleet's orbits at that time."""
+def ages_days(fleet: Fleet, time_s: float) -> dict[str, float]:
+    """Return how far each satellite's elements are from a time."""
     # A shell's satellites have no catalogue numbers, and their orbits are as good at one time as at another.
-    ages = {
+    return {
         one.name: abs((fleet.epoch - one.epoch).total_seconds() + time_s) / _DAY_S
         for one in fleet.satellites
         if one.name.isdigit()
     }
+
+
+def doubts(fleet: Fleet, time_s: float = 0) -> Iterator[str]:
+    """Yield a sentence for each kind of doubt about the fleet's orbits at that time."""
+    ages = ages_days(fleet, time_s)
     if old := [name for name, days in ages.items() if days > _OLD_DAYS]:
         yield (
             f"the elements of {_some(old, fleet)} are up to {max(ages.values()):,.0f} days from the fleet's time, so "

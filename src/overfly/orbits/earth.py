@@ -49,6 +49,14 @@ def gmst_rad(days: _Days) -> _Days:
     return (days % 1 + seconds / 86400) % 1 * math.tau
 
 
+def earth_fixed(teme: Floats, days: Floats, *, backwards: bool = False) -> Floats:
+    """Turn vectors, indexed by time, satellite and axis, from TEME to the Earth's frame, or `backwards`."""
+    x, y, z = np.moveaxis(teme, -1, 0)
+    turn = gmst_rad(days)[:, None]
+    cos, sin = np.cos(turn), np.sin(-turn if backwards else turn)
+    return np.ascontiguousarray(np.stack([cos * x + sin * y, cos * y - sin * x, z], axis=-1))
+
+
 def sun_direction(days: Floats) -> tuple[Floats, Floats, Floats]:
     """Return the three Earth-fixed components of the unit vector towards the Sun, at each time."""
     anomaly = np.radians(357.529 + 0.98560028 * days)

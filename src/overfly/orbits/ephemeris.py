@@ -13,7 +13,7 @@ from sgp4.api import WGS72, Satrec, SatrecArray
 
 from overfly.model.almanac import Almanac
 from overfly.model.fleet import Elements, Fleet
-from overfly.orbits.earth import J2000_JD, days_since_j2000, gmst_rad
+from overfly.orbits.earth import J2000_JD, days_since_j2000, earth_fixed, gmst_rad
 from overfly.orbits.kernel import Floats, kernel
 from overfly.orbits.lru import LruCache
 
@@ -52,10 +52,7 @@ class Propagator:
         days = self._epoch_days + times_s / 86400
         errors, teme_km, _ = orbits.sgp4(np.full_like(days, J2000_JD), days)
         teme_km[errors != 0] = np.nan
-        x, y, z = teme_km.T
-        turn = gmst_rad(days)[:, None]
-        cos, sin = np.cos(turn), np.sin(turn)
-        return np.ascontiguousarray(np.stack([cos * x + sin * y, cos * y - sin * x, z], axis=-1))
+        return earth_fixed(teme_km.swapaxes(0, 1), days)
 
     def ephemeris(self, start_s: float, end_s: float) -> Ephemeris:
         """Return positions from `start_s` to `end_s`, with the extra samples at each end that interpolation needs."""

@@ -6,10 +6,11 @@ this folder alone.
 
 import heapq
 import json
+import math
 import shutil
 import tempfile
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import chain
 from operator import itemgetter
 from pathlib import Path
@@ -17,11 +18,14 @@ from typing import Any
 
 import msgspec
 
+from overfly.contacts.plan import ContactPlan
+from overfly.model.almanac import FIRST_VERSION, FleetVersion
 from overfly.model.errors import InputError
 from overfly.model.fleet_file import copy_fleet, load_fleet
 from overfly.runs.events import EventLog, read_events
 from overfly.runs.history import HistoryEntry
 from overfly.runs.summary import EVENTS, Cost, Summary, summarize
+from overfly.workloads.changes import FleetChange, read_changes
 from overfly.workloads.faults import Fault
 from overfly.workloads.lines import read_json_lines, read_plain, write_plain, write_timed
 from overfly.workloads.workload import read_workload
@@ -29,6 +33,8 @@ from overfly.workloads.workload import read_workload
 FLEET = "fleet.toml"
 WORKLOAD = "workload.jsonl.gz"
 FAULTS = "faults.jsonl"
+CHANGES = "changes.jsonl"
+VERSIONS_FOLDER = "fleets"
 VARIATION = "variation.jsonl"
 """The `vary` line of a run whose record has no fault file."""
 HISTORY = "history.jsonl"
@@ -59,6 +65,7 @@ class Record:
         fleet_path: Path,
         workload_path: Path,
         faults_path: Path | None,
+        changes: Sequence[FleetChange] = (),
         *,
         buffered: bool = False,
     ) -> "Record":
@@ -73,17 +80,30 @@ class Record:
             copy_fleet(fleet_path, inputs)
             write_plain(inputs / WORKLOAD, read_plain(workload_path))
             write_plain(inputs / FAULTS, read_plain(faults_path) if faults_path else b"")
-            shutil.rmtree(out / EVENTS_FOLDER, ignore_errors=True)
+            for number, path in enumerate(
+                [fleet_path, *(c.fleet_path for c in changes)] if changes else (), 1
+            ):
+                copy_fleet(path, inputs / VERSIONS_FOLDER / str(number))
+            for name in (EVENTS_FOLDER, VERSIONS_FOLDER):
+                shutil.rmtree(out / name, ignore_errors=True)
             (out / EVENTS_FOLDER).mkdir(parents=True)
             (out / HISTORY).write_bytes(b"")
-            for name in (CONTACTS, UNANSWERED, SUMMARY, VARIATION):
+            for name in (CONTACTS, UNANSWERED, SUMMARY, VARIATION, CHANGES):
                 (out / name).unlink(missing_ok=True)
             for name in (HISTORY, CONTACTS, UNANSWERED, SUMMARY, VARIATION):
                 (out / f"{name}.gz").unlink(missing_ok=True)
             copy_fleet(inputs / FLEET, out)
             for name in (WORKLOAD, FAULTS):
                 shutil.copyfile(inputs / name, out / name)
+            if changes:
+                shutil.move(inputs / VERSIONS_FOLDER, out)
+                write_timed(out / CHANGES, (_line_of(change.version) for change in changes))
         return cls(out, buffered=buffered)
+
+    def changes(self) -> list[FleetChange]:
+        """Return the run's changes of the fleet, from the record's own copies."""
+        path = self.folder / CHANGES
+        return read_changes(path, load_fleet(self.folder / FLEET)) if path.exists() else []
 
     def events_path(self, name: str) -> Path:
         """Return the path of the event log called `name`, so that another process can open and write it directly."""
@@ -106,16 +126,28 @@ class Record:
         self,
         rows: Iterable[_Row],
         control_bytes: Mapping[tuple[str, str, float], int],
+        plan: ContactPlan | None = None,
     ) -> None:
         """Write `contacts.csv`: the standing contacts in `rows` and the booked passes that both ends pointed for.
 
         Those that only one satellite pointed for go into `unanswered.csv`, with that satellite as `a`.
 
+        If the fleet has had new orbits, `plan` says which contacts were added, and which booked passes were lost.
+
         Nothing may be logged after this call, which reads the event logs.
         """
         self.close()
-        events = list(read_events(self.folder / EVENTS_FOLDER, ("pointed", "link_cancelled", "started")))
+        events = list(
+            read_events(
+                self.folder / EVENTS_FOLDER,
+                ("pointed", "link_cancelled", "started", "fleet_changed", "fleet_heard"),
+            )
+        )
         (added_s, unanswered), cancelled = self._booked_passes(events), _cancelled_links(events)
+        versions = _Versions(plan, events) if plan and plan.almanac.versions else None
+        for row in [row for row in added_s if plan and not plan.allows_pass(*row[:4])]:
+            unanswered.append(row)
+            del added_s[row]
         with (self.folder / CONTACTS).open("w", encoding="utf-8") as file:
             file.write("a,b,start_s,end_s,mbps,control_mb,added_s\n")
             for row in heapq.merge(rows, sorted(added_s, key=lambda row: (row[2], row)), key=itemgetter(2)):
@@ -123,6 +155,13 @@ class Record:
                 if peers := [(x, y) for x, y in ((a, b), (b, a)) if (y, x, start_s) in cancelled]:
                     unanswered += [(*ends, start_s, end_s, mbps) for ends in peers if len(peers) == 1]
                     continue
+                if versions and row not in added_s and (added := versions.added(row)):
+                    added_s[row], pointed = added
+                    if len(pointed) < 2:
+                        unanswered += [
+                            (*ends, *row[2:]) for ends in pointed if not versions.is_station(ends[0])
+                        ]
+                        continue
                 control_mb = control_bytes.get((a, b, start_s), 0) / 1e6
                 file.write(f"{a},{b},{start_s},{end_s},{mbps},{control_mb:.6f},{added_s.get(row, '')}\n")
         lines = (",".join(map(str, row)) + "\n" for row in sorted(unanswered, key=lambda row: (row[2], row)))
@@ -183,6 +222,45 @@ class Record:
         )
         (self.folder / SUMMARY).write_text(json.dumps(summary.to_json(), indent=2) + "\n")
         return summary
+
+
+class _Versions:
+    """When ground control committed each version of the fleet, and when each node had it."""
+
+    def __init__(self, plan: ContactPlan, events: list[dict[str, Any]]) -> None:
+        self._plan, self.is_station = plan, plan.fleet.is_station
+        self._committed_s: dict[int, float] = {}
+        self._heard: defaultdict[tuple[str, int], list[tuple[float, float]]] = defaultdict(list)
+        """For a node and a version, when the node heard of it, and when it was next restarted."""
+        restarts_s: dict[str, float] = {}
+        for e in reversed(sorted(events, key=itemgetter("t"))):  # noqa: C413 (simultaneous events are reversed too)
+            if e["event"] == "started":
+                restarts_s[e["node"]] = e["t"]
+            elif e["event"].startswith("fleet_"):
+                self._committed_s[e["version"]] = e["t"]
+            if e["event"] == "fleet_heard":
+                self._heard[e["node"], e["version"]].append(
+                    (e["heard_s"], restarts_s.get(e["node"], math.inf))
+                )
+
+    def added(self, row: _Row) -> tuple[float, list[tuple[str, str]]] | None:
+        """If a later version has added a contact, return when, and each end that pointed for it with its peer."""
+        if (number := self._plan.added_in(*row[:4])) == FIRST_VERSION:
+            return None
+        a, b, decided_s = row[0], row[1], row[2] - self._plan.fleet.pointing_s
+        return self._committed_s.get(number, math.inf), [
+            (node, peer)
+            for node, peer in ((a, b), (b, a))
+            if any(heard_s < decided_s <= until_s for heard_s, until_s in self._heard[node, number])
+        ]
+
+
+def _line_of(version: FleetVersion) -> dict[str, object]:
+    return {
+        "at": version.at_s,
+        "from": version.from_s,
+        "fleet": f"{VERSIONS_FOLDER}/{version.number}/{FLEET}",
+    }
 
 
 def _cancelled_links(events: list[dict[str, Any]]) -> set[tuple[str, str, float]]:

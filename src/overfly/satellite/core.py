@@ -2,6 +2,8 @@
 
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from overfly.contacts.plan import ContactPlan
 from overfly.dtn.index import Held
 from overfly.dtn.proofs import Maker
@@ -19,6 +21,7 @@ from overfly.model.messages import (
     Loan,
     LonePieces,
     MissedContact,
+    NewVersions,
     Poll,
     Release,
     Run,
@@ -132,6 +135,9 @@ class SatelliteCore(Worker):
                     self._cancel_link(Contact(peer, link.start_s, link.end_s, 0))
             case GatherStrays():
                 self._copies.gather(telecommand)
+            case NewVersions():
+                self.almanac_keeper.hear(telecommand)
+                self._outbox.send_soon()
             case Loan():
                 self._borrowing.lent(telecommand)
         self.obey(telecommand)
@@ -146,6 +152,7 @@ class SatelliteCore(Worker):
             self.custody.review()
 
     def send_to_ground(self, telemetry: Telemetry) -> None:
+        telemetry = replace(telemetry, almanac=self.almanac.digest)
         self.forwarder.send(GROUND, self._signer.sign(self.host.name, telemetry))
 
     def timed(self, contact: Contact, rate_share: float) -> None:

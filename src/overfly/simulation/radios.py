@@ -16,6 +16,7 @@ from functools import partial
 from overfly.contacts.plan import ContactPlan
 from overfly.dtn.pacing import Pacer
 from overfly.dtn.wire.bundles import overhead_bytes
+from overfly.model.almanac import FIRST_VERSION
 from overfly.model.bundles import Bundle, DataBundle
 from overfly.model.contact import Contact
 from overfly.model.fleet import Fleet
@@ -94,6 +95,8 @@ class Radios:
         """For a node and a peer, the start and end of the last booked pass on which that peer has called the node."""
         self._cancelled: set[tuple[str, str, float]] = set()
         """The two nodes, in order of name, and the end of each crosslink for which one of them will not point."""
+        self._unaware: set[ContactKey] = set()
+        """The node, the peer and the start of each coming contact of which that node has had no word."""
         self.exchange = Exchange()
         self.off_air: set[str] = set()
         """The nodes that are down, paused or blacked out, including those that other processes simulate."""
@@ -168,11 +171,27 @@ class Radios:
             if row[0] in self._machines or row[1] in self._machines:
                 opening[row[2]].append(row)
                 closing[row[3]].append(row)
+        if self._contacts.almanac.versions:
+            self._schedule_pointing(from_s + AHEAD_S)
         for start_s, rows in opening.items():
             self._timeline.at(start_s + HANDSHAKE_S, partial(self._open, rows))
         for end_s, rows in closing.items():
             self._timeline.at(end_s, partial(self._close, rows))
         self._timeline.at(from_s + AHEAD_S, partial(self._schedule_contacts, from_s + AHEAD_S))
+
+    def _schedule_pointing(self, from_s: float) -> None:
+        """Have both ends decide on each added contact of the next period, in time for the other end to learn of it."""
+        for row in self._contacts.rows(from_s, from_s + AHEAD_S):
+            is_here = row[0] in self._machines or row[1] in self._machines
+            if is_here and (added_in := self._contacts.added_in(*row[:4])) > FIRST_VERSION:
+                self._timeline.at(row[2] - 1.5 * self._tick_s, partial(self._point_if_heard, row, added_in))
+
+    def _point_if_heard(self, row: Row, added_in: int) -> None:
+        a, b, start_s, end_s, mbps = row
+        for node, peer in ((a, b), (b, a)):
+            if node in self._machines and not self._machines[node].core.would_point(added_in, start_s):
+                self._unaware.add((node, peer, start_s))
+                self.cancel(node, Contact(peer, start_s, end_s, mbps))
 
     def _open(self, rows: list[Row], *, first: bool = True) -> None:
         """Open each contact in `rows` whose two nodes are both reachable, and schedule a retry for each of the others.
@@ -190,7 +209,9 @@ class Radios:
                 if (machine := self._machines.get(node)) is None:
                     continue
                 end = End(machine, Contact(peer, start_s, end_s, out_mbps), (a, b, start_s))
-                if is_up:
+                if self._unaware and (node, peer, start_s) in self._unaware:
+                    self._unaware.remove((node, peer, start_s))
+                elif is_up:
                     self._ends[node][peer] = end
                     machine.core.link_up(end.contact)
                 elif first and machine.running:
@@ -214,7 +235,8 @@ class Radios:
         node, contact, (a, b, start_s) = end.machine.name, end.contact, end.key
         was_called = self._calls.pop((node, contact.peer), None) == (start_s, contact.end_s)
         is_in_time = self._timeline.now_s == start_s + HANDSHAKE_S and end.machine.running
-        if was_called and is_in_time and self.off_air.isdisjoint((a, b)):
+        is_in_sight = self._contacts.allows_pass(a, b, start_s, contact.end_s)
+        if was_called and is_in_time and is_in_sight and self.off_air.isdisjoint((a, b)):
             self.control_bytes[end.key] += SESSION_BYTES if node == a else 0
             self._ends[node][contact.peer] = end
             end.machine.core.link_up(contact)

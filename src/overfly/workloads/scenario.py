@@ -12,6 +12,7 @@ class Scenario(Struct, frozen=True):
     out: Path
     products: Path | None = None
     """The folder in which the clients save the products that they download, or None to discard the products."""
+    changes_path: Path | None = None
 
 
 class Tally(Struct, frozen=True):

@@ -14,6 +14,7 @@ import pytest
 import uvloop
 
 from overfly.aio.bridge import awaited
+from overfly.model.almanac import Almanac
 from overfly.model.errors import Unavailable
 from overfly.model.job import Job
 from overfly.model.plan import Plan, PlanRequest, Progress, Proposal, Reservations
@@ -30,6 +31,8 @@ def saying(text: str) -> Refusal:
 
 
 class EchoPlanner(dict[str, bytes]):
+    almanac = Almanac()
+
     def apply(self, change: list[Reservations]) -> None:
         self.update((new.owner, new.packed) for new in change)
 

@@ -13,6 +13,7 @@ from overfly.ground.estimation.cancelled import CancelledLinks
 from overfly.ground.estimation.charges import Charges
 from overfly.ground.estimation.failure_detector import FailureDetector
 from overfly.ground.estimation.job_notes import JobNotes
+from overfly.ground.estimation.orbit_losses import OrbitReview
 from overfly.ground.estimation.outages import Outages
 from overfly.ground.estimation.slips import Slips
 from overfly.ground.estimation.stores import StoreReports
@@ -38,6 +39,7 @@ class FleetState:
         self.detector = FailureDetector(fleet.policy.detection, {})
         self.outages = Outages()
         self.cancelled = CancelledLinks()
+        self.orbits = OrbitReview(fleet, contacts)
         self.stores = StoreReports()
         self.performance = Performance()
         """How steps and links have been seen to perform. It is replaced, never changed, as telemetry comes in."""

@@ -1,7 +1,7 @@
 """Walks through one job's plan, to find where its data is and will be, and where the plan *breaks*.
 
-The plan is a timetable, and it is taken to hold wherever nothing contradicts it. Two things can contradict it: an
-outage of a node at a time when the plan needs it, and telemetry that shows otherwise. A wrong estimate costs only time.
+The plan is a timetable, and it is taken to hold wherever nothing contradicts it. Three things can: an outage of a
+node when the plan needs it, a new orbit, and telemetry that shows otherwise. A wrong estimate costs only time.
 A repair that is built on it sends commands, the satellites answer with telemetry, and that corrects the estimate.
 
 Lateness is no loss. A step is *behind* if its satellite says so, or if its inputs are. That is carried forward through
@@ -15,14 +15,14 @@ A station whose passes fail while its heartbeats still come has then lost those 
 """
 
 import math
-from collections.abc import Collection, Iterator
+from collections.abc import Collection
 from typing import NamedTuple
 
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.telemetry import JobTelemetry, SatelliteReport
 from overfly.model.fleet import GROUND
 from overfly.model.messages import ON_TIME_S, REPORT_PIECES_S, Detour
-from overfly.model.plan import Hop, Output, Plan, Task, Transfer
+from overfly.model.plan import Output, Plan, Task, Transfer, hops_of
 from overfly.model.timeouts import SILENT_WALL_S
 
 
@@ -72,11 +72,6 @@ class Unconfirmed(NamedTuple):
 Break = NodeFailed | MissedSlot | MissingInputs | NeverCame | Unconfirmed
 
 
-def _hops(transfer: Transfer) -> Iterator[tuple[str, Hop]]:
-    """Yield each hop of the transfer's route, with its sender."""
-    return zip((transfer.source, *(hop.to for hop in transfer.route)), transfer.route, strict=False)
-
-
 class Timetable:
     """What has become of each task and transfer of a plan, and what will. Nothing changes once it is built."""
 
@@ -106,6 +101,7 @@ class Timetable:
         self._reported_by_s = self._read_s - max(REPORT_PIECES_S + ON_TIME_S, state.wall(SILENT_WALL_S))
         """A station that takes commands has reported each piece that it had by this time."""
         self._contacts, self._allowance_s = state.contacts, state.allowance_s
+        self._lost = state.orbits.losses(plan)
         self.counts = {task.output: state.fleet.artifact(task.size_mb).piece_count for task in plan.tasks}
         self._product = plan.tasks[-1].output
         self.ready_s: dict[Output, dict[str, dict[int, float]]] = {output: {} for output in self.counts}
@@ -171,6 +167,9 @@ class Timetable:
             end_s += 0 if output in self._telemetry.made else self._slack_s
         if output not in self._telemetry.ends_s and (output in self.behind or self._has_late_inputs(task)):
             end_s = self._late_end_s(task, report)
+        if self._lost.captures and task in self._lost.captures and output not in self._telemetry.ends_s:
+            self.breaks.append(NodeFailed(node))
+            return
         if output not in self._telemetry.made:
             restarted = self.detector.boot_s(node) > task.issued_s
             if (
@@ -321,7 +320,7 @@ class Timetable:
         Nobody reports a piece that is slow on its way, unless it misses a contact. But a loss must be found before it
         has made the job late, so the wait ends in time for one more review.
         """
-        *_, (sender, last) = _hops(transfer)
+        *_, (sender, last) = hops_of(transfer.source, transfer.route)
         slowest_s = min(arrival_s + self._allowance_s, self._contacts.closes_s(sender, last)) + ON_TIME_S
         if self.plan.delivery_s > (due_s := self._telemetry.due_s):
             return slowest_s
@@ -345,7 +344,7 @@ class Timetable:
     def _late_arrival_s(self, transfer: Transfer, ready_s: float) -> float:
         """Return when pieces that are ready at `ready_s` arrive by their route, or infinity if they miss a contact."""
         time_s = ready_s
-        for sender, hop in _hops(transfer):
+        for sender, hop in hops_of(transfer.source, transfer.route):
             contact = sender, hop.to, hop.opens_s
             if (start_s := max(time_s, self._free_s.get(contact, time_s))) <= hop.start_s:
                 return transfer.arrival_s
@@ -371,7 +370,12 @@ class Timetable:
         return detour.arrival_s + self._fleet.policy.detection.detour_slack_s
 
     def _first_failed(self, transfer: Transfer) -> str | None:
-        """Return the first node on the transfer's route that is out while it is to carry the pieces, if any."""
+        """Return the first node on the transfer's route that is out while it is to carry the pieces, if any.
+
+        A satellite whose new orbit has spoiled the route comes before all others.
+        """
+        if self._lost.transfers and transfer in self._lost.transfers:
+            return min(self._lost.transfers[transfer])
         holder, since_s = transfer.source, transfer.issued_s
         for hop in transfer.route:
             if self.detector.was_out(holder, since_s, hop.end_s, as_relay=holder != transfer.source):

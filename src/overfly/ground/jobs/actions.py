@@ -21,7 +21,15 @@ class Log(Struct):
 
 
 SetbackKind = (
-    Repair | Literal["plan_slipped", "admission_held_up", "delivery_held_up", "plug_in_failed", "room_taken"]
+    Repair
+    | Literal[
+        "plan_slipped",
+        "admission_held_up",
+        "delivery_held_up",
+        "plug_in_failed",
+        "room_taken",
+        "orbit_changed",
+    ]
 )
 """The kinds of `failure` event that ground control logs for a job. `setbacks.py` says when."""
 

@@ -10,6 +10,7 @@ station whose slow uplink delays the first knows that the job is still waiting f
 """
 
 import math
+from collections.abc import Iterable
 
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.jobs.actions import Action, SendToSatellite
@@ -73,6 +74,14 @@ class Commands:
         """Mark for immediate resending the unconfirmed commands that are for `node`, or that were routed through it."""
         for satellite, awaited in self._awaited.items():
             if satellite == node or node in awaited.via:
+                self._awaited[satellite] = Awaited(self._state.now_s)
+
+    def reroute(self, satellites: Iterable[str]) -> None:
+        """Send these satellites' unconfirmed commands by the quickest routes, since those of the plan are gone."""
+        for satellite in satellites:
+            if satellite in self._held:
+                self._held[satellite] = None
+            elif satellite in self._awaited:
                 self._awaited[satellite] = Awaited(self._state.now_s)
 
     def next_due_s(self) -> float:

@@ -13,6 +13,7 @@
     segment/N    the latest segment, until enough sites have it on their disks.
     digest/N     what segment N must be: see `archive.py`.
     taken-in/SITE the latest era in which that site's products were given records: see `strays.py`.
+    fleet/BASIS/N version N of the fleet: see `sequencer/versions.py`.
     pause        why admission is paused, while it is.
     backed-up    the mission time that the latest backup shows.
     trail/...    the audit trail: see `model/trail.py`.
@@ -49,6 +50,7 @@ LEARNED = "learned"
 FLIGHT = "flight"
 HEARINGS = "hearings"
 TAKEN_IN = "taken-in/"
+VERSION = "fleet/"
 CANCELLED = "cancelled-links"
 PAUSE = "pause"
 BACKED_UP = "backed-up"

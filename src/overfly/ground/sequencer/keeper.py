@@ -30,6 +30,8 @@ class FleetKeeper(FleetState):
         self._shards = shards
         self._news = StationNews()
         self._stores: dict[str, changes.StoreReported] = {}
+        self.behind: dict[str, int] = {}
+        """The satellites that have not confirmed the fleet's latest version, and the one that each is taken to have."""
 
     def publish(self, change: Change[_Effect]) -> _Effect:
         """Make a change here and in the replicas, and return its effect."""
@@ -55,6 +57,7 @@ class FleetKeeper(FleetState):
             *(changes.StoreJudged(node, is_overfull=True) for node in sorted(self.stores.overfull)),
             *map(changes.OutageAdded, self.outages),
             changes.LinksCancelled(self.cancelled.links, self.now_s),
+            changes.FleetChanged(self.contacts.almanac.versions),
             changes.Learned(self.performance),
             changes.SlipsRecalled(self.slips),
             changes.PlannersBehind(self.planners_are_behind),

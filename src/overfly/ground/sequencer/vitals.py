@@ -22,6 +22,11 @@ class Vitals(Struct, frozen=True):
     jobs_set_back: int = 0
     backup_age_s: float = 0
     is_paused: bool = False
+    elements_age_s: float = 0
+    """How far the oldest of the satellites' latest elements are from now."""
+    satellites_decayed: int = 0
+    satellites_behind: int = 0
+    """How many have not confirmed the latest version of the fleet."""
 
 
 def vitals_of(

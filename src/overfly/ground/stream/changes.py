@@ -9,6 +9,7 @@ from typing import Generic, TypeVar
 
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.slips import Slips
+from overfly.model.almanac import FleetVersion
 from overfly.model.codec import Message
 from overfly.model.contact import StandingLink
 from overfly.model.history import Revision
@@ -129,6 +130,14 @@ class LinksCancelled(Change[None], frozen=True):
         state.cancelled.add(self.links, self.at_s)
 
 
+class FleetChanged(Change[None], frozen=True):
+    versions: tuple[FleetVersion, ...]
+    """All that the records have."""
+
+    def apply(self, state: FleetState) -> None:
+        state.contacts.almanac.set(self.versions)
+
+
 class Learned(Change[None], frozen=True):
     performance: Performance
 
@@ -171,6 +180,7 @@ AnyChange = (
     | OutageAdded
     | OutageRemoved
     | LinksCancelled
+    | FleetChanged
     | Learned
     | SlipsRecalled
     | Slipped

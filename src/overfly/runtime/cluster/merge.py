@@ -15,6 +15,7 @@ from pathlib import Path
 import msgspec
 
 from overfly.contacts.plan import ContactPlan
+from overfly.model.almanac import FleetVersion
 from overfly.model.errors import InputError
 from overfly.model.variation import EXACT
 from overfly.runs.events import read_events
@@ -66,7 +67,10 @@ def merge(
         if (variation := read_variation(faults_path)) != EXACT:
             write_faults(out / VARIATION, (), variation)
 
-    record.write_contacts(ContactPlan(bundle.fleet).rows(0, end_s), read_meters(parts))
+    commits = {event["version"]: event for event in read_events(out / EVENTS_FOLDER, ("fleet_changed",))}
+    contacts = ContactPlan(bundle.fleet)
+    contacts.almanac.hear([FleetVersion.from_log(commits[number]) for number in sorted(commits)])
+    record.write_contacts(contacts.rows(0, end_s), read_meters(parts), contacts)
     speed = bundle.cluster.speed
     return record.finish(
         speed=speed, wall_s=end_s / speed, cpu_s=cpu_s, peak_memory_mb=memory_mb.total(), hosts=len(memory_mb)

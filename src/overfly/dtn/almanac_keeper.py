@@ -1,0 +1,82 @@
+"""Keeps a node's almanac on its disk, and knows since when the node has had each version of the fleet.
+
+Whatever cannot be read back is left out. Ground control sees the almanac's digest, and sends what is missing.
+"""
+
+import math
+import zlib
+from contextlib import suppress
+from functools import cached_property
+
+from overfly.model import codec
+from overfly.model.almanac import FIRST_VERSION, Almanac, FleetVersion, basis_of
+from overfly.model.errors import Unreadable
+from overfly.model.fleet import Fleet
+from overfly.model.messages import NewVersions
+from overfly.model.ports import Host
+
+_VERSIONS = "versions"
+
+
+class AlmanacKeeper:
+    def __init__(self, host: Host, fleet: Fleet, almanac: Almanac) -> None:
+        self._host, self._fleet, self._almanac = host, fleet, almanac
+        self._kept = Almanac()
+        self._heard_s: dict[int, float] = {}
+
+    def heard_s(self, number: int) -> float:
+        """Return since when this node has had a version, or infinity if it has not."""
+        return self._heard_s.get(number, math.inf)
+
+    def load(self) -> None:
+        disk = self._host.disk
+        for key, label in list(disk.labels(_VERSIONS)):
+            heard_s, checksum = codec.decode(label, tuple[float, int])
+            with suppress(Unreadable):
+                data = disk.get(_VERSIONS, key) or b""
+                if int(key) == self._kept.latest + 1 and self._checksum(data) == checksum:
+                    self._kept.hear([codec.decode(data, FleetVersion)])
+                    self._note(int(key), heard_s)
+                    continue
+            disk.delete(_VERSIONS, key)
+        self._almanac.set(self._kept.versions)
+
+    def hear(self, word: NewVersions) -> None:
+        self._almanac.hear(word.versions)
+        if (
+            self.heard_s(word.latest + 1) < word.since_s
+        ):  # The records have been restored from before that version.
+            self._almanac.set(self._almanac.up_to(word.latest).versions)
+        self.keep()
+
+    def keep(self) -> None:
+        """Write down whatever has changed in the almanac."""
+        almanac, disk, now_s = self._almanac, self._host.disk, self._host.now()
+        if almanac.digest == self._kept.digest:
+            return
+        shared = max(map(almanac.number_of, self._kept.digests), default=FIRST_VERSION)
+        for version in self._kept.after(shared):
+            disk.delete(_VERSIONS, _key(version))
+            del self._heard_s[version.number]
+        for version in almanac.after(shared):
+            data = codec.encode(version)
+            disk.put(_VERSIONS, _key(version), codec.encode((now_s, self._checksum(data))), data)
+            self._note(version.number, now_s)
+        disk.sync()
+        self._kept.set(almanac.versions)
+
+    def _checksum(self, data: bytes) -> int:
+        """It covers the first version too, so what a node has kept from another fleet file does not pass."""
+        return zlib.crc32(self._basis + data)
+
+    @cached_property
+    def _basis(self) -> bytes:
+        return basis_of(self._fleet).encode()
+
+    def _note(self, number: int, heard_s: float) -> None:
+        self._heard_s[number] = heard_s
+        self._host.log("fleet_heard", version=number, heard_s=heard_s)
+
+
+def _key(version: FleetVersion) -> str:
+    return f"{version.number:08}"

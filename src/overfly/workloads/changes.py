@@ -1,0 +1,46 @@
+"""Reads a change file: the fleet files that an operator hands in during a run, each with its two times."""
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+from msgspec import Struct, field
+
+from overfly.model.almanac import Almanac, FleetVersion
+from overfly.model.errors import InputError
+from overfly.model.fields import Text, convert
+from overfly.model.fleet import Fleet
+from overfly.model.fleet_file import load_fleet
+from overfly.model.new_orbits import orbits_in
+from overfly.workloads.lines import Seconds, read_timed
+
+
+class _Line(Struct):
+    at: Seconds
+    from_s: Seconds = field(name="from")
+    fleet: Text = field()
+
+
+class FleetChange(NamedTuple):
+    version: FleetVersion
+    fleet_path: Path
+
+
+def read_changes(path: Path | None, fleet: Fleet) -> list[FleetChange]:
+    """Return the changes of `fleet` in the file at `path`. Without a path there are none."""
+    almanac, changes = Almanac(), []
+    for raw, place in read_timed(path, ("at", "from", "fleet")) if path else ():
+        line = convert(raw, _Line, place)
+        if line.from_s < (least_s := max(line.at, almanac.last_from_s)):
+            raise InputError(
+                f"{place}: `from` is {line.from_s:g}, before `at` or an earlier `from`; give {least_s:g} or more"
+            )
+        assert path is not None
+        orbits = orbits_in(load_fleet(path.parent / line.fleet), fleet, f"{place}, {line.fleet}")
+        almanac.hear([version := almanac.next_version(fleet, orbits, line.at, line.from_s)])
+        changes.append(FleetChange(version, path.parent / line.fleet))
+    return changes
+
+
+def versions_of(changes: Sequence[FleetChange]) -> tuple[FleetVersion, ...]:
+    return tuple(change.version for change in changes)

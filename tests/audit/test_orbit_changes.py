@@ -1,0 +1,82 @@
+"""Each contact and capture is held to the world of its time, and a new orbit excuses only the jobs that it touches."""
+
+import json
+
+import pytest
+
+from overfly.audit.verdict import Rule
+from tests.audit.records import CAMERA, SPARE, Draft
+from tests.audit.test_feasibility import blame, make_late
+
+
+def change(draft: Draft, at_s: float, from_s: float, ahead_s: float, *, has_file: bool = True) -> None:
+    (folder := draft.folder / "fleets" / "2").mkdir(parents=True)
+    (folder / "fleet.toml").write_text(f"orbits_ahead_s = {ahead_s}\n{draft.fleet}")
+    if has_file:
+        line = {"at": at_s, "from": from_s, "fleet": "fleets/2/fleet.toml"}
+        (draft.folder / "changes.jsonl").write_text(json.dumps(line))
+    draft.log(at_s + 1, "alpha", "fleet_changed", version=2, from_s=from_s)
+
+
+def test_what_was_over_before_the_change_stays_legal(draft: Draft) -> None:
+    change(draft, 20, 501, 600)
+    draft.passes()
+
+
+@pytest.mark.parametrize("has_file", [True, False])
+def test_a_pass_by_the_old_orbit(draft: Draft, has_file: bool) -> None:
+    change(draft, 20, 400, 600, has_file=has_file)
+    draft.breaks(Rule.CONTACT, "(300.0 to 500.0 s) sinks to")
+
+
+def test_a_capture_by_the_old_orbit(draft: Draft) -> None:
+    change(draft, 20, 150, 100)
+    draft.breaks(Rule.CAPTURE, "off nadir", also=(Rule.CONTACT,))
+
+
+def test_ground_control_cannot_put_the_change_off(draft: Draft) -> None:
+    change(draft, 20, 400, 600)
+    draft.event("fleet_changed")["from_s"] = 501
+    draft.breaks(Rule.EVENTS, "but it was handed in at 20 s, from 400 s", also=(Rule.CONTACT,))
+
+
+def test_ground_control_cannot_know_of_it_early(draft: Draft) -> None:
+    change(draft, 300, 501, 1)
+    draft.event("fleet_changed")["t"] = 200
+    draft.breaks(Rule.EVENTS, "but it was handed in at 300 s")
+
+
+def test_ground_control_cannot_ignore_it(draft: Draft) -> None:
+    change(draft, 20, 501, 1)
+    draft.drop("fleet_changed")
+    draft.call(9000, "status", 200, status="delivered")
+    draft.breaks(Rule.EVENTS, "never committed")
+
+
+@pytest.mark.parametrize(
+    ("blamed", "noticed_s", "objection"),
+    [
+        (CAMERA, 60, None),
+        (SPARE, 60, "names no satellite that the job had booked"),
+        ("alpha", 60, "names no satellite that the job had booked"),
+        (CAMERA, 40, "names no satellite that the job had booked"),
+        (CAMERA, 324, "was logged only once the job was late"),
+    ],
+)
+def test_a_new_orbit_excuses_only_if_real_booked_and_in_time(
+    draft: Draft, blamed: str, noticed_s: float, objection: str | None
+) -> None:
+    make_late(draft)
+    change(draft, 50, 50, 0.1)
+    blame(draft, noticed_s, blamed, "orbit_changed")
+    if objection:
+        draft.breaks(Rule.LATE, objection)
+    else:
+        assert draft.passes().figures["late"] == 1
+
+
+def test_an_orbit_that_begins_after_the_plan_sets_nothing_back(draft: Draft) -> None:
+    change(draft, 50, 5000, 100)
+    draft.event("booked")["spans"] = {node: [10, 330] for node in draft.event("booked")["nodes"]}
+    blame(draft, 60, CAMERA, "orbit_changed")
+    draft.breaks(Rule.SET_BACK, "orbit_changed about e-001")

@@ -9,10 +9,11 @@
 
 import math
 import mmap
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from typing import Any, NamedTuple
 
 import numpy as np
+from numba import njit
 from numpy.typing import DTypeLike, NDArray
 
 from overfly.contacts.energy import REFILL_BINS
@@ -42,8 +43,8 @@ class Span(NamedTuple):
     @classmethod
     def of(cls, rows: Rows) -> "Span":
         """Return the bins that a window must have for these reservations, of which there is at least one."""
-        last_s = np.where(rows[:, tl.PARTS] == 0, rows[:, tl.END], rows[:, tl.START]).max()
-        return cls(max(int(rows[:, tl.START].min()) // BIN_S, 0), int(last_s) // BIN_S + _MARGIN_BINS)
+        first_s, last_s = _extent_s(rows)
+        return cls(max(first_s // BIN_S, 0), last_s // BIN_S + _MARGIN_BINS)
 
     @property
     def bins(self) -> int:
@@ -61,10 +62,16 @@ class Span(NamedTuple):
 FIRST_WINDOW = Span(0, BINS)
 
 
-def next_window(window: Span, asked: Collection[Span], held: Collection[Span]) -> Span:
+@njit(cache=True)
+def _extent_s(rows: Rows) -> tuple[int, int]:
+    return rows[:, tl.START].min(), np.where(rows[:, tl.PARTS] == 0, rows[:, tl.END], rows[:, tl.START]).max()
+
+
+def next_window(window: Span, asked: Collection[Span], held: Iterable[Span]) -> Span:
     """Return a window for the spans that are `asked` for and those that are `held`. That is `window` if it will do."""
     if window.bins == BINS and all(map(window.has, asked)):
         return window
+    held = tuple(held)
     asked_first = min(span.first for span in asked)
     held_first = max(min((span.first for span in held), default=asked_first), asked_first - _PAST_BINS)
     needed = Span(min(asked_first, held_first), max(span.end for span in (*asked, *held)))

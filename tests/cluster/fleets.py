@@ -52,11 +52,15 @@ def family(launcher: "subprocess.Popen[str]") -> list[psutil.Process]:
     return psutil.Process(launcher.pid).children(recursive=True)
 
 
-def survivors(processes: list[psutil.Process]) -> list[psutil.Process]:
+def survivors(processes: list[psutil.Process], title: str | None = None) -> list[psutil.Process]:
     alive = []
     for process in processes:
         with suppress(psutil.NoSuchProcess):
-            if process.is_running() and process.status() != psutil.STATUS_ZOMBIE:
+            if (
+                process.is_running()
+                and process.status() != psutil.STATUS_ZOMBIE
+                and title in (None, process.name())
+            ):
                 alive.append(process)
     return alive
 

@@ -84,7 +84,7 @@ class Up:
         return self.ask("GET", f"/{key}/product").raise_for_status().content
 
     def named(self, title: str) -> list[psutil.Process]:
-        return [process for process in survivors(family(self.launcher)) if process.name() == title]
+        return survivors(family(self.launcher), title)
 
 
 @contextmanager

@@ -313,7 +313,9 @@ def test_a_station_that_sends_a_product_on_after_its_job_has_ended_keeps_nothing
         stage.until("delivered")
         stage.run(5)
         assert "a" in station.store.jobs
-        with patch.object(stage.shard.jobs, "may_tell_end", return_value=False):  # Word is lost.
+        with patch.object(
+            stage.ground_control.sequencer.jobs, "may_tell_end", return_value=False
+        ):  # Word is lost.
             station.handle(Resend("a", sites=stage.world.fleet.sites))
             stage.run(60)
     assert station.custody.copies.has_copied(product)

@@ -69,7 +69,12 @@ class Invariants:
                 self._watch_store(machine)
             if machine.alive and isinstance(machine.core, SiteCore):
                 self._watch_archive(machine)
-            if machine.running and isinstance(machine.core, SiteCore) and machine.core.leader:
+            if (
+                machine.running
+                and not machine.is_busy
+                and isinstance(machine.core, SiteCore)
+                and machine.core.leader
+            ):
                 self._watch_leader(machine)
                 self._watch_shards(machine)
 

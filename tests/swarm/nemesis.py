@@ -13,7 +13,6 @@ from random import Random
 
 from overfly.ground.records.schema import HEAD, LIVE, decode_live, head_of
 from overfly.model.ports import PRODUCTS
-from overfly.model.timeouts import STUCK_WALL_S
 from overfly.simulation.terrestrial import Cut
 from overfly.workloads.faults import STRIKES, Fault, Kind
 from overfly.workloads.generate import make_churn
@@ -108,17 +107,7 @@ class Nemesis:
         """Also pause the leader for long, and have it wake while the other sites have no leader either."""
         self._world.timeline.at(round(self._rng.uniform(0, self._span_s), 1), self._oversleep)
 
-    def keep_stations_busy(self) -> None:
-        """Also hold up the loops of stations now and then, for up to twice as long as a stand-in speaks."""
-        for _ in range(self._rng.choice((2, 8, 32))):
-            self._world.timeline.at(round(self._rng.uniform(0, self._span_s), 1), self._lag)
-
     # Targets
-
-    def _lag(self) -> None:
-        station = self._rng.choice((self._trial.leader(), self._rng.choice(self._fleet.stations).name))
-        machine = self._world.machines[station]
-        machine.stay_busy(self._rng.choice((0.05, 0.2, 0.5, 0.9, 2)) * STUCK_WALL_S * machine.speed)
 
     def _cut(self) -> None:
         rng, stations = self._rng, [station.name for station in self._fleet.stations]

@@ -26,6 +26,7 @@ from tests.swarm.fleets import (
 )
 from tests.swarm.growth import grown
 from tests.swarm.jobs import LONGEST_DEADLINE_S, random_surge, random_workload, with_terms
+from tests.swarm.lagging import lagging
 from tests.swarm.nemesis import COUNTS, DURATIONS_S, Nemesis
 from tests.swarm.sharded import sharded
 from tests.swarm.trial import Trial
@@ -73,6 +74,8 @@ FIRST_GROWN = 200_000_000
 """The seeds from this one on play the world of the seed that is this much smaller, with outputs in fragments."""
 FIRST_SHARDED = 1_000_000_000
 """The seeds from this one on play the seed that is this much smaller, with several shards, which are struck too."""
+FIRST_LAGGING = 2_000_000_000
+"""Likewise, with stations that lag."""
 LOW_SPEEDS = (30, 10, 30, 10, 30, 10, 3, 1)
 """Seeds take these in turn. The lowest are rare, since a seed's cost is that of its heartbeats."""
 BRIEF_DURATIONS_WALL_S = (0.3, 0.9, 1.2, 2.5, 6, 25)
@@ -101,6 +104,10 @@ def play(seed: int, folder: Path | None = None) -> Result:
     if folder is None:
         with tempfile.TemporaryDirectory() as scratch:
             return play(seed, Path(scratch))
+    if seed >= FIRST_LAGGING:
+        with lagging(seed):
+            result = play(seed - FIRST_LAGGING, folder)
+        return result._replace(seed=seed, setting=f"{result.setting}, lags")
     if seed >= FIRST_SHARDED:
         with sharded(seed):
             result = play(seed - FIRST_SHARDED, folder)

@@ -104,7 +104,7 @@ class Trial:
         write_workload(scenario.workload_path, workload)
         self._simulation = Simulation(scenario, seed, noise, contacts_of(shape), speed)
         self._has_other_faults = noise is not None
-        """Whether there is noise, or a shard has been struck. The contract has no such faults."""
+        """Whether there is noise or lag, or a shard has been struck. The contract has no such faults."""
         self.world = self._simulation.world
         self.world.planning_delay_s = planning_delay_s
         self.faults: list[Fault] = []
@@ -139,6 +139,12 @@ class Trial:
             shard.kill()
         else:
             shard.freeze(for_s)
+
+    def lag(self, station: str, for_s: float) -> None:
+        """Hold up a station's loop, as too much work would."""
+        self._has_other_faults = True
+        self.busy_until_s = max(self.busy_until_s, self.now_s) + for_s
+        self.world.machines[station].stay_busy(for_s)
 
     def cut(self, side: Sequence[str], cut: Cut, for_s: float) -> None:
         """Cut some of the links between the stations of `side` and the others.

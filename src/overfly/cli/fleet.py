@@ -9,7 +9,7 @@ import typer
 
 from overfly.cli.exits import Exit
 from overfly.cli.inputs import tell_inputs
-from overfly.cli.options import AsJson, FleetFile, Seed, Speed
+from overfly.cli.options import AsJson, FleetFile, Seed, Speed, positive
 from overfly.cli.output import print_json, show
 
 if TYPE_CHECKING:
@@ -60,6 +60,13 @@ def simulate(
         int | None,
         typer.Option(min=1, help="Use at most this many cores. The result is the same on any number."),
     ] = None,
+    speed: Annotated[
+        float | None,
+        typer.Option(
+            callback=lambda value: value if value is None else positive(value),
+            help="Charge ground control for its work, as in a cluster with a clock this fast, to show overload.",
+        ),
+    ] = None,
     products: Products = None,
     as_json: AsJson = False,
 ) -> None:
@@ -70,7 +77,7 @@ def simulate(
     _warn_of_stand_ins(fleet, tell_inputs(fleet).ops)
     _check_products(products, workload)
     scenario = Scenario(fleet, workload, faults, out, products)
-    play(lambda on_status: drive(scenario, seed, on_status, cores), as_json=as_json)
+    play(lambda on_status: drive(scenario, seed, on_status, cores, speed), as_json=as_json)
     suggest_check(out)
 
 

@@ -1,6 +1,7 @@
 """The simulated computer that a node's logic runs on. Each restart of the node gets a new `Machine`."""
 
 import math
+from collections import deque
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from functools import cached_property, partial
@@ -8,12 +9,15 @@ from typing import Protocol
 
 from overfly.dtn.agent import Agent
 from overfly.dtn.proofs import Warrantor
+from overfly.ground.network.inbox import Inbox, Report
+from overfly.ground.network.messages import Message
 from overfly.ground.station import StationCore
 from overfly.model.bundles import Bundle
 from overfly.model.contact import Contact
 from overfly.model.ports import Computer, Gauge, MakerKeys, Planners, PlugIns, Records, Room, ShardProcesses
 from overfly.model.timeouts import BEAT_WALL_S
 from overfly.runs.overruns import OverrunReports, log_overrun, tolerance_s
+from overfly.simulation.costs import Costs
 from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.timeline import Timeline
 
@@ -56,6 +60,9 @@ class Machine:
     plug_ins: PlugIns
     computer: Computer
     gauge: Gauge
+    hear: Callable[[str, bytes], None]
+    """Takes a message from another station."""
+    costs: Costs | None = None
     signing_key: bytes | None = None
     sealing_key = b""
     is_in_cluster = False
@@ -80,7 +87,7 @@ class Machine:
         self.cancel = cancel
         self.transmit = transmit
         self.tell = tell
-        self._deferred: list[Callable[[], None]] = []
+        self._deferred = deque[Callable[[], None]]()
         self.name = name
         self.disk = disk
         self.speed = timeline.speed
@@ -142,7 +149,7 @@ class Machine:
 
     def kill(self) -> None:
         self.alive = self.running = False
-        self._deferred = []
+        self._deferred.clear()
         self.disk = self.disk.after_crash()
 
     def pause(self) -> None:
@@ -152,6 +159,25 @@ class Machine:
         self.running = self.alive
         self.frozen_s += self.now() - self._paused_s
         self._catch_up()
+
+    def listen(self, core: StationCore) -> None:
+        """Pass other stations' messages to `core`. If work has `costs`, reports queue as they do on a real host."""
+        if (costs := self.costs) is None:
+            self.hear = lambda sender, encoded: core.hear(sender, encoded)
+            return
+
+        def handle(message: Message) -> None:
+            core.handle(message)
+            self.charge(costs.report_ms if isinstance(message, Report) else costs.message_ms)
+
+        def wall_s() -> float:
+            return max(self._busy_until_s, self.now()) / self.speed
+
+        inbox = Inbox(core.read, handle, self.now, wall_s, lambda turn: self.at(self.now(), turn))
+        self.hear, core.membership.unread = inbox.hear, inbox.unread
+
+    def charge(self, wall_ms: float) -> None:
+        self.stay_busy(wall_ms / 1000 * self.speed)
 
     def stay_busy(self, for_s: float) -> None:
         """Hold up the loop for so much longer. A station's stand-in speaks for it meanwhile."""
@@ -178,6 +204,5 @@ class Machine:
         return OverrunReports(self.core.jobs, partial(log_overrun, self.log, self.name))
 
     def _catch_up(self) -> None:
-        deferred, self._deferred = self._deferred, []
-        for callback in deferred:
-            self.call(callback)
+        while self._deferred and self.running and not self.is_busy:
+            self._deferred.popleft()()

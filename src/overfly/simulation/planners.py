@@ -49,7 +49,8 @@ class SimulatedPlanners:
         size = len(fleet.satellites) / fleet.policy.search.reference_satellites
         self._share = min(size, 1 / size)
         """It is 1 for a fleet of the reference size, and less for any other."""
-        self.workers = round(workers_wanted(fleet) * max(1, WORKERS_FACTOR * self._share))
+        factor = 1 if machine.costs else max(1, WORKERS_FACTOR * self._share)
+        self.workers = round(workers_wanted(fleet) * factor)
         self._under_way = 0
         self._replicas = replicas
         self._plan_ms = plan_ms
@@ -75,7 +76,10 @@ class SimulatedPlanners:
                 self._plan_ms.append(result.cpu_ms)
             future.resolve(result.proposal)
 
-        took_s = self.duration_s(request) * self.pace() * (self._machine.speed / NOMINAL_SPEED)
+        if costs := self._machine.costs:
+            took_s = costs.planning_ms(request) / 1000 * self._machine.speed
+        else:
+            took_s = self.duration_s(request) * self.pace() * (self._machine.speed / NOMINAL_SPEED)
         self._machine.at(self._machine.now() + took_s + self._delay_s(request), answer)
         self._under_way += 1
         return future

@@ -24,6 +24,7 @@ from overfly.processes.worker import Worker
 from overfly.runs.analysts import Analysts
 from overfly.runs.record import Record
 from overfly.runs.summary import Summary
+from overfly.simulation.costs import Costs
 from overfly.simulation.injector import Injector
 from overfly.simulation.noise import Noise
 from overfly.simulation.partitions import Partitions, ShardLogs, shard_count
@@ -76,15 +77,19 @@ def simulate(
     seed: int,
     on_status: Callable[[RunStatus], None] = lambda _: None,
     cores: int | None = None,
+    speed: float | None = None,
 ) -> Summary:
     """Simulate `scenario` to its end, write its record, and return its summary.
 
     `on_status` is called periodically with the progress. `cores` limits the cores used, and defaults to all of them. It
-    affects only how long the simulation takes, not what happens in it.
+    affects only how long the simulation takes, not what happens in it. With a `speed`, ground control's work has its
+    `Costs`, as in a cluster whose clock runs that fast and cannot be slowed.
     """
     with TemporaryDirectory(prefix="overfly-") as cache, infrequent_gc():
         contacts = ContactPlan(load_fleet(scenario.fleet_path), Path(cache))
-        simulation = Simulation(scenario, seed, contacts=contacts)
+        simulation = Simulation(scenario, seed, contacts=contacts, speed=speed or NOMINAL_SPEED)
+        if speed:
+            simulation.world.costs, simulation.world.stream_delay_wall_s = Costs(), lambda: 0
         timeline = simulation.world.timeline
         with closing(simulation):
             simulation.start(

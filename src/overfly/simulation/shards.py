@@ -52,8 +52,15 @@ class SimulatedShard:
         self._is_alive, self._frozen_s = True, 0.0
         self._deferred: list[Callable[[], None]] | None = None
         """What it will do when it thaws, if it is frozen."""
+        self._busy_until_s = 0.0
+
+        def take(message: Message) -> None:
+            hear(message)
+            if machine.costs:
+                machine.charge(machine.costs.from_shard_ms)
+
         self.core = shard_core(
-            self, shards.fleet, shards.contacts, lambda message: self._up.carry(message, hear)
+            self, shards.fleet, shards.contacts, lambda message: self._up.carry(message, take)
         )
 
     @property
@@ -106,6 +113,18 @@ class SimulatedShard:
         del self.core
 
     def _call(self, callback: Callable[[], None]) -> None:
+        if (costs := self._machine.costs) is None:
+            return self._run(callback)
+        came_s = self.now()
+        self._busy_until_s = max(self._busy_until_s, came_s) + costs.in_shard_ms / 1000 * self.speed
+
+        def run_in_turn() -> None:
+            self.behind_s = self.now() - came_s
+            self._run(callback)
+
+        self._machine.at(self._busy_until_s, run_in_turn)
+
+    def _run(self, callback: Callable[[], None]) -> None:
         if self._deferred is not None:
             self._deferred.append(callback)
         elif self._is_alive:

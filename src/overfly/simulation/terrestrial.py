@@ -2,9 +2,8 @@
 
 from collections.abc import Mapping
 from functools import partial
-from typing import NamedTuple, cast
+from typing import NamedTuple
 
-from overfly.ground.station import StationCore
 from overfly.simulation.machine import Machine
 from overfly.simulation.noise import Randomness
 from overfly.simulation.timeline import Timeline
@@ -42,7 +41,7 @@ class Terrestrial:
         if is_cut or not self._are_on_one_side(sender, station):
             return
         machine = self._machines[station]
-        hear = partial(cast(StationCore, machine.core).hear, sender, message)
+        hear = partial(machine.hear, sender, message)
         delays_s = self._randomness.delays_s()
         for delay_s in (0.0,) if delays_s is None else delays_s:
             arrival_s = (

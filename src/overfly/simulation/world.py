@@ -7,6 +7,7 @@ from overfly.contacts.plan import ContactPlan
 from overfly.ground.network.first_try import ThisTry
 from overfly.ground.service.jobs import JobService
 from overfly.ground.site import SiteCore, site_core, station_core
+from overfly.ground.station import StationCore
 from overfly.imaging.computer import OnBoardComputer
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future, spawn
@@ -16,6 +17,7 @@ from overfly.model.principal import FIRST_OPERATOR, Principal
 from overfly.model.variation import EXACT, Variation
 from overfly.runs.calls import Call
 from overfly.satellite.core import SatelliteCore
+from overfly.simulation.costs import Costs
 from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.gauge import MemoryGauge
 from overfly.simulation.machine import Events, Machine
@@ -58,6 +60,8 @@ class World:
         """How much longer than its modelled time a plan takes. Set it before the start."""
         self.stream_delay_wall_s: Callable[[], float] | None = None
         """How long the next message between a sequencer and a shard takes, if any time. Set it before the start."""
+        self.costs: Costs | None = None
+        """What ground control's work costs, if it takes any time. Set it before the start."""
         self.replicas: Replicas = InlineReplicas(fleet, contacts)
         self.plug_ins = SimulatedPlugIns(fleet, self.timeline)
         self.radios = Radios(fleet, contacts, self.timeline, self.machines, self.randomness, variation)
@@ -121,7 +125,7 @@ class World:
             name, disk, self.timeline, self.events, point=point, cancel=cancel, transmit=transmit, tell=tell
         )
         self.machines[name] = machine
-        machine.plug_ins = self.plug_ins
+        machine.plug_ins, machine.costs = self.plug_ins, self.costs
         machine.computer = OnBoardComputer(machine, self.fleet, self.variation)
         if name in self.fleet.sites:
             machine.records = SiteRecords(self.cluster, machine, self.timeline, self.randomness)
@@ -135,6 +139,8 @@ class World:
         else:
             machine.gauge = self._gauges[name]
             machine.core = SatelliteCore(machine, self.fleet, self.contacts)
+        if isinstance(machine.core, StationCore):
+            machine.listen(machine.core)
         return machine
 
 

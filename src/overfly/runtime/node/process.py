@@ -10,6 +10,7 @@ import itertools
 import os
 import signal
 import socket
+import time
 from collections.abc import Callable, Coroutine, Mapping
 from functools import partial
 from pathlib import Path
@@ -24,6 +25,7 @@ from overfly.api.backups import backup_routes
 from overfly.api.metrics import Metrics
 from overfly.api.operators import operator_routes
 from overfly.contacts.plan import ContactPlan
+from overfly.ground.network.inbox import Inbox
 from overfly.ground.site import SiteCore, site_core, station_core
 from overfly.ground.station import StationCore
 from overfly.ground.workers import workers_wanted
@@ -31,6 +33,7 @@ from overfly.model.errors import Unavailable
 from overfly.model.timeouts import ROUND_WALL_S, STUCK_WALL_S
 from overfly.planning.moves import Proposer
 from overfly.processes.forks import fork
+from overfly.runs.overruns import log_overrun
 from overfly.runtime.clock import hold_sigcont
 from overfly.runtime.etcd.copies import RECORDS_FOLDER, note_first_start
 from overfly.runtime.etcd.links import make_socket_folder, watch_sockets
@@ -38,7 +41,6 @@ from overfly.runtime.etcd.owner import Owner
 from overfly.runtime.layout import Deployment
 from overfly.runtime.migrations.folders import upgrade_files
 from overfly.runtime.node.disk_errors import DISK_ERROR, ending_for_disk_errors
-from overfly.runtime.node.inbox import Inbox
 from overfly.runtime.node.lending import Borrower, Lender, lenders
 from overfly.runtime.node.planners import PlannerPool, start_fork_server
 from overfly.runtime.node.ports import (
@@ -52,6 +54,7 @@ from overfly.runtime.node.records_proxy import RecordsProxy
 from overfly.runtime.node.shard_process import prepare_shards
 from overfly.runtime.node.shards import ForkedShards
 from overfly.runtime.node.site_folder import check_site, name_site
+from overfly.runtime.node.stand_in import start_stand_in
 from overfly.runtime.node.step_processes import StepProcesses, fork_step_processes
 from overfly.runtime.overrun import OverrunWatch
 from overfly.runtime.stats import NodeStats, Stat
@@ -213,19 +216,19 @@ class NodeProcess:
 
     async def _start(self, host: ProcessHost, core: SatelliteCore | StationCore) -> None:
         name = self._name
-
-        def report(lag_s: float, jobs: list[str]) -> None:
-            host.log("failure", kind="overrun", about=[name], jobs=jobs, lag_s=round(lag_s, 1))
-
+        report = partial(log_overrun, host.log, name)
         host.clock.notice_freezes(ROUND_WALL_S)
         count, on_ground = partial(self._count, Stat.LAGS), self._fleet.is_station(name)
         settings, has_slots = self._fleet.settings, name in self._fleet.working_stations
         OverrunWatch(host.clock, settings, core.jobs, report, count, on_ground=on_ground, has_slots=has_slots)
         if isinstance(host, StationProcessHost) and isinstance(core, StationCore):
-            self._inbox = Inbox(core.read, core.handle, host.now)
+            self._inbox = Inbox(
+                core.read, core.handle, host.now, time.monotonic, asyncio.get_running_loop().call_soon
+            )
             core.membership.unread = self._inbox.unread
             core.membership.set_back_s = host.clock.set_back_s
             host.network.start(self._inbox.hear)
+            start_stand_in(core.membership.stand_in, host.spare_network)
         core.is_first_start = not self._stats[name, Stat.BEFORE_S]
         core.start()
         await host.radio.start(core)

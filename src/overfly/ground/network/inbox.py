@@ -13,10 +13,9 @@ The network may also lose a message. So a sender that has very much waiting here
 will repeat.
 """
 
-import asyncio
-import time
 from collections import Counter, OrderedDict, deque
 from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple
 
 from overfly.ground.network import messages as msg
@@ -24,6 +23,7 @@ from overfly.ground.network.stations import Unread
 from overfly.model.real_sizes import WAITING_BYTES
 from overfly.model.timeouts import CALL_WALL_S
 
+Report = msg.StationReport | msg.Downlinked | msg.StationTelemetry
 TURN_WALL_S = 0.01
 """How long the queued reports may keep the loop in one turn, unless they have had to wait for longer."""
 LONGEST_TURN = 5
@@ -48,7 +48,10 @@ class Inbox:
         read: Callable[[str, bytes], msg.Message | None],
         handle: Callable[[msg.Message], None],
         now: Callable[[], float],
+        wall_s: Callable[[], float],
+        call_soon: Callable[[Callable[[], None]], object],
     ) -> None:
+        self._wall_s, self._call_soon = wall_s, call_soon
         self._read, self._handle, self._now = read, handle, now
         self._from_stations: OrderedDict[tuple[str, str], _Waiting] = OrderedDict()
         self._telemetry: deque[_Waiting] = deque()
@@ -66,8 +69,8 @@ class Inbox:
 
     def hear(self, sender: str, encoded: bytes) -> None:
         message = self._read(sender, encoded)
-        if isinstance(message, msg.StationReport | msg.Downlinked | msg.StationTelemetry):
-            self._queue(_Waiting(self._now(), message, sender, _ENTRY_BYTES + len(encoded), time.monotonic()))
+        if isinstance(message, Report):
+            self._queue(_Waiting(self._now(), message, sender, _ENTRY_BYTES + len(encoded), self._wall_s()))
             self._take_turn_soon()
         elif message is not None:
             self._handle(message)
@@ -86,17 +89,17 @@ class Inbox:
     def _take_turn_soon(self) -> None:
         if not self._is_due and (self._from_stations or self._telemetry):
             self._is_due = True
-            asyncio.get_running_loop().call_soon(self._take_turn, time.monotonic())
+            self._call_soon(partial(self._take_turn, self._wall_s()))
 
     def _take_turn(self, asked_wall_s: float) -> None:
-        self._is_due, wall_s = False, time.monotonic()
+        self._is_due, wall_s = False, self._wall_s()
         longer_wall_s = min(max(TURN_WALL_S, wall_s - asked_wall_s), LONGEST_TURN * TURN_WALL_S)
         while self._from_stations or self._telemetry:
             reports = self._from_stations
             waiting = reports.popitem(last=False)[1] if reports else self._telemetry.popleft()
             self._waiting_bytes[waiting.sender] -= waiting.size_bytes
             self._handle(waiting.message)
-            if time.monotonic() >= wall_s + (longer_wall_s if self._is_pressing(wall_s) else TURN_WALL_S):
+            if self._wall_s() >= wall_s + (longer_wall_s if self._is_pressing(wall_s) else TURN_WALL_S):
                 break
         self._take_turn_soon()
 

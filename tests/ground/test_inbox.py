@@ -1,10 +1,18 @@
 import asyncio
-from types import SimpleNamespace
+import time
+from collections.abc import Callable
 
 import pytest
 
+from overfly.ground.network import inbox
 from overfly.ground.network import messages as msg
-from overfly.runtime.node import inbox
+
+
+def open_inbox(
+    handled: list[msg.Message], now: Callable[[], float], wall_s: Callable[[], float] = time.monotonic
+) -> inbox.Inbox:
+    call_soon = asyncio.get_running_loop().call_soon
+    return inbox.Inbox(lambda _, encoded: msg.decode(encoded), handled.append, now, wall_s, call_soon)
 
 
 def test_a_flood_of_telemetry_delays_neither_heartbeats_nor_confirmations(
@@ -17,7 +25,7 @@ def test_a_flood_of_telemetry_delays_neither_heartbeats_nor_confirmations(
     async def scenario() -> None:
         handled: list[msg.Message] = []
         now_s = 0.0
-        box = inbox.Inbox(lambda _, encoded: msg.decode(encoded), handled.append, lambda: now_s)
+        box = open_inbox(handled, lambda: now_s)
         for message in flood:
             box.hear("troll", msg.encode(message))
         await asyncio.sleep(0)
@@ -39,7 +47,7 @@ def test_a_report_that_is_repeated_while_it_waits_is_read_once_and_as_it_is_now(
     async def scenario() -> None:
         handled: list[msg.Message] = []
         now_s = 0.0
-        box = inbox.Inbox(lambda _, encoded: msg.decode(encoded), handled.append, lambda: now_s)
+        box = open_inbox(handled, lambda: now_s)
         for report in reports:
             now_s = report.at_s
             box.hear("troll", msg.encode(report))
@@ -57,7 +65,7 @@ def test_one_senders_flood_waits_only_up_to_a_limit(monkeypatch: pytest.MonkeyPa
 
     async def scenario() -> None:
         handled: list[msg.Message] = []
-        box = inbox.Inbox(lambda _, encoded: msg.decode(encoded), handled.append, lambda: 0)
+        box = open_inbox(handled, lambda: 0)
         for _ in range(2):
             for sender, message in [("troll", flood)] * 10 + [("oregon", other)]:
                 box.hear(sender, msg.encode(message))
@@ -73,15 +81,14 @@ def test_one_senders_flood_waits_only_up_to_a_limit(monkeypatch: pytest.MonkeyPa
     [("telemetry", 0.1, 2), ("telemetry", 3, 9), ("station", 0.1, 9)],
 )
 def test_a_busy_loop_gives_a_longer_turn_only_to_stations_reports_and_overdue_telemetry(
-    monkeypatch: pytest.MonkeyPatch, kind: str, waited_wall_s: float, in_one_turn: int
+    kind: str, waited_wall_s: float, in_one_turn: int
 ) -> None:
     handled: list[msg.Message] = []
     wall_s = 0.0  # Each report takes 6 ms of this clock.
-    monkeypatch.setattr(inbox, "time", SimpleNamespace(monotonic=lambda: wall_s + 0.006 * len(handled)))
 
     async def scenario() -> None:
         nonlocal wall_s
-        box = inbox.Inbox(lambda _, encoded: msg.decode(encoded), handled.append, lambda: 0)
+        box = open_inbox(handled, lambda: 0, lambda: wall_s + 0.006 * len(handled))
         for job in "abcdefghijkl":
             report = msg.StationReport("troll", job, 0, ()) if kind == "station" else msg.Downlinked(b"")
             box.hear("troll", msg.encode(report))

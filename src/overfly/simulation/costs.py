@@ -1,0 +1,27 @@
+"""A model of the processor time that ground control's work takes, by which a simulation can show overload.
+
+Each cost is wall time, so it takes more mission time the faster the modelled clock runs. Work is charged by its kind,
+and never by how long it took to simulate, so one seed still gives one record. The figures were fitted to real
+processes: see `journal/simulated-overload.md`.
+"""
+
+from typing import NamedTuple
+
+from overfly.model.job import CAPTURE
+from overfly.model.plan import PlanRequest
+
+
+class Costs(NamedTuple):
+    message_ms: float = 0.1
+    """What a station pays for any message from another."""
+    report_ms: float = 0.4
+    """What the sequencer pays for one that it passes on to the shards."""
+    from_shard_ms: float = 0.3
+    in_shard_ms: float = 0.3
+    """What the sequencer pays for a shard's message, and a shard for a message or a timer."""
+    plan_ms: float = 10
+    capture_ms: float = 8
+    """What a planner pays for a plan, and for each capture in it."""
+
+    def planning_ms(self, request: PlanRequest) -> float:
+        return self.plan_ms + self.capture_ms * sum(step.op == CAPTURE for step in request.job.steps)

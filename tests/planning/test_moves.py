@@ -25,6 +25,7 @@ class Crowd(Bench):
         self.plans = {key: self.admit(job) for key, job in self.jobs.items()}
         self.proposer = Proposer(fleet, small_contacts())
         self.proposer.ledger.apply([plan.reservations for plan in self.plans.values()])
+        self.unaided = self.propose(URGENT)
         self.survey = self.propose(replace(URGENT, moves=Movable(dict.fromkeys(self.plans, HOUR_S))))
 
     def propose(self, request: PlanRequest) -> Proposal:
@@ -42,11 +43,11 @@ class Crowd(Bench):
 
     def move(self, slack_s: float) -> Proposal:
         others = tuple(self.request(key, slack_s) for key in self.survey.in_the_way)
-        return self.propose(replace(URGENT, moves=InTheWay(others, self.survey.delivery_s)))
+        return self.propose(replace(URGENT, moves=InTheWay(others, self.unaided.delivery_s)))
 
     def check(self, proposal: Proposal, slack_s: float) -> None:
         """Check that the moved jobs and the urgent one have valid plans that fit together."""
-        assert proposal.moved and proposal.delivery_s < self.survey.delivery_s - 120
+        assert proposal.moved and proposal.delivery_s < self.unaided.delivery_s - 120
         assert not self.ledger.fits([proposal.plan.reservations])
         assert self.ledger.fits([plan.reservations for plan in (proposal.plan, *proposal.moved)])
         self.validator.add(URGENT, proposal.plan)
@@ -89,7 +90,7 @@ def test_a_moved_job_keeps_the_link_time_that_it_would_use_if_it_never_heard(cro
 def test_no_job_is_moved_beyond_its_slack(crowd: Crowd, slack_s: float) -> None:
     proposal = crowd.move(slack_s)
     assert all(plan.delivery_s <= crowd.plans[plan.job].delivery_s + slack_s for plan in proposal.moved)
-    assert crowd.ledger.fits([plan.reservations for plan in (proposal.plan, *proposal.moved)])
+    assert crowd.ledger.fits([plan.reservations for plan in (proposal.plan, *proposal.moved) if plan])
 
 
 def test_routine_jobs_keep_a_wider_margin_for_a_while_where_an_urgent_one_has_queued_for_cameras() -> None:

@@ -30,6 +30,9 @@ def tiles(key: str, **more: object) -> Json:
 
 
 URGENT = tiles("urgent", priority="urgent")
+PRESSED = URGENT | {"deadline_s": 3600}
+"""It has no plan unless it moves others."""
+either_kind = pytest.mark.parametrize("urgent", [URGENT, PRESSED], ids=["once admitted", "to be admitted"])
 
 
 def crowded(folder: Path, policy: str = "", last: object = URGENT) -> Stage:
@@ -79,43 +82,75 @@ def test_an_urgent_job_gets_nearly_what_it_would_alone_and_no_job_is_set_back(tm
     assert delivered_s(stage) < delivered_s(alone) + 300 < delivered_s(behind) - 1200
 
 
-def test_the_moves_are_saved_with_the_urgent_job_and_their_clients_see_the_new_times(tmp_path: Path) -> None:
-    stage, writes = crowded(tmp_path), []
+def test_an_urgent_job_is_answered_with_its_unaided_plan_and_then_gets_a_better_one(tmp_path: Path) -> None:
+    stage = crowded(tmp_path)
+    admitted = stage.until("admitted", job="urgent")
+    stage.run(60)
+    first, second = stage.all("booked", job="urgent")
+    assert admitted["t"] < min(event["t"] for event in stage.all("replanned"))
+    assert stage.record("urgent").expected_s == second["expected_s"] < first["expected_s"] - 1200
+    assert 0 < len(moved_jobs(stage) - {"urgent"}) <= MovePolicy().max_for_gain
+
+
+def test_an_urgent_job_moves_others_again_after_a_repair(tmp_path: Path) -> None:
+    stage = crowded(tmp_path, last=URGENT | {"not_before_s": 600})
+    stage.until("replanned", job="urgent")
+    stage.strike("dropout", stage.plan("urgent").tasks[0].node, for_s=7200)
+    stage.keeps_every_promise()
+    causes = ["admitted", *(event["cause"] for event in stage.all("replanned", job="urgent"))]
+    repair = causes.index("plan_broken")
+    assert "moved" in causes[repair:]
+    assert (
+        delivered_s(stage) < stage.all("booked", job="urgent")[repair]["expected_s"] - MovePolicy().min_gain_s
+    )
+
+
+@either_kind
+def test_the_moves_are_saved_with_the_urgent_job_and_their_clients_see_the_new_times(
+    tmp_path: Path, urgent: Json
+) -> None:
+    stage, writes = crowded(tmp_path, last=urgent), []
     commit = stage.world.cluster.commit
     stage.world.cluster.commit = lambda expect, put, delete: writes.append(put) or commit(expect, put, delete)
-    stage.until("admitted", job="urgent")
-    (write,) = (put for put in writes if LIVE + "urgent" in put)
-    assert moved_jobs(stage) and {LIVE + key for key in moved_jobs(stage)} < write.keys()
-    for key in moved_jobs(stage):
+    stage.until("replanned")
+    stage.run(1)
+    *_, write = (put for put in writes if LIVE + "urgent" in put)
+    others = moved_jobs(stage) - {"urgent"}
+    assert others and {LIVE + key for key in others} < write.keys()
+    for key in others:
         first, second = stage.all("booked", job=key)
         shown = stage.ask(stage.world.fleet.sites[-1], "status", key).record
         assert first["expected_s"] != second["expected_s"] == shown.expected_s and shown.setback is None
         assert not stage.plan(key).is_repaired
 
 
-def test_a_dry_run_counts_on_moves_and_makes_none(tmp_path: Path) -> None:
+def test_a_dry_run_counts_on_the_moves_that_would_admit_its_job_and_makes_none(tmp_path: Path) -> None:
     quotes = []
     for name, policy in (("behind", NO_MOVES), ("moving", "")):
         stage = crowded(tmp_path / name, policy, last="no job")
         stage.run(URGENT_S)
-        asked = stage.world.machines[stage.leader()].core.service.quote(URGENT, FIRST_OPERATOR)
+        asked = stage.world.machines[stage.leader()].core.service.quote(PRESSED, FIRST_OPERATOR)
         stage.run(60)
         quotes.append(asked.result())
         assert stage.all("replanned") == []
-    assert quotes[1].expected_s < quotes[0].expected_s - 600
+    assert quotes[0].code == 409 and quotes[1].expected_s < URGENT_S + PRESSED["deadline_s"]
 
 
-def test_a_move_whose_commands_are_lost_harms_no_job(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    stage = crowded(tmp_path)
+@either_kind
+def test_a_move_whose_commands_are_lost_harms_no_job(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, urgent: Json
+) -> None:
+    stage = crowded(tmp_path, last=urgent)
     lost = lose_commands(monkeypatch, lambda c: c.revision > 1 and stage.now_s < URGENT_S + 60)
     everything_went_as_last_booked(stage)
     assert lost
 
 
+@either_kind
 def test_a_move_of_which_no_word_ever_comes_makes_no_job_late_and_delays_only_those_moved(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, urgent: Json
 ) -> None:
-    stage = crowded(tmp_path)
+    stage = crowded(tmp_path, last=urgent)
     lost = lose_commands(monkeypatch, lambda command: command.revision == 2)
     # The loss is no fault of the contract's, so the setback that it causes has no excuse.
     assert all(problem.startswith(("calm", "promise-5.set-back")) for problem in stage.judge().problems)
@@ -126,13 +161,17 @@ def test_a_move_of_which_no_word_ever_comes_makes_no_job_late_and_delays_only_th
             assert record.ended_s < stage.all("booked", job=record.key)[0]["expected_s"] + 15
 
 
-def test_a_leader_that_dies_between_saving_a_move_and_telling_anyone_harms_no_job(tmp_path: Path) -> None:
-    stage, saved = crowded(tmp_path), []
+@either_kind
+def test_a_leader_that_dies_between_saving_a_move_and_telling_anyone_harms_no_job(
+    tmp_path: Path, urgent: Json
+) -> None:
+    stage, saved = crowded(tmp_path, last=urgent), []
     commit = stage.world.cluster.commit
 
     def commit_and_die(expect, put, delete):
-        if LIVE + "urgent" in put and not saved:
-            saved.extend(decode_live(value).plan for key, value in put.items() if key.startswith(LIVE))
+        plans = [decode_live(value).plan for key, value in put.items() if key.startswith(LIVE)]
+        if LIVE + "urgent" in put and len(plans) > 1 and not saved:
+            saved.extend(plans)
             stage.strike("reboot", stage.leader(), for_s=1)
         return commit(expect, put, delete)
 

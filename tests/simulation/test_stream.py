@@ -52,7 +52,7 @@ def test_jobs_are_repaired_and_taken_over_across_the_stream(tmp_path: Path, sent
 
 def test_an_urgent_job_moves_others_across_the_stream(tmp_path: Path, sent: Counter[type]) -> None:
     everything_went_as_last_booked(crowded(tmp_path))
-    assert sent[said.AskSlack] and sent[said.AskMoves] and sent[said.Hold]
+    assert sent[said.AskMoves] and sent[said.Hold]
 
 
 def test_a_job_that_is_cancelled_while_it_is_held_is_moved_first(tmp_path: Path, monkeypatch: Patch) -> None:
@@ -61,8 +61,8 @@ def test_a_job_that_is_cancelled_while_it_is_held_is_moved_first(tmp_path: Path,
     shard = stage.shard
     while not shard.jobs._movable.held:
         stage.run(0.1)
-    ending = shard.jobs.cancel(key := next(iter(shard.jobs._movable.held)), "test")
-    stage.until("admitted", job="urgent")
+    ending = shard.jobs.cancel(key := min(shard.jobs._movable.held.keys() - {"urgent"}), "test")
+    stage.until("replanned", job="urgent")
     stage.run(60)
     assert key in moved_jobs(stage) and ending.result().status == "cancelled"
     assert sent[said.Hold] == 1 and not shard.jobs._movable.held

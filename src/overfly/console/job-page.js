@@ -13,7 +13,7 @@ const CAUSES = {
   copy_lost: "A lost copy is made again",
   improved: "A faster plan was found",
   outage: "Moved before a planned outage",
-  moved: "Made way for an urgent job",
+  moved: "Slots rearranged",
   cloudy: "A tile was too cloudy",
 };
 const BESIDE_PX = 412;

@@ -15,8 +15,8 @@ REPAIRS: tuple[Repair, ...] = get_args(Repair)
 Cause = Literal["admitted", Repair, "improved", "outage", "moved", "cloudy"]
 """Why a plan was made. It is `improved` when a change, such as a satellite's return, allowed an earlier delivery.
 
-It is `outage` when the old plan needed a node during its planned outage, and `moved` when the job made way for an
-urgent one. It is `cloudy` when a tile was too cloudy, and is captured again or delivered as it was at its clearest.
+It is `outage` when the old plan needed a node during its planned outage, and `moved` when the job took part in an
+exchange. It is `cloudy` when a tile was too cloudy, and is captured again or delivered as it was at its clearest.
 """
 
 

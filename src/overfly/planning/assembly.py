@@ -24,8 +24,8 @@ def build_plan(
     draft: Draft, router: Router, delivery_s: int, protected: set[str], residual: ResidualPlan | None
 ) -> Plan:
     """Return the plan that `draft` describes. Raise `UplinkFull` if a command finds no room on its route."""
-    key = draft.graph.job.key
-    revision = residual.plan.revision + 1 if residual else first_revision(draft.problem.request.era)
+    key, request = draft.graph.job.key, draft.problem.request
+    revision = residual.plan.revision + 1 if residual else request.revision or first_revision(request.era)
     tasks = _tasks(draft, revision, residual)
     transfers = _transfers(draft, tasks, delivery_s)
     if residual:

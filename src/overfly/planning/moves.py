@@ -1,19 +1,23 @@
-"""Makes room for an urgent job by moving steps of routine jobs that have not begun and have slack.
+"""Plans an exchange, in which an urgent job takes the slots of routine jobs' steps that have not begun.
 
-An urgent job is first planned like any other. If that plan is slow, or there is none, it is planned again as if the
-cameras and processors were free of every step that may be moved. A planner worker knows only the reservations of other
-jobs, so it answers with the jobs that are in the way, and ground control asks again with their plans. The worker then
-takes the slots, and plans the displaced steps again with the search that repairs plans. A job that cannot make way
-keeps its slots, and the urgent job is planned around it.
+The urgent job is planned as if the cameras and processors were free of every step that may be moved. A planner worker
+knows only the reservations of other jobs, so it answers with the jobs that are in the way, and ground control asks
+again with their plans. The worker takes the slots, and plans the displaced steps again with the search that repairs
+plans. A job that cannot make way keeps its slots, and the urgent job is planned around it.
+
+A job that has a plan already moves only the few that are most in its way. One that would be refused may move more.
 
 A job makes way only if all of these hold:
 
 - every satellite whose work changes can be told so early that a command which is lost can be sent again in time;
 - it still meets the deadline in its request, which keeps a margin;
 - its data needs no storage that other jobs have reserved.
+
+The urgent job itself may give up work at shorter notice. It then counts as repaired, since it may leave data behind.
 """
 
 import math
+from collections import Counter
 from collections.abc import Collection, Iterator
 from contextlib import ExitStack
 
@@ -24,10 +28,13 @@ from overfly.contacts.plan import ContactPlan
 from overfly.contacts.routes import Router
 from overfly.model.almanac import Almanac
 from overfly.model.fleet import Fleet
-from overfly.model.plan import InTheWay, Plan, PlanRequest, Progress, Proposal, Reservations
+from overfly.model.plan import NO_GAIN, InTheWay, Movable, Plan, PlanRequest, Progress, Proposal, Reservations
 from overfly.model.refusals import Refusal
+from overfly.orbits.sky import Sky
+from overfly.planning.patience import Patience
 from overfly.planning.planner import Planner
 from overfly.planning.problem.reopen import without_steps
+from overfly.planning.standings import is_waiting
 from overfly.resources import timelines as tl
 
 _STEPS = (tl.CAPTURE, tl.COMPUTE)
@@ -43,28 +50,51 @@ class Proposer:
         contacts = contacts.following(self.almanac)
         self._planner, self._router = Planner(fleet, contacts), Router(fleet, contacts)
         self.ledger = self._planner.ledger
+        self._patience = Patience(fleet, Sky(fleet, self.almanac), self.ledger)
         self.discard_damaged_contacts = contacts.discard_damaged
 
     def propose(self, request: PlanRequest) -> Proposal:
         """Plan the job in `request`, and any jobs that make way for it. The ledger is left as it was."""
-        if isinstance(moves := request.moves, InTheWay):
-            return self._with_moves(request, moves) or Proposal.of(self._planner.plan(request))
-        unaided = Proposal.of(self._planner.plan(request))
-        is_slow = unaided.delivery_s - request.start_s > self._policy.quick_s
-        if is_slow and moves and moves.slack_s and self._policy.max_jobs:
-            return replace(unaided, in_the_way=self._survey(request, moves.slack_s, unaided.delivery_s))
-        return unaided
+        match request.moves:
+            case Movable(slack_s):
+                return self._survey(request, slack_s)
+            case InTheWay() as in_the_way:
+                return self._with_moves(request, in_the_way)
+        return Proposal.of(self._plan(request))
 
-    def _survey(self, request: PlanRequest, slack_s: dict[str, float], unaided_s: float) -> tuple[str, ...]:
-        """Return the jobs that are worth asking to make way, or none if moving them would gain too little."""
+    def _plan(self, request: PlanRequest) -> Plan | Refusal:
+        later = self._patience.put_off(request)
+        if later and isinstance(plan := self._planner.plan(replace(later, aim="make_way")), Plan):
+            return plan
+        return self._planner.plan(request)
+
+    def _replan(self, request: PlanRequest) -> Plan | Refusal:
+        """Plan one job of an exchange. If its old plan works, the new one takes no chances that only a repair may."""
+        if request.progress is None or request.aim == "deliver":
+            return self._planner.plan(request)
+        old = request.progress.plan
+        if is_waiting(old, self._policy, request.now_s):
+            with self.ledger.supposing([Reservations(old.job)]):
+                return self._plan(replace(request, progress=None, era=old.era, revision=old.revision + 1))
+        if isinstance(new := self._planner.plan(request), Refusal):
+            return new
+        is_repaired = old.is_repaired or not self._is_told_in_time(old, new, request.now_s)
+        return replace(new, is_repaired=is_repaired, reservations=self._with_links(old, new, request.now_s))
+
+    def _survey(self, request: PlanRequest, slack_s: dict[str, float]) -> Proposal:
+        """Return the jobs that are worth asking to make way, or else a better plan that moves none, if there is one."""
+        unaided_s = request.to_beat_s
         movable = sorted(slack_s, key=slack_s.__getitem__, reverse=True)
         if (best := self._plan_over(request, set(movable), unaided_s)) is None:
-            return ()
+            return NO_GAIN
+        if not (displaced := self._displaced_by(best)):
+            return self._if_it_fits(request, best)
+        if unaided_s < math.inf:
+            most = sorted(displaced, key=lambda job: -displaced[job].total())[: self._policy.max_for_gain]
+            return replace(NO_GAIN, in_the_way=tuple(most[: self._policy.max_jobs]))
         plans = [best]
         # Where a job would be refused the fleet is full, and only those with the most slack may find other slots.
-        if unaided_s == math.inf and (
-            safer := self._plan_over(request, set(movable[: len(movable) // 3]), unaided_s)
-        ):
+        if safer := self._plan_over(request, set(movable[: len(movable) // 3]), unaided_s):
             plans.append(safer)
         jobs = dict.fromkeys(job for plan in plans for job in self._displaced_by(plan))
         # If one of those cannot make way, the next choice is likely to be a slot beside it.
@@ -72,14 +102,11 @@ class Proposer:
             for row in self._steps(plan):
                 beside = self.ledger.steps_on(row.resource, int(request.now_s), int(plan.delivery_s))
                 jobs |= dict.fromkeys(step.owner for step in beside if step.owner in slack_s)
-        return tuple(jobs)[: self._policy.max_jobs]
+        return replace(NO_GAIN, in_the_way=tuple(jobs)[: self._policy.max_jobs])
 
-    def _with_moves(self, request: PlanRequest, in_the_way: InTheWay) -> Proposal | None:
-        """Return a plan that displaces some of the jobs `in_the_way`, with their new plans, or None if none gains."""
-        others = {
-            other.job.key: replace(other, flight=request.flight, broken=other.broken | request.broken)
-            for other in in_the_way.requests
-        }
+    def _with_moves(self, request: PlanRequest, in_the_way: InTheWay) -> Proposal:
+        """Return a plan that displaces some of the jobs `in_the_way`, with their new plans, if that gains enough."""
+        others = {other.job.key: other for other in in_the_way.requests}
         current = (other.progress.plan for other in in_the_way.requests if other.progress)
         movable = {plan.job: plan for plan in current if self.ledger.held.get(plan.job) == plan.reservations}
         for _ in range(self._policy.rounds):
@@ -88,9 +115,7 @@ class Proposer:
             answers = self._make_way(plan, others)
             moved = tuple(answer for answer in answers.values() if isinstance(answer, Plan))
             if len(moved) == len(answers):
-                change = [new.reservations for new in (plan, *moved)]
-                fits = self.ledger.fits(change) and self._planner.limits.allow(change)
-                return Proposal(plan, moved=moved) if fits else None
+                return self._if_it_fits(request, plan, *moved)
             slack_s = {job: others[job].due_s - old.delivery_s for job, old in movable.items()}
             # If one job has found no other slots by its deadline, those with no more slack will hardly do better.
             too_little_s = max(
@@ -101,7 +126,17 @@ class Proposer:
                 for job, old in movable.items()
                 if slack_s[job] > too_little_s and answers.get(job, old)
             }
-        return None
+        return NO_GAIN
+
+    def _if_it_fits(self, request: PlanRequest, plan: Plan, *moved: Plan) -> Proposal:
+        change = [new.reservations for new in (plan, *moved)]
+        if request.aim == "improve" and self.ledger.would_overbook(change, request.now_s):
+            return NO_GAIN
+        return (
+            Proposal(plan, moved=moved)
+            if self.ledger.fits(change) and self._planner.limits.allow(change)
+            else NO_GAIN
+        )
 
     def _plan_over(self, request: PlanRequest, movable: Collection[str], unaided_s: float) -> Plan | None:
         """Plan the job as if the steps of the `movable` jobs that a command can still stop were not reserved.
@@ -114,16 +149,16 @@ class Proposer:
         if not len(rows):
             return None
         with self.ledger.ignoring(rows):
-            plan = self._planner.plan(request)
+            plan = self._replan(request)
         by_s = unaided_s - self._policy.min_gain_s
         return plan if isinstance(plan, Plan) and plan.delivery_s <= by_s else None
 
     def _steps(self, plan: Plan) -> Iterator[tl.Row]:
         return (row for row in tl.from_array(self.ledger.unpack(plan.reservations)) if row.purpose in _STEPS)
 
-    def _displaced_by(self, plan: Plan) -> dict[str, set[int]]:
-        """Return, for each job in the way of `plan`, the positions of the steps that lose a slot or a turn to it."""
-        displaced: dict[str, set[int]] = {}
+    def _displaced_by(self, plan: Plan) -> dict[str, Counter[int]]:
+        """Return the jobs that lose a slot or a turn to `plan`, and the seconds lost, by position of the step."""
+        displaced: dict[str, Counter[int]] = {}
         turns, held = self._planner.limits.turns, self.ledger.held.get(plan.job, Reservations(plan.job))
         # A capture that a repair keeps takes nothing new, whatever has happened around it since.
         kept = set(tl.from_array(self.ledger.unpack(held))) if turns else ()
@@ -134,7 +169,8 @@ class Proposer:
             ):
                 for step in self.ledger.steps_on(taken.resource, taken.start_s, taken.end_s):
                     if step.owner != plan.job:
-                        displaced.setdefault(step.owner, set()).add(step.step)
+                        lost_s = min(step.end_s, taken.end_s) - max(step.start_s, taken.start_s)
+                        displaced.setdefault(step.owner, Counter())[step.step] += lost_s
         return displaced
 
     def _make_way(self, plan: Plan, others: dict[str, PlanRequest]) -> dict[str, Plan | Refusal | None]:
@@ -154,15 +190,14 @@ class Proposer:
         return answers
 
     def _move(self, request: PlanRequest, old: Plan) -> Plan | Refusal | None:
-        if isinstance(new := self._planner.plan(request), Refusal):
+        if isinstance(new := self._replan(request), Refusal):
             return new
-        new = replace(new, is_repaired=False, reservations=self._with_links(old, new, request.now_s))
-        is_safe = self._is_told_in_time(old, new, request.now_s) and not self.ledger.would_overbook(
-            [new.reservations], request.now_s
+        is_told = is_waiting(old, self._policy, request.now_s) or self._is_told_in_time(
+            old, new, request.now_s
         )
-        return new if is_safe else None
+        return new if is_told and not self.ledger.would_overbook([new.reservations], request.now_s) else None
 
-    def _without(self, other: PlanRequest, positions: set[int]) -> Progress:
+    def _without(self, other: PlanRequest, positions: Collection[int]) -> Progress:
         """Return the progress of the job in `other`, once the steps at `positions` have lost their slots."""
         assert other.progress is not None
         old = other.progress.plan
@@ -195,7 +230,10 @@ class Proposer:
             if row.purpose in (tl.TRANSMIT, tl.LINE) and row.end_s > now_s
             for part in _outside(row, used)
         ]
-        return self.ledger.pack(new.job, np.concatenate((rows, tl.to_array(kept))))
+        return replace(
+            new.reservations,
+            packed=self.ledger.pack(new.job, np.concatenate((rows, tl.to_array(kept)))).packed,
+        )
 
 
 def _outside(row: tl.Row, others: list[tl.Row]) -> Iterator[tl.Row]:

@@ -13,7 +13,7 @@ _CAUSES: dict[Cause, str] = {
     "copy_lost": "a copy of its data was lost",
     "improved": "a faster plan became possible",
     "outage": "a node that it needed had a planned outage",
-    "moved": "it made way for an urgent job",
+    "moved": "its slots were rearranged, for its own gain or to make way",
     "cloudy": "a tile was too cloudy",
 }
 

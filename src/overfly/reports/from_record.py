@@ -137,7 +137,7 @@ def _setbacks(log: JobLog, record: Record) -> Iterator[Setback]:
         yield Setback(failure.t, _noticed(failure) + (", and planned it again" if answer else ""))
     for change in changes:
         about = f", after telemetry about {', '.join(change.about)}" if change.about else ""
-        why = {"moved": ", to make way for an urgent job", "cloudy": ", because of cloud"}.get(
+        why = {"moved": ", for its own gain or to make way", "cloudy": ", because of cloud"}.get(
             change.cause or "", about
         )
         yield Setback(change.t, f"{change.node} planned it again{why}")

@@ -13,10 +13,11 @@ from overfly.contacts.plan import ContactPlan
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
 from overfly.model.job import Job
-from overfly.model.plan import Copy, InTheWay, Movable, Plan, PlanRequest, Progress, Proposal, Reservations
+from overfly.model.plan import Copy, InTheWay, Plan, PlanRequest, Progress, Proposal, Reservations
 from overfly.model.refusals import Refusal
 from overfly.orbits.light import start_of
 from overfly.planning.moves import Proposer
+from overfly.planning.standings import Standing, movable
 from overfly.resources.flight import FlightLog
 from overfly.runs.summary import nearest_rank
 from overfly.studies.figures import Figures
@@ -43,6 +44,11 @@ class Outcome:
         return math.inf
 
     @property
+    def standing(self) -> Standing:
+        assert isinstance(self.answer, Plan)
+        return Standing(self.job, self.answer, self.start_s, self.start_s + self.job.deadline_s)
+
+    @property
     def ends_s(self) -> float:
         """When an admitted job is delivered or cancelled."""
         return min(self.start_s + self.wait_s, self.cancel_at_s)
@@ -54,58 +60,76 @@ def plan_workload(fleet: Fleet, contacts: ContactPlan, workload: list[Submission
     A plan's reservations stay in the ledger until its job is delivered or cancelled. A submission that repeats the key
     of an admitted job is skipped.
     """
-    proposer, now_s = Proposer(fleet, contacts), workload[0].at_s if workload else 0
-    flight = FlightLog(fleet, contacts, proposer.ledger, lambda: now_s)
+    desk = _Desk(fleet, contacts, workload[0].at_s if workload else 0)
     outcomes: list[Outcome] = []
     admitted: set[str] = set()
-    under_way: dict[str, Outcome] = {}
     for submission, job in valid_jobs(workload, fleet):
-        if job.key in admitted:
-            continue
-        now_s = submission.at_s
-        ended = [key for key, outcome in under_way.items() if outcome.ends_s <= now_s]
-        released = [Reservations(under_way.pop(key).job.key) for key in ended]
-        flight.before(released)
-        proposer.ledger.apply(released)
-        start_s, began_s = start_of(job, fleet.epoch, now_s), time.process_time()
-        request = PlanRequest(job, now_s, start_s, start_s + job.deadline_s, flight=flight.state())
-        proposal = (
-            _with_moves(proposer, fleet, request, under_way)
-            if job.priority == "urgent"
-            else proposer.propose(request)
-        )
-        plan_ms = 1000 * (time.process_time() - began_s)
-        cancel_at_s = math.inf if submission.cancel_at_s is None else submission.cancel_at_s
-        outcomes.append(Outcome(job, start_s, proposal.answer, plan_ms, cancel_at_s))
-        if proposal.plan:
-            change = [plan.reservations for plan in (*proposal.moved, proposal.plan)]
-            assert proposer.ledger.fits(change)
-            proposer.ledger.apply(change)
-            admitted.add(job.key)
-            under_way[job.key] = outcomes[-1]
-            for plan in proposal.moved:
-                under_way[plan.job].answer = plan
+        if job.key not in admitted:
+            desk.advance(submission.at_s)
+            outcomes.append(
+                desk.submit(job, math.inf if submission.cancel_at_s is None else submission.cancel_at_s)
+            )
+            if isinstance(outcomes[-1].answer, Plan):
+                admitted.add(job.key)
     return outcomes
 
 
-def _with_moves(
-    proposer: Proposer, fleet: Fleet, request: PlanRequest, under_way: dict[str, Outcome]
-) -> Proposal:
-    """Plan an urgent job as ground control does, with the routine jobs `under_way` all exactly on plan."""
-    routine = {key: outcome for key, outcome in under_way.items() if outcome.job.priority == "routine"}
-    due_s = {key: o.start_s + o.job.deadline_s - fleet.policy.moves.margin_s for key, o in routine.items()}
-    slack_s = {key: due_s[key] - o.start_s - o.wait_s for key, o in routine.items()}
-    survey = proposer.propose(
-        replace(request, moves=Movable({key: s for key, s in slack_s.items() if s > 0}))
-    )
-    if not survey.in_the_way:
-        return survey
-    others = tuple(
-        PlanRequest(o.job, request.now_s, o.start_s, due_s[o.job.key], progress=_on_plan(o.answer, fleet))
-        for o in map(routine.__getitem__, survey.in_the_way)
-        if isinstance(o.answer, Plan)
-    )
-    return proposer.propose(replace(request, moves=InTheWay(others, survey.delivery_s)))
+class _Desk:
+    """Plans jobs and their exchanges as ground control does, with every job exactly on plan."""
+
+    def __init__(self, fleet: Fleet, contacts: ContactPlan, now_s: float) -> None:
+        self._fleet, self._proposer, self._now_s = fleet, Proposer(fleet, contacts), now_s
+        self._flight = FlightLog(fleet, contacts, self._proposer.ledger, lambda: self._now_s)
+        self._under_way: dict[str, Outcome] = {}
+
+    def advance(self, now_s: float) -> None:
+        self._now_s = now_s
+        ended = [key for key, outcome in self._under_way.items() if outcome.ends_s <= now_s]
+        self._apply([Reservations(self._under_way.pop(key).job.key) for key in ended])
+
+    def submit(self, job: Job, cancel_at_s: float) -> Outcome:
+        start_s, began_s = start_of(job, self._fleet.epoch, self._now_s), time.process_time()
+        request = PlanRequest(
+            job, self._now_s, start_s, start_s + job.deadline_s, flight=self._flight.state()
+        )
+        proposal = self._proposer.propose(request)
+        if proposal.refusal and job.priority == "urgent" and (aided := self._moving_others(request)).plan:
+            proposal = aided
+        outcome = Outcome(job, start_s, proposal.answer, 1000 * (time.process_time() - began_s), cancel_at_s)
+        if proposal.plan:
+            self._under_way[job.key] = outcome
+            self._commit(proposal)
+            if outcome.standing.is_urgent_and_slow(self._fleet.policy, self._now_s):
+                self._commit(self._moving_others(self._request(job.key)))
+        return outcome
+
+    def _moving_others(self, request: PlanRequest) -> Proposal:
+        standings = (outcome.standing for outcome in self._under_way.values())
+        survey = self._proposer.propose(replace(request, moves=movable(standings, self._fleet.policy)))
+        if not survey.in_the_way:
+            return survey
+        others = tuple(map(self._request, survey.in_the_way))
+        return self._proposer.propose(replace(request, moves=InTheWay(others, request.to_beat_s)))
+
+    def _request(self, key: str) -> PlanRequest:
+        job, plan, start_s, _ = standing = self._under_way[key].standing
+        due_s, progress = standing.moved_by_s(self._fleet.policy), _on_plan(plan, self._fleet)
+        return PlanRequest(
+            job, self._now_s, start_s, due_s, progress=progress, aim="improve", flight=self._flight.state()
+        )
+
+    def _commit(self, proposal: Proposal) -> None:
+        if proposal.plan:
+            plans = proposal.plan, *proposal.moved
+            change = [plan.reservations for plan in plans]
+            assert self._proposer.ledger.fits(change)
+            self._apply(change)
+            for plan in plans:
+                self._under_way[plan.job].answer = plan
+
+    def _apply(self, change: list[Reservations]) -> None:
+        self._flight.before(change)
+        self._proposer.ledger.apply(change)
 
 
 def _on_plan(plan: Plan, fleet: Fleet) -> Progress:

@@ -39,17 +39,17 @@ def test_a_move_is_saved_before_it_is_told_and_is_no_setback() -> None:
     assert job.controller.may_move
 
 
-def test_only_a_routine_job_that_is_quietly_on_plan_may_move() -> None:
+def test_only_a_job_that_is_quietly_on_plan_may_move() -> None:
     assert Transcript().start().controller.may_move
     assert not Transcript().controller.may_move
-    assert not Transcript(replace(RECORD, priority="urgent")).start().controller.may_move
     cancelled, broken = Transcript().start(), Transcript().start()
     cancelled.on(CancelRequested())
     broken.loses(CAMERA)
     assert not cancelled.controller.may_move and not broken.controller.may_move
     broken.planned(recapture(2, delay_s=600))
-    broken.saved()
     assert not broken.controller.may_move
+    broken.saved()
+    assert broken.controller.may_move
 
 
 def test_a_new_leader_also_tells_the_satellites_that_a_move_has_left_without_work() -> None:

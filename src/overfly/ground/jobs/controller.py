@@ -174,19 +174,13 @@ class JobController:
         return self._setbacks.latest is not None
 
     @property
-    def slack_s(self) -> float:
-        """How much later the job may be delivered, to make way for an urgent one."""
-        return self._requests.moved_by_s(self.record, self.live) - self.live.plan.delivery_s
-
-    @property
     def may_move(self) -> bool:
-        """Whether the job may make way for an urgent one now: it is routine, on plan and idle, and has slack."""
-        is_troubled = self.is_set_back or self.live.plan.is_repaired or self._reviews.is_pending
-        is_quiet = self.state is State.FOLLOWING and not is_troubled
-        return is_quiet and self.record.priority == "routine" and self.slack_s > 0
+        """Whether the job may take part in an exchange now: it is idle, needs no review, and has repairs to spare."""
+        is_quiet = self.state is State.FOLLOWING and not self._reviews.is_pending
+        return is_quiet and self._reviews.has_repairs_to_spare(self.live)
 
     def move_request(self, from_s: float) -> PlanRequest | None:
-        """Build the request for planning the job around an urgent one, or return None if its plan is in doubt."""
+        """Build the request for planning the job in an exchange, or return None if its plan is in doubt."""
         return self._requests.move_request(self.record, self.live, from_s)
 
     def accepts_move(self, plan: Plan) -> bool:
@@ -251,7 +245,7 @@ class JobController:
                 self._planned(event)
             case events.Moved():
                 self._timer += 1
-                self._replanner.blamed = []  # To make way is no setback.
+                self._replanner.blamed = []  # An exchange is no setback.
                 self._save_plan(event.plan, "moved")
             case events.Saved():
                 self.record, self.live = event.record, event.live

@@ -49,7 +49,7 @@ class Planned(Struct):
 
 
 class Moved(Struct):
-    """The job has made way for an urgent one. Its new plan is already committed to the ledger."""
+    """The job has taken part in an exchange. Its new plan is already committed to the ledger."""
 
     plan: Plan
 

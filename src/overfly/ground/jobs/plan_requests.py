@@ -11,7 +11,7 @@ from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.job_estimate import JobEstimate
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.estimation.timetable import Outlook
-from overfly.ground.jobs.actions import RequestPlan
+from overfly.ground.jobs.actions import RequestPlan, Terms
 from overfly.ground.jobs.precautions import Precautions
 from overfly.ground.jobs.retakes import Retakes
 from overfly.ground.jobs.setbacks import Setbacks
@@ -19,6 +19,7 @@ from overfly.ground.records.schema import LiveJob
 from overfly.model.history import REPAIRS
 from overfly.model.job import JobRecord
 from overfly.model.plan import Plan, PlanRequest, Progress
+from overfly.planning.standings import Standing, is_waiting
 
 _MAX_SLACK_DOUBLINGS = 3
 
@@ -86,14 +87,23 @@ class PlanRequests:
         spare_s = record.due_s - live.unseen_s - max(live.plan.delivery_s, self._state.now_s)
         return slack_s if spare_s < 0 else min(slack_s, spare_s / 2)
 
-    def moved_by_s(self, record: JobRecord, live: LiveJob) -> float:
-        """Return the latest delivery that the job may be moved to, to make way for an urgent one."""
-        return record.due_s - live.unseen_s - self._state.fleet.policy.moves.margin_s
-
     def move_request(self, record: JobRecord, live: LiveJob, from_s: float) -> PlanRequest | None:
-        """Build the planner's input for moving the job. Return None if any of its steps or holders is in doubt."""
-        progress, avoid = self.progress(live), self._state.to_avoid()
-        if len(progress.sound) < len(live.plan.tasks) or any(copy.node in avoid for copy in progress.copies):
+        """Build the planner's input for an exchange. Return None if the job's plan or one of its holders is in doubt.
+
+        Nothing is in doubt while the plan's commands are held back.
+        """
+        policy, progress, avoid = self._state.fleet.policy, self.progress(live), self._state.to_avoid()
+        due_s = Standing(live.job, live.plan, record.start_s, record.due_s - live.unseen_s).moved_by_s(policy)
+        if self._setbacks.latest is not None or self._telemetry.cloudy or live.looks:
+            asked = RequestPlan("improved", [], Terms(live.plan))
+            is_delayed = JobEstimate(self._state, live.plan, self._telemetry).is_delayed
+            return (
+                None if is_delayed else replace(self.plan_request(asked, record, live, from_s), due_s=due_s)
+            )
+        is_sound = len(progress.sound) == len(live.plan.tasks) and avoid.isdisjoint(
+            c.node for c in progress.copies
+        )
+        if not (is_sound or is_waiting(live.plan, policy.moves, from_s)):
             return None
         # A job that has had no setback must not come to depend on a relay's copy, which has no reservation.
         plan, address = live.plan, self._state.fleet.address
@@ -101,7 +111,7 @@ class PlanRequests:
         places.update((transfer.output, address(transfer.destination)) for transfer in plan.transfers)
         copies = tuple(copy for copy in progress.copies if (copy.output, copy.node) in places)
         progress = replace(progress, copies=copies, trail=())
-        return PlanRequest(live.job, from_s, record.start_s, self.moved_by_s(record, live), avoid, progress)
+        return PlanRequest(live.job, from_s, record.start_s, due_s, avoid, progress)
 
     def progress(self, live: LiveJob, estimate: JobEstimate | None = None) -> Progress:
         progress = (estimate or JobEstimate(self._state, live.plan, self._telemetry)).progress()

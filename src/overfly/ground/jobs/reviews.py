@@ -153,5 +153,7 @@ class Reviews:
         worthwhile_s = max(
             self._first_delivery_s + policy.min_gain_s, self._state.now_s + policy.too_late_to_improve_s
         )
-        has_repairs = live.plans_made <= policy.many_revisions and 2 * live.reruns <= policy.max_reruns
-        return plan.delivery_s >= worthwhile_s and has_repairs
+        return plan.delivery_s >= worthwhile_s and self.has_repairs_to_spare(live)
+
+    def has_repairs_to_spare(self, live: LiveJob) -> bool:
+        return live.plans_made <= self._policy.many_revisions and 2 * live.reruns <= self._policy.max_reruns

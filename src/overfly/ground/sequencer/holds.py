@@ -29,11 +29,6 @@ class Holds:
     _term: Term
     _shards: Shards
 
-    async def slack(self) -> dict[str, float]:
-        """Return the jobs that may make way now, and how much later each may be delivered."""
-        answers = await self._in_time([owner.ask(said.AskSlack()) for owner in self._shards])
-        return {key: slack_s for answer in answers for key, slack_s in answer.slack_s.items()}
-
     async def requests(self, keys: Sequence[str], from_s: float) -> list[PlanRequest]:
         """Return a request to plan from `from_s` for each of these jobs that may still be moved, in their order."""
         shares = self._shards.divide(keys, str).items()

@@ -8,7 +8,7 @@ the whole change is taken back.
 """
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 
@@ -66,6 +66,8 @@ class LiveJobs:
         self._planners, self._incidents, self._passes, self._vacating = planners, incidents, passes, vacating
         self.saved: dict[str, SavedJob] = {}
         """The jobs that have a controller, as they were last written."""
+        self.on_new_plan: Callable[[str], None] = lambda _: None
+        """This is told of each job whose new plan has been saved."""
         self.usage = Usage(state.fleet, committer.ledger)
         self._unfollowed = Unfollowed(host, state, writer, committer, vacating, passes)
         self._errors: Counter[str] = Counter()
@@ -170,6 +172,7 @@ class LiveJobs:
             if job.live:
                 self._follow(record, job.live)
                 self._planners.note_saved(record.key)
+                self.on_new_plan(record.key)
             self.saved[record.key].record = record
 
     async def _save_end(self, asked: said.SaveEnd) -> None:

@@ -22,17 +22,18 @@ from overfly.ground.stream.changes import PlannersBehind
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.job import Job
-from overfly.model.plan import InTheWay, Movable, PlanChange, PlanRequest, Proposal
+from overfly.model.plan import Plan, PlanChange, PlanRequest, Proposal
 from overfly.model.ports import SiteHost
 from overfly.model.refusals import Obstacle, PlannedOutages, Refusal, SlowPlanning
 from overfly.model.timeouts import LEADER_WALL_S, SAMPLE_WALL_S, TICK_WALL_S
 
 MakeRequest = Callable[[float], Awaitable[PlanRequest]]
 """A function that builds a `PlanRequest`, given the plan's start time. It is called anew for each try at planning."""
+Propose = Callable[[PlanRequest], Awaitable[Proposal]]
+"""A function that makes one try at a request, by asking a worker once or more."""
 
-
-_TRIES_WITH_MOVES = 4
-"""After this many tries, an urgent job that fits without moving others does so, since that conflicts less often."""
+_EXCHANGE_TRIES = 4
+"""An exchange is given up after this many tries, since its jobs have plans anyway."""
 _STEPS_PER_KIND = 10
 """Jobs take about as long to plan if their numbers of steps are within this of each other."""
 _SLACK = 1.5
@@ -47,6 +48,7 @@ class Priority(IntEnum):
     URGENT = 1
     ROUTINE = 2
     DRY_RUN = 3
+    EXCHANGE = 4
 
 
 class _Waiting(NamedTuple):
@@ -69,7 +71,7 @@ class _Unsent(NamedTuple):
 
 class PlannerQueue:
     def __init__(self, host: SiteHost, state: FleetKeeper, shards: Shards, committer: Committer) -> None:
-        self._host, self._holds = host, Holds(host, state.term, shards)
+        self._host, self.holds = host, Holds(host, state.term, shards)
         self._state = state
         self._committer = committer
         self._policy = state.fleet.policy.queue
@@ -112,7 +114,7 @@ class PlannerQueue:
         by_s: float = math.inf,
         *,
         may_overbook: bool = True,
-        may_move: bool = False,
+        propose: Propose | None = None,
         is_wanted: Callable[[], bool] = lambda: True,
     ) -> PlanChange | Refusal:
         """Queue for a planner, and return a plan that delivers by `by_s`, or a `Refusal`.
@@ -122,7 +124,7 @@ class PlannerQueue:
 
         A plan is committed only at a moment when it `is_wanted`, and is otherwise made again.
 
-        If the job `may_move` others, those that it does are sent their new plans. All are saved in one write.
+        Jobs that make way are sent their new plans, as is the job of an `EXCHANGE`. All are saved in one write.
         """
         await self._take_turn(priority)
         self._began_s.append(began_s := self._host.now())
@@ -137,7 +139,7 @@ class PlannerQueue:
                 is_wanted,
                 commit=priority != Priority.DRY_RUN,
                 may_overbook=may_overbook,
-                may_move=may_move,
+                propose=propose or self._host.planners.plan,
             )
         finally:
             self._began_s.remove(began_s)
@@ -173,24 +175,22 @@ class PlannerQueue:
         *,
         commit: bool,
         may_overbook: bool,
-        may_move: bool,
+        propose: Propose,
     ) -> PlanChange | Refusal:
         host, outages, ledger = self._host, self._state.outages, self._committer.ledger
         # The rest of the guard is for a write that is slower than expected.
         stale_s = self._state.fleet.settings.command_guard_s / 2
         will_be_out: set[str] = set()
         clashed: set[str] = set()
-        survey, moves_take_s, planning_s = Proposal(), 0.0, 0.0
+        planning_s, is_exchange = 0.0, kind[0] == Priority.EXCHANGE
         is_repair, conflicts, was_held_up = kind[0] == Priority.REPAIR, 0, False
-        for tries in range(self._policy.max_tries):
+        for _ in range(_EXCHANGE_TRIES if is_exchange else self._policy.max_tries):
             while self._right_of_way and commit and not is_repair:
                 await self._give_way()
             if not self._state.term.is_open:
                 break
-            asked_s, may_move = host.now(), may_move and (tries < _TRIES_WITH_MOVES or bool(survey.refusal))
-            request = await make_request(
-                asked_s + max(self._lead.lead_s(kind, planning_s), moves_take_s if may_move else 0)
-            )
+            asked_s = host.now()
+            request = await make_request(asked_s + self._lead.lead_s(kind, planning_s))
             flight = self._committer.flight
             keeps_slack = host.is_in_cluster and flight.limits.batteries and request.progress is None
             request = replace(
@@ -202,15 +202,11 @@ class PlannerQueue:
                 if keeps_slack
                 else flight.state(),
             )
-            request = await self._with_others(request, survey) if may_move else request
-            proposal = await host.planners.plan(request)
+            proposal = await propose(request)
             needs_s = _SLACK * (host.now() - asked_s)
             if self._lead.is_slow(planning_s) and not self._lead.is_slow(needs_s) and not was_held_up:
                 # It was its worker that was slow. Once is enough, since a later start may itself make a search quick.
                 planning_s, was_held_up = needs_s, True
-                continue
-            if proposal.in_the_way:
-                survey, moves_take_s = proposal, _MOVES_TAKE * (host.now() - asked_s)
                 continue
             if isinstance(plan := proposal.answer, Refusal):
                 if self._lead.is_slow(planning_s):
@@ -220,9 +216,7 @@ class PlannerQueue:
                 return too_large
             if plan.delivery_s > by_s:
                 return Refusal(Obstacle.NOTHING_SOONER)
-            # Moves take longer than anything else, so they are no measure of the usual.
-            if not (has_moves := isinstance(request.moves, InTheWay)):
-                self._lead.planned(kind, host.now() - asked_s)
+            self._lead.planned(kind, host.now() - asked_s)
             change = PlanChange(plan, proposal.moved)
             crossed = {node for new in change.plans for node in outages.crossing(new, request.now_s)}
             if crossed := crossed - request.avoid:
@@ -235,15 +229,14 @@ class PlannerQueue:
             elif not commit:
                 return change
             elif host.now() + self._lead.saving_s > request.now_s + stale_s:
-                if has_moves:
-                    moves_take_s = needs_s + self._lead.saving_s
-                else:
-                    planning_s = needs_s
+                planning_s = needs_s
             elif not is_wanted():
                 continue
             elif not may_overbook and ledger.would_overbook([plan.reservations], request.now_s):
                 return Refusal(Obstacle.WOULD_OVERBOOK)
-            elif await self._commit(change, request.now_s, is_wanted):
+            elif await self._commit(
+                change, change.plans if is_exchange else change.moved, request.now_s, is_wanted
+            ):
                 unsent = _Unsent(host.now(), request.now_s, host.frozen_s)
                 self._unsent.update((new.job, unsent) for new in change.plans)
                 return change
@@ -255,26 +248,24 @@ class PlannerQueue:
                 self._right_of_way.append(over)
         raise Unavailable("the planners could not keep up")
 
-    async def _with_others(self, request: PlanRequest, survey: Proposal) -> PlanRequest:
-        """Add to `request` the jobs that `survey` found in its way or, if there are none, all that may be moved."""
-        if found := await self._holds.requests(survey.in_the_way, request.now_s):
-            in_the_way = tuple(
-                replace(other, avoid=other.avoid | request.avoid, performance=request.performance)
-                for other in found
-            )
-            return replace(request, moves=InTheWay(in_the_way, survey.delivery_s))
-        return replace(request, moves=Movable(await self._holds.slack()))
+    async def _commit(
+        self, change: PlanChange, unasked: tuple[Plan, ...], from_s: float, is_wanted: Callable[[], bool]
+    ) -> bool:
+        """Commit a change, unless it conflicts.
 
-    async def _commit(self, change: PlanChange, from_s: float, is_wanted: Callable[[], bool]) -> bool:
-        """Commit a change, unless it conflicts, or a job that it moves is no longer free to or lacks room."""
-        if not change.moved:
+        The `unasked` plans replace ones that work. Their jobs must be free to take them, have room, and hear in time.
+        """
+        if not unasked:
             return self._committer.commit(change)
 
         def commit() -> bool:
-            moved, ledger = [plan.reservations for plan in change.moved], self._committer.ledger
-            return is_wanted() and not ledger.would_overbook(moved, from_s) and self._committer.commit(change)
+            is_in_time = self._host.now() <= from_s + self._state.fleet.settings.command_guard_s / 2
+            has_room = not self._committer.ledger.would_overbook(
+                [plan.reservations for plan in unasked], from_s
+            )
+            return is_in_time and has_room and is_wanted() and self._committer.commit(change)
 
-        return await self._holds.commit(change.moved, commit)
+        return await self.holds.commit(unasked, commit)
 
     def _note_turn(self, took_s: float) -> None:
         """A turn that made no plan says nothing of the next, and one that waited out a fault says little."""
@@ -288,7 +279,9 @@ class PlannerQueue:
             self._planning += 1
             turn.resolve(None)
         else:
-            place_s = self._host.now() + self._state.wall(self._policy.delays_wall_s[priority])
+            place_s = self._host.now() + self._state.wall(
+                self._policy.delays_wall_s[min(priority, Priority.DRY_RUN)]
+            )
             waiting = _Waiting(
                 place_s, next(self._serial), turn, self._host.now(), priority == Priority.REPAIR
             )

@@ -3,6 +3,7 @@
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.records.schema import refusal_for_size
 from overfly.ground.sequencer.committer import Committer
+from overfly.ground.sequencer.exchanges import Exchanges
 from overfly.ground.sequencer.live_jobs import LiveJobs
 from overfly.ground.sequencer.planner_queue import PlannerQueue, Priority
 from overfly.ground.sequencer.shards import Shards
@@ -13,10 +14,16 @@ from overfly.planning.problem.storage import HeldStorage
 
 class Repairs:
     def __init__(
-        self, state: FleetState, shards: Shards, committer: Committer, planners: PlannerQueue, jobs: LiveJobs
+        self,
+        state: FleetState,
+        shards: Shards,
+        committer: Committer,
+        planners: PlannerQueue,
+        jobs: LiveJobs,
+        exchanges: Exchanges,
     ) -> None:
         self._state, self._shards, self._committer = state, shards, committer
-        self._planners, self._jobs = planners, jobs
+        self._planners, self._jobs, self._exchanges = planners, jobs, exchanges
         shards.serve(said.PlanRepair, self._plan)
         shards.serve(said.ExtendStorage, self._extend_storage)
 
@@ -33,7 +40,7 @@ class Repairs:
             request,
             asked.by_s,
             may_overbook=asked.may_overbook,
-            may_move=job.priority == "urgent" and not asked.is_trial,
+            propose=None if asked.is_trial else self._exchanges.proposer_for(job),
             is_wanted=lambda: owner.is_open,
         )
         return said.Outcome(found.plan) if isinstance(found, PlanChange) else said.Outcome(refusal=found)

@@ -29,6 +29,7 @@ from overfly.ground.records.writer import FencedWriter
 from overfly.ground.sequencer.admin import Admin
 from overfly.ground.sequencer.admission.admissions import Admissions
 from overfly.ground.sequencer.committer import Committer
+from overfly.ground.sequencer.exchanges import Exchanges
 from overfly.ground.sequencer.fence import OrderFence
 from overfly.ground.sequencer.hearings import Hearings
 from overfly.ground.sequencer.keeper import FleetKeeper
@@ -95,8 +96,11 @@ class Sequencer:
             host, state, shards, writer, committer, planners, incidents, passes, vacating
         )
         self._overstays = Overstays(state, shards, committer.ledger, jobs.saved)
-        self._repairs = Repairs(state, shards, committer, planners, jobs)
-        self.admissions = Admissions(host, state, shards, registry, writer, committer, planners, jobs)
+        self._exchanges = exchanges = Exchanges(host, state, planners, jobs)
+        self._repairs = Repairs(state, shards, committer, planners, jobs, exchanges)
+        self.admissions = Admissions(
+            host, state, shards, registry, writer, committer, planners, jobs, exchanges
+        )
         fence = OrderFence(state, writer)
         self._outlet = Outlet(host, shards, uplinks, fence, jobs)
         self.reports = JobReports(site, self.term, shards, jobs, uplinks, fence, self.admissions.has_turn)

@@ -1,7 +1,7 @@
-"""Says which jobs may make way for an urgent one, and holds those that do until they have their new plans.
+"""Offers jobs for an exchange, and holds those that take part until they have their new plans.
 
-`planning/moves.py` chooses among them, and plans the moves. A job that is held takes no event, so it is still free to
-move when the plan that the sequencer has committed for it arrives.
+`sequencer/exchanges.py` chooses the jobs, and has them planned. A job that is held takes no event, so it is still free
+to move when the plan that the sequencer has committed for it arrives.
 """
 
 from collections.abc import Callable, Mapping
@@ -13,36 +13,22 @@ from overfly.ground.jobs.events import Event
 from overfly.ground.records.schema import MAX_MOVED_BYTES, encode
 from overfly.ground.stream import messages as said
 from overfly.ground.stream.link import Link
-from overfly.model.ports import Clock, next_turn
 
 T = TypeVar("T")
-_JOBS_PER_TURN = 1000
-"""Other work runs after so many jobs have been asked for their slack."""
 
 
 class MovableJobs:
     def __init__(
         self,
-        clock: Clock,
         link: Link,
         controllers: Mapping[str, JobController],
         log_error: Callable[[JobController, Exception], None],
     ) -> None:
-        self._clock, self._controllers, self._log_error = clock, controllers, log_error
+        self._controllers, self._log_error = controllers, log_error
         self.held: dict[str, list[Event]] = {}
         """The jobs that are held, each with the events that have come for it meanwhile."""
-        link.serve(said.AskSlack, self._slack)
         link.serve(said.AskMoves, self._requests)
         link.serve(said.Hold, self._hold)
-
-    async def _slack(self, _: said.AskSlack) -> said.Slack:
-        slack_s = {}
-        for number, key in enumerate(list(self._controllers), 1):
-            if job := self._may_move(key):
-                slack_s[key] = job.slack_s
-            if number % _JOBS_PER_TURN == 0:
-                await next_turn(self._clock)
-        return said.Slack(slack_s)
 
     async def _requests(self, asked: said.AskMoves) -> said.Requests:
         movable = filter(None, map(self._may_move, asked.keys))
@@ -50,7 +36,7 @@ class MovableJobs:
         return said.Requests(tuple(request for request in requests if request))
 
     async def _hold(self, asked: said.Hold) -> said.Verdict:
-        """Hold the jobs if all can take their plans now, and be saved in one write with the urgent job."""
+        """Hold the jobs if all can take their plans now, and be saved in one write with the others."""
         plans = asked.plans
         moves = ((self._may_move(plan.job), partial(JobController.accepts_move, plan=plan)) for plan in plans)
         jobs = [job for job, accepts in moves if job and self._ask(job, accepts)]

@@ -32,7 +32,7 @@ class JobRunner:
     def __init__(self, host: Clock, state: FleetState, link: Link, router: CommandRouter) -> None:
         self._host, self._state, self._link, self._router = host, state, link, router
         self.controllers: dict[str, JobController] = {}
-        self._movable = MovableJobs(host, link, self.controllers, self._log_error)
+        self._movable = MovableJobs(link, self.controllers, self._log_error)
         self._dependents = Dependents()
         self._to_tell = InTurns(host, self._tell)
         self._endings: dict[str, Future[JobRecord]] = {}

@@ -49,11 +49,7 @@ class Requests(Message, frozen=True):
     requests: tuple[PlanRequest, ...]
 
 
-class Slack(Message, frozen=True):
-    slack_s: dict[str, float]
-
-
-Result = Verdict | Outcome | Answered | Found | Requests | Slack | None
+Result = Verdict | Outcome | Answered | Found | Requests | None
 _Result = TypeVar("_Result", bound=Result)
 
 
@@ -275,10 +271,6 @@ class AskRepair(Request[Requests], frozen=True):
 
     key: str
     from_s: float
-
-
-class AskSlack(Request[Slack], frozen=True):
-    """Asks which jobs may make way for an urgent one now, and how much later each may be delivered."""
 
 
 class AskMoves(Request[Requests], frozen=True):

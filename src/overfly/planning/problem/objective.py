@@ -1,7 +1,8 @@
 """The one objective that every plan is chosen by: the cost of the job's latency, plus that of the resources it takes.
 
 The cost of a second of latency grows with the latency. So a quick job gives way to the others, by keeping off busy
-processors and long routes, and a slow job takes what it needs. That is what shortens the slowest jobs' latency.
+processors and long routes, and a slow job takes what it needs. That is what shortens the slowest jobs' latency. An
+urgent job always takes what it needs.
 
 The unit of cost is one second of latency, for a routine job whose latency is the typical one. That is the mean of
 the recent first plans, so the objective follows the fleet and its load.
@@ -50,7 +51,7 @@ def objective_for(problem: Problem, *, in_haste: bool) -> Objective:
     return Objective(
         typical_s=problem.request.start_s + latency_s - doubling_s * math.log2(importance),
         doubling_s=doubling_s,
-        least=most if in_haste else min(least, most),
+        least=most if in_haste or problem.request.job.priority == "urgent" else min(least, most),
         most=most,
         link=problem.link_price,
         hop=policy.hop * problem.backlog.weight,

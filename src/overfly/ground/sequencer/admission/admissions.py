@@ -25,6 +25,7 @@ from overfly.ground.sequencer.admission.intake import Intake
 from overfly.ground.sequencer.admission.limits import AnalystLimits, Busy, OverLimit
 from overfly.ground.sequencer.admission.unservable import refusal_unplanned
 from overfly.ground.sequencer.committer import Committer
+from overfly.ground.sequencer.exchanges import Exchanges
 from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.sequencer.live_jobs import LiveJobs
 from overfly.ground.sequencer.loans import for_lone_pieces
@@ -69,10 +70,11 @@ class Admissions:
         committer: Committer,
         planners: PlannerQueue,
         jobs: LiveJobs,
+        exchanges: Exchanges,
     ) -> None:
         self._host, self._state, self._writer, self._committer = host, state, writer, committer
         self._planners, self._jobs, self._shards, self._registry = planners, jobs, shards, registry
-        self._refusals = Decisions(writer.term)
+        self._refusals, self._exchanges = Decisions(writer.term), exchanges
         self._limits, self.intake = AnalystLimits(host, state.fleet, jobs.usage), Intake(state, planners)
         self.pause: Pause | None = None
         """The pause that is in the records, if any."""
@@ -296,7 +298,7 @@ class Admissions:
         if refusal := await refusal_unplanned(job, self._state.fleet, start_s, self._host):
             return refusal
         outcome = await self._planners.plan(
-            priority, job, request, may_move=job.priority == "urgent", is_wanted=is_wanted
+            priority, job, request, propose=self._exchanges.proposer_for(job), is_wanted=is_wanted
         )
         return for_lone_pieces(outcome, self._state) if isinstance(outcome, Refusal) else outcome
 

@@ -1,0 +1,147 @@
+"""Seeks better plans for admitted jobs, each by a small exchange with a few others. This is planning's second stage.
+
+An urgent job is admitted, or repaired, with the plan that it can get unaided. If that is slow, it then moves routine
+work for a better one: see `planning/moves.py`. Only an urgent job that has no unaided plan moves others at once.
+
+Nobody waits for an exchange. It has the lowest priority, few are sought at a time, and none is begun while the planners
+are behind. Its jobs follow their old plans until all of them are held, and their new plans are saved in one write. So
+an exchange that fails, or is lost with its leader, changes nothing.
+"""
+
+from collections.abc import Iterator
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from overfly.ground.bugs import Bug
+from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.sequencer.live_jobs import LiveJobs
+from overfly.ground.sequencer.planner_queue import PlannerQueue, Priority, Propose
+from overfly.model.errors import Unavailable
+from overfly.model.job import Job
+from overfly.model.plan import NO_GAIN, InTheWay, PlanRequest, Proposal
+from overfly.model.ports import SiteHost, sleep
+from overfly.model.timeouts import BEAT_WALL_S, TURN_WALL_S
+from overfly.planning.standings import Standing, movable
+
+_WORKERS_SHARE = 0.25
+"""Exchanges keep at most this share of the planner workers busy."""
+_ASKS = 4
+"""A job that is busy, as with a write of its status, is asked this often whether it is free for a new plan."""
+
+
+class Exchanges:
+    def __init__(self, host: SiteHost, state: FleetState, planners: PlannerQueue, jobs: LiveJobs) -> None:
+        self._host, self._state, self._planners, self._jobs = host, state, planners, jobs
+        self._policy = state.fleet.policy
+        self._urgent: dict[str, None] = {}
+        """The urgent jobs that have had a new plan since an exchange was last sought for them, oldest first."""
+        self._seekers = 0
+        jobs.on_new_plan = self.consider
+
+    def proposer_for(self, job: Job) -> Propose | None:
+        """Return how to plan an urgent job that must have a plan: unaided if it can be, or else by moving others."""
+        if job.priority != "urgent" or not self._policy.moves.max_jobs:
+            return None
+        moving_others, refused = self._moving_others(), None
+
+        async def propose(request: PlanRequest) -> Proposal:
+            nonlocal refused
+            unaided = refused or await self._host.planners.plan(request)
+            if unaided.plan or request.aim != "deliver":
+                return unaided
+            refused, aided = unaided, await moving_others(request)
+            return aided if aided.plan else refused
+
+        return propose
+
+    def consider(self, key: str) -> None:
+        """Seek an exchange for a job whose plan has just been saved, if it is urgent and slow."""
+        cause = self._jobs.saved[key].live.revisions[-1].cause
+        if cause in ("improved", "moved", "copy_lost") or not self._may_gain(key):
+            return
+        self._urgent[key] = None
+        if self._seekers < _WORKERS_SHARE * self._planners.at_once:
+            self._seekers += 1
+            self._state.term.spawn(self._seek_for_urgent_jobs)
+
+    def _may_gain(self, key: str) -> bool:
+        return self._jobs.is_under_way(key) and self._standing(key).is_urgent_and_slow(
+            self._policy, self._state.now_s
+        )
+
+    async def _seek_for_urgent_jobs(self) -> None:
+        await sleep(
+            self._host, self._state.wall(TURN_WALL_S)
+        )  # The job's shard has yet to hear of the write.
+        while await self._has_a_quiet_moment() and self._urgent:
+            del self._urgent[key := next(iter(self._urgent))]
+            if self._may_gain(key):
+                await self._seek(self._jobs.saved[key].live.job, self._moving_others())
+        self._seekers -= 1
+
+    async def _has_a_quiet_moment(self) -> bool:
+        """Wait until the planners are not behind. Return whether this site still leads."""
+        while self._state.term.is_open and self._planners.is_behind:
+            await sleep(self._host, self._state.wall(BEAT_WALL_S))
+        return self._state.term.is_open
+
+    async def _seek(self, job: Job, propose: Propose) -> None:
+        """Have an exchange for `job` planned and committed, if there is one to be had."""
+        holds = self._planners.holds
+
+        async def request(from_s: float) -> PlanRequest:
+            for own in await holds.requests([job.key], from_s):
+                return replace(own, aim="improve")
+            raise Unavailable("the job is not free for a new plan")
+
+        try:
+            for _ in range(_ASKS):
+                if await holds.requests([job.key], self._host.now()):
+                    break
+                await sleep(self._host, self._state.wall(BEAT_WALL_S))
+            with suppress(Unavailable):
+                await self._planners.plan(Priority.EXCHANGE, job, request, propose=propose)
+        except Exception as error:
+            self._jobs.log_bug(job.key, Bug.of(error))
+
+    def _moving_others(self) -> Propose:
+        """Return a function that asks a worker who is in a job's way, and then for the plans of them all.
+
+        If those lose a conflict, the same jobs are tried again.
+        """
+        in_the_way: tuple[str, ...] = ()
+
+        async def propose(request: PlanRequest) -> Proposal:
+            nonlocal in_the_way
+            ask = self._host.planners.plan
+            if not in_the_way:
+                survey = await ask(replace(request, moves=movable(self._standings(), self._policy)))
+                if not (in_the_way := survey.in_the_way):
+                    return survey
+            others = await self._requests(in_the_way, request)
+            return (
+                await ask(replace(request, moves=InTheWay(others, request.to_beat_s))) if others else NO_GAIN
+            )
+
+        return propose
+
+    async def _requests(self, keys: tuple[str, ...], own: PlanRequest) -> tuple[PlanRequest, ...]:
+        """Return a request for each of these jobs that is free to move, with what `own` knows of the fleet."""
+        return tuple(
+            replace(
+                other,
+                avoid=other.avoid | own.avoid,
+                broken=other.broken | own.broken,
+                performance=own.performance,
+                flight=own.flight,
+            )
+            for other in await self._planners.holds.requests(keys, own.now_s)
+        )
+
+    def _standing(self, key: str) -> Standing:
+        job = self._jobs.saved[key]
+        return Standing(job.live.job, job.live.plan, job.record.start_s, job.record.due_s - job.live.unseen_s)
+
+    def _standings(self) -> Iterator[Standing]:
+        return map(self._standing, filter(self._jobs.is_under_way, self._jobs.saved))

@@ -1,0 +1,54 @@
+"""Says which admitted jobs are worth an exchange, and which may make way, from their plans alone.
+
+Ground control and a study on paper both choose by these rules. `moves.py` plans the exchanges.
+"""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from overfly.model.job import Job
+from overfly.model.plan import Movable, Plan
+from overfly.model.policy import MovePolicy, Policy
+
+_SAVING_S = 120
+
+
+def is_waiting(plan: Plan, policy: MovePolicy, now_s: float) -> bool:
+    """Return whether a plan's commands stay on the ground for long enough to make it again from nothing."""
+    return plan.uplink_s > now_s + policy.notice_s + _SAVING_S
+
+
+class Standing(NamedTuple):
+    """An admitted job, and the plan that it has."""
+
+    job: Job
+    plan: Plan
+    start_s: float
+    due_s: float
+    """The earliest that its client can take its deadline to be."""
+
+    @property
+    def latency_s(self) -> float:
+        return self.plan.delivery_s - self.start_s
+
+    def moved_by_s(self, policy: Policy) -> float:
+        """Return the latest delivery that the job may be moved to, which takes none of its margin for a repair."""
+        return max(self.due_s - policy.moves.margin_s, self.plan.delivery_s)
+
+    def is_urgent_and_slow(self, policy: Policy, now_s: float) -> bool:
+        """Return whether the job is urgent, and has enough to gain from moving others."""
+        quick_s = min(policy.moves.quick_s, policy.moves.quick_share * self.job.deadline_s)
+        has_time = self.plan.delivery_s > now_s + policy.repair.too_late_to_improve_s
+        return (
+            self.job.priority == "urgent"
+            and self.latency_s > quick_s
+            and has_time
+            and policy.moves.max_jobs > 0
+        )
+
+
+def movable(standings: Iterable[Standing], policy: Policy) -> Movable:
+    """Return the routine jobs that have slack."""
+    routine = (standing for standing in standings if standing.job.priority == "routine")
+    slacks_s = ((one.job.key, one.moved_by_s(policy) - one.plan.delivery_s) for one in routine)
+    return Movable({key: slack_s for key, slack_s in slacks_s if slack_s > 0})

@@ -1,0 +1,32 @@
+"""Which jobs seek an exchange, and which may make way."""
+
+from msgspec.structs import replace
+
+from overfly.model.policy import Policy
+from overfly.planning.standings import Standing, movable
+from tests.ground.one_job import PLAN
+from tests.planning.bench import HOUR_S, tiled
+
+POLICY = Policy()
+
+
+def standing(key: str, priority: str, minutes: float, hours: float = 3) -> Standing:
+    job = replace(tiled(key, 1, hours=hours), priority=priority)
+    return Standing(job, replace(PLAN, job=key, delivery_s=60 * minutes), 0, hours * HOUR_S)
+
+
+def test_only_routine_jobs_with_more_than_their_margin_to_spare_may_make_way() -> None:
+    jobs = (
+        standing("early", "routine", 60),
+        standing("tight", "routine", 170),
+        standing("urgent", "urgent", 60),
+    )
+    assert movable(jobs, POLICY).slack_s == {"early": 2 * HOUR_S - POLICY.moves.margin_s}
+
+
+def test_only_an_urgent_job_that_is_slow_for_its_deadline_and_not_nearly_done_seeks_an_exchange() -> None:
+    assert standing("slow", "urgent", 60).is_urgent_and_slow(POLICY, 0)
+    assert standing("alert", "urgent", 25, hours=1).is_urgent_and_slow(POLICY, 0)
+    assert not standing("quick", "urgent", 25).is_urgent_and_slow(POLICY, 0)
+    assert not standing("nearly done", "urgent", 60).is_urgent_and_slow(POLICY, 55 * 60)
+    assert not standing("routine", "routine", 60).is_urgent_and_slow(POLICY, 0)

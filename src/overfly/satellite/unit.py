@@ -9,6 +9,7 @@ next one, and ends when the plug-in does.
 """
 
 import math
+import weakref
 from collections.abc import Callable, Collection, Iterable
 from functools import partial
 from typing import Protocol
@@ -218,20 +219,7 @@ class Unit:
             self.advance()
             if self.pending.get(output) is task:
                 self._fall_behind(task)
-                host.at(max(host.now(), task.start_s + ON_TIME_S + 1), when_late)
-
-        def when_late() -> None:
-            self.advance()
-            if self.pending.get(output) is not task:
-                return
-            if not self._order.is_behind(output):
-                self._work.overdue(task)
-            elif not self._report_if_missing(task, self._order.expected_ends_s()[output]):
-                if output not in self._order.queued:
-                    self._work.behind(
-                        output.job
-                    )  # Only ground control can tell whether an input is late or lost.
-                host.at(host.now() + RECHECK_S, when_late)
+                host.at(max(host.now(), task.start_s + ON_TIME_S + 1), partial(self._when_late, task))
 
         self._order.behind.pop(output, None)
         self._order.queued.discard(output)
@@ -240,6 +228,18 @@ class Unit:
         host.at(task.start_s, when_due)
         if host.now() < self._order.earliest_s(task) < task.start_s:
             host.at(self._order.earliest_s(task), self.advance)
+
+    def _when_late(self, task: Task) -> None:
+        output = task.output
+        self.advance()
+        if self.pending.get(output) is not task:
+            return
+        if not self._order.is_behind(output):
+            self._work.overdue(task)
+        elif not self._report_if_missing(task, self._order.expected_ends_s()[output]):
+            if output not in self._order.queued:
+                self._work.behind(output.job)  # Only ground control can tell whether an input is late or lost.
+            self._host.at(self._host.now() + RECHECK_S, partial(self._when_late, task))
 
     def _log_slept_through(self, task: Task) -> None:
         """Log a failure if a step has lost its slot while the satellite was frozen. A capture logs its own."""
@@ -294,11 +294,13 @@ class Unit:
         if step is None:
             execution.when_over(ended)
         else:
-            step.overran.when_done(partial(self._overran, execution))
+            # Most steps never overrun. A cycle of references would keep their images until a garbage collection.
+            still_there = weakref.ref(execution)
+            step.overran.when_done(lambda: self._overran(still_there()))
             step.ended.when_done(ended)
 
-    def _overran(self, execution: Execution) -> None:
-        if self.running is execution:
+    def _overran(self, execution: Execution | None) -> None:
+        if execution and self.running is execution:
             self._slow, output = execution, execution.task.output
             if not execution.stalled and execution.start_s <= execution.task.start_s + ON_TIME_S:
                 self._order.behind[output] = self._host.frozen_s

@@ -24,6 +24,7 @@ import signal
 import struct
 import time
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Self
 
@@ -35,6 +36,7 @@ NOTICE_WALL_S = 0.025
 STALL_S, STALL_WALL_S = 2.0, 0.25
 """The mission time and wall time that a stall must both exceed to count as a freeze, and not as mere slowness."""
 
+_CONTINUED = (int(signal.SIGCONT),)
 _HEAD = struct.Struct("ddB7x")
 """The header of the clock's file: the full speed, the start time, and which of the two rate records is current."""
 _IN_FORCE = 16
@@ -55,7 +57,7 @@ def hold_sigcont() -> None:
     The clock uses SIGCONT to detect that the process was paused. A signal handler may run on any thread, and so might
     run only after the clock has been read again.
     """
-    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCONT])
+    signal.pthread_sigmask(signal.SIG_BLOCK, _CONTINUED)
 
 
 def _standing(speed: float, start_s: float) -> bytes:
@@ -73,6 +75,7 @@ class MissionClock:
         """
         self._full_speed = speed
         self._page = page or bytearray(_standing(speed, start_s))
+        self._rates = [partial(_RATE.unpack_from, self._page, _HEAD.size + n * _RATE.size) for n in (0, 1)]
         self._latest_s = start_s
         self._leased_wall_s = -math.inf
         """The clock is known to run until this monotonic time, without another look at the leases."""
@@ -198,7 +201,7 @@ class MissionClock:
         return self._at_wall(wall_s)
 
     def _at_wall(self, wall_s: float) -> float:
-        change_wall_s, change_s, before, after = self._rate()
+        change_wall_s, change_s, before, after = self._rates[self._page[_IN_FORCE]]()
         wall_s -= change_wall_s
         return change_s + wall_s * (after if wall_s > 0 else before)
 
@@ -217,8 +220,7 @@ class MissionClock:
         memoryview(self._page)[offset : offset + _NUMBER.size].cast("d")[0] = number
 
     def _cross_gap(self, now_s: float) -> None:
-        if stopped := signal.SIGCONT in signal.sigpending():
-            signal.sigwait([signal.SIGCONT])
+        if stopped := signal.sigtimedwait(_CONTINUED, 0):
             # The process may have been paused after `now_s` was read, so read the clock again.
             now_s = self._woken_s = max(now_s, self._read())
         if stopped or now_s - self._latest_s > self._max_gap_s:
@@ -226,7 +228,7 @@ class MissionClock:
         self._latest_s = now_s
 
     def _rate(self) -> tuple[float, float, float, float]:
-        return _RATE.unpack_from(self._page, _HEAD.size + self._page[_IN_FORCE] * _RATE.size)
+        return self._rates[self._page[_IN_FORCE]]()
 
     def _set_rate(self, change_wall_s: float, change_s: float, before: float, after: float) -> None:
         # Readers take no lock. They see the old record or the new one, and the two agree until the change.

@@ -25,12 +25,12 @@ class Timeouts:
     """How long to wait for a peer, allowing for times when this process itself was stalled.
 
     Each timeout is a number of mission seconds or, at high speed, a fixed wall time, since computers do not speed up
-    with the clock. The radio checks in every `round_s`, so a much longer gap means that it was stalled or frozen.
+    with the clock. The radio says when its next round is due, so it was stalled or frozen if that is long past.
     """
 
     def __init__(self, clock: Clock) -> None:
         self._clock = clock
-        self._seen_s = self._awake_s = clock.now()
+        self.round_due_s = self._awake_s = clock.now()
         self._stalled = False
         self._fit(clock.speed)
 
@@ -47,9 +47,8 @@ class Timeouts:
         if self._clock.speed > self._speed:  # The radio was started while the clock was slowed.
             self._fit(self._clock.speed)
         now_s = self._clock.now()
-        if now_s - self._seen_s > 2 * self.round_s:
+        if now_s - max(self.round_due_s, self._awake_s) > self.round_s:
             self._awake_s, self._stalled = now_s, True
-        self._seen_s = now_s
         return now_s
 
     def waited_s(self, since_s: float) -> float:

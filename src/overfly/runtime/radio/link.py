@@ -70,6 +70,11 @@ class Link:
         """The bytes that this end has sent besides job data."""
         return max(0, self._control_bytes + (self._connection.sent_bytes if self._connection else 0))
 
+    @property
+    def is_waiting(self) -> bool:
+        """Whether the peer has yet to open the session, or to acknowledge a bundle."""
+        return not self._cancelled and (self.phase is Phase.WAITING or bool(self._in_flight))
+
     def dial(self) -> None:
         """Connect to the peer, if this end is the one that connects and the contact is under way or about to begin."""
         wanted = self.dials and self.phase is Phase.WAITING and self._connection is None
@@ -102,7 +107,7 @@ class Link:
         self._come_up()
 
     def watch(self) -> None:
-        """Check for a blackout or a silent peer, and reconnect if needed. The radio calls this every `round_s`."""
+        """Check for a blackout or a silent peer, and reconnect if needed. The radio calls this in each round."""
         if self._connection is not None and self._dark():
             self._lose(broken=True)
         self.dial()

@@ -1,12 +1,15 @@
 """The injected faults of links between nodes: a set of flags for each node, in a memory-mapped file.
 
 The injector sets them. Only the radio and the terrestrial network read them, so a core learns of a fault as it would
-in orbit: from what fails to arrive.
+in orbit: from what fails to arrive. An idle radio seldom looks at them, so a blackout also rings its node's *bell*.
 """
 
 import fcntl
 import mmap
+import os
+import socket
 from collections.abc import Collection
+from contextlib import suppress
 from pathlib import Path
 
 from overfly.model.fleet import Fleet
@@ -28,13 +31,25 @@ class LinkFaults:
         with path.open("a+b") as file:
             make_room(file, size)
             self._flags = memoryview(mmap.mmap(file.fileno(), size)).cast("i")
+            status = os.fstat(file.fileno())
+        self._blackouts = self._flags[_BLACKOUT::_FLAGS]
+        self._bells = f"\0overfly/{status.st_dev}/{status.st_ino}/"
 
     def set_blackout(self, node: str, on: bool) -> None:
         self._flags[self._slot(node, _BLACKOUT)] = on
+        with _bell_socket() as rope, suppress(OSError):  # The node may be down.
+            rope.sendto(b"!", f"{self._bells}{self._index[node]}")
+
+    def open_bell(self, node: str) -> socket.socket:
+        """Return a socket that gets a byte when `node` is blacked out. That is only a hint to read the flags."""
+        bell = _bell_socket()
+        with suppress(OSError):  # If the name is taken, the radio notices a blackout a few rounds later.
+            bell.bind(f"{self._bells}{self._index[node]}")
+        return bell
 
     def is_cut(self, a: str, b: str) -> bool:
         """Return whether either node is blacked out, so that a contact between them carries nothing."""
-        return bool(self._flags[self._slot(a, _BLACKOUT)] or self._flags[self._slot(b, _BLACKOUT)])
+        return bool(self._blackouts[self._index[a]] or self._blackouts[self._index[b]])
 
     def arm_miss(self, node: str) -> None:
         """Make the node miss the next contact on which job data is offered."""
@@ -76,3 +91,7 @@ class LinkFaults:
             armed = self._flags[slot] == _ARMED
             self._flags[slot] = _STRUCK
             return armed
+
+
+def _bell_socket() -> socket.socket:
+    return socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)

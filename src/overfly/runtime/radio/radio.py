@@ -3,11 +3,15 @@
 The radio opens every contact of the contact plan for as long as it runs, and each booked pass that the core points it
 for. It accepts a connection only from a node with which it has a contact now. `link.py` handles what happens within one
 contact.
+
+The radio looks for blackouts and silent peers in *rounds*. To wake a process costs more than to do most of its work, so
+it skips some of them while it waits for no peer.
 """
 
 import asyncio
 import bisect
 import csv
+import math
 import socket
 from collections.abc import Callable, Mapping
 from functools import partial
@@ -38,6 +42,8 @@ MAX_CALLERS = 128
 """The most incoming connections that may still be unauthenticated. Beyond this, the oldest is dropped."""
 
 _READ_AHEAD_S = 300
+_QUIET_ROUNDS = 3
+"""A radio that waits for no peer makes one round in so many. It still notices each stall for which a peer hangs up."""
 
 
 class Contacts(Protocol):
@@ -110,7 +116,9 @@ class Radio:
         self._read_plan(under_way=True)
         for contact in self._pointed_early:
             self.point(contact)
-        self._clock.at(self._clock.now(), self._round)
+        self._bell = self._link_faults.open_bell(name)
+        asyncio.get_running_loop().add_reader(self._bell, self._hear_bell)
+        self._set_round(clock.now())
 
     def point(self, contact: Contact) -> None:
         """Create the link for a contact, and set timers to open and end it."""
@@ -145,6 +153,8 @@ class Radio:
             return
         self._server.close()
         self._server = None
+        asyncio.get_running_loop().remove_reader(self._bell)
+        self._bell.close()
         for connection in self._callers:
             connection.cut()
         for link in self._links:
@@ -154,22 +164,37 @@ class Radio:
         self._links.clear()
         self._meter.close()
 
-    def _round(self) -> None:
-        if self._server is None:
-            return
+    def _set_round(self, due_s: float) -> None:
+        self._context.timeouts.round_due_s = due_s
+        self._clock.at(due_s, self._round)
+
+    def _skip_no_round(self) -> None:
         timeouts = self._context.timeouts
-        now_s = timeouts.check_in()
-        self._clock.at(now_s + timeouts.round_s, self._round)
-        if self._read_to_s < now_s + 3 * timeouts.round_s:
+        if (skipped := math.ceil((timeouts.round_due_s - self._clock.now()) / timeouts.round_s) - 1) > 0:
+            self._set_round(timeouts.round_due_s - skipped * timeouts.round_s)
+
+    def _hear_bell(self) -> None:
+        self._bell.recv(1)
+        self._skip_no_round()
+
+    def _round(self) -> None:
+        timeouts = self._context.timeouts
+        if self._server is None or (now_s := timeouts.check_in()) < timeouts.round_due_s:
+            return
+        timeouts.round_due_s = now_s + timeouts.round_s
+        if self._read_to_s < now_s + 2 * _QUIET_ROUNDS * timeouts.round_s:
             self._read_plan()
+        is_waiting = False
         for link in self._links:
             if link.contact.start_s > now_s:
                 break
             link.watch()
+            is_waiting = is_waiting or link.is_waiting
         for connection, called_s in list(self._callers.items()):
             if timeouts.waited_s(called_s) > timeouts.ack_within_s:
                 connection.cut()
                 del self._callers[connection]
+        self._set_round(now_s + timeouts.round_s * (1 if is_waiting or self._callers else _QUIET_ROUNDS))
 
     def _read_plan(self, *, under_way: bool = False) -> None:
         """Point for each of this node's next contacts in the standing plan.
@@ -178,7 +203,8 @@ class Radio:
         the node was paused. With `under_way`, contacts that have already begun are included.
         """
         clock, timeouts = self._clock, self._context.timeouts
-        from_s, self._read_to_s = self._read_to_s, clock.now() + 3 * timeouts.round_s + _READ_AHEAD_S
+        ahead_s = 2 * _QUIET_ROUNDS * timeouts.round_s + _READ_AHEAD_S
+        from_s, self._read_to_s = self._read_to_s, clock.now() + ahead_s
         for contact in self._contacts.of(self._name, from_s, self._read_to_s):
             new = contact.end_s > from_s if under_way else contact.start_s >= from_s
             if new and contact.start_s < self._read_to_s:
@@ -190,6 +216,8 @@ class Radio:
             self._end(last)
         self._current[link.contact.peer] = link
         link.open()
+        if link.is_waiting:
+            self._skip_no_round()
 
     def _end(self, link: Link) -> None:
         if link in self._links:

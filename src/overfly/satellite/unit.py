@@ -238,7 +238,9 @@ class Unit:
             self._work.overdue(task)
         elif not self._report_if_missing(task, self._order.expected_ends_s()[output]):
             if output not in self._order.queued:
-                self._work.behind(output.job)  # Only ground control can tell whether an input is late or lost.
+                self._work.behind(
+                    output.job
+                )  # Only ground control can tell whether an input is late or lost.
             self._host.at(self._host.now() + RECHECK_S, partial(self._when_late, task))
 
     def _log_slept_through(self, task: Task) -> None:

@@ -16,7 +16,7 @@
 """
 
 from collections import deque
-from enum import Enum, auto
+from enum import IntEnum, auto
 
 from msgspec import Struct
 
@@ -32,7 +32,7 @@ _TYPE_UNKNOWN, _UNEXPECTED = 1, 3
 """Reasons in MSG_REJECT."""
 
 
-class State(Enum):
+class State(IntEnum):
     HEADERS = auto()
     SECURING = auto()
     GREETING = auto()
@@ -86,6 +86,15 @@ class Session:
         self._unacknowledged: dict[int, int] = {}
         self._arriving: int | None = None
         self._arrived = bytearray()
+
+    @property
+    def is_between_bundles(self) -> bool:
+        """Whether no message or bundle has arrived in part."""
+        return not self._inbox and self._arriving is None
+
+    @property
+    def has_data_to_send(self) -> bool:
+        return bool(self._outbox or self._leaving)
 
     def receive_data(self, data: bytes) -> None:
         if self.state is not State.CLOSED:

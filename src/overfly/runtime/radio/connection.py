@@ -2,9 +2,13 @@
 
 The owner sees the peer's SESS_INIT only if the peer has proved the name in it: by its certificate in TLS, or on
 loopback by an HMAC in the SESS_INIT itself.
+
+Nothing waits for an acknowledgement but a timeout, so on loopback a few of them do not wake the process. They stay in
+the socket until a bundle follows, or until the owner needs to know and calls `catch_up`.
 """
 
 import asyncio
+import os
 import socket
 import struct
 from contextlib import suppress
@@ -19,6 +23,8 @@ from overfly.runtime.radio.tls import Tls
 from overfly.security.identity import Identity
 
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
+_WAKING_BYTES = 55
+"""So many unread bytes wake the process. That is more than three acknowledgements have, and less than any bundle."""
 
 
 class Owner(Protocol):
@@ -48,14 +54,39 @@ class Connection(asyncio.Protocol):
         self.full = False
         self.sent_bytes = 0
         self._transport: asyncio.Transport | None = None
-        self._over = False
+        self._over = self._is_reading = False
+        self._waking_bytes = 1
+
+    def send_bundle(self, bundle: bytes) -> int:
+        """Queue a bundle for the next `flush`, and return its transfer id."""
+        if self._tls is None and self.session.is_between_bundles:
+            self._wake_for(_WAKING_BYTES)
+        return self.session.send_bundle(bundle)
+
+    def catch_up(self) -> None:
+        """Read the acknowledgements that have come without waking the process."""
+        if (
+            self._transport is None
+            or self._transport.is_closing()
+            or self._waking_bytes == 1
+            or self._is_reading
+        ):
+            return
+        try:
+            data = os.read(self._socket.fileno(), _WAKING_BYTES - 1)
+        except BlockingIOError:
+            return
+        except OSError:
+            self._end(None)
+        else:
+            self.data_received(data)
 
     def flush(self) -> None:
-        while self._transport is not None and not self.full and self.owner.may_write():
+        while self._transport is not None and not self.full:
+            if not ((self.session.has_data_to_send or self._tls) and self.owner.may_write()):
+                return
             data = self.session.data_to_send()
-            if self._tls is not None:
-                data = self._tls.wrap(data)
-            if not data:
+            if self._tls is not None and not (data := self._tls.wrap(data)):
                 return
             self.sent_bytes += len(data)
             self._transport.write(data)
@@ -74,19 +105,30 @@ class Connection(asyncio.Protocol):
         transport, self._transport, self._over = self._transport, None, True
         if transport is not None and not transport.is_closing():
             with suppress(OSError):
-                transport.get_extra_info("socket").setsockopt(
-                    socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE
-                )
+                self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
             transport.abort()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        self._socket: socket.socket = transport.get_extra_info("socket")
         self.caller = (transport.get_extra_info("peername") or ("?",))[0]
         if self._over:
             self.cut()
         self.flush()
 
     def data_received(self, data: bytes) -> None:
+        self._is_reading = True
+        self._read(data)
+        self._is_reading = False
+        if not self.session.is_between_bundles:  # What is still to come may be a single byte.
+            self._wake_for(1)
+
+    def _wake_for(self, unread_bytes: int) -> None:
+        if unread_bytes != self._waking_bytes and self._transport and not self._transport.is_closing():
+            self._waking_bytes = unread_bytes
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, unread_bytes)
+
+    def _read(self, data: bytes) -> None:
         while not self._over:
             try:
                 event, data = self._next_event(data), b""

@@ -110,6 +110,9 @@ class Link:
         """Check for a blackout or a silent peer, and reconnect if needed. The radio calls this in each round."""
         if self._connection is not None and self._dark():
             self._lose(broken=True)
+        self._catch_up()
+        if self.phase is Phase.UP and not self._in_flight:
+            return
         self.dial()
         if (left_s := self._time_left_s()) < self._timeouts.round_s:
             # The answer may be waiting in a socket, so let the loop read before timing out.
@@ -152,12 +155,12 @@ class Link:
         return self._clock.now() < self.contact.end_s and not self._cancelled and not self._dark()
 
     def on_event(self, connection: Connection, event: Greeted | Received | Acknowledged) -> None:
-        if self._dark():
-            self._lose(broken=True)
-        elif isinstance(event, Acknowledged):
+        if isinstance(event, Acknowledged):  # It may have come before a blackout began.
             self._silent_since_s = self._clock.now()
             if event.whole:
                 del self._in_flight[event.transfer]
+        elif self._dark():
+            self._lose(broken=True)
         elif isinstance(event, Received):
             connection.flush()  # Acknowledge first: the core may wait for its disk.
             self._deliver(event.bundle)
@@ -221,7 +224,9 @@ class Link:
         self._due += (crossed := self._pacer.take(now_s, self._timeouts.burst_s))
         if (rate_share := self._pacer.timed(crossed)) is not None:
             self._clock.at(now_s, partial(tell, self._radio.core.timed, self.contact, rate_share))
-        while self._due and not connection.full and self.may_write():
+        if self._due:
+            self._catch_up()  # The peer's silence is counted from the first bundle that it has not acknowledged.
+        while self._due and self.phase is Phase.UP and not connection.full and self.may_write():
             bundle = self._due[0]
             if isinstance(bundle, DataBundle):
                 bundle = bundle.loaded()
@@ -230,7 +235,7 @@ class Link:
                 data = self._encoded.popleft()
                 self._encoded_bytes -= len(data)
             try:
-                transfer = connection.session.send_bundle(data)
+                transfer = connection.send_bundle(data)
             except WireError as error:
                 self.on_lost(connection, error)
                 return
@@ -266,6 +271,7 @@ class Link:
 
     def _time_out(self) -> None:
         """Report the link as broken if the peer is still silent past its timeout."""
+        self._catch_up()
         if self._time_left_s() > 0 or self._clock.now() >= self.contact.end_s:
             return
         if self.phase is Phase.UP:
@@ -280,7 +286,12 @@ class Link:
             self.phase, self._broken = Phase.CUT, broken
             self._clock.at(self._clock.now(), self.finish)
 
+    def _catch_up(self) -> None:
+        if self._in_flight and self._connection is not None:
+            self._connection.catch_up()
+
     def _drop_connection(self) -> None:
+        self._catch_up()
         if self._connection is not None:
             self._control_bytes += self._connection.sent_bytes
             self._connection.cut()

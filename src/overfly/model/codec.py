@@ -42,6 +42,7 @@ _FIRST_STAMPED_FORMAT = 3
 _MOST_UNKNOWN_FIELDS = 64
 
 T = TypeVar("T")
+_Format = Annotated[int, msgspec.Meta(ge=_FIRST_STAMPED_FORMAT)]
 _Convert = Callable[[Any, Any], Any]
 
 
@@ -142,7 +143,7 @@ def to_builtins(value: object) -> object:
 
 def from_builtins(raw: object, kind: type[T]) -> T:
     """Return the value that `to_builtins` was given."""
-    value: T = _read(_convert(raw, _stamped(Any))[2], kind, _convert)
+    value: T = _read(_convert(raw, _Stamped).body, kind, _convert)
     return value
 
 
@@ -169,7 +170,15 @@ def _with_stamp(value: object) -> tuple[int, Era | None, object]:
 
 
 def _stamped(kind: Any) -> object:
-    return tuple[Annotated[int, msgspec.Meta(ge=_FIRST_STAMPED_FORMAT)], Era | None, kind]
+    return tuple[_Format, Era | None, kind]
+
+
+class _Stamped(Struct, array_like=True, forbid_unknown_fields=True, gc=False):
+    """Any value with its stamp. `msgspec.convert` studies a struct's type only once, but a tuple's at every call."""
+
+    format: _Format
+    era: Era | None
+    body: Any
 
 
 @cache

@@ -5,7 +5,7 @@ the shortest.
 """
 
 from collections.abc import Iterator, Mapping
-from typing import Annotated, Any, Literal, NoReturn, TypeVar
+from typing import Annotated, Any, Literal, NoReturn, TypeVar, cast
 
 import cbor2
 import google_crc32c
@@ -65,11 +65,11 @@ def unframe(data: bytes) -> tuple[Primary, list[Block]]:
     """Parse a bundle into its blocks, and check each one's CRC. The last block is the payload."""
     if not data.startswith(_OPEN):
         raise WireError("bundle: not an indefinite-length array")
-    items = read(data, list, "bundle")
+    items = cast(list[Any], _load(data, "bundle"))
     if len(items) < 2:
         raise WireError("bundle: needs a primary block and a payload")
     primary = _convert(items[0], Primary, "primary block")
-    blocks = _convert(items[1:], list[Block], "canonical blocks")
+    blocks = [_convert(item, Block, "canonical block") for item in items[1:]]
 
     # Encoding a block again must give the bytes that arrived, which checks both its CRC and its form.
     offset = len(_OPEN)

@@ -28,6 +28,8 @@ TABLES = (
     " PRIMARY KEY (bucket, key))",
     "CREATE TABLE totals (commits INT, checksum TEXT)",
 )
+SMALL_CACHE = "PRAGMA cache_size = -200"
+"""Limits SQLite's cache to 200 kB. It would grow to 2 MB in each satellite, with pages that the kernel has too."""
 _SETTINGS = f"""
 PRAGMA page_size = {PAGE_BYTES};
 PRAGMA journal_mode = WAL;
@@ -35,6 +37,7 @@ PRAGMA synchronous = FULL;
 PRAGMA secure_delete = OFF;
 PRAGMA cell_size_check = ON;
 PRAGMA wal_autocheckpoint = 1024;
+{SMALL_CACHE};
 """
 
 ERRORS = (sqlite3.DatabaseError, UnicodeDecodeError, MemoryError)

@@ -22,7 +22,7 @@ import sqlite3
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import closing, contextmanager, nullcontext, suppress
+from contextlib import closing, nullcontext, suppress
 from itertools import islice
 from pathlib import Path
 from typing import Literal, NoReturn
@@ -38,6 +38,7 @@ from overfly.runtime.node.database import (
     DATABASE,
     ERRORS,
     ROW,
+    SMALL_CACHE,
     TABLES,
     WAL,
     WAL_INDEX,
@@ -66,10 +67,25 @@ A database with N times this many pages is checked once in N steps, so larger on
 _CHECKS_PER_READ_AGAIN = 8
 """Unreadable sectors are tried again with one integrity check in this many, since a device may labour over each."""
 _ONE = "FROM blobs WHERE bucket = ? AND key = ?"
+_WITHOUT_DATA, _WITH_DATA = f"SELECT {ROW} {_ONE}", f"SELECT {ROW}, CAST(data AS BLOB) {_ONE}"
 
 
 def _raise(finding: str) -> NoReturn:
     raise Damaged(finding)
+
+
+class _Guard:
+    """Passes each error of the disk within a `with` block to `fail`. A generator would cost as much as a query."""
+
+    def __init__(self, fail: Callable[[Exception], NoReturn]) -> None:
+        self._fail = fail
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, _kind: object, error: BaseException | None, _traceback: object) -> None:
+        if error is not None and isinstance(error, (Damaged, OSError, *ERRORS)):
+            self._fail(error)
 
 
 class SqliteDisk:
@@ -84,6 +100,7 @@ class SqliteDisk:
         self.on_error: Callable[[Exception], None] = lambda _: None
         """Called with an error that is no damage, such as that of a full disk, before it is raised."""
         self._folder, self._files, self._stop = folder, folder / BLOBS, stop
+        self._guard = _Guard(self._fail)
         self._files.mkdir(parents=True, exist_ok=True)
         sync_folder(folder.parent)
         read_again(folder)
@@ -92,7 +109,7 @@ class SqliteDisk:
         except (Damaged, *ERRORS) as error:
             salvage(folder, _note_damage(folder, error), storage_mb)
             self._inventory, self._commits, named = _verify_all(folder)
-        with self._guarded():
+        with self._guard:
             self._db = connect(folder / DATABASE)
         self._counter = os.open(folder / COMMITS, os.O_WRONLY | os.O_CREAT, 0o600)
         self._checkpointed = 0
@@ -100,7 +117,7 @@ class SqliteDisk:
         # The last commit may be only in the kernel's cache, if its sync failed or was cut short by a kill. Another sync
         # would not do, since Linux marks pages as clean when it has failed to write them. So they are written again.
         # Nor may later commits follow it in the same log, as they would unless all who read that log have finished.
-        with self._guarded():
+        with self._guard:
             is_emptied = self._empty_log("RESTART")
         if not is_emptied:
             self._db.close()
@@ -117,10 +134,10 @@ class SqliteDisk:
         file = None
         if len(data) > LARGE_BYTES:
             file = secrets.token_hex(16)
-            with self._guarded():
+            with self._guard:
                 write_durably(self._files / file, data)
         row = Row.of(bucket, key, label, file)
-        with self._guarded():
+        with self._guard:
             self._forget(bucket, key)
             self._db.execute(
                 "INSERT OR REPLACE INTO blobs VALUES (?, ?, ?, ?, ?, ?)", (*row, None if file else data)
@@ -135,12 +152,13 @@ class SqliteDisk:
         self._rewrite(bucket, key, to_bucket, to_key, label)
 
     def get(self, bucket: str, key: str) -> bytes | None:
-        with self._guarded():
-            if (row := self._find(bucket, key)) is None:
+        with self._guard:
+            found = self._db.execute(_WITH_DATA, (bucket, key)).fetchone()
+            if found is None:
+                self._confirm_absence(bucket, key)
                 return None
-            if row.file is None:
-                found = self._db.execute(f"SELECT CAST(data AS BLOB) {_ONE}", (bucket, key)).fetchone()
-                return found[0] if found and found[0] else b""
+            if (row := _verified(found[:-1], bucket, key)).file is None:
+                return bytes(found[-1] or b"")
         try:
             return (self._files / row.file).read_bytes()
         except FileNotFoundError:
@@ -150,7 +168,7 @@ class SqliteDisk:
 
     def uncache(self, bucket: str, key: str) -> None:
         # The kernel's cache of the database stays: to open and close that file here would drop SQLite's locks on it.
-        with self._guarded():
+        with self._guard:
             row = self._find(bucket, key)
             self._db.execute("PRAGMA shrink_memory")
         if row is not None and row.file is not None:
@@ -158,12 +176,12 @@ class SqliteDisk:
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
     def label(self, bucket: str, key: str) -> bytes | None:
-        with self._guarded():
+        with self._guard:
             row = self._find(bucket, key)
         return row.label if row else None
 
     def delete(self, bucket: str, key: str) -> None:
-        with self._guarded():
+        with self._guard:
             if self._forget(bucket, key):
                 self._db.execute(f"DELETE {_ONE}", (bucket, key))
 
@@ -176,7 +194,7 @@ class SqliteDisk:
         while start is not None:
             keys, low = self._inventory.range_of(bucket, start), start
             start = keys.end
-            with self._guarded():
+            with self._guard:
                 rows = self._read(self._db, bucket, keys)
             yield from ((row.key, row.label) for row in rows if row.key > after and row.key >= low)
 
@@ -196,7 +214,7 @@ class SqliteDisk:
         has no cache.
         """
         self.sync()
-        with self._guarded():
+        with self._guard:
             if self._inodes_now() != self._inodes:
                 raise Damaged("one of its files is missing")
             self._empty_log("PASSIVE")  # One bad byte there would lose all later commits.
@@ -218,26 +236,24 @@ class SqliteDisk:
         self._db.close()
         os.close(self._counter)
 
-    @contextmanager
-    def _guarded(self) -> Iterator[None]:
-        try:
-            yield
-        except (Damaged, OSError, *ERRORS) as error:
-            if not (isinstance(error, Damaged) or is_damage(error)):
-                self.on_error(error)
-            self._stop(_note_damage(self._folder, error))
+    def _fail(self, error: Exception) -> NoReturn:
+        if not (isinstance(error, Damaged) or is_damage(error)):
+            self.on_error(error)
+        self._stop(_note_damage(self._folder, error))
 
     def _has_room(self, size_mb: float) -> bool:
         return min(size_mb, self._storage_mb) <= room_mb(self._db, self._storage_mb)
 
     def _find(self, bucket: str, key: str) -> Row | None:
         """Return a verified row, or None only if there really is no such row."""
-        row = _row_at(self._db, bucket, key)
-        if row is None:
-            neighbours = self._read(self._db, bucket, self._inventory.range_of(bucket, key))
-            if any(neighbour.key == key for neighbour in neighbours):
-                raise Damaged("its index has lost a row")
+        if (row := _row_at(self._db, bucket, key)) is None:
+            self._confirm_absence(bucket, key)
         return row
+
+    def _confirm_absence(self, bucket: str, key: str) -> None:
+        neighbours = self._read(self._db, bucket, self._inventory.range_of(bucket, key))
+        if any(neighbour.key == key for neighbour in neighbours):
+            raise Damaged("its index has lost a row")
 
     def _read(self, db: sqlite3.Connection, bucket: str, keys: KeyRange) -> list[Row]:
         below, ends = ("", ()) if keys.end is None else ("AND key < ?", (keys.end,))
@@ -264,7 +280,7 @@ class SqliteDisk:
 
     def _rewrite(self, bucket: str, key: str, to_bucket: str, to_key: str, label: bytes) -> None:
         query = "UPDATE blobs SET bucket = ?, key = ?, label = ?, file = ?, checksum = ? WHERE bucket = ? AND key = ?"
-        with self._guarded():
+        with self._guard:
             if (old := self._find(bucket, key)) is not None:
                 new = Row.of(to_bucket, to_key, label, old.file)
                 self._db.execute(query, (*new, bucket, key))
@@ -286,7 +302,7 @@ class SqliteDisk:
 
     def _commit(self) -> None:
         self._commits += 1
-        with self._guarded():
+        with self._guard:
             totals = (self._commits, str(self._inventory.total))
             self._db.execute("UPDATE totals SET commits = ?, checksum = ?", totals)
             self._db.commit()
@@ -345,6 +361,7 @@ def _check_structure(folder: Path) -> int:
     The faster `quick_check` is not enough, because it skips the index.
     """
     with closing(open_from_outside(folder, timeout_s=30)) as db:
+        db.execute(SMALL_CACHE)
         if (finding := db.execute("PRAGMA integrity_check(1)").fetchone()[0]) != "ok":
             raise Damaged(f"its database is malformed ({finding.splitlines()[-1]})")
         return int(db.execute("PRAGMA page_count").fetchone()[0])
@@ -403,8 +420,11 @@ def _totals_of(db: sqlite3.Connection) -> tuple[int, int]:
 
 
 def _row_at(db: sqlite3.Connection, bucket: str, key: str) -> Row | None:
-    if (fields := db.execute(f"SELECT {ROW} {_ONE}", (bucket, key)).fetchone()) is None:
-        return None
+    fields = db.execute(_WITHOUT_DATA, (bucket, key)).fetchone()
+    return None if fields is None else _verified(fields, bucket, key)
+
+
+def _verified(fields: Sequence[object], bucket: str, key: str) -> Row:
     row = Row._make(fields)
     if row[:2] != (bucket, key) or not row.is_intact():
         raise Damaged("a row does not match its checksum")

@@ -21,7 +21,8 @@ from msgspec.structs import replace
 from overfly.aio.rpc import BlockingChannel
 from overfly.contacts.plan import ContactPlan
 from overfly.planning.moves import Proposer
-from overfly.processes.forks import adopt_orphans, die_with, fork, give_back_free_memory
+from overfly.processes.forks import adopt_orphans, die_with, fork
+from overfly.processes.sharing import prepare_to_fork
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.host import kernels
 from overfly.runtime.host.contact_cache import FIRST_AHEAD_S, maintain_contact_cache
@@ -48,9 +49,7 @@ class ForkServer:
         self._wakeup_writer.setblocking(False)
         signal.signal(signal.SIGCHLD, lambda *_: None)
         signal.set_wakeup_fd(self._wakeup_writer.fileno(), warn_on_full_buffer=False)
-        gc.collect()
-        gc.freeze()
-        give_back_free_memory()
+        prepare_to_fork()
 
     def _warm_up(self) -> None:
         now_s = MissionClock.open(self._deployment.folders.clock).now()

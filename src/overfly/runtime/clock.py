@@ -75,7 +75,9 @@ class MissionClock:
         """
         self._full_speed = speed
         self._page = page or bytearray(_standing(speed, start_s))
-        self._rates = [partial(_RATE.unpack_from, self._page, _HEAD.size + n * _RATE.size) for n in (0, 1)]
+        self._rates: list[Callable[[], tuple[float, float, float, float]]] = [
+            partial(_RATE.unpack_from, self._page, _HEAD.size + n * _RATE.size) for n in (0, 1)
+        ]
         self._latest_s = start_s
         self._leased_wall_s = -math.inf
         """The clock is known to run until this monotonic time, without another look at the leases."""

@@ -15,7 +15,7 @@ from overfly.ground.station import StationCore
 from overfly.model.bundles import Bundle
 from overfly.model.contact import Contact
 from overfly.model.ports import Computer, Gauge, MakerKeys, Planners, PlugIns, Records, Room, ShardProcesses
-from overfly.model.timeouts import BEAT_WALL_S
+from overfly.model.timeouts import BEAT_WALL_S, ROUND_WALL_S
 from overfly.runs.overruns import OverrunReports, log_overrun, tolerance_s
 from overfly.simulation.costs import Costs
 from overfly.simulation.disk import MemoryDisk
@@ -95,8 +95,8 @@ class Machine:
         self.running = True
         """Whether the machine is alive and not paused."""
         self.is_busy = False
-        """Whether its loop is held up by work. That is no fault, and does not count as frozen."""
-        self.frozen_s = self._paused_s = self._busy_until_s = 0.0
+        """Whether its loop is held up by work. That is no fault, but a long stall counts as frozen."""
+        self.frozen_s = self._paused_s = self._busy_until_s = self._look_s = 0.0
 
     @cached_property
     def maker_keys(self) -> MakerKeys:
@@ -191,13 +191,15 @@ class Machine:
             self.is_busy = False
             if self.alive and self.now() - since_s > tolerance_s(self.core.fleet.settings):
                 self._overruns.note(since_s, self.now())
+            if self.now() - since_s > (ROUND_WALL_S + BEAT_WALL_S) * self.speed:
+                self.frozen_s += self.now() - since_s
             return self._catch_up()
-        if self.running and isinstance(self.core, StationCore):
-            for station, beat in self.core.membership.stand_in.look().items():
-                self.tell(station, beat)
-        self._timeline.at(
-            min(self._busy_until_s, self.now() + BEAT_WALL_S * self.speed), partial(self._work, since_s)
-        )
+        if self.now() >= self._look_s:
+            self._look_s = self.now() + BEAT_WALL_S * self.speed
+            if self.running and isinstance(self.core, StationCore):
+                for station, beat in self.core.membership.stand_in.look().items():
+                    self.tell(station, beat)
+        self._timeline.at(min(self._busy_until_s, self._look_s), partial(self._work, since_s))
 
     @cached_property
     def _overruns(self) -> OverrunReports:

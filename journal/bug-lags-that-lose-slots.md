@@ -52,6 +52,6 @@ reading. A piece is now awaited only while every station on its way has stayed u
 
 Its p95 was 163 minutes with the refused jobs, and 78 without. There was one change of leader, after 17:00. 428 of the refusals came in that hour and the next, while a site had products to fetch that were on one disk.
 
-**Still open.** Repairs still rose, from about 60 an hour to 500, while the leader used a whole core. No one part of its work stood out in a profile. A site that lags for over a second of wall time cannot be told from one that is down,
+**Left open then.** Repairs still rose, from about 60 an hour to 500, while the leader used a whole core. No one part of its work stood out in a profile. A site that lags for over a second of wall time cannot be told from one that is down,
 and the repairs for that are more work. The clock now [stays slow](bug-starved-sites-deposed-each-other.md) after such lags, and the day came back to about 60 an hour once the peak was over. But it cost more than time.
-`test_a_site_that_lags_for_minutes_at_a_time_causes_no_repair` shows that part, and is expected to fail.
+A [stand-in](lag-is-no-failure.md) has since told the two apart.

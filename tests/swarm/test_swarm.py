@@ -13,6 +13,7 @@ from tests.swarm.seeds import (
     CUT_SEEDS,
     FIRST_BOOKING_SEED,
     FIRST_GROWN,
+    FIRST_LAGGING,
     FIRST_OVERLOADED,
     FIRST_SHARDED,
     FIRST_SURGE,
@@ -86,6 +87,11 @@ def test_every_promise_holds_while_shards_die_and_freeze(first: int) -> None:
 
 def test_every_promise_holds_with_shards_at_a_low_speed() -> None:
     assert problems(range(first := FIRST_SHARDED + LOW_SPEED_SEEDS.start, first + 3)) == {}
+
+
+@pytest.mark.parametrize("first", [0, GROUND_SEEDS.start])
+def test_every_promise_holds_while_stations_lag(first: int) -> None:
+    assert problems(range(FIRST_LAGGING + first, FIRST_LAGGING + first + BATCH)) == {}
 
 
 def test_every_promise_holds_under_night_and_cloud() -> None:

@@ -82,14 +82,14 @@ def test_a_paused_worker_ends_with_its_site() -> None:
 
 
 def test_one_holders_intricate_areas_do_not_hold_up_anothers_page(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr("overfly.api.stapi.geometry.REST_PER_CPU_S", 1e6)
+    monkeypatch.setattr("overfly.orders.limited_worker.REST_PER_CPU_S", 1e6)
 
     async def scenario() -> None:
         worker = GeometryWorker(LIMITS._replace(cpu_s=0.3))
         flood = [asyncio.create_task(worker.tiles_of(star(50_000), "greedy")) for _ in range(3)]
         with suppress(InputError):
             await flood[0]
-        monkeypatch.setattr("overfly.api.stapi.geometry.REST_PER_CPU_S", 0)
+        monkeypatch.setattr("overfly.orders.limited_worker.REST_PER_CPU_S", 0)
         for _ in range(5):
             await worker.footprint(tiles_of(POINT), "modest")
         assert [task.done() for task in flood] == [True, False, False]

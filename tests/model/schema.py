@@ -22,6 +22,7 @@ PINNED = Path(__file__).with_name("schema.json")
 WITHIN_ONE_NODE = (
     "api.stapi",
     "desk.worker",
+    "orders.limited_worker",
     "runtime.node.desk_process",
     "ground.stream",
     "runtime.supervision",

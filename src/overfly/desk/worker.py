@@ -7,10 +7,10 @@ import shapely
 from shapely.geometry.base import BaseGeometry
 
 from overfly.aio.rpc import Message
-from overfly.api.stapi.geometry import LimitedWorker, Limits, answer_requests
 from overfly.desk.schedules import first_period
 from overfly.model.errors import InputError
 from overfly.orders.geojson import parts_of
+from overfly.orders.limited_worker import LimitedWorker, Limits, answer_requests
 from overfly.orders.order import OrderRequest, Period
 from overfly.orders.parts import Cut, cut_into_parts, widened
 

@@ -133,7 +133,6 @@ def test_each_part_and_period_is_one_job_and_is_told_of_while_leaders_and_desks_
         assert receiver.heard(secret) == made + sorted(
             (f"order.{order.status}", order.key) for order in orders
         )
-        print(*orders, sep="\n")
         assert_no_bugs(data)
 
 

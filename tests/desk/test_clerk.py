@@ -15,7 +15,8 @@ from overfly.desk.books import area_key, cursor_key
 from overfly.desk.schedules import first_period
 from overfly.ground.network.tickets import always_waiting
 from overfly.model import codec
-from overfly.model.job import UNDER_WAY, ErrorBody
+from overfly.model.errors import Unavailable
+from overfly.model.job import UNDER_WAY, ErrorBody, Job
 from overfly.orders.areas import Tile
 from overfly.orders.order import Order, StandingOrder
 from overfly.orders.parts import Cut
@@ -142,6 +143,20 @@ async def test_a_part_that_never_fits_fails_with_its_reason_and_the_rest_are_del
     await world.play(5 * HOUR_S)
     [order] = world.books.all(Order)
     assert (order.status, order.share_covered, order.parts[2].reason) == ("partly_delivered", 0.75, "no room")
+
+
+@played
+async def test_an_order_that_never_gets_an_answer_holds_up_no_other() -> None:
+    def refusal_of(job: Job) -> None:
+        if job.key.startswith("slow"):
+            raise Unavailable
+
+    world = World()
+    world.refusal_of = refusal_of
+    for key in ("slow", "quick"):
+        await place(world, key, 1)
+        await world.play(3 * HOUR_S)
+    assert [order.key for order in world.books.all(Order) if order.status == "delivered"] == ["quick"]
 
 
 @played

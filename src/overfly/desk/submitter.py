@@ -21,21 +21,24 @@ class Submitter:
     def __init__(self, desk: Desk) -> None:
         self._desk, self._books, self._ground = desk, desk.books, desk.ground
         self._rests_until: dict[str, datetime] = {}
+        self._tried: dict[str, int] = {}
+        """The number of each due order's latest turn."""
 
     def due(self, now: datetime) -> list[Order]:
-        """Return the orders that have parts to submit: the urgent ones first, and otherwise the oldest."""
+        """Return the orders that have parts to submit. They take turns, so none can hold up the others."""
         self._rests_until = {key: until for key, until in self._rests_until.items() if until > now}
         orders = (
             it
             for it in self._books.all(Order)
             if it.status == "under_way" and it.key not in self._rests_until
         )
-        due = (order for order in orders if any(part.status == "waiting" for part in order.parts))
-        return sorted(due, key=lambda order: (order.terms.priority != "urgent", order.created))
+        due = [order for order in orders if any(part.status == "waiting" for part in order.parts)]
+        self._tried = {order.key: self._tried.get(order.key, 0) for order in due}
+        return sorted(due, key=lambda order: (self._tried[order.key], order.waits_until))
 
     async def submit(self, order: Order) -> None:
         """Try each waiting part once, or until one meets a limit that the rest would meet too."""
-        refusal = None
+        refusal, self._tried[order.key] = None, 1 + max(self._tried.values(), default=0)
         for number, cut in enumerate(await self._books.area(order)):
             if self._is_waiting(order.key, number):
                 refusal = await self._submit_part(order, number, cut) or refusal

@@ -35,6 +35,10 @@ def add(
         bool,
         typer.Option("--observer", help="Allow only watching the fleet and its jobs, as Prometheus does."),
     ] = False,
+    team: Annotated[
+        str | None,
+        typer.Option(help="Share jobs, products, orders and one quota with the others in this team."),
+    ] = None,
     jobs: Jobs = None,
     capture_gb: CaptureGb = None,
     as_json: AsJson = False,
@@ -47,7 +51,10 @@ def add(
     role: Role = "operator" if operator else "observer" if observer else "analyst"
     if role != "analyst" and change != QuotaChange():
         raise InputError(f"an {role}'s token has no quota; leave out --{role}, or --jobs and --capture-gb")
-    holder = Principal(name, role, change.applied_to(Quota()) if role == "analyst" else None)
+    if role != "analyst" and team is not None:
+        raise InputError(f"an {role} is in no team; leave out --{role} or --team")
+    its_quota = change.applied_to(Quota()) if role == "analyst" else None
+    holder = Principal(name, role, its_quota, msgspec.UNSET if team is None else team)
     with address.connect() as client:
         made = client.add_token(holder)
     show(msgspec.to_builtins(holder) | {"token": made}, made, as_json)
@@ -79,7 +86,9 @@ def quota(
 
 def _line(holder: Principal) -> str:
     words = f"{holder.quota} under way" if holder.quota else "no quota"
-    return f"{holder.role:9} {holder.name:16} {words}"
+    return f"{holder.role:9} {holder.name:16} {words}" + (
+        f", shared by {holder.owner}" if holder.team else ""
+    )
 
 
 def revoke(address: FleetAddress, name: Name, as_json: AsJson = False) -> None:

@@ -6,7 +6,7 @@ read every job's record, but gets no product and changes nothing.
 
 from typing import Annotated, Literal, Protocol
 
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 from msgspec.structs import force_setattr, replace
 
 from overfly.model.codec import Extensible
@@ -55,8 +55,12 @@ class Principal(Extensible, frozen=True):
     role: Role
     quota: Quota | None = None
     """The limits on the caller's jobs. An analyst gets the default quota if none is given. Other roles have none."""
+    team: str | UnsetType = UNSET
+    """The analysts of one team share their jobs, products, orders and webhooks, and one quota."""
 
     def __post_init__(self) -> None:
+        if self.sees_all and self.team is not UNSET:
+            raise ValueError(f"team: an {self.role} is in none; leave it out, or make an analyst's token")
         if self.sees_all and self.quota is not None:
             raise ValueError(
                 f"quota: an {self.role}'s token has none; leave it out, or make an analyst's token"
@@ -84,8 +88,13 @@ class Principal(Extensible, frozen=True):
 
     @property
     def owner(self) -> str:
-        """The name to which the caller's jobs and orders belong."""
-        return self.name
+        """The name to which the caller's jobs and orders belong. No token's name has a colon."""
+        return f"team:{self.team}" if self.team else self.name
+
+    @property
+    def as_owner(self) -> "Principal":
+        """The caller as the leader knows them, to which a team is one analyst."""
+        return replace(self, name=self.owner) if self.team else self
 
     def may_see(self, record: Owned) -> bool:
         return self.sees_all or record.owner == self.owner

@@ -32,7 +32,7 @@ from overfly.model.backup import TokenHash
 from overfly.model.errors import InputError, NotFound, Refused, Unavailable
 from overfly.model.ports import Records
 from overfly.model.preconditions import Precondition, require, version_of
-from overfly.model.principal import FIRST_OPERATOR, Principal, QuotaChange
+from overfly.model.principal import FIRST_OPERATOR, Principal, Quota, QuotaChange
 from overfly.model.trail import Act, Action, TrailEntry, count_in, count_key, entry_key, records_of
 
 KEY = "tokens"
@@ -62,7 +62,8 @@ def hashes_in(records: Mapping[str, bytes]) -> list[str]:
 
 
 def _rights_of(holder: Principal) -> str:
-    return f"{holder.role}, with {holder.quota}" if holder.quota else holder.role
+    team = f" in the team {holder.team}" if holder.team else ""
+    return f"{holder.role}{team}, with {holder.quota}" if holder.quota else holder.role
 
 
 class Revoked(Exception):
@@ -123,15 +124,25 @@ class Tokens:
         is_waiting: _IsWaiting | None = None,
         precondition: Precondition = None,
     ) -> str:
-        """Create a token for `holder` and return it. Only its hash is stored, so it cannot be shown again."""
-        if not _NAME.fullmatch(holder.name):
-            raise InputError("name: use 1 to 64 letters, digits or any of . _ @ -, such as 'ada'")
+        """Create a token for `holder` and return it. Only its hash is stored, so it cannot be shown again.
+
+        An analyst who joins a team gets the team's quota.
+        """
+        for field, name in (("name", holder.name), ("team", holder.team)):
+            if isinstance(name, str) and not _NAME.fullmatch(name):
+                raise InputError(f"{field}: use 1 to 64 letters, digits or any of . _ @ -, such as 'ada'")
         token = new_token()
 
         def added(table: _Table) -> tuple[_Table, str]:
             if any(other.name == holder.name for other in table.values()):
                 raise Refused(f"{holder.name!r} has a token already; revoke it first")
-            return table | {hashlib.sha256(token.encode()).digest(): holder}, _rights_of(holder)
+            quota = next((mate.quota for mate in table.values() if mate.owner == holder.owner), holder.quota)
+            if holder.quota not in (quota, Quota()):
+                raise Refused(
+                    f"quota: the team shares {quota}; leave it out, and change it for {holder.owner}"
+                )
+            new = replace(holder, quota=quota)
+            return table | {hashlib.sha256(token.encode()).digest(): new}, _rights_of(new)
 
         await self._change(added, by, "token_added", holder.name, is_waiting, precondition)
         return token
@@ -144,24 +155,26 @@ class Tokens:
         is_waiting: _IsWaiting | None = None,
         precondition: Precondition = None,
     ) -> Principal:
-        """Apply `change` to the quota of the analyst `name`, and return the updated token holder.
+        """Apply `change` to the quota of the analyst or team `name`, and return an updated token holder.
 
         Jobs that are under way continue, even if they now exceed the quota.
         """
-        changed: dict[bytes, Principal] = {}
+        changed: list[Principal] = []
 
         def with_quota(table: _Table) -> tuple[_Table, str]:
-            changed.clear()
-            for digest, holder in table.items():
-                if holder.name == name:
+            for holder in table.values():
+                if name in (holder.name, holder.owner):
                     if holder.quota is None:
                         raise Refused(f"{name!r} is an {holder.role}, whose token has no quota")
-                    changed[digest] = replace(holder, quota=change.applied_to(holder.quota))
-                    return table | changed, f"from {holder.quota} to {changed[digest].quota}"
+                    changed.append(replace(holder, quota=(quota := change.applied_to(holder.quota))))
+                    sharing = {
+                        key: replace(it, quota=quota) for key, it in table.items() if it.owner == holder.owner
+                    }
+                    return table | sharing, f"from {holder.quota} to {quota}"
             raise NotFound(f"nobody called {name!r} has a token")
 
         await self._change(with_quota, by, "quota_changed", name, is_waiting, precondition)
-        return changed.popitem()[1]
+        return changed[-1]
 
     async def revoke(
         self,
@@ -215,7 +228,13 @@ class Tokens:
             entry = act.numbered(latest + 1)
             expect = {KEY: self._revision, _COUNT: count.revision if count else 0}
             put = {KEY: codec.encode(table), **records_of([entry])}
-            is_settled = noted is not None and await self._only_others_changed({name, by.name}, noted, latest)
+            # A team's quota may have been changed under the name of any member, even one who has left.
+            is_shared = any(it.team and name in (it.name, it.owner) for it in table.values())
+            is_settled = (
+                noted is not None
+                and not is_shared
+                and await self._only_others_changed({name, by.name}, noted, latest)
+            )
             if is_waiting and not is_settled and not await is_waiting():
                 raise Unavailable("the client has given up")
             noted = latest

@@ -89,7 +89,7 @@ class JobService:
                 Admit,
                 job,
                 received_s,
-                who,
+                who.as_owner,
                 left=left,
                 until_s=received_s + wall_s * speed,
                 tried_s=None if waited_wall_s is None else max(0.0, received_s - waited_wall_s * speed),
@@ -102,7 +102,7 @@ class JobService:
     async def quote(self, raw: object, who: Principal, wall_s: float = LEADER_WALL_S) -> Quote | Answer:
         """Return the schedule that the job would get, as a dry run. Its key may be in use, and nothing is reserved."""
         received_s, job = self._host.now(), parse_job(raw, self.fleet)
-        answer = await self._calls.ask_leader(wall_s, DryRun, job, received_s, who)
+        answer = await self._calls.ask_leader(wall_s, DryRun, job, received_s, who.as_owner)
         return answer.quote or answer
 
     @answered
@@ -147,9 +147,9 @@ class JobService:
 
     @answered
     async def list_jobs(self, query: Query, who: Principal) -> Page | Answer:
-        if not who.sees_all and query.owner not in (None, who.name):
+        if not who.sees_all and query.owner not in (None, who.owner):
             return Answer(403, reason="only an operator or an observer may list somebody else's jobs")
-        page = await self._catalogue.page(query if who.sees_all else replace(query, owner=who.name))
+        page = await self._catalogue.page(query if who.sees_all else replace(query, owner=who.owner))
         await self._registry.check_logged(page.jobs)
         return page
 

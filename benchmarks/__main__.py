@@ -25,6 +25,7 @@ NAMES = (
     "excuses",
     "hostile_clients",
     "status_reads",
+    "catalogue",
 )
 
 

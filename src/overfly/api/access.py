@@ -10,6 +10,7 @@ from starlette.exceptions import HTTPException
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from overfly.aio.bridge import awaited
+from overfly.api.desk import CATALOGUE
 from overfly.api.preconditions import precondition_of, with_version
 from overfly.api.replies import as_http_errors, as_json, in_parts, json_body
 from overfly.api.waiting import HAS_LEFT, IS_WAITING, waiting_for
@@ -24,7 +25,7 @@ from overfly.security.tokens import FRESH_WALL_S, Tokens
 ON_TOKEN = "on token"
 """The ASGI scope key of the server's callback, which is called with the holder's name once a token is verified."""
 
-_READS_BY_POST = ("/v1/quotes", "/v1/order-quotes")
+_READS_BY_POST = ("/v1/quotes", "/v1/order-quotes", f"{CATALOGUE}/search")
 _HOW = "send the token from endpoints.json as 'Authorization: Bearer <token>'"
 _UNSURE = "this site cannot read the tokens just now; ask again, here or at another site"
 _HELD_UP = "this request was held up here for so long that it may have been given up; ask again"
@@ -39,7 +40,7 @@ def guard(app: ASGIApp, public: ASGIApp, tokens: Tokens, reject: Rejections) -> 
 
     async def guarded(scope: Scope, receive: Receive, send: Send) -> None:
         scope["path"], on_token = scope["raw_path"].decode("latin-1"), scope.pop(ON_TOKEN)
-        if not scope["path"].startswith(("/v1", "/metrics")):
+        if not scope["path"].startswith(("/v1", "/metrics", CATALOGUE)):
             return await public(scope, receive, send)
         if refusal := await _authenticate(scope, tokens, reject, FRESH_WALL_S):
             return await refusal(scope, receive, send)

@@ -21,6 +21,7 @@ from overfly.api.cursors import Cursors
 from overfly.api.description import described_app
 from overfly.api.jobs import job_routes
 from overfly.api.limits import replaying, with_limits
+from overfly.api.links import link_routes, with_links
 from overfly.api.lists import list_routes
 from overfly.api.loss import ACCEPT_LOSS
 from overfly.api.pacing import with_pacing
@@ -48,7 +49,8 @@ def make_front(
     limited = with_confirmations(
         with_limits(with_pacing(guard_again(_without_stray_input(site), tokens, reject)))
     )
-    return guard(with_statuses(limited, records, archived), public_pages(site), tokens, reject)
+    public = with_links(public_pages(site), with_limits(site), tokens)
+    return guard(with_statuses(limited, records, archived), public, tokens, reject)
 
 
 def _without_stray_input(site: ASGIApp) -> ASGIApp:
@@ -81,6 +83,7 @@ def make_api(service: JobService, tokens: Tokens, *more: APIRouter) -> ASGIApp:
     for routes in (
         job_routes(service),
         product_routes(service),
+        link_routes(service, tokens),
         list_routes(service, cursors),
         change_routes(service, cursors),
         token_routes(tokens),
@@ -105,5 +108,8 @@ def explain_errors(app: FastAPI) -> None:
 
     @app.exception_handler(RequestValidationError)
     async def explain_invalid(_: Request, error: RequestValidationError) -> Response:
-        faults = (f"{'.'.join(map(str, fault['loc']))}: {fault['msg']}" for fault in error.errors()[:10])
-        return as_json(422, {"reason": "; ".join(faults)})
+        return as_json(422, {"reason": faults_in(error)})
+
+
+def faults_in(error: RequestValidationError) -> str:
+    return "; ".join(f"{'.'.join(map(str, fault['loc']))}: {fault['msg']}" for fault in error.errors()[:10])

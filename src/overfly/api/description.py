@@ -13,10 +13,12 @@ import msgspec
 from fastapi import FastAPI
 from fastapi_offline import FastAPIOffline
 
+from overfly.api.desk import CATALOGUE
 from overfly.model.backup import BackupTaken, SavedJob, Snapshot
 from overfly.model.history import JobHistory
 from overfly.model.incident import Incidents
 from overfly.model.job import ErrorBody, Job, JobRecord, Quote
+from overfly.model.link import Link, LinkRequest
 from overfly.model.listing import Changes, Page
 from overfly.model.outage import PlannedOutage, PlannedOutages
 from overfly.model.overview import Overview
@@ -49,6 +51,7 @@ _CALLS = {
     "get /v1/jobs/{key}/product": Call("image/tiff application/geo+json", (*_ABOUT_A_PRODUCT, 206, 416)),
     "get /v1/jobs/{key}/stac": Call("application/geo+json", _ABOUT_A_PRODUCT),
     "get /v1/jobs/{key}/quicklook": Call("image/png", _ABOUT_A_PRODUCT),
+    "post /v1/jobs/{key}/links": Call(Link, (*_ABOUT_A_PRODUCT, 413, 422), LinkRequest),
     "get /v1/changes": Call("text/event-stream", (200, 422)),
     "get /v1/changes/batch": Call(Changes, (200, 403, 422)),
     "post /v1/tokens": Call(dict[str, str], (201, 403, 409, 422), Principal, "/v1/tokens"),
@@ -104,7 +107,7 @@ _INTRODUCTION = """Any control site answers any call. Times are mission seconds 
 To try a call, press *Authorize* and paste the token from `endpoints.json`.
 
 The same jobs can be ordered through the [Sensor Tasking API](/docs/stapi). The [order desk](/docs/orders) takes
-large and standing orders, and webhooks."""
+large and standing orders, and webhooks. The [catalogue](/docs/stac) finds products."""
 
 
 def described_app() -> FastAPI:
@@ -140,7 +143,7 @@ def offline_app(title: str, description: str, docs_url: str, openapi_url: str) -
 def with_token(description: Schema) -> Schema:
     description["components"]["securitySchemes"] = {"token": {"type": "http", "scheme": "bearer"}}
     for path, operations in description["paths"].items():
-        for operation in operations.values() if path.startswith("/v1") else ():
+        for operation in operations.values() if path.startswith(("/v1", CATALOGUE)) else ():
             operation["security"] = [{"token": []}]
     return description
 

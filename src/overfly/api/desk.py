@@ -5,8 +5,8 @@ from starlette.types import ASGIApp, Receive, Scope, Send
 from overfly.api.replies import as_json
 
 DOCS = "/docs/orders"
-CATALOGUE = "/stac"
-_PREFIXES = ("/v1/order", "/v1/standing-orders", "/v1/webhook", CATALOGUE, DOCS)
+CATALOGUE, CATALOGUE_DOCS = "/stac", "/docs/stac"
+_PREFIXES = ("/v1/order", "/v1/standing-orders", "/v1/webhook", CATALOGUE, DOCS, CATALOGUE_DOCS)
 _NO_DESK = (
     "this fleet has no order desk; `overfly up` and `overfly host` start one, and `overfly run` does not"
 )

@@ -8,6 +8,7 @@ import typer
 from overfly.cli import (
     admission,
     backups,
+    catalogue,
     cluster,
     contacts,
     demand,
@@ -77,7 +78,7 @@ _add(app, demo.demo, fleet.up, fleet.run, fleet.simulate, fleet.check, panel=_RU
 _add(app, study.study, panel=_RUNNING)
 _add(app, backups.backup, backups.restore, backups.accept_loss, backups.reclaim, panel=_RUNNING)
 _add(app, order.order, jobs.submit, jobs.list_jobs, jobs.status, panel=_ORDERING)
-_add(app, jobs.wait, jobs.download, jobs.cancel, panel=_ORDERING)
+_add(app, jobs.wait, jobs.download, jobs.cancel, catalogue.search, catalogue.link, panel=_ORDERING)
 _add(
     app,
     incidents.incidents,

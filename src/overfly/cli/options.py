@@ -1,6 +1,7 @@
 """Options that several commands share."""
 
 import math
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -11,6 +12,22 @@ def positive(value: float) -> float:
     if not 0 < value < math.inf:
         raise typer.BadParameter("give a number above 0")
     return value
+
+
+_UNITS_S = {"d": 86_400, "h": 3600, "m": 60, "min": 60, "s": 1}
+
+
+def seconds_in(text: str | float) -> float:
+    """Return the seconds in a duration such as `6h`. A plain number is seconds."""
+    number = str(text).rstrip("dhmins")
+    with suppress(ValueError, KeyError):
+        if 0 <= (seconds := float(number) * _UNITS_S[str(text).removeprefix(number) or "s"]) < math.inf:
+            return seconds
+    raise typer.BadParameter("give a duration such as 90s, 45m, 6h or 2d")
+
+
+def duration(about: str, **more: Any) -> Any:
+    return typer.Option(parser=seconds_in, metavar="DURATION", help=about, **more)
 
 
 FleetFile = Annotated[Path, typer.Option("--fleet", help="The fleet file, such as examples/kestrel.toml.")]

@@ -11,7 +11,7 @@ import typer
 from overfly.cli import orders
 from overfly.cli.address import FleetAddress
 from overfly.cli.jobs import Download, DryRun, ThenWait, Timeout, place
-from overfly.cli.options import AsJson, positive
+from overfly.cli.options import AsJson, duration, positive
 from overfly.cli.standing import show_standing
 from overfly.model.errors import InputError, NoAnswer, NotFound, Refused
 from overfly.model.job_format import DAYLIGHT_DEG, job_to_json
@@ -45,9 +45,9 @@ def order(
     ] = None,
     deadline: Annotated[
         float,
-        typer.Option(callback=positive, help="Mission seconds from its start to its delivery, at most."),
+        duration("The most mission time from its start to its delivery, such as 6h.", callback=positive),
     ] = DEFAULT_TERMS.deadline_s,
-    not_before: Annotated[float, typer.Option(min=0, help="Wait at least this many mission seconds.")] = 0,
+    not_before: Annotated[float, duration("Wait at least this long, in mission time.")] = 0,
     # Without faults urgent jobs had a p95 of 45.9 min against 52.2 for all. It is off since the gain is at other
     # jobs' cost. Turn it on for the few that cannot wait. See `journal/moves.md`.
     urgent: Annotated[bool, typer.Option("--urgent", help="Go ahead of routine jobs.")] = False,

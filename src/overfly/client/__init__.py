@@ -10,6 +10,7 @@ product that a site must first fetch from another. A try that it has given up un
 confirms that it is still waiting for a change to a job, and names the version that an operator's change is for.
 """
 
+from overfly.client.catalogue import CatalogueCalls
 from overfly.client.jobs import Update
 from overfly.client.operators import OperatorCalls
 from overfly.client.orders import OrderCalls
@@ -19,5 +20,5 @@ from overfly.orders.recipes import Terms
 __all__ = ["Client", "Files", "Terms", "Update", "files_for"]
 
 
-class Client(OrderCalls, OperatorCalls):
+class Client(OrderCalls, CatalogueCalls, OperatorCalls):
     """A connection to a fleet's control sites, which fails over between them."""

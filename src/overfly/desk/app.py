@@ -5,6 +5,7 @@ import socket
 import traceback
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import suppress
+from pathlib import Path
 
 from fastapi import Depends
 from starlette.types import ASGIApp
@@ -14,6 +15,8 @@ from overfly.api.app import explain_errors
 from overfly.api.description import offline_app, with_calls
 from overfly.api.desk import DOCS
 from overfly.api.replies import as_http_errors
+from overfly.desk.catalogue.api import with_catalogue
+from overfly.desk.catalogue.keeper import CatalogueKeeper
 from overfly.desk.clerk import Clerk
 from overfly.desk.courier import post
 from overfly.desk.desk import Desk
@@ -42,14 +45,16 @@ async def _with_http_errors() -> AsyncIterator[None]:
         yield
 
 
-async def serve(desk: Desk, listener: socket.socket) -> None:
-    """Answer the requests that are relayed to `listener`, and take turns as the clerk, for ever."""
+async def serve(desk: Desk, listener: socket.socket, index_folder: Path) -> None:
+    """Answer the requests that are relayed to `listener`, keep the catalogue, and take turns as the clerk, for ever."""
     while not hasattr(desk.ground, "fleet"):
         with suppress(Unavailable):
             await desk.ground.connect()
         await asyncio.sleep(BEAT_WALL_S)
-    async with await answer_relayed(make_app(desk), listener, traceback.print_exception):
-        await _in_rounds(Clerk(desk, post, traceback.print_exception).round)
+    keeper, clerk = CatalogueKeeper(desk, index_folder), Clerk(desk, post, traceback.print_exception)
+    app = with_catalogue(make_app(desk), keeper, desk.ground.fleet)
+    async with await answer_relayed(app, listener, traceback.print_exception):
+        await asyncio.gather(keeper.follow(), _in_rounds(keeper.complete_sketches), _in_rounds(clerk.round))
 
 
 async def _in_rounds(work: Callable[[], Awaitable[None]]) -> None:

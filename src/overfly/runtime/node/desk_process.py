@@ -5,6 +5,7 @@ ends, and starts another. Only the child imports the desk and its libraries.
 """
 
 import asyncio
+import logging
 import os
 import socket
 import sys
@@ -62,6 +63,7 @@ class DeskProcess:
 def _run_desk() -> None:
     set_title("overfly desk")
     os.setpriority(os.PRIO_PROCESS, 0, max(5, os.getpriority(os.PRIO_PROCESS, 0)))  # Behind every node.
+    logging.getLogger("stac_fastapi").setLevel(logging.ERROR)  # Its import warns of settings that go unused.
     from overfly.desk.app import serve
     from overfly.desk.books import Books
     from overfly.desk.desk import Desk
@@ -77,6 +79,6 @@ def _run_desk() -> None:
         records = RecordsProxy(await asyncio.open_unix_connection(sock=connection))
         ground = GroundControl(relay_to(Path(start.relay)))
         desk = Desk(start.site, Books(records), ground, Tokens(records, start.token), Worker())
-        await asyncio.gather(records.run(print), serve(desk, listener))
+        await asyncio.gather(records.run(print), serve(desk, listener, Path(start.catalogue)))
 
     uvloop.run(run())

@@ -1,0 +1,105 @@
+"""Links that open one product without a token, for programs such as QGIS that send no headers.
+
+A link carries a signed *grant*, so the sites store nothing for it. It ends at its time, which is wall time, or once its
+maker has no token that may see the product. It names the product's checksum, so it never opens another job that has
+been given the same key after a loss.
+"""
+
+import base64
+import hmac
+import time
+from contextlib import suppress
+from datetime import UTC, datetime
+
+import msgspec
+from fastapi import APIRouter, Request, Response
+from starlette.types import ASGIApp, Message, Receive, Scope, Send
+
+from overfly.aio.bridge import awaited
+from overfly.api.access import holder_of
+from overfly.api.replies import as_http_errors, as_json, json_body, key_in, respond, segment_of
+from overfly.ground.network.calls import UNSURE
+from overfly.ground.service.jobs import JobService
+from overfly.model.codec import Extensible, decode_json
+from overfly.model.errors import Unavailable
+from overfly.model.fields import convert
+from overfly.model.link import Link, LinkRequest
+from overfly.model.principal import FIRST_OPERATOR
+from overfly.security.tokens import Tokens
+
+PREFIX = "/links/"
+
+
+class _Grant(Extensible, frozen=True):
+    key: str
+    sha256: str
+    by: str
+    until_unix_s: int
+
+
+class _Answered(Exception):
+    pass
+
+
+def _signature(tokens: Tokens, text: str) -> str:
+    return hmac.digest(tokens.derived_key("links"), text.encode(), "sha256")[:16].hex()
+
+
+def link_routes(service: JobService, tokens: Tokens) -> APIRouter:
+    routes = APIRouter(tags=["jobs"])
+
+    @routes.post("/v1/jobs/{key}/links")
+    async def make(request: Request, key: str) -> Response:
+        """Make a link that opens the product without a token, until it expires. Its path is valid at every site."""
+        with as_http_errors():
+            asked, who = convert(await json_body(request), LinkRequest, "link"), holder_of(request)
+        answer = await awaited(service.product(key_in(key), who))
+        if answer.code != 200 or answer.record is None or answer.record.delivery is None:
+            return respond(answer)
+        grant = _Grant(
+            answer.record.key, answer.record.delivery.sha256, who.name, int(time.time() + asked.valid_s)
+        )
+        text = base64.urlsafe_b64encode(msgspec.json.encode(grant)).decode().rstrip("=")
+        url = f"{request.base_url}{PREFIX[1:]}{text}/{_signature(tokens, text)}"
+        return as_json(200, Link(url, datetime.fromtimestamp(grant.until_unix_s, UTC)))
+
+    return routes
+
+
+def with_links(public: ASGIApp, site: ASGIApp, tokens: Tokens) -> ASGIApp:
+    """Pass a valid link to `site`, as its maker's request for the product. This runs in the API process."""
+
+    async def route(scope: Scope, receive: Receive, send: Send) -> None:
+        if not scope["path"].startswith(PREFIX) or scope["method"] not in ("GET", "HEAD"):
+            return await public(scope, receive, send)
+        text, _, signature = scope["path"].removeprefix(PREFIX).partition("/")
+        if not hmac.compare_digest(signature.encode(), _signature(tokens, text).encode()):
+            return await as_json(404, {"reason": "this is no link of this fleet's; copy all of it"})(
+                scope, receive, send
+            )
+        grant = decode_json(base64.urlsafe_b64decode(text + "=="), _Grant)
+        try:
+            maker = next(
+                (it for it in (FIRST_OPERATOR, *await tokens.holders()) if it.name == grant.by), None
+            )
+        except Unavailable:
+            return await respond(UNSURE)(scope, receive, send)
+
+        async def send_if_granted(message: Message) -> None:
+            is_final = message.get("status", 503) not in (416, 503)
+            if is_final and dict(message["headers"]).get(b"etag") != f'"{grant.sha256}"'.encode():
+                await expired(scope, receive, send)
+                raise _Answered
+            await send(message)
+            if scope["method"] == "HEAD":
+                await send({"type": "http.response.body"})
+                raise _Answered
+
+        expired = as_json(403, {"reason": "this link has expired; ask for a new one"})
+        if maker is None or time.time() >= grant.until_unix_s:
+            return await expired(scope, receive, send)
+        as_asked = {"method": "GET", "path": f"/v1/jobs/{segment_of(grant.key)}/product", "holder": maker}
+        with suppress(_Answered):
+            await site({**scope, **as_asked}, receive, send_if_granted)
+
+    return route

@@ -1,0 +1,66 @@
+"""Commands that find products by place, time and cloud, and make links to them."""
+
+from itertools import islice
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+
+from overfly.cli.address import FleetAddress
+from overfly.cli.jobs import Key
+from overfly.cli.options import AsJson, duration
+from overfly.cli.orders import Bbox, area_in, time_in
+from overfly.cli.output import printable, show
+from overfly.model.link import DEFAULT_VALID_S
+
+
+def search(
+    address: FleetAddress,
+    aoi: Annotated[
+        Path | None, typer.Option(help="The area as GeoJSON, or - for standard input.", allow_dash=True)
+    ] = None,
+    bbox: Bbox = None,
+    since: Annotated[str | None, typer.Option(metavar="TIME", help="Captured at this time or later.")] = None,
+    until: Annotated[
+        str | None, typer.Option(metavar="TIME", help="Captured at this time or earlier.")
+    ] = None,
+    max_cloud: Annotated[
+        float | None, typer.Option(min=0, max=100, help="The most cloud, in per cent.")
+    ] = None,
+    recipe: Annotated[str | None, typer.Option(help="Only the products of this recipe.")] = None,
+    limit: Annotated[int, typer.Option(min=1, max=10**9, help="The most products to list.")] = 20,
+    as_json: AsJson = False,
+) -> None:
+    """Find your products, the latest capture first. With --json, each is a STAC item."""
+    area = area_in(aoi, bbox) if aoi or bbox else None
+    first, last = time_in(since, "--since") if since else None, time_in(until, "--until") if until else None
+    with address.connect() as client:
+        items = list(
+            islice(
+                client.search(area, since=first, until=last, max_cloud_percent=max_cloud, recipe=recipe),
+                limit,
+            )
+        )
+    show(items, "\n".join(map(_line, items)) or "No products.", as_json)
+
+
+def link(
+    address: FleetAddress,
+    key: Key,
+    valid: Annotated[
+        float, duration("For how long it works, in wall time, and for 30 days at most.")
+    ] = DEFAULT_VALID_S,
+    as_json: AsJson = False,
+) -> None:
+    """Print a link that opens a product without a token, as in QGIS or rasterio."""
+    with address.connect() as client:
+        made = client.link(key, valid)
+    show(made, made.url, as_json)
+
+
+def _line(item: dict[str, Any]) -> str:
+    said, (west, south, *_) = item["properties"], item["bbox"]
+    cloud = f"  {said['eo:cloud_cover']:.0f}% cloud" if "eo:cloud_cover" in said else ""
+    return printable(
+        f"{item['id']}  {item['collection']}  {said['datetime']}  from {west:.2f},{south:.2f}{cloud}"
+    )

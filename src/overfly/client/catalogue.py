@@ -1,0 +1,57 @@
+"""The calls that find products in the catalogue, and make links to them."""
+
+from collections.abc import Iterator
+from datetime import UTC, datetime
+from typing import Any
+
+import msgspec
+
+from overfly.client.connection import Connection
+from overfly.client.jobs import job_path
+from overfly.model.link import DEFAULT_VALID_S, Link, LinkRequest
+
+
+class CatalogueCalls(Connection):
+    def search(
+        self,
+        area: object = None,
+        *,
+        since: datetime | None = None,
+        until: datetime | None = None,
+        max_cloud_percent: float | None = None,
+        recipe: str | None = None,
+    ) -> Iterator[dict[str, Any]]:
+        """Yield the STAC item of each of your products that meets every condition given, the latest capture first.
+
+        `area` is a box as (west, south, east, north), decoded GeoJSON, a Shapely geometry or a GeoJSON file's path.
+        """
+        asked: dict[str, object] = {"limit": 100, "collections": recipe and [recipe]} | _place(area)
+        if since or until:
+            ends = (
+                time.replace(tzinfo=time.tzinfo or UTC).isoformat() if time else ".."
+                for time in (since, until)
+            )
+            asked["datetime"] = "/".join(ends)
+        if max_cloud_percent is not None:
+            asked["query"] = {"eo:cloud_cover": {"lte": max_cloud_percent}}
+        while asked:
+            page = self._ask(dict[str, Any], "POST", "/stac/search", msgspec.json.encode(asked))
+            yield from page["features"]
+            asked = next((link["body"] for link in page["links"] if link["rel"] == "next"), {})
+
+    def link(self, key: str, valid_s: float = DEFAULT_VALID_S) -> Link:
+        """Return a link that opens a job's product without a token, for so many seconds of wall time."""
+        return self._ask(Link, "POST", f"{job_path(key)}/links", msgspec.json.encode(LinkRequest(valid_s)))
+
+
+def _place(area: object) -> dict[str, object]:
+    if area is None or isinstance(area, tuple | list):
+        return {"bbox": area}
+    import shapely  # loads GEOS, which most calls can do without
+
+    from overfly.imaging.footprints import cut_at_antimeridian
+    from overfly.orders.areas import as_geojson
+    from overfly.orders.geojson import parts_of
+
+    shapes = [cut_at_antimeridian(part) for part in parts_of(as_geojson(area))]
+    return {"intersects": shapely.GeometryCollection(shapes).__geo_interface__}

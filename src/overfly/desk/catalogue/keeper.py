@@ -1,0 +1,136 @@
+"""Keeps a site's index of products up to date with the stream of changes.
+
+- A search waits until the index has every change from before it began, so it misses no product.
+- A product's item comes from its first bytes. If no site can send those just now, it is listed as a *sketch*, with the
+  place and time that its job's history gives, and is completed later.
+"""
+
+import asyncio
+import sqlite3
+import zlib
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+from shapely.errors import ShapelyError
+
+from overfly.desk.catalogue.index import Index, Item, Listing, Search
+from overfly.desk.desk import Desk
+from overfly.imaging.footprints import footprint
+from overfly.model.errors import Unavailable
+from overfly.model.history import JobHistory
+from overfly.model.job import CAPTURE
+from overfly.model.timeouts import CALL_WALL_S, HUNG_WALL_S, SILENT_WALL_S, STUCK_WALL_S
+from overfly.orders.geojson import bbox_of
+
+T = TypeVar("T")
+OTHER = "other"
+"""The collection of the products that no recipe of the fleet's makes."""
+_READ_AT_ONCE = 4
+
+
+class CatalogueKeeper:
+    def __init__(self, desk: Desk, folder: Path) -> None:
+        self._desk, self._ground, self._folder = desk, desk.ground, folder
+        self._thread = ThreadPoolExecutor(1)
+        self._index: Index | None = None
+        self._reading = asyncio.Semaphore(_READ_AT_ONCE)
+        self._is_wanted = asyncio.Event()
+        self._caught_up: asyncio.Future[Index | None] = asyncio.Future()
+        """Has the index once the next round to begin has ended, or None if that failed."""
+
+    async def search(self, search: Search, limit: int) -> list[Item]:
+        self._is_wanted.set()
+        done, _ = await asyncio.wait([self._caught_up], timeout=STUCK_WALL_S)
+        if not done or (index := done.pop().result()) is None:
+            raise Unavailable("this site's catalogue is catching up; ask again, here or at another site")
+        return await self._in_thread(partial(index.search, search, limit))
+
+    async def follow(self) -> None:
+        """Catch up in rounds, for ever. A search starts the next round at once."""
+        while True:
+            caught_up, self._caught_up, index = self._caught_up, asyncio.Future(), None
+            self._is_wanted.clear()
+            with suppress(Unavailable):
+                index = await self._catch_up()
+            caught_up.set_result(index)
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._is_wanted.wait(), SILENT_WALL_S)
+
+    async def complete_sketches(self) -> None:
+        if (index := self._index) is not None:
+            for key in await self._in_thread(index.sketches):
+                if (listing := await self._listing(key, HUNG_WALL_S)) and not listing.is_sketch:
+                    await self._in_thread(partial(index.complete, key, listing))
+                else:
+                    await asyncio.sleep(STUCK_WALL_S)
+
+    async def _catch_up(self) -> Index:
+        await self._desk.books.refresh()
+        source = f"{self._desk.tokens.derived_key('catalogue').hex()[:16]} {self._desk.books.era}"
+        if (index := self._index) is None or index.source != source:
+            index = self._index = await self._in_thread(partial(Index, self._folder, source))
+        while True:
+            batch = await self._ground.changes(index.cursor)
+            ended = {change.job.key: change.job for change in batch.changes if change.job.ended}
+            delivered = [key for key, job in ended.items() if job.delivery]
+            listings = await asyncio.gather(*(self._listing(key, CALL_WALL_S) for key in delivered))
+            news = dict.fromkeys(ended) | dict(zip(delivered, listings, strict=True))
+            await self._in_thread(partial(index.update, news, batch.cursor))
+            if not batch.more:
+                return index
+
+    async def _in_thread(self, work: Callable[[], T]) -> T:
+        """Use the index. After an error the next round opens it again, or builds it again if it is damaged."""
+
+        def guarded() -> T:
+            try:
+                return work()
+            except (sqlite3.Error, OSError, zlib.error, ShapelyError) as error:
+                index, self._index = self._index, None
+                if index and not isinstance(
+                    error, OSError | sqlite3.OperationalError | sqlite3.ProgrammingError
+                ):
+                    index.discard()
+                raise Unavailable(f"this site cannot read its catalogue ({error}); ask another") from None
+
+        return await asyncio.get_running_loop().run_in_executor(self._thread, guarded)
+
+    async def _listing(self, key: str, patience_wall_s: float) -> Listing | None:
+        """Return what the index is to have of a delivered job. There is nothing if its place cannot be known."""
+        async with self._reading:
+            history, item, is_sketch = await self._ground.history(key), None, False
+            try:
+                item = await asyncio.wait_for(self._ground.item(key), patience_wall_s)
+            except (Unavailable, TimeoutError):
+                is_sketch = True
+        if history is None:
+            return None
+        op = history.job.step[history.job.product].op
+        collection = op if op in self._ground.fleet.resolution_m else OTHER
+        return Listing(
+            history.record.owner, (item or self._sketch(history)) | {"collection": collection}, is_sketch
+        )
+
+    def _sketch(self, history: JobHistory) -> Item:
+        captures = [task for task in history.tasks if task.op == CAPTURE]
+        times_s = [time_s for task in captures for time_s in (task.start_s, task.end_s)] or [
+            history.record.start_s
+        ]
+        start, end = (
+            f"{self._ground.fleet.date_of(pick(times_s)):%Y-%m-%dT%H:%M:%SZ}" for pick in (min, max)
+        )
+        geometry = footprint([step for step in history.job.steps if step.op == CAPTURE])
+        return {
+            "type": "Feature",
+            "stac_version": "1.1.0",
+            "id": history.record.key,
+            "bbox": bbox_of(msgspec.json.encode(geometry).decode()),
+            "geometry": geometry,
+            "properties": {"datetime": start, "start_datetime": start, "end_datetime": end},
+            "assets": {"product": {"roles": ["data"]}},
+        }

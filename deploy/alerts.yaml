@@ -82,6 +82,22 @@ groups:
           summary: "There has been no backup for {{ $value | humanizeDuration }}."
           runbook: docs/alerts.md#overflybackupold
 
+      - alert: OverflyElementsOld
+        expr: max by (job) (overfly_elements_age_seconds) > 4 * 86400
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A satellite's elements are {{ $value | humanizeDuration }} old."
+          runbook: docs/alerts.md#overflyelementsold
+
+      - alert: OverflySatelliteDecayed
+        expr: max by (job) (overfly_satellites_decayed) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "By their elements, {{ $value }} satellites have come down, and get no contacts."
+          runbook: docs/alerts.md#overflysatellitedecayed
+
       - alert: OverflyAdmissionPaused
         expr: max by (job) (overfly_admission_paused) == 1
         for: 1h

@@ -71,6 +71,10 @@ def test_a_satellite_that_has_drifted_far_is_given_new_contacts_with_notice() ->
     assert len(new.of("s-007", 7200, SPAN_S)) > len(old.of("s-007", 7200, SPAN_S)) / 4
 
 
+def test_a_satellite_on_a_battery_is_given_new_passes_too() -> None:
+    assert len(mended("no-crosslinks", {"s-007": 1500}).of("s-007", 7200, 86_400)) > 10
+
+
 def test_an_added_contact_is_published_too() -> None:
     second, third = mended("dense", {"s-007": 3000}), mended("dense", {"s-007": 3000}, {"s-012": 500})
     kept = [row for row in second.rows(0, SPAN_S) if "s-012" not in row[:2]]

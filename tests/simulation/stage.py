@@ -1,5 +1,6 @@
 """The words that scenarios are written in. They aim by the plan and by events, never by a satellite's name."""
 
+from collections.abc import Sequence
 from pathlib import Path
 
 from overfly.dtn.signatures import Signer
@@ -14,6 +15,7 @@ from overfly.model.variation import EXACT, Variation
 from overfly.runs.calls import Call
 from overfly.workloads.faults import Fault, Kind
 from overfly.workloads.workload import Submission
+from tests.new_orbits import Shift
 from tests.swarm.jobs import Json
 from tests.swarm.trial import Event, Outcome, Trial
 
@@ -68,6 +70,7 @@ class Stage(Trial):
         policy: str = "",
         variation: Variation = EXACT,
         weather: str = "",
+        shifts: Sequence[Shift] = (),
     ) -> None:
         super().__init__(
             folder,
@@ -76,6 +79,7 @@ class Stage(Trial):
             policy=policy,
             variation=variation,
             weather=weather,
+            shifts=shifts,
         )
 
     def all(self, event: str, **fields: object) -> list[Event]:

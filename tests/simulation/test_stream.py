@@ -128,7 +128,8 @@ def test_no_controller_can_reach_anything_mutable_of_the_sequencers(tmp_path: Pa
     stage.strike("dropout", stage.until("captured", job="a")["node"], for_s=3000)
     stage.until("replanned")
     leader, site = stage.ground_control, stage.world.machines[stage.leader()].core
-    given = (*stage.shards(), *leader.sequencer.shards, site, site.host, leader.state.contacts, site.fleet)
+    tables = (part for name, part in vars(leader.state.contacts).items() if name not in ("almanac", "_whole"))
+    given = (*stage.shards(), *leader.sequencer.shards, site, site.host, *tables, site.fleet)
     stops = {
         *map(id, given),
         id(site.host.records),

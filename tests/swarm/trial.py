@@ -13,6 +13,8 @@ from pathlib import Path
 from typing import Any
 from unittest.mock import patch
 
+from msgspec.structs import replace
+
 from overfly.audit.check import check
 from overfly.audit.job_log import gather_job_logs
 from overfly.audit.record import read_record
@@ -31,6 +33,7 @@ from overfly.simulation.timeline import NOMINAL_SPEED
 from overfly.workloads.faults import STRIKES, Fault, write_faults
 from overfly.workloads.scenario import Scenario
 from overfly.workloads.workload import Submission, write_workload
+from tests.new_orbits import Shift, write_changing_fleet
 from tests.swarm.fleets import contacts_of, text_of
 from tests.swarm.invariants import Invariants, excess_repairs, leftovers
 
@@ -64,6 +67,12 @@ def without_cloud(events: Iterable[Event]) -> Iterator[Event]:
             yield event
 
 
+def without_new_orbits(events: Sequence[Event]) -> Iterator[Event]:
+    """Yield the events that are about some job from which no new orbit has taken anything."""
+    touched = {job for event in events if event.get("kind") == "orbit_changed" for job in event["jobs"]}
+    return (event for event in events if not touched.issuperset(event.get("jobs", [event.get("job")])))
+
+
 def unnamed(folder: Path) -> Iterator[str]:
     """Describe each job in the record that was late or failed, and that no `failure` had named by its end."""
     record = read_record(folder)
@@ -92,6 +101,7 @@ class Trial:
         weather: str = "",
         speed: float = NOMINAL_SPEED,
         planning_delay_s: Callable[[PlanRequest], float] = lambda _: 0,
+        shifts: Sequence[Shift] = (),
     ) -> None:
         """Start a run on one of the swarm's fleets. `policy` and `weather` have lines for those tables of its file."""
         folder.mkdir(parents=True, exist_ok=True)
@@ -101,8 +111,12 @@ class Trial:
         write_faults(folder / FAULTS, (), variation)
         tables = (policy and f"\n[policy]\n{policy}\n") + (weather and f"\n[weather]\n{weather}\n")
         scenario.fleet_path.write_text(text_of(shape) + tables)
+        if shifts:
+            _, changes_path = write_changing_fleet(folder, text_of(shape) + tables, shifts)
+            scenario = replace(scenario, changes_path=changes_path)
+        self._shifts = shifts
         write_workload(scenario.workload_path, workload)
-        self._simulation = Simulation(scenario, seed, noise, contacts_of(shape), speed)
+        self._simulation = Simulation(scenario, seed, noise, None if shifts else contacts_of(shape), speed)
         self._has_other_faults = noise is not None
         """Whether there is noise or lag, or a shard has been struck. The contract has no such faults."""
         self.world = self._simulation.world
@@ -111,7 +125,7 @@ class Trial:
         self._cuts: list[tuple[Fault, Cut]] = []
         self.events: list[Event] = []
         self.listeners: list[Callable[[Event], None]] = [raise_internal_error]
-        self.busy_until_s = max(workload[-1].at_s, noise.until_s if noise else 0)
+        self.busy_until_s = max(workload[-1].at_s, noise.until_s if noise else 0, *(s.from_s for s in shifts))
         """No job comes and no fault ends after this."""
         self._invariants = Invariants(self.world)
         self._write = self.world.events.write
@@ -204,10 +218,11 @@ class Trial:
         problems += [f"alarm: within the promises, {event}" for event in alarms]
         # Variation counts as one fault, which holds from the start.
         begun_s = [fault.at for fault in self.faults] + [0.0] * (self.world.variation != EXACT)
-        if begun_s and not self._has_other_faults:
-            problems += [f"repairs: {excess}" for excess in excess_repairs(self.events, begun_s)]
+        if (causes_s := begun_s + [shift.at_s for shift in self._shifts]) and not self._has_other_faults:
+            problems += [f"repairs: {excess}" for excess in excess_repairs(self.events, causes_s)]
         if not begun_s and not self._has_other_faults:
             failures = (e for e in self.events if e["event"] in ("failure", "replanned", "failed"))
+            failures = without_new_orbits(list(failures)) if self._shifts else failures
             problems += [
                 f"calm: with no fault, {event}" for event in without_cloud(failures) if not is_move(event)
             ]

@@ -66,6 +66,17 @@ class _Vitals(Collector):
             ),
             ("jobs_set_back", "Jobs under way that a failure has set back.", vitals.jobs_set_back),
             ("backup_age_seconds", "Mission time since the last backup, or since 0.", vitals.backup_age_s),
+            ("elements_age_seconds", "The age of the oldest elements in use.", vitals.elements_age_s),
+            (
+                "satellites_decayed",
+                "Satellites that by their elements have come down.",
+                vitals.satellites_decayed,
+            ),
+            (
+                "satellites_behind",
+                "Satellites that have not confirmed the latest orbits.",
+                vitals.satellites_behind,
+            ),
             ("admission_paused", "1 while an operator has paused admission.", vitals.is_paused),
         ]
         try:

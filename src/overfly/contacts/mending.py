@@ -8,18 +8,21 @@ Planning a block again would change most of it, since each choice of a contact f
    where the first version had it. So a satellite stays in touch however far it drifts.
 
 A trimmed contact lies within the old one, so it takes place even if neither end has heard of the new orbits. An added
-one needs word at both ends. A fleet with batteries gets none, since the work that is booked may need the energy.
+one needs word at both ends. Each battery must be able to pay for it, and be full again within the block.
 """
 
 import math
+from collections.abc import Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
 from overfly.contacts import crosslinks, encounters
 from overfly.contacts.blocks import BlockPlanner, Contacts, both
+from overfly.contacts.energy import BIN_S, HOUR_S, StandingDrain, add_load, can_bear, limits_of
 from overfly.contacts.table import ContactTable, senders
 from overfly.contacts.terminals import COLUMNS, END, KBPS, LANE_A, LANE_B, START, A, B
+from overfly.contacts.thinning import REACH_S
 from overfly.contacts.tuning import Tuning
 from overfly.model.almanac import Almanac
 from overfly.model.fleet import Fleet
@@ -44,21 +47,25 @@ class BlockMender(BlockPlanner):
         self._is_in_need = np.zeros(len(first.names), np.bool_)
         """For each node, whether contacts may be added for its sake."""
 
-    def mend(self, table: ContactTable, legal_in: int, before: ContactTable) -> ContactTable:
+    def mend(self, table: ContactTable, legal_in: int, before: Sequence[ContactTable]) -> ContactTable:
         """Return the mended block, given the `table` that it had in the version `legal_in`.
 
-        `before` is the first version's previous block. No later version has more that reaches into this one.
+        `before` has the first version's blocks for the `REACH_S` before this one. What later versions have added there
+        takes neither terminals nor energy from this block.
         """
         is_moved = np.array([self._almanac.has_moved(node, legal_in) for node in self._fleet.names])
         kept = self._trimmed(self._rows(table), is_moved)
         self._is_in_need[: len(self._terminals)] |= is_moved[: len(self._terminals)] & self._is_far()
         from_s = max(self._start_s, self._version.from_s + NOTICE_S)
         first, last = math.ceil(from_s / self._tick_s), self._end_s // self._tick_s
-        if self._is_in_need.any() and last - first > self._footprint and not self._fleet.power:
-            fixed = both(kept, self._rows(before))
+        if self._is_in_need.any() and last - first > self._footprint:
+            fixed = both(kept, self._rows(before[-1]))
             # A pass may have been booked in any opening, so the satellite's radio is not free there.
             fixed = fixed._replace(passes=np.concatenate((fixed.passes, fixed.openings)))
-            kept = both(kept, self._fill(first, last - first, fixed))
+            added = self._fill(first, last - first, fixed)
+            kept = both(
+                kept, self._affordable(added, [*before, self._table(kept)]) if self._fleet.power else added
+            )
         return self._table(kept)
 
     def _rows(self, table: ContactTable) -> Contacts:
@@ -90,6 +97,31 @@ class BlockMender(BlockPlanner):
             return np.asarray(rows[is_kept])
 
         return Contacts(*map(trim, contacts, (rules.shortest, math.ceil(self._pass_rules.shortest / 2), 1)))
+
+    def _affordable(self, added: Contacts, tables: Sequence[ContactTable]) -> Contacts:
+        """Return those of the `added` contacts that the batteries can pay for, besides all that are in `tables`."""
+        fleet, first_bin = self._first_fleet, max(self._start_s - REACH_S, 0) // BIN_S
+        standing = StandingDrain(fleet, range(len(fleet.satellites)), self._almanac)
+        drain_wh, _ = standing.with_contacts(tables, first_bin, self._end_s // BIN_S - first_bin)
+
+        def pay(row: Ints, watts: Floats) -> bool:
+            start_s, end_s = row[[START, END]] * float(self._tick_s)
+            payers = [node for node in row[[A, B]] if node < len(drain_wh)]
+            bins, tried_wh = (
+                (int(start_s // BIN_S) - first_bin, int(end_s // BIN_S) - first_bin),
+                drain_wh[payers],
+            )
+            for payer, its_wh in zip(payers, tried_wh, strict=True):
+                add_load(its_wh, first_bin, start_s, end_s, watts[payer])
+                if not can_bear(its_wh, 0.0, *bins, limits_of(fleet, fleet.names[payer]).booked_wh, 0):
+                    return False
+            drain_wh[payers] = tried_wh
+            return True
+
+        passes = added.passes[[pay(row, standing.watts.downlink) for row in added.passes]]
+        drain_wh += self._tuning.work_share * standing.watts.compute[:, None] * BIN_S / HOUR_S
+        links = added.crosslinks[[pay(row, standing.watts.crosslink) for row in added.crosslinks]]
+        return Contacts(links, passes, added.openings)
 
     def _is_far(self) -> NDArray[np.bool_]:
         times_s = np.linspace(self._start_s, self._end_s, 5)

@@ -13,9 +13,11 @@ import fcntl
 import hashlib
 import json
 import math
+import os
 import time
+import zlib
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import lru_cache
 from itertools import count, permutations
 from pathlib import Path
@@ -31,7 +33,7 @@ from overfly.contacts.table import ContactTable, is_intact, join, map_table, sen
 from overfly.contacts.thinning import REACH_S, thinned
 from overfly.contacts.tuning import Tuning
 from overfly.model import codec
-from overfly.model.almanac import FIRST_DIGEST, FIRST_VERSION, Almanac
+from overfly.model.almanac import FIRST_DIGEST, FIRST_VERSION, Almanac, FleetVersion
 from overfly.model.contact import BrokenContact, Contact
 from overfly.model.fleet import Fleet
 from overfly.model.plan import Hop
@@ -45,6 +47,7 @@ MAX_LOOKAHEAD_S = 86400
 """A route search looks at most this far ahead."""
 
 PUBLISHED_S = 10 * 86400
+_VERSIONS = "versions"
 
 _Span = tuple[int, int, int]
 """The numbers of the first and the last of some time blocks, and the digest of the versions that bear on them."""
@@ -251,6 +254,21 @@ class ContactPlan:
                 with _turn_to_write(path):
                     if not path.exists():
                         write_table(self._make(span), path)
+                        self._leave_versions()
+
+    def _leave_versions(self) -> None:
+        """Say by which versions a table was missing, for `follow_others`."""
+        if self._folder is not None and self.almanac.versions:
+            draft = self._folder / f"{_VERSIONS}.{os.getpid()}"
+            draft.write_bytes(zlib.compress(codec.encode(self.almanac.versions), 1))
+            draft.replace(self._folder / _VERSIONS)
+
+    def follow_others(self) -> None:
+        """Follow the versions of the process that last had to make a table, so that `prepare` spares it the next."""
+        if self._folder is not None:
+            with suppress(OSError, zlib.error):
+                data = zlib.decompress((self._folder / _VERSIONS).read_bytes())
+                self.almanac.set(codec.decode(data, list[FleetVersion]))
 
     def _make(self, span: _Span) -> ContactTable:
         first, last, digest = span
@@ -267,7 +285,8 @@ class ContactPlan:
     def _mended(self, block: int, almanac: Almanac) -> ContactTable:
         is_published = block * self._block_s < almanac.versions[-1].from_s + PUBLISHED_S
         basis = almanac.latest - 1 if is_published else FIRST_VERSION
-        before = self.as_of(FIRST_VERSION)._block(block - 1) if block else self._planner.plan(-1)
+        first, start_s = self.as_of(FIRST_VERSION), block * self._block_s
+        before = first.blocks(start_s - REACH_S, start_s) if block else [self._planner.plan(-1)]
         mender = BlockMender(self.fleet, almanac, self._tuning, block)
         return mender.mend(self.as_of(basis)._block(block), basis, before)
 

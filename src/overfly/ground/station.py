@@ -123,6 +123,8 @@ class StationCore(Agent):
                 known, self._schedule = set(self._schedule.passes), message
                 for booked in (booked for booked in message.passes if booked not in known):
                     self.bookings.expect(booked, partial(self._is_booked, booked))
+            case msg.Versions():
+                self.almanac_keeper.hear(message.word)
             case msg.Uplink():
                 self.forwarder.forward(message.control_bundle)
             case msg.Forward():
@@ -159,6 +161,7 @@ class StationCore(Agent):
             is_past_founding=not self.membership.is_founding,
             cannot_keep=self.products.places_given_up(),
             is_first_start=self.is_first_start,
+            almanac=self.almanac.digest,
         )
 
     def _is_booked(self, booked: BookedPass) -> bool:
@@ -308,6 +311,7 @@ class StationCore(Agent):
         now_s = self.host.now()
         self.host.at(now_s + BEAT_WALL_S * self.host.speed, self._tick)
         self.membership.tick()
+        self.almanac_keeper.keep()  # A leader changes the almanac of its own site.
         self._notice_thaw()
         self.send_heartbeat()
         self.calls.give_up_on_unreachable()

@@ -9,7 +9,7 @@ from typing import Literal, Protocol
 
 from msgspec import Struct
 
-from overfly.model.almanac import FleetVersion
+from overfly.model.almanac import Almanac, FleetVersion
 from overfly.model.bundles import Bundle, ControlBundle, DataBundle
 from overfly.model.codec import Extensible, Message
 from overfly.model.contact import Contact
@@ -463,6 +463,10 @@ class SatelliteHost(WorkerHost, Protocol):
 
     @property
     def gauge(self) -> Gauge: ...
+
+    @property
+    def true_orbits(self) -> Almanac:
+        """Where the satellite really is, whatever it has heard. Only its camera and its solar array go by this."""
 
 
 class StationHost(WorkerHost, Protocol):

@@ -5,6 +5,7 @@ from datetime import UTC, datetime
 from msgspec.structs import replace
 
 from overfly.contacts.plan import ContactPlan
+from overfly.model.almanac import FIRST_VERSION, Almanac, FleetVersion
 from overfly.model.fleet import (
     Crosslink,
     Elements,
@@ -51,6 +52,8 @@ def warm_up() -> None:
     planner.ledger.apply([plan.reservations])
     copies = tuple(Copy(task.output, (0,), task.node, task.end_s) for task in plan.tasks if task.target)
     planner.plan(replace(request, progress=Progress(plan, frozenset("ab"), frozenset(), (), copies)))
+    moved = FleetVersion.of(FIRST_VERSION + 1, 0, 0, [replace(fleet.satellites[0], mean_anomaly_deg=5)])
+    contacts.following(Almanac([moved])).blocks(0, 1)
     stations = tuple(Station(name, 0, 0, 2, True, processors=1) for name in ("one", "other"))
     fleet = replace(fleet, stations=stations, ground=Ground(1000, 1000), ops={"mosaic": OpCost(1e-4, 1)})
     answer = Planner(fleet, ContactPlan(fleet)).plan(request)

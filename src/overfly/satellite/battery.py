@@ -91,11 +91,11 @@ class Battery:
         self._host, self._contacts, self._standing = (
             host,
             contacts,
-            StandingDrain(fleet, range(node, node + 1)),
+            StandingDrain(fleet, range(node, node + 1), host.true_orbits),
         )
         self._power, self._limits = power, limits_of(fleet, host.name)
         self._margin_wh = _UNBOOKED_SHARE * (self._limits.on_plan_wh - self._limits.booked_wh)
-        self._chunks: LruCache[int, Floats] = LruCache(8)
+        self._chunks: LruCache[tuple[int, int], Floats] = LruCache(8)
         now_s = host.now()
         pass_s = (fleet.pointing_s + contacts.longest_s) * any(contacts.bookable_antennas.values())
         reading = host.gauge.read()
@@ -351,10 +351,12 @@ class Battery:
 
     def _standing_wh(self, first: int, until: int) -> Floats:
         chunks = range(first // _CHUNK_BINS, until // _CHUNK_BINS + 1)
-        drain_wh = np.concatenate([self._chunks.get(chunk, self._chunk) for chunk in chunks])
+        digest = self._contacts.almanac.digest
+        drain_wh = np.concatenate([self._chunks.get((chunk, digest), self._chunk) for chunk in chunks])
         return drain_wh[first % _CHUNK_BINS :][: until - first]
 
-    def _chunk(self, chunk: int) -> Floats:
+    def _chunk(self, key: tuple[int, int]) -> Floats:
+        chunk, _ = key
         tables = self._contacts.blocks(chunk * _CHUNK_BINS * BIN_S, (chunk + 1) * _CHUNK_BINS * BIN_S)
         return np.asarray(self._standing.with_contacts(tables, chunk * _CHUNK_BINS, _CHUNK_BINS)[0][0])
 

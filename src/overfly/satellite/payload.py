@@ -16,6 +16,7 @@ from overfly.model import fleet as hardware
 from overfly.model.errors import OverflyError
 from overfly.model.fleet import Fleet
 from overfly.model.job_format import limited_mb
+from overfly.model.messages import ON_TIME_S
 from overfly.model.performance import StepMeasurement
 from overfly.model.plan import Target, Task
 from overfly.model.ports import SatelliteHost, StepCall, WorkerHost, start_early
@@ -29,6 +30,7 @@ TaskOutput = bytes | Spool
 """A task's bytes, either in memory or being written to the disk."""
 _PROMPT_S = 1
 """A capture has had to wait for a turn if that put it off by more than this."""
+_LOOK_AGAIN_S = 0.125
 _MEMORY_SHARE = 1 / 8
 """The share of the free memory that grown inputs may take. A step needs several times their size."""
 _RAISE_RATIO = "raise the `output_ratio` of the plug-ins up to here that return more than it declares"
@@ -111,7 +113,7 @@ class Camera:
         camera = fleet.capabilities[host.name].camera or _NO_CAMERA
         self._capture_s = camera.capture_s
         self._fleet = fleet
-        self._sky = Sky(fleet)
+        self._sky = Sky(fleet, host.true_orbits)
         self._attitude = Attitude(host, camera, self._sky) if camera.longest_turn_s else None
         self._imager = imager
         self._supply = supply
@@ -125,11 +127,24 @@ class Camera:
         assert task.target is not None
         if self._host.now() + self._capture_s > task.target.until_s:
             return None
-        if not (self._has_turned(execution) and self._supply.allows(execution)):
+        if not (
+            self._has_in_view(execution) and self._has_turned(execution) and self._supply.allows(execution)
+        ):
             return None
         if self._attitude:
             self._attitude.begins(task.target, execution.end_s)
         return self._supply.draw(execution, self._begin(execution))
+
+    def _has_in_view(self, execution: Execution) -> bool:
+        """Return whether the target is in view. After a change of orbit it may come a moment late, or not at all."""
+        host, task = self._host, execution.task
+        if task.target is None or not host.true_orbits.versions:
+            return True
+        if self._sky.sees(host.name, task.target, execution.start_s):
+            return True
+        if execution.start_s < task.start_s + ON_TIME_S:
+            host.at(execution.start_s + _LOOK_AGAIN_S, self._owner.try_capture)
+        return False
 
     def _has_turned(self, execution: Execution) -> bool:
         """Return whether the camera is steady on the target, and may stay there without spoiling another job's capture.

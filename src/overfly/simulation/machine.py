@@ -12,6 +12,7 @@ from overfly.dtn.proofs import Warrantor
 from overfly.ground.network.inbox import Inbox, Report
 from overfly.ground.network.messages import Message
 from overfly.ground.station import StationCore
+from overfly.model.almanac import Almanac
 from overfly.model.bundles import Bundle
 from overfly.model.contact import Contact
 from overfly.model.ports import Computer, Gauge, MakerKeys, Planners, PlugIns, Records, Room, ShardProcesses
@@ -60,6 +61,7 @@ class Machine:
     plug_ins: PlugIns
     computer: Computer
     gauge: Gauge
+    true_orbits: Almanac
     hear: Callable[[str, bytes], None]
     """Takes a message from another station."""
     costs: Costs | None = None

@@ -17,11 +17,13 @@ from overfly.imaging.imager import check_ops
 from overfly.imaging.registry import not_installed
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet, with_files_copied
+from overfly.model.future import spawn
 from overfly.planning.warm_up import warm_up
 from overfly.processes.parallel import usable_cores
 from overfly.processes.usage import Usage, used_memory_mb
 from overfly.processes.worker import Worker
 from overfly.runs.analysts import Analysts
+from overfly.runs.operator import Operator
 from overfly.runs.record import Record
 from overfly.runs.summary import Summary
 from overfly.simulation.costs import Costs
@@ -31,6 +33,7 @@ from overfly.simulation.partitions import Partitions, ShardLogs, shard_count
 from overfly.simulation.replicas import ForkedReplicas
 from overfly.simulation.timeline import NOMINAL_SPEED
 from overfly.simulation.world import World
+from overfly.workloads.changes import read_changes, versions_of
 from overfly.workloads.faults import read_faults, read_variation
 from overfly.workloads.scenario import RunStatus, Scenario
 from overfly.workloads.workload import MAX_TAIL_S, read_workload, run_limit_s
@@ -130,8 +133,14 @@ class Simulation:
         workload = read_workload(scenario.workload_path)
         faults = read_faults(scenario.faults_path, fleet)
         variation = read_variation(scenario.faults_path)
+        changes = read_changes(scenario.changes_path, fleet)
         self.record = record = Record.create(
-            scenario.out, scenario.fleet_path, scenario.workload_path, scenario.faults_path, buffered=True
+            scenario.out,
+            scenario.fleet_path,
+            scenario.workload_path,
+            scenario.faults_path,
+            changes,
+            buffered=True,
         )
         self._held = ExitStack()
         if fleet.scenes or (fleet.weather and fleet.weather.grib):
@@ -141,6 +150,8 @@ class Simulation:
         self.world = world = World(
             fleet, contacts or ContactPlan(fleet), events, seed, noise, variation, speed
         )
+        world.contacts.almanac.set(versions_of(changes))
+        self._operator = Operator(world.timeline, world.hand_in, fleet.sites, changes)
         self.injector = Injector(world, faults)
         self.analysts = Analysts(
             world.timeline, world.call, fleet.sites, workload, record, seed, scenario.products
@@ -168,6 +179,7 @@ class Simulation:
             self._partitions = forked.enter_context(closing(partitions))
         world.start()
         self.analysts.start()
+        spawn(self._operator.work())
 
     def run(self, seconds: float) -> None:
         end_s = self.world.timeline.now_s + seconds
@@ -182,7 +194,12 @@ class Simulation:
 
     @property
     def settled(self) -> bool:
-        return self.analysts.settled and self._others_are_empty and self.injector.stores_are_empty()
+        return (
+            self.analysts.settled
+            and self._operator.settled
+            and self._others_are_empty
+            and self.injector.stores_are_empty()
+        )
 
     def finish(self) -> Summary:
         world, timeline = self.world, self.world.timeline
@@ -197,7 +214,9 @@ class Simulation:
         # These processes seldom release memory, so what they have at the end is close to their peak.
         memory_mb = max(used_memory_mb(), resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1000)
         self.close()
-        self.record.write_contacts(world.contacts.rows(0, timeline.now_s), world.radios.control_bytes)
+        self.record.write_contacts(
+            world.contacts.rows(0, timeline.now_s), world.radios.control_bytes, world.contacts
+        )
         wall_s = self._usage.wall_s
         return self.record.finish(
             speed=timeline.now_s / wall_s,

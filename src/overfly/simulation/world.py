@@ -5,10 +5,12 @@ from functools import partial
 
 from overfly.contacts.plan import ContactPlan
 from overfly.ground.network.first_try import ThisTry
+from overfly.ground.network.tickets import IsWaiting
 from overfly.ground.service.jobs import JobService
 from overfly.ground.site import SiteCore, site_core, station_core
 from overfly.ground.station import StationCore
 from overfly.imaging.computer import OnBoardComputer
+from overfly.model.almanac import Almanac
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future, spawn
 from overfly.model.job import Answer
@@ -30,6 +32,7 @@ from overfly.simulation.replicas import InlineReplicas, Replicas
 from overfly.simulation.shards import SimulatedShards
 from overfly.simulation.terrestrial import MAX_DELAY_S, Terrestrial
 from overfly.simulation.timeline import NOMINAL_SPEED, Timeline
+from overfly.workloads.changes import FleetChange
 
 CLIENT_TIMEOUT_S = 600
 
@@ -46,7 +49,8 @@ class World:
         speed: float = NOMINAL_SPEED,
     ) -> None:
         self.fleet = fleet
-        self.contacts = contacts
+        self.contacts = contacts = contacts.following(Almanac())
+        """The contacts as they really are. Its almanac has each version whether or not any node has heard of it."""
         self.events = events
         self.variation = variation
         self.timeline = Timeline(speed)
@@ -87,6 +91,31 @@ class World:
         Return a future for the answer, which gives None if the site never replies. Clients can reach every site, even
         when the network between the stations is partitioned.
         """
+
+        def serve(core: SiteCore, is_waiting: IsWaiting, left: Future[None]) -> Future[Answer]:
+            service = core.service
+            handlers: dict[str, Callable[[str, Principal], Future[Answer]]] = {
+                "status": service.status,
+                "product": partial(_whole_product, service),
+                "cancel": partial(service.cancel, is_waiting=is_waiting),
+            }
+            return (
+                service.submit(call.job, FIRST_OPERATOR, is_waiting, ThisTry(call.waited_wall_s, left=left))
+                if call.kind == "submit"
+                else handlers[call.kind](call.key, FIRST_OPERATOR)
+            )
+
+        return self._ask(site, serve)
+
+    def hand_in(self, site: str, change: FleetChange) -> Future[Answer | None]:
+        """Send an operator's change of the fleet to `site`, as `call` does for an analyst's call."""
+        return self._ask(
+            site, lambda core, is_waiting, _: core.operators.change_orbits(change.version, is_waiting)
+        )
+
+    def _ask(
+        self, site: str, serve: Callable[[SiteCore, IsWaiting, Future[None]], Future[Answer]]
+    ) -> Future[Answer | None]:
         machine = self.machines[site]
         answer: Future[Answer | None] = Future()
 
@@ -96,24 +125,14 @@ class World:
         async def is_waiting() -> bool:
             return not answer.done
 
-        def serve() -> None:
+        def arrive() -> None:
             assert isinstance(machine.core, SiteCore)
-            service = machine.core.service
-            handlers: dict[str, Callable[[str, Principal], Future[Answer]]] = {
-                "status": service.status,
-                "product": partial(_whole_product, service),
-                "cancel": partial(service.cancel, is_waiting=is_waiting),
-            }
-            served = (
-                service.submit(call.job, FIRST_OPERATOR, is_waiting, ThisTry(call.waited_wall_s, left=left))
-                if call.kind == "submit"
-                else handlers[call.kind](call.key, FIRST_OPERATOR)
-            )
+            served = serve(machine.core, is_waiting, left)
             served.when_done(
                 lambda: self.timeline.after(MAX_DELAY_S, partial(answer.resolve, served.result()))
             )
 
-        machine.at(self.timeline.now_s + MAX_DELAY_S, serve)
+        machine.at(self.timeline.now_s + MAX_DELAY_S, arrive)
         timeout_s = CLIENT_TIMEOUT_S * self.timeline.scale
         self.timeline.after(timeout_s if machine.alive else MAX_DELAY_S, partial(answer.resolve, None))
         return answer
@@ -126,6 +145,7 @@ class World:
         )
         self.machines[name] = machine
         machine.plug_ins, machine.costs = self.plug_ins, self.costs
+        machine.true_orbits, contacts = self.contacts.almanac, self.contacts.following(Almanac())
         machine.computer = OnBoardComputer(machine, self.fleet, self.variation)
         if name in self.fleet.sites:
             machine.records = SiteRecords(self.cluster, machine, self.timeline, self.randomness)
@@ -133,12 +153,12 @@ class World:
                 machine, self.fleet, self.replicas, self.plan_ms, self.planning_delay_s
             )
             machine.shards = SimulatedShards(machine, self.fleet, self.contacts, self.stream_delay_wall_s)
-            machine.core = site_core(machine, self.fleet, self.contacts)
+            machine.core = site_core(machine, self.fleet, contacts)
         elif self.fleet.is_station(name):
-            machine.core = station_core(machine, self.fleet, self.contacts)
+            machine.core = station_core(machine, self.fleet, contacts)
         else:
             machine.gauge = self._gauges[name]
-            machine.core = SatelliteCore(machine, self.fleet, self.contacts)
+            machine.core = SatelliteCore(machine, self.fleet, contacts)
         if isinstance(machine.core, StationCore):
             machine.listen(machine.core)
         return machine

@@ -276,6 +276,7 @@ class JobController:
         if self.record.setback is None:
             self._setbacks.notice_late_admission(self.record, self.live)
         self._reviews.is_wanted |= is_inherited
+        self._notice_orbit_losses()
         self._evaluate()
 
     def _take_in(self, event: events.News) -> bool:
@@ -292,9 +293,20 @@ class JobController:
                 self._reviews.check_outages(self.live.plan)
             case RoomTaken():
                 self._reviews.rooms_taken[event.store] = event
+            case events.OrbitsChanged():
+                return not self.record.ended and self.state is not State.NEW and self._notice_orbit_losses()
             case events.CancelRequested():
                 self._is_cancelled = True
         return True
+
+    def _notice_orbit_losses(self) -> bool:
+        """Log what new orbits have taken from the plan, and see to it. Return whether they have taken anything."""
+        losses = self._fleet_state.orbits.losses(self.live.plan)
+        if losses.about:
+            self._setbacks.log("orbit_changed", losses.about, self.live)
+            self._commands.reroute(losses.commands)
+            self._reviews.is_wanted = self._reviews.has_lost_for_good = True
+        return bool(losses.about)
 
     def _reported(self, event: events.Reported) -> bool:
         node, report, plan = event.telemetry.node, event.report, self.live.plan
@@ -419,6 +431,7 @@ class JobController:
         )
         self._announce.plan(self.record, self.live)
         self._reviews.check_outages(plan)
+        self._notice_orbit_losses()
         self._follow()
 
     def _follow(self) -> None:

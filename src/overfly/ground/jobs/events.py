@@ -33,6 +33,10 @@ class OutageAnnounced(Struct, frozen=True):
     """An operator has announced an outage of a node that the job depends on."""
 
 
+class OrbitsChanged(Struct, frozen=True):
+    """The fleet has a new version."""
+
+
 class CancelRequested(Struct):
     pass
 
@@ -61,7 +65,7 @@ class Saved(Struct):
     live: LiveJob
 
 
-News = Reported | StationReport | NodeChanged | OutageAnnounced | RoomTaken | CancelRequested
+News = Reported | StationReport | NodeChanged | OutageAnnounced | RoomTaken | OrbitsChanged | CancelRequested
 """The events that come from outside, and so at any time."""
 
 Event = Started | News | TimerFired | Planned | Moved | Saved

@@ -117,7 +117,13 @@ class PlanRequests:
         progress = (estimate or JobEstimate(self._state, live.plan, self._telemetry)).progress()
         stored_mb, oversize_mb = self._state.stores.taken_mb(live), self._telemetry.oversize_mb.copy()
         cut_short_s = self._telemetry.cut_short_s.copy()
-        return replace(progress, stored_mb=stored_mb, oversize_mb=oversize_mb, cut_short_s=cut_short_s)
+        return replace(
+            progress,
+            stored_mb=stored_mb,
+            oversize_mb=oversize_mb,
+            cut_short_s=cut_short_s,
+            fleet_version=self._state.orbits.version,
+        )
 
     def missing(self, plan: Plan) -> set[str]:
         """Return the steps of `plan` that must run again."""

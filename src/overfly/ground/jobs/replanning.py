@@ -92,9 +92,10 @@ class Replanner:
         for_room = self._if_room_taken(record, live)
         if self._reviews.is_held_back:
             is_lost = self._state.now_s >= self._reviews.lost_s(live.plan)
-            return (
-                self._if_broken(record, live) if is_lost else for_room or self._if_outage_ahead(record, live)
-            )
+            if is_lost and (decision := self._if_broken(record, live)):
+                return decision
+            self._reviews.has_lost_for_good = False
+            return None if is_lost else for_room or self._if_outage_ahead(record, live)
         self._reviews.is_wanted = False
         return self._first_decision(
             record,
@@ -187,7 +188,8 @@ class Replanner:
         # If no new cause is found, keep blaming the nodes that caused the last repair.
         self.blamed = sorted(causes or live.revisions[-1].about)
         request = RequestPlan(cause, self.blamed, Terms(live.plan))
-        self._setbacks.log(cause, self.blamed, live)
+        if not causes or not causes <= self._state.orbits.losses(live.plan).about:
+            self._setbacks.log(cause, self.blamed, live)
         captures = sum(task.target is not None for task in live.plan.tasks)
         if is_delayed and self._may_hold(live, causes) and live.plan.delivery_s <= record.due_s:
             request = request.on(Terms(live.plan, record.due_s - live.unseen_s))

@@ -4,7 +4,7 @@ A job is reviewed when telemetry shows it off plan, when a node that it depends 
 announced, when its room in a store is taken, and when its product is overdue.
 
 A plan whose commands are still held back is reviewed when they leave, since what is over by then does it no harm. Only
-an announced outage, taken room, or a satellite that seems to be lost for good, has it reviewed before.
+an announced outage, taken room, new orbits, or a satellite that seems to be lost for good, has it reviewed before.
 
 A repair never waits for a lost node. But most nodes come back within minutes with all that they held, and by then the
 repair may have cost half an hour. That is why the return of a node that was blamed causes a search for a faster plan.
@@ -36,6 +36,8 @@ class Reviews:
         self._not_before_s = 0.0
         self.is_wanted = False
         """Whether there is news that no review has seen."""
+        self.has_lost_for_good = False
+        """Whether that news is of new orbits, which no wait will undo."""
         self.outage_s = math.inf
         """When the plan is next to be held against the announced outages."""
         self.rooms_taken: dict[str, RoomTaken] = {}
@@ -102,6 +104,8 @@ class Reviews:
 
     def lost_s(self, plan: Plan) -> float:
         """Return when the first of the plan's satellites that are down will count as lost for good."""
+        if self.has_lost_for_good:
+            return 0
         down = self._state.detector.down
         return min(down.get(task.node, math.inf) for task in plan.tasks) + self._policy.lost_s
 

@@ -8,11 +8,12 @@ from typing import Literal
 
 from overfly.ground.network.tickets import Ticket
 from overfly.model import codec
+from overfly.model.almanac import FIRST_DIGEST, FleetVersion
 from overfly.model.bundles import ControlBundle, CustodySignal, Piece, SourceRoute
 from overfly.model.codec import Extensible
 from overfly.model.identity import FIRST_ERA, Era, JobId
 from overfly.model.job import Answer, Delivery, Job
-from overfly.model.messages import Holding, MissedContact, Telecommand, Telemetry
+from overfly.model.messages import Holding, MissedContact, NewVersions, Telecommand, Telemetry
 from overfly.model.outage import PlannedOutage
 from overfly.model.plan import BookedPass, Output
 from overfly.model.preconditions import Precondition
@@ -93,6 +94,14 @@ class Heartbeat(codec.Message, frozen=True):
     """Whether the sender's host had never run it before `boot_s`. The hosts of a cluster start at any time."""
     is_repeat: bool = False
     """Whether it comes from the sender's stand-in, since the sender has been busy since `sent_s`."""
+    almanac: int = FIRST_DIGEST
+    """The digest of the versions of the fleet that the sender has."""
+
+
+class Versions(codec.Message, frozen=True):
+    """The versions of the fleet that the receiving station lacks."""
+
+    word: NewVersions
 
 
 class BookedPasses(codec.Message, frozen=True):
@@ -399,6 +408,16 @@ class SetPause(Request, frozen=True):
     ticket: Ticket | None = None
 
 
+class ChangeOrbits(Request, frozen=True):
+    """Asks the leader for a new version of the fleet. The reply's `body` is an `OrbitsChanged`."""
+
+    draft: FleetVersion
+    """It may have orbits that are not new. Its number is 0 unless the client has said which version this is to be."""
+    is_dry_run: bool
+    precondition: Precondition = None
+    ticket: Ticket | None = None
+
+
 class NoteBackup(Request, frozen=True):
     """Tells the leader of a verified backup, which shows the fleet at `mission_s`."""
 
@@ -413,7 +432,7 @@ class GiveUpArchive(Request, frozen=True):
     ticket: Ticket | None = None
 
 
-OperatorMessage = AskOverview | AskIncidents | Announce | Withdraw | SetPause | NoteBackup
+OperatorMessage = AskOverview | AskIncidents | Announce | Withdraw | SetPause | ChangeOrbits | NoteBackup
 
 
 class Reply(codec.Message, frozen=True):
@@ -424,6 +443,7 @@ class Reply(codec.Message, frozen=True):
 Message = (
     Heartbeat
     | BookedPasses
+    | Versions
     | Uplink
     | Downlinked
     | Order

@@ -1,4 +1,4 @@
-"""Answers what operators ask of the leader: its overview and incidents, planned outages, pauses and backups."""
+"""Answers what operators ask of the leader: its overview and incidents, outages, pauses, orbits and backups."""
 
 import math
 from collections.abc import AsyncIterator
@@ -13,6 +13,7 @@ from overfly.ground.network.messages import (
     Announce,
     AskIncidents,
     AskOverview,
+    ChangeOrbits,
     NoteBackup,
     OperatorMessage,
     SetPause,
@@ -27,6 +28,7 @@ from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.sequencer.learning import Learning
 from overfly.ground.sequencer.pass_schedule import PassSchedule
 from overfly.ground.sequencer.shards import Shards
+from overfly.ground.sequencer.versions import Versions
 from overfly.ground.stream.changes import OutageAdded, OutageRemoved
 from overfly.ground.stream.messages import OutageAnnounced
 from overfly.model import codec
@@ -37,7 +39,13 @@ from overfly.model.outage import PlannedOutage
 from overfly.model.overview import Overview
 from overfly.model.pause import AdmissionStatus, Pause
 from overfly.model.ports import Entry, SiteHost
-from overfly.model.preconditions import ADMISSION_VERSION, OUTAGES_VERSION, require, version_of
+from overfly.model.preconditions import (
+    ADMISSION_VERSION,
+    ORBITS_VERSION,
+    OUTAGES_VERSION,
+    require,
+    version_of,
+)
 from overfly.model.trail import Act
 from overfly.resources.utilization import CARRYING_AHEAD_S, load_of
 
@@ -45,6 +53,7 @@ FRESH_WALL_S = 0.9
 """How long an overview is cached before a new one is made."""
 _ADMISSION = ""
 """The subject of a pause. That of an outage is its node."""
+_ORBITS = " orbits"
 
 
 class Admin:
@@ -59,6 +68,7 @@ class Admin:
         passes: PassSchedule,
         learning: Learning,
         admissions: Admissions,
+        versions: Versions,
     ) -> None:
         self._host, self._state, self._shards, self._writer = host, state, shards, writer
         self._committer, self._incidents, self._passes, self._learning = (
@@ -69,7 +79,7 @@ class Admin:
         )
         self._overview = Answer(200)
         self._made_s = -math.inf
-        self._admissions = admissions
+        self._admissions, self._versions = admissions, versions
         self._decisions = Decisions(writer.term)
         self._last_change: Future[None] | None = None
         self.backed_up_s = 0.0
@@ -91,6 +101,9 @@ class Admin:
                 return Answer(
                     200, body=json.encode(self._incidents.listed(message.limit, message.node, message.job))
                 )
+            case ChangeOrbits():
+                async with self._in_turn(message, _ORBITS, ORBITS_VERSION) as version:
+                    return await self._versions.change(message, version)
             case NoteBackup():
                 return await self._note_backup(message.mission_s, message.by)
             case _:
@@ -116,7 +129,7 @@ class Admin:
 
     @asynccontextmanager
     async def _in_turn(
-        self, change: Announce | Withdraw | SetPause, subject: str, version_key: str
+        self, change: Announce | Withdraw | SetPause | ChangeOrbits, subject: str, version_key: str
     ) -> AsyncIterator[dict[str, bytes]]:
         """Make changes one at a time, so that each sees those before it. One that changes nothing counts too.
 

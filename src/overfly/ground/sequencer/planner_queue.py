@@ -224,6 +224,8 @@ class PlannerQueue:
                     will_be_out |= outages.during(asked_s, plan.delivery_s)
                 will_be_out |= crossed
                 clashed |= crossed
+            elif unaware := self._state.orbits.unaware(change.plans, self._state.behind) - request.avoid:
+                will_be_out |= unaware
             elif any(self._state.cancelled.are_used_by(new, host.now()) for new in change.plans):
                 continue
             elif not commit:

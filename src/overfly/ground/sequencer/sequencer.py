@@ -32,6 +32,7 @@ from overfly.ground.sequencer.committer import Committer
 from overfly.ground.sequencer.exchanges import Exchanges
 from overfly.ground.sequencer.fence import OrderFence
 from overfly.ground.sequencer.hearings import Hearings
+from overfly.ground.sequencer.herald import Herald
 from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.sequencer.learning import Learning
 from overfly.ground.sequencer.live_jobs import JOBS_PER_TURN, LiveJobs
@@ -45,6 +46,7 @@ from overfly.ground.sequencer.savings import Savings
 from overfly.ground.sequencer.shards import Shards
 from overfly.ground.sequencer.succession import Succession
 from overfly.ground.sequencer.vacating import Vacating
+from overfly.ground.sequencer.versions import Versions
 from overfly.ground.sequencer.vitals import Vitals, vitals_of
 from overfly.ground.sequencer.watch import FleetWatch
 from overfly.ground.site_parts import SiteParts
@@ -106,6 +108,8 @@ class Sequencer:
         self.reports = JobReports(site, self.term, shards, jobs, uplinks, fence, self.admissions.has_turn)
         self._succession = Succession(host, state, shards, jobs, self.admissions)
         self._hearings = Hearings(state, writer)
+        herald = Herald(host, state, uplinks, tell)
+        self._versions = Versions(host, state, writer, herald, jobs.saved)
         self.watch = FleetWatch(
             host,
             state,
@@ -119,10 +123,20 @@ class Sequencer:
             self._hearings,
             passes,
             vacating,
+            herald,
             jobs.saved,
         )
         self._admin = Admin(
-            host, state, shards, writer, committer, incidents, passes, self.learning, self.admissions
+            host,
+            state,
+            shards,
+            writer,
+            committer,
+            incidents,
+            passes,
+            self.learning,
+            self.admissions,
+            self._versions,
         )
         self._acceptances = Decisions(term)
         self._budgeted = -math.inf, b""
@@ -136,6 +150,7 @@ class Sequencer:
         relies on that. An exception about one job costs that job alone: see `unfollowed.py`.
         """
         self._succession.start()
+        await self._versions.recover()
         lives: dict[str, LiveJob | None] = {}
         errors: dict[str, Bug] = {}
         async for entry in read_all(self._host.records, LIVE, JOBS_PER_READ):
@@ -173,6 +188,7 @@ class Sequencer:
                 await next_turn(self._host)
         self.term.begin(self._host.now())
         self.passes.begin()
+        self._versions.begin()
         self.shards.send_all(said.Begin())
         self.term.spawn(self.watch.watch)
         self.term.spawn(partial(self._vacating.watch, self._overstays.review))
@@ -229,9 +245,10 @@ class Sequencer:
 
     def vitals(self) -> Vitals:
         jobs, is_paused = self.jobs.saved.values(), self.admissions.pause is not None
-        return vitals_of(
+        vitals = vitals_of(
             self.state, jobs, self.watch.telemetry_s, self._admin.backed_up_s, is_paused=is_paused
         )
+        return self._versions.with_doubts(vitals)
 
     async def answer(self, call: SequencerCall) -> Answer:
         match call:

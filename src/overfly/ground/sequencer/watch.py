@@ -12,6 +12,7 @@ from overfly.ground.estimation.incidents import IncidentLog
 from overfly.ground.network import messages as msg
 from overfly.ground.records.writer import FencedWriter
 from overfly.ground.sequencer.hearings import Hearings
+from overfly.ground.sequencer.herald import Herald
 from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.sequencer.learning import Learning
 from overfly.ground.sequencer.live_jobs import SavedJob
@@ -47,6 +48,7 @@ class FleetWatch:
     _hearings: Hearings
     _passes: PassSchedule
     _vacating: Vacating
+    _herald: Herald
     _jobs: Mapping[str, SavedJob]
     telemetry_s: float = -math.inf
     """When any satellite's telemetry last came."""
@@ -69,6 +71,7 @@ class FleetWatch:
                 )
             case msg.Heartbeat():
                 self._passes.hear(message)
+                self._herald.hear_station(message)
                 if self._hear(message.station, message, message.linked_s):
                     self._node_changed(message.station)
 
@@ -84,6 +87,7 @@ class FleetWatch:
 
     def _take_telemetry(self, telemetry: Telemetry) -> None:
         node, self.telemetry_s = telemetry.node, self._host.now()
+        self._herald.hear_satellite(telemetry)
         changed = [node] if self._hear(node, telemetry, telemetry.at_s) else []
         changed += [other for miss in telemetry.missed_contacts for other in self._suspect(node, miss)]
         if telemetry.damaged_s is not None:
@@ -126,7 +130,7 @@ class FleetWatch:
 
     def _suspect(self, witness: str, miss: MissedContact) -> list[str]:
         """Weigh a missed contact, and return the nodes about whose outages it changes the verdict."""
-        if self._state.cancelled.explain(witness, miss):
+        if self._state.cancelled.explain(witness, miss) or not self._herald.weigh(witness, miss):
             return []
         self._incidents.missed_contact(witness, miss)
         if any(self._state.membership.was_busy(end, miss.at_s) for end in (witness, miss.peer)):

@@ -13,6 +13,7 @@ from overfly.ground.network.messages import (
     Announce,
     AskIncidents,
     AskOverview,
+    ChangeOrbits,
     GiveUpArchive,
     NoteBackup,
     SetPause,
@@ -22,11 +23,14 @@ from overfly.ground.network.tickets import IsWaiting, always_waiting
 from overfly.ground.records.schema import PAUSE, pause_of
 from overfly.ground.records.trail import search
 from overfly.ground.sequencer.admin import FRESH_WALL_S
+from overfly.ground.sequencer.versions import read_versions
 from overfly.ground.service.entry_points import answered
+from overfly.model.almanac import FleetVersion
 from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future, spawn
 from overfly.model.job import Answer
+from overfly.model.new_orbits import FleetVersions, ListedVersion
 from overfly.model.outage import PlannedOutage, PlannedOutages
 from overfly.model.pause import AdmissionStatus
 from overfly.model.ports import SiteHost
@@ -141,6 +145,31 @@ class OperatorService:
         return spawn(
             self._calls.ask_for_change(
                 LEADER_WALL_S, is_waiting, Withdraw, node, from_s, who.signature, precondition
+            )
+        )
+
+    @property
+    def now_s(self) -> float:
+        return self._host.now()
+
+    @answered
+    async def fleet_versions(self) -> FleetVersions:
+        versions = await read_versions(self._host.records, self._fleet)
+        listed = (ListedVersion(v.number, v.at_s, v.from_s, v.by, len(v.satellites)) for v in versions)
+        return FleetVersions(self.now_s, tuple(listed))
+
+    def change_orbits(
+        self,
+        draft: FleetVersion,
+        is_waiting: IsWaiting = always_waiting,
+        precondition: Precondition = None,
+        *,
+        is_dry_run: bool = False,
+    ) -> Future[Answer]:
+        """Have the leader commit new orbits. `draft` is as in `ChangeOrbits`, and the `body` is an `OrbitsChanged`."""
+        return spawn(
+            self._calls.ask_for_change(
+                LEADER_WALL_S, is_waiting, ChangeOrbits, draft, is_dry_run, precondition
             )
         )
 

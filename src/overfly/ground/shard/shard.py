@@ -10,6 +10,7 @@ from typing import get_args
 from overfly.contacts.plan import ContactPlan
 from overfly.contacts.routes import Router
 from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.jobs import events
 from overfly.ground.network import messages as msg
 from overfly.ground.network.stations import StationNews
 from overfly.ground.records.schema import encode
@@ -19,11 +20,12 @@ from overfly.ground.shard.runner import JobRunner
 from overfly.ground.shard.stations import ToldStations
 from overfly.ground.shard.submissions import Submissions
 from overfly.ground.stream import messages as said
-from overfly.ground.stream.changes import AnyChange, TermChanged
+from overfly.ground.stream.changes import AnyChange, FleetChanged, TermChanged
 from overfly.ground.stream.link import Link
 from overfly.ground.term import Term
 from overfly.ground.uplink import CommandRouter
 from overfly.model import codec
+from overfly.model.almanac import Almanac
 from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
 from overfly.model.job import Answer
@@ -38,7 +40,7 @@ class Shard:
         contacts: ContactPlan,
         to_sequencer: Callable[[codec.Message], None],
     ) -> None:
-        self.term = Term(host.now())
+        self.term, contacts = Term(host.now()), contacts.following(Almanac())
         self.link = link = Link(self.term, to_sequencer)
         stations = ToldStations(host, fleet)
         self.state = state = FleetState(host, fleet, contacts, stations, self.term)
@@ -54,6 +56,8 @@ class Shard:
 
     def _apply(self, change: AnyChange) -> None:
         change.apply(self.state)
+        if isinstance(change, FleetChanged):
+            self.jobs.tell_in_turns(self.jobs.controllers, events.OrbitsChanged())
         if isinstance(change, TermChanged):  # That comes with every heartbeat.
             self.link.send(said.Undecided(self.submissions.undecided_s))
 

@@ -83,6 +83,7 @@ class ProcessHost:
         self.signing_key = self.identity.signing_key
         self.maker_keys = maker_keys(deployment, name)
         addresses = deployment.layout.addresses("radio")
+        self.true_orbits = contacts.almanac
         self.radio = Radio(
             fleet,
             name,

@@ -75,7 +75,10 @@ class Admissions:
         self._host, self._state, self._writer, self._committer = host, state, writer, committer
         self._planners, self._jobs, self._shards, self._registry = planners, jobs, shards, registry
         self._refusals, self._exchanges = Decisions(writer.term), exchanges
-        self._limits, self.intake = AnalystLimits(host, state.fleet, jobs.usage), Intake(state, planners)
+        self._limits, self.intake = (
+            AnalystLimits(host, state.fleet, jobs.usage, state.orbits.sky),
+            Intake(state, planners),
+        )
         self.pause: Pause | None = None
         """The pause that is in the records, if any."""
         self._turns: dict[str, _Turn] = {}

@@ -48,8 +48,8 @@ class Share(NamedTuple):
 
 
 class FairShare:
-    def __init__(self, fleet: Fleet, usage: Usage) -> None:
-        self._sky, self._usage = Sky(fleet), usage
+    def __init__(self, fleet: Fleet, usage: Usage, sky: Sky) -> None:
+        self._sky, self._usage = sky, usage
         nodes, count = list(fleet.capabilities.values()), len(fleet.satellites)
         self._pools = (
             ("the fleet's processor time", PROCESSORS, sum(node.processors for node in nodes[:count])),

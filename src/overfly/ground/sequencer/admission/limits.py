@@ -21,6 +21,7 @@ from overfly.model.job import Answer, Job, Limit
 from overfly.model.ports import Clock, next_turn
 from overfly.model.principal import Principal, Quota
 from overfly.orbits.light import start_in_turns
+from overfly.orbits.sky import Sky
 
 PLANNED_AT_ONCE = 2
 """How many of one analyst's jobs are planned at once. A leader plans at least twice as many in all."""
@@ -69,9 +70,9 @@ class _Requests:
 
 
 class AnalystLimits:
-    def __init__(self, clock: Clock, fleet: Fleet, usage: Usage) -> None:
+    def __init__(self, clock: Clock, fleet: Fleet, usage: Usage, sky: Sky) -> None:
         self._clock, self._fleet, self._usage = clock, fleet, usage
-        self._fair_share = FairShare(fleet, usage)
+        self._fair_share = FairShare(fleet, usage, sky)
         self._requests: dict[str, _Requests] = {}
         self._dry_runs, self._checks = _Queue(clock, at_once=1), _Queue(clock, at_once=1)
 

@@ -1,0 +1,130 @@
+"""Brings every node the versions of the fleet that it lacks.
+
+Heartbeats and telemetry carry the digest of their sender's almanac. A station is sent what it lacks at once. A
+satellite is sent it through contacts, again and again until its telemetry has the right digest. So neither a lost
+message nor an old or empty disk needs a rule of its own, and a new leader only has to ask.
+
+A satellite does not point for a contact that was added in a version which it lacks. So the word ends its way on a
+contact that the satellite does know. One that misses an added contact may have lost its disk, and is taken to know
+only the first version until it is heard.
+"""
+
+import math
+from collections.abc import Callable
+
+from overfly.contacts.plan import MAX_LOOKAHEAD_S
+from overfly.ground.estimation.cancelled import REPORTED_S
+from overfly.ground.network import messages as msg
+from overfly.ground.sequencer.keeper import FleetKeeper
+from overfly.ground.uplink import Uplinks
+from overfly.model.almanac import FIRST_VERSION
+from overfly.model.messages import MissedContact, NewVersions, Telemetry
+from overfly.model.plan import CommandRoute, Hop
+from overfly.model.ports import Clock, sleep
+from overfly.model.timeouts import CALL_WALL_S
+
+_PER_ROUND = 25
+_GUARD_SHARE = 0.2
+"""A round lasts a command's guard time, and sends what one uplink carries in this share of that. So no command is
+held up for long, even if all of a round takes its way."""
+
+
+class Herald:
+    """The only writer of `state.behind`, for one term."""
+
+    def __init__(
+        self, clock: Clock, state: FleetKeeper, uplinks: Uplinks, tell: Callable[[str, msg.Message], None]
+    ) -> None:
+        self._clock, self._state, self._uplinks, self._tell = clock, state, uplinks, tell
+        self._almanac = state.contacts.almanac
+        self._due_s: dict[str, float] = {}
+        """When each node may be sent word again."""
+        self._overdue: set[str] = set()
+        """The satellites that are behind, and should have answered by now."""
+        self._is_calling = False
+
+    def announce(self, known: int) -> None:
+        """Send word to every satellite. All that are not behind already are taken to have the version `known`."""
+        self._due_s.clear()
+        for satellite in self._state.fleet.satellites:
+            self._note_behind(satellite.name, self._state.behind.get(satellite.name, known))
+
+    def hear_station(self, beat: msg.Heartbeat) -> None:
+        state = self._state
+        if beat.almanac != self._almanac.digest and state.now_s >= self._due_s.get(beat.station, -math.inf):
+            self._due_s[beat.station] = state.now_s + state.wall(CALL_WALL_S)
+            self._tell(beat.station, msg.Versions(self._word_after(self._almanac.number_of(beat.almanac))))
+
+    def hear_satellite(self, telemetry: Telemetry) -> None:
+        if telemetry.almanac == self._almanac.digest:
+            self._state.behind.pop(telemetry.node, None)
+            self._overdue.discard(telemetry.node)
+        elif telemetry.at_s >= self._state.detector.heard_s(telemetry.node):
+            self._note_behind(telemetry.node, self._almanac.number_of(telemetry.almanac))
+
+    def weigh(self, witness: str, miss: MissedContact) -> bool:
+        """Note a missed contact. Return False if it came only of an old almanac at either end."""
+        state, peer = self._state, miss.peer
+        if self._almanac.number_at(miss.at_s) == FIRST_VERSION:
+            return True
+        lately = state.contacts.of(witness, miss.at_s - REPORTED_S, miss.at_s)
+        if (contact := next((c for c in reversed(lately) if c.peer == peer), None)) is None:
+            return bool(miss.cut_until_s)
+        added_in = state.contacts.added_in(witness, peer, contact.start_s, contact.end_s)
+        if added_in == FIRST_VERSION or state.fleet.is_station(peer):
+            return True
+        # A peer may be waiting for its first word, but one whose answer is overdue is as good as down.
+        if state.behind.get(peer, math.inf) < added_in and peer not in self._overdue:
+            return False
+        self._overdue.add(peer)
+        self._note_behind(peer, FIRST_VERSION)
+        return True
+
+    def _note_behind(self, satellite: str, known: int) -> None:
+        if self._state.behind.get(satellite) != known:
+            self._state.behind[satellite] = known
+            self._due_s.pop(satellite, None)
+        if not self._is_calling:
+            self._is_calling = True
+            self._state.term.spawn(self._call_until_all_have_heard)
+
+    async def _call_until_all_have_heard(self) -> None:
+        state, round_s = self._state, max(self._state.fleet.settings.command_guard_s, 1)
+        while state.behind and state.term.is_open:
+            busy_s, due = 0.0, sorted((self._due_s.get(name, -math.inf), name) for name in state.behind)
+            for due_s, satellite in due[:_PER_ROUND]:
+                if due_s <= state.now_s and busy_s < round_s:
+                    busy_s += self._call(satellite) * 8e-6 / state.fleet.ground_link.up_mbps / _GUARD_SHARE
+            await sleep(self._clock, max(round_s, busy_s))
+        self._is_calling = False
+
+    def _call(self, satellite: str) -> int:
+        """Send a satellite what it lacks, and return about how many bytes that is."""
+        state, known = self._state, self._state.behind[satellite]
+        word, way = self._word_after(known), self._known_way(satellite, known)
+        if satellite in self._due_s:
+            self._overdue.add(satellite)
+        answer_s = self._uplinks.router.awaited(satellite, way).answer_due_s
+        self._due_s[satellite] = max(answer_s, state.now_s + state.fleet.policy.detection.probe_gap_s)
+        if way is None:
+            return 0
+        self._uplinks.send(satellite, word, way)
+        return sum(len(version.orbits) for version in word.versions)
+
+    def _known_way(self, satellite: str, known: int) -> CommandRoute | None:
+        """Return a route that ends on the first contact which word can reach, of those that version `known` has."""
+        state, settings, avoid = self._state, self._state.fleet.settings, self._state.to_avoid()
+        for hour_s in range(0, MAX_LOOKAHEAD_S, 3600):
+            for c in state.contacts.of(satellite, state.now_s + hour_s, state.now_s + hour_s + 3600):
+                if c.peer in avoid or state.contacts.added_in(satellite, c.peer, c.start_s, c.end_s) > known:
+                    continue
+                if way := self._uplinks.router.route(c.peer, (satellite,)):
+                    at_s = max(
+                        c.start_s + settings.open_guard_s, state.now_s, *(hop.end_s for hop in way.route)
+                    )
+                    if at_s + settings.command_guard_s < c.end_s:
+                        return CommandRoute(way.station, (*way.route, Hop(satellite, c.start_s, at_s, at_s)))
+        return None
+
+    def _word_after(self, known: int) -> NewVersions:
+        return NewVersions(self._almanac.after(known), self._almanac.latest, self._state.term.since_s)

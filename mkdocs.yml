@@ -15,6 +15,7 @@ nav:
   - Home: README.md
   - Using it:
       - docs/tutorial.md
+      - docs/analysts.md
       - docs/reference.md
       - docs/console.md
       - docs/explaining.md

@@ -1,14 +1,16 @@
 """Prepares a process's memory so that the children that it forks go on sharing as much of it as possible.
 
-A child gets its own copy of each page that it writes to. Two things write to far more pages than they have to:
+A child gets its own copy of each page that it writes to. Three things write to far more pages than they have to:
 
 - The garbage collector marks every object that it visits. So the objects that exist by now are frozen.
+- CPython's cache of attributes counts references to the names that it evicts. So it is emptied.
 - Imports leave small holes all over the heap, and allocators fill those first. A child's first few thousand objects
   would each cost it a page. So the holes are plugged, and the child's objects lie side by side on new pages.
 """
 
 import ctypes
 import gc
+import sys
 from collections.abc import Callable
 from functools import partial
 from itertools import repeat
@@ -25,6 +27,7 @@ _plugs: list[list[object]] = []
 
 def prepare_to_fork() -> None:
     """Call this once, when all that children are to share has been loaded."""
+    sys._clear_type_cache()
     gc.collect()
     gc.freeze()
     give_back_free_memory()

@@ -4,8 +4,9 @@ import errno
 import ipaddress
 import random
 import socket
+from collections.abc import Mapping
 from contextlib import ExitStack
-from functools import cache, partial
+from functools import cache, cached_property, partial
 from pathlib import Path
 
 from msgspec import Struct
@@ -28,15 +29,23 @@ _BLOCK = 8
 """Fleets on one machine divide the ports in blocks of so many."""
 
 
-class Layout(Extensible, frozen=True):
+class Layout(Extensible, frozen=True, dict=True):
     """Every node's host, and its port for each service that it offers. All hosts of a fleet use the same layout."""
 
     hosts: dict[str, str]
     ports: dict[str, dict[str, int]]
 
-    def addresses(self, service: str) -> dict[str, Address]:
+    def addresses(self, service: str) -> Mapping[str, Address]:
         """Return the address of each node that offers a service, such as `radio`, `terrestrial` or `api`."""
-        return {node: (self.hosts[node], own[service]) for node, own in self.ports.items() if service in own}
+        return self._addresses.get(service, {})
+
+    @cached_property
+    def _addresses(self) -> dict[str, dict[str, Address]]:
+        by_service: dict[str, dict[str, Address]] = {}
+        for node, own in self.ports.items():
+            for service, port in own.items():
+                by_service.setdefault(service, {})[node] = self.hosts[node], port
+        return by_service
 
     def urls(self, *, tls: bool = False) -> dict[str, str]:
         scheme = "https" if tls else "http"

@@ -49,6 +49,9 @@ class _Label(Extensible, array_like=True):
     source_route: SourceRoute
 
 
+DECODED_TYPES = (Primary, Block, _Label, ControlBundle, custody.CustodyRequest, custody.SignalRecord)
+
+
 def node_id(node: str) -> str:
     return f"dtn://{quote(node, safe='')}/"
 

@@ -38,7 +38,7 @@ class _Run(Struct, array_like=True, forbid_unknown_fields=True, gc=False):
     length: Unsigned
 
 
-class _Record(Struct, array_like=True, forbid_unknown_fields=True):
+class SignalRecord(Struct, array_like=True, forbid_unknown_fields=True):
     type: Literal[13]
     dispositions: dict[Literal[1, -1], list[_Run]]
 
@@ -49,7 +49,7 @@ def write_signal(signal: CustodySignal) -> bytes:
 
 
 def read_signal(data: bytes) -> CustodySignal:
-    dispositions = read(data, _Record, "custody signal").dispositions
+    dispositions = read(data, SignalRecord, "custody signal").dispositions
     if sum(run.length for runs in dispositions.values() for run in runs) > MAX_ANSWERS:
         raise WireError(f"custody signal: answers more than {MAX_ANSWERS} data bundles")
     return CustodySignal(_numbers(dispositions.get(_ACCEPTED, [])), _numbers(dispositions.get(_REFUSED, [])))

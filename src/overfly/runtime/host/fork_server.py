@@ -26,6 +26,7 @@ from overfly.processes.sharing import prepare_to_fork
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.host import kernels
 from overfly.runtime.host.contact_cache import FIRST_AHEAD_S, maintain_contact_cache
+from overfly.runtime.host.first_uses import make_first_uses
 from overfly.runtime.layout import Deployment
 from overfly.runtime.node.disk_errors import ending_for_disk_errors
 from overfly.runtime.node.process import NodeProcess
@@ -54,6 +55,7 @@ class ForkServer:
     def _warm_up(self) -> None:
         now_s = MissionClock.open(self._deployment.folders.clock).now()
         kernels.warm_up(meanwhile=lambda: self._contacts.prepare(now_s, now_s + FIRST_AHEAD_S))
+        make_first_uses(self._deployment)
 
     def serve(self) -> None:
         """Start children on request and report their exits, until the supervisor disconnects."""

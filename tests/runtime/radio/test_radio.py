@@ -166,6 +166,55 @@ async def test_a_silent_peer_is_noticed_by_its_missing_acks(bench: Bench) -> Non
     assert (a.transcript, a.unsent) == ([(10, "up"), (50, "broken")], [control_bundle()])
 
 
+@on_bench((10, 100))
+async def test_silence_counts_from_the_first_bundle_that_is_not_acknowledged(bench: Bench) -> None:
+    a, _ = await bench.pair()
+    await bench.run_to(31)
+    a.radio.transmit(B, control_bundle(b"heard"))
+    await bench.run_to(33)
+    bench.tap.flowing.clear()
+    a.radio.transmit(B, control_bundle(b"not heard"))
+    await bench.run_to(110)
+    assert (a.transcript, a.unsent) == ([(10, "up"), (53, "broken")], [control_bundle(b"not heard")])
+
+
+@on_bench((10, 100))
+async def test_a_bundle_that_crossed_just_before_the_end_is_not_returned(bench: Bench) -> None:
+    a, b = await bench.pair()
+    await bench.run_to(99)
+    a.radio.transmit(B, control_bundle())
+    b.radio.transmit(A, control_bundle())
+    await bench.run_to(110)
+    assert (len(a.received), len(b.received), a.unsent, b.unsent) == (1, 1, [], [])
+
+
+@on_bench((10, 100))
+async def test_the_last_byte_of_a_bundle_wakes_a_radio_that_acknowledgements_do_not(bench: Bench) -> None:
+    b = await bench.node(B)
+    await bench.run_to(12)
+    _, writer = await asyncio.open_connection(*bench.addresses[B])
+    writer.write(greeting(A))
+    await bench.settle()
+    b.radio.transmit(A, control_bundle())
+    segment = Segment(START | END, 0, Codec(FLEET, A).encode(control_bundle(), B, 12)).pack()
+    for part in (segment[:9], segment[9:-1], segment[-1:]):
+        writer.write(part)
+        await bench.settle()
+        b.radio.transmit(A, control_bundle())
+    assert b.received == [(12, control_bundle())]
+    writer.close()
+
+
+@on_bench((10, 200))
+async def test_the_shortest_stall_for_which_a_peer_hangs_up_is_noticed_by_an_idle_radio(bench: Bench) -> None:
+    a, b = await bench.pair()
+    await bench.run_to(30)
+    bench.clock.now_s = 50.05
+    b.radio.close()
+    await bench.run_to(210)
+    assert a.transcript == [(10, "up"), (50, "down")]
+
+
 @on_bench((10, 200))
 async def test_a_stalled_process_reads_its_sockets_before_blaming_anyone(bench: Bench) -> None:
     a, _ = await bench.pair()

@@ -3,6 +3,7 @@
 The usual job captures at 100 s, masks the clouds at 120 s, and sends the result to the ground by way of C.
 """
 
+import gc
 from itertools import permutations
 
 import pytest
@@ -20,6 +21,8 @@ from overfly.model.messages import (
 )
 from overfly.model.plan import Hop, Output, Target, Task, Transfer
 from overfly.satellite.assignment import UNDER_WAY_S
+from overfly.satellite.booked_order import Execution
+from overfly.satellite.outbox import UNHURRIED_S
 from overfly.satellite.worker import REMIND_S, SWEEP_S
 from overfly.simulation.disk import MemoryDisk
 from tests.dtn.samples import STATION, A, B, C
@@ -383,11 +386,8 @@ def test_an_input_is_released_only_once_its_reader_is_saved_and_the_origin_keeps
 
 def test_the_end_of_a_job_releases_its_data_and_later_commands_and_pieces_are_refused() -> None:
     b = after_the_usual_job()
-    assert b.is_told(EndJobs((JobId("port", 0),))) == [
-        "released cap",
-        "released mask",
-        "telemetry with no report",
-    ]
+    assert b.is_told(EndJobs((JobId("port", 0),))) == ["released cap", "released mask"]
+    assert b.until(b.now() + UNHURRIED_S) == ["telemetry with no report"]
     assert b.is_told(replace(USUAL, revision=2)) == []
     assert b.receives(A, relayed("port")) == [f"refused {A}"]
     assert b.core.jobs() == []
@@ -397,8 +397,40 @@ def test_the_end_of_a_job_stops_its_running_task() -> None:
     b = Bench()
     b.is_told(USUAL)
     b.until(105)
-    assert b.is_told(EndJobs((JobId("port", 0),))) == ["telemetry with no report"]
+    assert b.is_told(EndJobs((JobId("port", 0),))) == []
+    assert b.until(EXPIRES_S) == ["telemetry with no report"]
+
+
+def test_word_of_a_jobs_end_goes_with_the_next_news() -> None:
+    b = after_the_usual_job()
+    b.is_told(EndJobs((JobId("port", 0),)))
+    assert b.is_told() == ["telemetry with no report"]
     assert b.until(EXPIRES_S) == []
+
+
+def test_the_end_of_a_job_is_answered_at_once_if_it_is_told_again() -> None:
+    b = after_the_usual_job()
+    b.is_told(EndJobs((JobId("port", 0),)))
+    assert b.is_told(EndJobs((JobId("port", 0),))) == ["telemetry with no report"]
+
+
+def test_the_end_of_a_job_is_answered_at_once_if_room_is_scarce() -> None:
+    b = Bench()
+    b.is_told(command(capture(size_mb=STORE_MB / 2)))
+    b.until(140)
+    assert b.is_told(EndJobs((JobId("port", 0),))) == ["released cap", "telemetry with no report"]
+
+
+def test_a_steps_images_are_freed_without_a_garbage_collection() -> None:
+    gc.collect()
+    gc.disable()
+    try:
+        before = sum(type(thing) is Execution for thing in gc.get_objects())
+        b = after_the_usual_job()
+        assert b.core.store.holdings("port")
+        assert sum(type(thing) is Execution for thing in gc.get_objects()) == before
+    finally:
+        gc.enable()
 
 
 @pytest.mark.parametrize("restarts", [False, True])

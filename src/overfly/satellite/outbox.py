@@ -3,6 +3,7 @@
 import math
 from collections import deque
 from collections.abc import Callable, Collection
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -12,6 +13,8 @@ from overfly.model.ports import Clock
 
 TELEMETRY_DELAY_S = 2
 """Telemetry waits this long, so that events that come together leave in one control bundle."""
+UNHURRIED_S = 240
+"""News that no repair waits for may wait this long for other news. Each message costs about six relays their time."""
 REPEAT_ALARM_S = 6 * 3600
 MEASUREMENTS = 8
 """Telemetry has at most this many measurements of steps, and as many of contacts."""
@@ -32,18 +35,20 @@ class Outbox:
         self.steps: deque[StepMeasurement] = deque(maxlen=MEASUREMENTS)
         self.links: deque[LinkMeasurement] = deque(maxlen=MEASUREMENTS)
         self.damaged_s = -math.inf
-        self._is_due = False
+        self._due_s = math.inf
 
-    def report(self, job: str) -> None:
+    def report(self, job: str, within_s: float = TELEMETRY_DELAY_S) -> None:
         self.jobs[job] = None
-        self.send_soon()
+        self.send_soon(within_s)
 
-    def send_soon(self) -> None:
-        if not self._is_due:
-            self._is_due = True
-            self._clock.at(self._clock.now() + TELEMETRY_DELAY_S, self._send_now)
+    def send_soon(self, within_s: float = TELEMETRY_DELAY_S) -> None:
+        if (due_s := self._clock.now() + within_s) < self._due_s:
+            self._due_s = due_s
+            self._clock.at(due_s, partial(self._send_if_due, due_s))
 
-    def _send_now(self) -> None:
+    def _send_if_due(self, due_s: float) -> None:
+        if due_s != self._due_s:
+            return
         telemetry = replace(
             self._describe(self.jobs),
             missed_contacts=tuple(self.missed_contacts),
@@ -53,5 +58,5 @@ class Outbox:
         )
         self.steps.clear()
         self.links.clear()
-        self._is_due, self.jobs, self.missed_contacts = False, {}, []
+        self._due_s, self.jobs, self.missed_contacts = math.inf, {}, []
         self._send(telemetry)

@@ -54,7 +54,7 @@ from overfly.satellite.battery import Battery
 from overfly.satellite.booked_order import Execution
 from overfly.satellite.ended_jobs import EndedJobs
 from overfly.satellite.eviction import Eviction
-from overfly.satellite.outbox import Outbox
+from overfly.satellite.outbox import TELEMETRY_DELAY_S, UNHURRIED_S, Outbox
 from overfly.satellite.payload import Processor, TaskOutput
 from overfly.satellite.processors import Processors
 from overfly.satellite.supply import Supply
@@ -64,6 +64,8 @@ SWEEP_S = 120
 SWEEPS_PER_SCRUB = 4
 REMIND_S = 1800
 """The interval at which a job is reported again, in case the telecommand that ended it was lost."""
+ROOMY_SHARE = 0.25
+"""While less than this share of a store is taken, no plan is likely to wait for word that some of it is free."""
 WAITING_S = 2 * 3600
 """A job with nothing in the store, and no slot this soon, is only waiting. The periodic work skips it."""
 MIN_OVERRUN_S = 1800
@@ -82,6 +84,7 @@ class Worker(Agent):
     ) -> None:
         super().__init__(host, fleet, contacts)
         count = fleet.capabilities[host.name].processors
+        self._roomy_mb = ROOMY_SHARE * fleet.capabilities[host.name].storage_mb
         self._battery = battery
         self._supply = Supply(host, self._battery, self)
         self._processors = Processors(host, Processor(host, fleet, self.store, self._supply, self), count)
@@ -122,9 +125,7 @@ class Worker(Agent):
                 self.custody.copies.suspect(telecommand.lost)
                 self.send_spares_unasked()
             case EndJobs():
-                for job in telecommand.jobs:
-                    self._end(job)
-                self._outbox.send_soon()
+                self._end_all(telecommand.jobs)
             case Poll() | Loan():
                 self._outbox.send_soon()
 
@@ -179,6 +180,14 @@ class Worker(Agent):
                 self._give_up_routes(held)
                 self.store.release([held])
             self._outbox.report(job)
+
+    def _end_all(self, jobs: Collection[JobId]) -> None:
+        """End the jobs, and say so. There is no hurry unless room is scarce, or ground control is asking again."""
+        is_roomy = sum(self._stored_mb(self._coming_mb()).values()) < self._roomy_mb
+        may_wait = is_roomy and not any(map(self._ended.has_lately_ended, jobs))
+        for job in jobs:
+            self._end(job)
+        self._outbox.send_soon(UNHURRIED_S if may_wait else TELEMETRY_DELAY_S)
 
     def _end(self, job: JobId) -> None:
         """Stop the job's tasks, and release all its pieces."""
@@ -565,10 +574,12 @@ class Worker(Agent):
                 self.custody.forget(job)
             elif dated is not None and sure_s > dated.expires_s:
                 self._end(dated.job_id)
-            elif now_s - assignment.reported_s > REMIND_S or job in overdue:
+            elif job in overdue:
                 self._outbox.report(job)
             elif not assignment.has_reported and self._relays_detour(job):
                 self._outbox.report(job)  # Ground control can tell of a loss only those that it knows of.
+            elif now_s - assignment.reported_s > REMIND_S - UNHURRIED_S:
+                self._outbox.report(job, UNHURRIED_S)
         self.send_spares_unasked()
         self.forwarder.review()
         self.custody.review()

@@ -56,6 +56,8 @@ class _Unvacated(NamedTuple):
     """The satellites concerned. Only a report after the time given can free the room, as data was still due."""
     era: Era
     """The era of the job, or a later one in which it still had its key."""
+    closed_s: float
+    """When the job was closed, or found by this leader. Its satellites were told of its end at about that time."""
 
     @property
     def is_empty(self) -> bool:
@@ -152,7 +154,7 @@ class Vacating:
         rows, now_s = self._ledger.unpack(reservations), self._state.now_s
         stores = rows[rows[:, tl.FLAGS] & tl.UNTIL_JOB_ENDS > 0]
         since_s = {node: min(last_uses_s.get(node, now_s), now_s) for node in self._nodes(stores)}
-        return _Unvacated(stores, rows[rows[:, tl.PURPOSE] == tl.PASS], since_s, era)
+        return _Unvacated(stores, rows[rows[:, tl.PURPOSE] == tl.PASS], since_s, era, now_s)
 
     def _left(self, key: str, old: _Unvacated) -> _Unvacated:
         """Return `old` without past passes, expired data, and the satellites that are down or free of the job."""
@@ -167,9 +169,8 @@ class Vacating:
         passes = old.passes[old.passes[:, tl.END] > state.now_s]
         if len(since_s) == len(old.since_s) and len(passes) == len(old.passes):
             return old
-        return _Unvacated(
-            old.rows[[node in since_s for node in self._nodes(old.rows)]], passes, since_s, old.era
-        )
+        rows = old.rows[[node in since_s for node in self._nodes(old.rows)]]
+        return old._replace(rows=rows, passes=passes, since_s=since_s)
 
     async def _free(self, lefts: dict[str, _Unvacated]) -> None:
         remaining = [self._pack(key, left) for key, left in lefts.items()]
@@ -186,9 +187,9 @@ class Vacating:
         before_s = state.now_s - 2 * state.fleet.policy.transfers.vacate_check_s
         overdue = set()
         for key, left in lefts:
-            for node, since_s in left.since_s.items():
+            for node in left.since_s:
                 ended.setdefault(node, []).append(JobId(key, left.era))
-                if since_s < before_s:
+                if left.closed_s < before_s:
                     overdue.add(node)
         for node in sorted(overdue):
             if self._answers_due_s.get(node, 0) <= state.now_s and state.term.is_open:

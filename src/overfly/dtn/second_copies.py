@@ -58,11 +58,13 @@ class SecondCopies:
 
     def has_word_of_loss(self, held: Held) -> bool:
         """Return whether this node has been told of the loss of a node on which it counts for a copy of `held`."""
+        if not self._blamed_s:
+            return False
         if held.relayed_from:
             return self.is_blamed(*held.relayed_from)
         copy = self._copied.get(held.piece.output, {}).get(held.piece.index)
         if copy is None or copy.at_s < held.other_holder_s:
-            copy = _Copy((held.other_holder,), held.other_holder_s)
+            return self.is_blamed(held.other_holder, held.other_holder_s)
         return any(self.is_blamed(node, copy.at_s) for node in copy.nodes)
 
     def counts_on(self, held: Held) -> set[str]:

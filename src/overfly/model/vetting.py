@@ -8,6 +8,8 @@ These checks know nothing of jobs. `ground/jobs/credence.py` holds a report agai
 
 import math
 from collections.abc import Iterable
+from itertools import chain
+from operator import attrgetter
 
 from msgspec.structs import astuple
 
@@ -33,6 +35,7 @@ _OTHER_BYTES = 1000
 """The most that the rest of a label takes, with any fields that this release does not know."""
 _PROOF_BYTES = 2000
 """This is enough for a piece among `LARGEST_COUNT`, of an output among `MAX_STEPS`."""
+_PEER_OF, _TIMES_OF = attrgetter("to"), attrgetter("opens_s", "start_s", "end_s", "booked_until_s")
 
 
 class Implausible(Exception):
@@ -79,9 +82,8 @@ def check_holding(holding: Holding) -> None:
 
 def check_route(fleet: Fleet, route: Route, avoid: tuple[str, ...]) -> None:
     require(max(len(route), len(avoid)) <= MAX_HOPS, "the route is too long")
-    check_nodes(fleet, (hop.to for hop in route))
-    for hop in route:
-        check_times(hop.opens_s, hop.start_s, hop.end_s, hop.booked_until_s)
+    check_nodes(fleet, map(_PEER_OF, route))
+    check_times(*chain.from_iterable(map(_TIMES_OF, route)))
 
 
 def check_source_route(fleet: Fleet, source_route: SourceRoute) -> None:

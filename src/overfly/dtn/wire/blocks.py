@@ -4,7 +4,7 @@ Every block carries a CRC32C, and one without is refused. So are fragments, CBOR
 the shortest.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Annotated, Any, Literal, NoReturn, TypeVar, cast
 
 import cbor2
@@ -57,8 +57,14 @@ class Block(Struct, array_like=True, forbid_unknown_fields=True, gc=False, kw_on
     crc: bytes = _BLANK_CRC
 
 
+_PRIMARY_FIELDS, _BLOCK_FIELDS = len(Primary.__struct_fields__), len(Block.__struct_fields__)
+
+
 def frame(primary: Primary, blocks: list[Block]) -> bytes:
-    return b"".join([_OPEN, _with_crc(primary), *map(_with_crc, blocks), _CLOSE])
+    parts: list[bytes | memoryview] = [_OPEN]
+    for block in (primary, *blocks):
+        parts += _with_crc(msgspec.structs.astuple(block))
+    return b"".join([*parts, _CLOSE])
 
 
 def unframe(data: bytes) -> tuple[Primary, list[Block]]:
@@ -71,14 +77,17 @@ def unframe(data: bytes) -> tuple[Primary, list[Block]]:
     primary = _convert(items[0], Primary, "primary block")
     blocks = [_convert(item, Block, "canonical block") for item in items[1:]]
 
+    if len(items[0]) < _PRIMARY_FIELDS or min(map(len, items)) < _BLOCK_FIELDS:
+        raise WireError("bundle: a block has no CRC")
+
     # Encoding a block again must give the bytes that arrived, which checks both its CRC and its form.
     offset = len(_OPEN)
-    parts: list[Primary | Block] = [primary, *blocks]
-    for position, part in enumerate(parts):
-        encoded = _with_crc(part)
-        if not data.startswith(encoded, offset):
+    for position, fields in enumerate(items):
+        fields[-1] = _BLANK_CRC
+        head, crc = _with_crc(fields)
+        if not (data.startswith(head, offset) and data.startswith(crc, offset + len(head))):
             raise WireError(f"block {position} at byte {offset}: bad CRC or encoding")
-        offset += len(encoded)
+        offset += len(head) + len(crc)
     if data[offset:] != _CLOSE:
         raise WireError(f"byte {offset}: data after the last block")
 
@@ -86,7 +95,7 @@ def unframe(data: bytes) -> tuple[Primary, list[Block]]:
         raise WireError("primary block: fragments are not taken")
     if (blocks[-1].type, blocks[-1].number) != (PAYLOAD, PAYLOAD):
         raise WireError("bundle: the last block is not the payload")
-    if len({0, *(block.number for block in blocks)}) != len(parts):
+    if len({0, *(block.number for block in blocks)}) != len(items):
         raise WireError("bundle: a block number is repeated")
     return primary, blocks
 
@@ -128,11 +137,12 @@ def _convert(value: object, shape: type[T], place: str) -> T:
         raise WireError(f"{place}: {error}") from error
 
 
-def _with_crc(block: Primary | Block) -> bytes:
-    """Encode a block with its CRC, which covers the whole block with zeros in the CRC's own place."""
-    blank = cbor2.dumps((*msgspec.structs.astuple(block)[:-1], _BLANK_CRC))
-    crc: int = google_crc32c.value(blank)
-    return b"".join((memoryview(blank)[:-4], crc.to_bytes(4)))  # A slice would copy a piece once more.
+def _with_crc(fields: Sequence[object]) -> tuple[memoryview, bytes]:
+    """Encode a block whose last field is a blank CRC. Return all but that, and the CRC, which covers the blank too."""
+    blank = cbor2.dumps(fields)
+    return memoryview(blank)[:-4], google_crc32c.value(blank).to_bytes(
+        4
+    )  # A slice would copy a piece once more.
 
 
 class _NoTags(Mapping[int, Any]):

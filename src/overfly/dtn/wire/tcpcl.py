@@ -227,11 +227,13 @@ class Session:
         if len(self._outbox) > _MAX_UNSENT:
             raise WireError("XFER_SEGMENT: the peer reads no acknowledgements")
         self._outbox.append(Ack(segment.flags, segment.transfer, length).pack())
+        if segment.flags & START and segment.flags & END:
+            return Received(segment.data)
         if not segment.flags & END:
             self._arriving = segment.transfer
             self._arrived += segment.data
             return None
-        bundle = b"".join((self._arrived, segment.data)) if self._arrived else segment.data
+        bundle = b"".join((self._arrived, segment.data))
         self._arriving = None
         self._arrived.clear()
         return Received(bundle)

@@ -17,7 +17,7 @@ from typing import Protocol, cast
 from overfly.dtn.wire.bundles import node_id
 from overfly.dtn.wire.errors import Untrusted, WireError
 from overfly.dtn.wire.messages import Reason
-from overfly.dtn.wire.tcpcl import Acknowledged, Event, Greeted, Received, Session, State
+from overfly.dtn.wire.tcpcl import Acknowledged, Ended, Event, Greeted, Received, Session, State
 from overfly.runtime.radio.proofs import Proofs
 from overfly.runtime.radio.tls import Tls
 from overfly.security.identity import Identity
@@ -138,10 +138,10 @@ class Connection(asyncio.Protocol):
             if event is None:
                 self.flush()
                 return
-            if isinstance(event, Greeted | Received | Acknowledged):
-                self.owner.on_event(self, event)
-            else:
+            if isinstance(event, Ended):
                 self._end(None)
+            else:
+                self.owner.on_event(self, event)
 
     def _next_event(self, data: bytes) -> Event | None:
         if isinstance(self._trust, Identity):

@@ -27,6 +27,7 @@ class Validator:
         self.settings = fleet.settings
         self._slots: dict[str, list[tuple[object, float, float, float]]] = {}
         """By job: each resource that it uses, from and until when, and what share of it."""
+        self._exposures: dict[str, list[tuple[str, float, float, tuple[float, float]]]] = {}
         self._passes: dict[str, tuple[BookedPass, ...]] = {}
         self._holds: dict[str, list[tuple[str, float, float, float]]] = {}
 
@@ -62,7 +63,12 @@ class Validator:
             assert all(len(resting[output, i]) > 1 for i in self.pieces(chosen[output.step]))
         slots = self._slots[job.key] = []
         for t in tasks:
-            slots.append(((t.node, t.op == "capture"), t.start_s, t.end_s, 1 / self._at_once(t)))
+            if not t.target:
+                slots.append(((t.node, "processor"), t.start_s, t.end_s, 1 / self._at_once(t)))
+        exposures = self._exposures[job.key] = [
+            (t.node, t.start_s, t.end_s, t.target.aim) for t in tasks if t.target
+        ]
+        assert len(set(exposures)) == len(exposures), "an exposure yields one capture for each job"
         for transfer in plan.transfers:
             for sender, hop in zip(_senders(transfer.source, transfer.route), transfer.route, strict=True):
                 if self.fleet.ground and self.fleet.is_station(sender):
@@ -82,6 +88,8 @@ class Validator:
         lanes = defaultdict(list)
         for lane, start_s, end_s, share in (slot for slots in self._slots.values() for slot in slots):
             lanes[lane] += [(start_s + EPSILON, share), (end_s, -share)]
+        for node, start_s, end_s, _ in set().union(*self._exposures.values()):
+            lanes[node, "camera"] += [(start_s + EPSILON, 1), (end_s, -1)]
         for lane, steps in lanes.items():
             assert max(accumulate(step for _, step in sorted(steps))) <= 1 + EPSILON, f"{lane} is overbooked"
         changes, repoint_s = defaultdict(list), self.fleet.ground_link.repoint_s

@@ -6,6 +6,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
 from overfly.ground.computing import ComputingStation
 from overfly.ground.records.archive import Archive
@@ -186,7 +187,8 @@ class Invariants:
         self._changes += 1
         job, rows = reservations.owner, self._ledger.unpack(reservations)
         # Bytes that are in a store already are reserved whether or not they fit.
-        if not self._ledger.fits([self._ledger.pack(job, rows[rows[:, FLAGS] & SUNK == 0])]):
+        new = replace(reservations, packed=self._ledger.pack(job, rows[rows[:, FLAGS] & SUNK == 0]).packed)
+        if not self._ledger.fits([new]):
             self._flag("over-reservation", f"{job} is committed to capacity that another job holds")
         self._ledger.apply([reservations])
 

@@ -159,6 +159,7 @@ class Captured(OutputEvent):
     azimuth_deg: float = 0.0
     turn_deg: float | None = None
     battery_wh: float | None = None
+    aim: tuple[float, float] | None = None
 
 
 class Computed(OutputEvent):

@@ -21,6 +21,8 @@ from overfly.model.job import CAPTURE, Job, Step
 _SUN_MODEL_DEG = 0.05
 """The tolerance on the Sun's elevation. Two correct formulas for the Sun's position differ by less than this."""
 _SAMPLE_S = 10
+_TILE_KM = 20.7
+_AIM_KM = 0.001
 _LAST_LIGHT_S = 2 * 3600 + 600
 """A job may wait for the next morning if it has two hours of daylight left. The rest allows for the Sun's model."""
 
@@ -37,6 +39,8 @@ class Executions:
     def __init__(self, audit: Audit) -> None:
         self._audit = audit
         self._captures: list[tuple[Captured, Step, Camera]] = []
+        self._exposures: defaultdict[tuple[str, float], list[Captured]] = defaultdict(list)
+        """The captures that have an aim, by their satellite and start."""
         self._waited: list[tuple[JobLog, Job]] = []
         """The jobs whose start was put off until their captures would be possible."""
         self._runs: defaultdict[tuple[str, Rule], list[_Run]] = defaultdict(list)
@@ -117,7 +121,14 @@ class Executions:
             return "is on a satellite without a camera"
         end_s = event.start + camera.capture_s
         self._captures.append((event, step, camera))
-        self._runs[event.node, Rule.CAPTURE].append(_Run(event.start, end_s, event))
+        others = self._exposures[event.node, event.start] if event.aim else []
+        others.append(event)
+        if len(others) == 1:
+            self._runs[event.node, Rule.CAPTURE].append(_Run(event.start, end_s, event))
+        if others[0].aim != event.aim:
+            return f"is of one exposure with {_named(others[0])}, but has another aim"
+        if any(other.job == event.job for other in others[:-1]):
+            return "is its job's second capture of one exposure"
         if event.t < end_s - SKEW_S:
             return f"is shorter than {end_s - event.start:g} s"
         if commanded_s is None or event.start < commanded_s - SKEW_S:
@@ -172,8 +183,12 @@ class Executions:
         off_nadir_deg = np.maximum.reduceat(angle_deg(target - position, -position), first)
         zenith_deg = np.maximum.reduceat(angle_deg(position - target, up), first)
         sun_deg = np.minimum.reduceat(90 - angle_deg(orbits.sun(time_s), up), first)
+        aims = np.array([event.aim or (step.lat, step.lon) for event, step, _ in self._captures])
+        beside_km = np.linalg.norm(ground_points(*aims.T)[0] - ground_points(lat, lon)[0], axis=1)
         for i, (event, step, camera) in enumerate(self._captures):
-            if not zenith_deg[i] < 90:
+            if not beside_km[i] <= (camera.frame_km - _TILE_KM) / 2 + _AIM_KM:
+                wrong = f"lies {beside_km[i]:.2f} km from its aim, outside a frame of {camera.frame_km:g} km"
+            elif not zenith_deg[i] < 90:
                 wrong = "has its target on the far side of the Earth"
             elif off_nadir_deg[i] > camera.max_off_nadir_deg:
                 wrong = f"looks {off_nadir_deg[i]:.2f}° off nadir, over {camera.max_off_nadir_deg:g}"

@@ -1,7 +1,8 @@
 """Checks the flight limits, where a fleet has them: the time to turn between captures, and the batteries' reserves.
 
 A capture or a step that was cut short is not in the record, and so it is not counted. A step that was suspended by a
-pause is counted from its start to its end, which is the stricter reading of the contract.
+pause is counted from its start to its end, which is the stricter reading of the contract. The captures of one exposure
+count once, by its aim.
 """
 
 from collections import defaultdict
@@ -42,9 +43,12 @@ def check_flight(audit: Audit, logs: Sequence[JobLog]) -> Figures:
     fleet, orbits, figures = audit.fleet, Orbits(audit.fleet, audit.record.versions), Figures()
     captures: defaultdict[str, list[_Capture]] = defaultdict(list)
     steps: defaultdict[str, list[Computed]] = defaultdict(list)
+    shared: set[tuple[str, float]] = set()
     for log in logs if fleet.longest_turn_s or fleet.power else ():
         for event in log.all(Captured):
-            if log.job and event.step in log.job.step:
+            is_counted = event.aim is not None and (event.node, event.start) in shared
+            if log.job and event.step in log.job.step and not is_counted:
+                shared.update([(event.node, event.start)] if event.aim else ())
                 captures[event.node].append(_Capture(event, log.job.step[event.step]))
         for step in log.all(Computed):
             steps[step.node].append(step)
@@ -69,7 +73,9 @@ def _check_turns(audit: Audit, orbits: Orbits, satellite: str, captures: list[_C
     if camera is None or not camera.longest_turn_s or len(captures) < 2:
         return np.inf
     captures.sort(key=lambda capture: capture.event.start)
-    start_s, lat, lon = np.array([(event.start, step.lat, step.lon) for event, step in captures]).T
+    start_s, lat, lon = np.array(
+        [(event.start, *(event.aim or (step.lat, step.lon))) for event, step in captures]
+    ).T
     node, targets = np.full(len(captures), audit.fleet.index[satellite]), ground_points(lat, lon)[0]
     end_s = start_s + camera.capture_s
     first, last = (orbits.inertial(targets - orbits.positions(node, t), t) for t in (start_s, end_s))

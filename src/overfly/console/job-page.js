@@ -156,11 +156,13 @@ export class JobPage {
   }
 }
 
-/** What the plan expects of the flight limits, where the fleet has them. */
+/** The exposures that the plan shares, and what it expects of the flight limits, where the fleet has them. */
 function flightFigures(tasks) {
   const turns = tasks.map((task) => task.turn_deg).filter((angle) => angle !== null);
   const [lowest] = tasks.filter((task) => task.battery_wh !== null).sort((a, b) => a.battery_wh - b.battery_wh);
+  const shared = tasks.filter((task) => task.shared_aim).length;
   return [
+    shared > 0 && figure("Shared exposures", `${shared}`, "captures that joined another job's"),
     turns.length > 0 && figure("Largest turn", `${Math.round(Math.max(...turns))}°`, `of ${turns.length} between captures`),
     lowest && figure("Lowest battery", `${Math.round(lowest.battery_wh)} Wh`, `${called(lowest.node)}, after ${lowest.step}`),
   ];

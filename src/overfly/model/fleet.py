@@ -29,6 +29,8 @@ NodeName = Annotated[
 ]
 """A node's name also names its folder, and is part of its address."""
 _Seconds = Annotated[float, Meta(ge=0, le=86_400)]
+TILE_KM = 20.7
+_Frame = Annotated[float, Meta(ge=TILE_KM, le=500)]
 _SlewRate = Annotated[float, Meta(ge=0.01, le=LARGEST)]
 _OffNadir = Annotated[float, Meta(ge=0.1, le=90)]
 _Terminals = Annotated[int, Meta(ge=0, le=100)]
@@ -84,6 +86,8 @@ class Hardware(Table, frozen=True):
     """How fast the satellite turns between two captures. Without this it turns in no time."""
     settle_s: _Seconds = 0
     """How long it then needs to come to rest."""
+    frame_km: _Frame = TILE_KM
+    """The side of what the camera sees. The wider it is, the further apart the tiles that one exposure serves."""
 
 
 class Power(Table, frozen=True):
@@ -133,6 +137,7 @@ class Variant(Table, frozen=True):
     capture_s: Positive | None = None
     slew_deg_per_s: _SlewRate | None = None
     settle_s: _Seconds | None = None
+    frame_km: _Frame | None = None
     array_w: Positive | None = None
     battery_wh: Positive | None = None
     reserve_wh: NonNegative | None = None
@@ -242,6 +247,7 @@ class Camera(Struct, frozen=True):
     capture_s: float
     slew_deg_per_s: float = math.inf
     settle_s: float = 0
+    frame_km: float = TILE_KM
 
     @property
     def longest_turn_s(self) -> float:
@@ -393,7 +399,9 @@ class Fleet(Struct, frozen=True, dict=True):
             keys.get("processor", True),
         )
         rate = hardware.slew_deg_per_s or math.inf
-        camera = Camera(hardware.max_off_nadir_deg, hardware.capture_s, rate, hardware.settle_s)
+        camera = Camera(
+            hardware.max_off_nadir_deg, hardware.capture_s, rate, hardware.settle_s, hardware.frame_km
+        )
         return Capabilities(
             antennas=1,
             terminals=keys.get("terminals", self.crosslink.terminals),

@@ -6,7 +6,7 @@ from overfly.model.codec import Extensible, known_fields
 from overfly.model.fleet import Fleet
 from overfly.model.job import Job, JobRecord
 from overfly.model.messages import Run
-from overfly.model.plan import FlightNote, Plan
+from overfly.model.plan import FlightNote, Plan, Point
 
 Repair = Literal["plan_broken", "copy_lost"]
 """Why a plan had to be mended: its product would have come late or never, or an output had lost its second copy."""
@@ -52,6 +52,8 @@ class PlacedStep(Extensible, frozen=True):
     turn_deg: float | None = None
     battery_wh: float | None = None
     """These two are as in `FlightNote`."""
+    shared_aim: Point | None = None
+    """As in `Target`."""
 
 
 class Leg(Extensible, frozen=True):
@@ -91,6 +93,7 @@ def placed_steps(plan: Plan, runs: tuple[Run, ...], fleet: Fleet) -> tuple[Place
             reported_end_s=ends_s.get(t.output),
             on_ground=fleet.is_station(t.node),
             title=fleet.titles.get(t.node, ""),
+            shared_aim=t.target.shared_aim if t.target else None,
             **known_fields(plan.flight.get(t.output.step, FlightNote())),
         )
         for t in plan.tasks

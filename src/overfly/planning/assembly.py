@@ -44,7 +44,9 @@ def build_plan(
     if residual:
         rows = np.concatenate((residual.reservations(transfers), rows))
         rows = residual.storage.with_unvacated(rows)
-    reservations = draft.problem.ledger.pack(key, ended_by_delivery(rows, draft.problem, delivery_s))
+    aims = [*residual.plan.reservations.aims] if residual else []
+    aims += ((i, int(task.start_s), task.target.aim) for i, task in enumerate(tasks.values()) if task.target)
+    reservations = draft.problem.ledger.pack(key, ended_by_delivery(rows, draft.problem, delivery_s), aims)
     used = {transfer.booked_pass for transfer in transfers}
     return Plan(
         job=key,
@@ -68,7 +70,7 @@ def build_plan(
 
 def _flight_notes(draft: Draft) -> dict[str, FlightNote]:
     limits = draft.problem.limits
-    notes = limits.notes(draft.since(draft.start).rows) if limits.memory_s else {}
+    notes = limits.notes(draft.rows()) if limits.memory_s else {}
     return {draft.graph.steps[position].id: note for position, note in notes.items()}
 
 
@@ -130,6 +132,7 @@ def _tasks(draft: Draft, revision: int, residual: ResidualPlan | None) -> dict[s
                 step.baseline_s,
                 step.baselines,
                 step.max_off_nadir_deg,
+                placed.shared_aim,
             )
             if step.op == CAPTURE
             else None,
@@ -173,7 +176,7 @@ def _routes(draft: Draft, flow: Flow) -> list[Route]:
 
 def _final_rows(draft: Draft) -> Rows:
     """Return the reservations that `draft` has added, with intermediate outputs freed as early as they can be."""
-    graph, rows = draft.graph, draft.since(draft.start).rows
+    graph, rows = draft.graph, draft.rows()
     is_open_ended = rows[:, tl.FLAGS] & tl.UNTIL_JOB_ENDS > 0
     # A tile pipeline that runs on the aggregator can free its intermediate outputs once its final outputs have a
     # backup.

@@ -154,7 +154,9 @@ class Proposer:
         return plan if isinstance(plan, Plan) and plan.delivery_s <= by_s else None
 
     def _steps(self, plan: Plan) -> Iterator[tl.Row]:
-        return (row for row in tl.from_array(self.ledger.unpack(plan.reservations)) if row.purpose in _STEPS)
+        """Yield the plan's reservations of processors, and of the cameras for exposures that it does not just join."""
+        rows = self.ledger.exposures.not_held(self.ledger.unpack(plan.reservations))
+        return (row for row in tl.from_array(rows) if row.purpose in _STEPS)
 
     def _displaced_by(self, plan: Plan) -> dict[str, Counter[int]]:
         """Return the jobs that lose a slot or a turn to `plan`, and the seconds lost, by position of the step."""

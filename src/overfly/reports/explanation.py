@@ -36,6 +36,8 @@ class Execution(Struct, frozen=True):
     turn_deg: float | None = None
     battery_wh: float | None = None
     """These two are as in `FlightNote`."""
+    shared_aim: tuple[float, float] | None = None
+    """Where the camera pointed, if the exposure was booked for other jobs too."""
 
 
 class Route(Struct, frozen=True):

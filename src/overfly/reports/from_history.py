@@ -35,6 +35,7 @@ def explain_history(history: JobHistory) -> Explanation:
             title=task.title,
             turn_deg=task.turn_deg,
             battery_wh=task.battery_wh,
+            shared_aim=task.shared_aim,
         )
         for task in history.tasks
     )

@@ -104,6 +104,7 @@ def _executions(log: JobLog, record: Record) -> Iterator[Execution]:
             title=record.fleet.titles.get(made.node, ""),
             turn_deg=made.turn_deg if isinstance(made, Captured) else None,
             battery_wh=made.battery_wh,
+            shared_aim=made.aim if isinstance(made, Captured) else None,
         )
 
 

@@ -130,7 +130,8 @@ def _place(run: Execution) -> str:
 def _flight(run: Execution) -> str:
     turn = [] if run.turn_deg is None else [f"after a turn of {run.turn_deg:.0f}°"]
     battery = [] if run.battery_wh is None else [f"leaving at least {run.battery_wh:.0f} Wh"]
-    return ", ".join(turn + battery)
+    shared = [f"in a shared exposure aimed at {aim[0]:g}, {aim[1]:g}"] if (aim := run.shared_aim) else []
+    return ", ".join(shared + turn + battery)
 
 
 def _routes(explanation: Explanation, in_full: bool) -> Iterator[tuple[str, ...]]:

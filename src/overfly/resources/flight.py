@@ -58,7 +58,7 @@ class FlightLimits:
         ledger, new = self._ledger, list[tl.Row]()
         for reservations in change:
             old = ledger.unpack(ledger.held.get(reservations.owner, Reservations(reservations.owner)))
-            new += set(_loads(ledger.unpack(reservations))).difference(_loads(old))
+            new += set(_loads(ledger.exposures.not_held(ledger.unpack(reservations)))).difference(_loads(old))
         with ledger.supposing(change):
             return all(map(self._allows, new))
 

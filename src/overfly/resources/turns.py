@@ -23,21 +23,13 @@ from overfly.orbits.kernel import Floats
 from overfly.orbits.sky import Sky
 from overfly.orbits.slew import Vector, angle_deg, line_of_sight
 from overfly.resources import timelines as tl
+from overfly.resources.exposures import ROUNDING_KM, exposure_of, flags_for, rounded_aim
 from overfly.resources.kinds import CAMERA
 from overfly.resources.ledger import Ledger
 from overfly.resources.timelines import NEVER, Rows
 
-_LAT_STEPS, _LON_STEPS, _FLAG_BITS = 1 << 14, 1 << 15, 2
-_ROUNDING_KM = 0.9
-"""A target is rounded to fit beside the flags of its reservation, which moves it by up to this much."""
 _GUARD_S = 0.1
 _LATE_S = int(ON_TIME_S)
-
-
-def _flags_for(capture: Step) -> int:
-    """Return the FLAGS of a capture's reservation, with its target in the bits that no flag uses."""
-    row = min(int((capture.lat + 90) / 180 * _LAT_STEPS), _LAT_STEPS - 1)
-    return (row * _LON_STEPS + int((capture.lon + 180) / 360 * _LON_STEPS) % _LON_STEPS) << _FLAG_BITS
 
 
 class _Mount(NamedTuple):
@@ -78,7 +70,7 @@ class Turns:
             0,
             tl.CAPTURE,
             step,
-            _flags_for(capture),
+            flags_for((capture.lat, capture.lon)),
         )
         return start_s if fits else NEVER
 
@@ -93,7 +85,9 @@ class Turns:
             return NEVER
         timelines, mount = self._ledger.timelines, self._mount(satellite, from_s, until_s)
         others = self._others(mount.camera)
-        return _first_start_s(mount, timelines.busy, others, _flags_for(capture), from_s, slot_s, until_s)
+        return _first_start_s(
+            mount, timelines.busy, others, flags_for((capture.lat, capture.lon)), from_s, slot_s, until_s
+        )
 
     def turn_deg(self, capture: tl.Row) -> float | None:
         """Return the angle to `capture` from the one before it, or None if that is longer ago than any turn takes."""
@@ -111,7 +105,7 @@ class Turns:
         return [
             other
             for other in tl.from_array(_near(mount, rows, capture.start_s, capture.end_s))
-            if other != capture
+            if exposure_of(other) != exposure_of(capture)
             and _clear_s(mount, capture.flags, capture.start_s, other.flags, other.start_s) > capture.start_s
         ]
 
@@ -135,8 +129,7 @@ class Turns:
 @njit(cache=True)
 def _look(mount: _Mount, flags: int, time_s: float) -> Vector:
     """Return the line of sight at `time_s` to the target in `flags`."""
-    row, column = divmod(flags >> _FLAG_BITS, _LON_STEPS)
-    target_km = surface_km((row + 0.5) * 180 / _LAT_STEPS - 90, (column + 0.5) * 360 / _LON_STEPS - 180)
+    target_km = surface_km(*rounded_aim(flags))
     return line_of_sight(interpolate(mount.km, mount.satellite, time_s - mount.first_s), target_km, time_s)
 
 
@@ -155,7 +148,7 @@ def _short_s(mount: _Mount, first: int, first_s: int, second: int, second_s: int
     short_s = -math.inf
     for late_s in (0, _LATE_S):
         start_s = second_s + late_s
-        turn_s = _turn_deg(mount, first, first_s, second, start_s, _ROUNDING_KM) / mount.deg_per_s
+        turn_s = _turn_deg(mount, first, first_s, second, start_s, ROUNDING_KM) / mount.deg_per_s
         short_s = max(short_s, first_s + mount.capture_s + turn_s + mount.settle_s + _GUARD_S - start_s)
     return short_s
 

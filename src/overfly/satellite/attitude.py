@@ -90,5 +90,5 @@ class Attitude:
 
     def _look(self, target: Target, time_s: float) -> _Look:
         x, y, z = self._sky.position_km(self._host.name, time_s).tolist()
-        target_km = surface_km(float(target.lat), float(target.lon))
+        target_km = surface_km(*map(float, target.aim))
         return _Look(time_s, line_of_sight((x, y, z), target_km, float(time_s)))

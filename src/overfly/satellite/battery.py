@@ -253,7 +253,8 @@ class Battery:
     def _commanded(self) -> tuple[tuple[float, float, float], ...]:
         """Return the slots in which the tasks that wait or run may still draw, as far ahead as a reading is of use."""
         now_s = self._host.now()
-        loads = [self.load_of(task, task.start_s, task.end_s) for task in self.waiting_tasks()]
+        waiting = {task.use: task for task in self.waiting_tasks()}
+        loads = [self.load_of(task, task.start_s, task.end_s) for task in waiting.values()]
         loads += (load for load in self._loads if load.is_open and load.watts > 0)
         spans = [(*k.slot_s, k.watts) for k in loads]
         spans += sorted({(*span, k.watts) for k in loads for span in k.shared_s}.difference(spans))

@@ -13,9 +13,9 @@ task starts early unless a repair has postponed it. Where steps and links vary, 
 may then start that much early, and may be pushed back that far, so long as their outputs are still in time for their
 transfers.
 
-Ground control never books one slot for two jobs at once. So if the tasks of two jobs overlap, the earlier booking has
-been withdrawn, and word of that is late or lost. The task that was booked later has the slot, in whatever order their
-commands came, and the other is treated like one that has missed its slot.
+Ground control never books one slot for two jobs at once, unless their captures share an exposure. So if other tasks of
+two jobs overlap, the earlier booking has been withdrawn, and word of that is late or lost. The task that was booked
+later has the slot, in whatever order their commands came, and the other is treated like one that has missed its slot.
 """
 
 import math
@@ -31,6 +31,8 @@ class Execution(Countdown):
     def __init__(self, host: Host, task: Task, duration_s: float) -> None:
         super().__init__(host, duration_s, host.now())
         self.task = task
+        self.others: list[Task] = []
+        """The other jobs' captures that the same exposure yields."""
         self.step: StepRun | None = None
         """The computer's side of a processing step, which may end before or after `end_s`. A capture has none."""
         self.is_in_turn = False
@@ -40,6 +42,14 @@ class Execution(Countdown):
         """Whether it could not start, as the battery has no energy for it outside a slot."""
         self.held_up: set[str] = set()
         """The jobs that this step has been reported to hold up, by taking longer than was booked."""
+
+    @property
+    def tasks(self) -> tuple[Task, ...]:
+        return self.task, *self.others
+
+    def leave_out(self, task: Task) -> None:
+        """Go on without one of several captures."""
+        self.task, *self.others = (other for other in self.tasks if other is not task)
 
     @property
     def may_push(self) -> bool:
@@ -85,10 +95,10 @@ class BookedOrder:
     def is_in_the_way(self, task: Task) -> bool:
         """Return whether another job's task, which is running out of turn, must give way now that `task` is due."""
         running = self.running
-        if running is None or running.task.output.job == task.output.job or not self.is_in_turn(task):
+        if running is None or not any(map(task.is_rival_of, running.tasks)) or not self.is_in_turn(task):
             return False
         is_ahead = running.start_s < running.task.start_s <= task.start_s and self.allowance_s(running.task)
-        if (running.may_push or is_ahead) and not running.stalled and self._has_slot(running.task):
+        if (running.may_push or is_ahead) and not running.stalled and any(map(self._has_slot, running.tasks)):
             return False
         return self.harms(running.task, running.end_s)
 
@@ -106,7 +116,7 @@ class BookedOrder:
             if is_early:
                 if now_s <= other.start_s + ON_TIME_S + self.allowance_s(other):
                     return free_s > other.start_s
-            elif other.output.job != task.output.job and self._keeps_its_place(other):
+            elif other.is_rival_of(task) and self._keeps_its_place(other):
                 slot_s = other.end_s - other.start_s
                 latest_s = min(other.start_s + self.allowance_s(other), self.needed_s(other) - slot_s)
                 if free_s > max(latest_s, other.start_s):
@@ -147,7 +157,7 @@ class BookedOrder:
         return not any(
             other.start_s < task.end_s
             and task.start_s < other.end_s
-            and other.output.job != task.output.job
+            and other.is_rival_of(task)
             and self._booked_s(other) > self._booked_s(task)
             for other in known
         )

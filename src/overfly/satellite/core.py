@@ -283,4 +283,4 @@ class SatelliteCore(Worker):
         self._camera.advance()
 
     def is_capturing(self, task: Task) -> bool:
-        return self._camera.running is not None and self._camera.running.task is task
+        return self._camera.running is not None and task in self._camera.running.tasks

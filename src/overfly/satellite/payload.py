@@ -2,6 +2,9 @@
 
 A capture's image is computed when the capture starts, so that the computation overlaps its duration. If it were
 computed at the end, each capture would finish late. Processing steps run on the host's `Computer`.
+
+The captures that have the same slot and aim are one *exposure*. Whichever can start first takes the others along, and
+the exposure goes on for as long as any of them is still wanted.
 """
 
 import math
@@ -18,7 +21,7 @@ from overfly.model.fleet import Fleet
 from overfly.model.job_format import limited_mb
 from overfly.model.messages import ON_TIME_S
 from overfly.model.performance import StepMeasurement
-from overfly.model.plan import Target, Task
+from overfly.model.plan import Output, Target, Task
 from overfly.model.ports import SatelliteHost, StepCall, WorkerHost, start_early
 from overfly.orbits.sky import Sky
 from overfly.satellite.attitude import Attitude
@@ -28,6 +31,8 @@ from overfly.satellite.supply import Supply
 
 TaskOutput = bytes | Spool
 """A task's bytes, either in memory or being written to the disk."""
+_Image = tuple[Shot, Callable[[], bytes] | Spool]
+"""A capture's image, which is still being computed."""
 _PROMPT_S = 1
 """A capture has had to wait for a turn if that put it off by more than this."""
 _LOOK_AGAIN_S = 0.125
@@ -133,7 +138,14 @@ class Camera:
             return None
         if self._attitude:
             self._attitude.begins(task.target, execution.end_s)
-        return self._supply.draw(execution, self._begin(execution))
+        execution.others = [
+            other
+            for other in self._owner.waiting_tasks()
+            if other.start_s == task.start_s and other is not task and other.use == task.use
+            if other.target and self._host.now() + self._capture_s <= other.target.until_s
+        ]
+        images = {each.output: self._begin(each, execution.start_s) for each in execution.tasks}
+        return self._supply.draw(execution, partial(self._finish, execution, images))
 
     def _has_in_view(self, execution: Execution) -> bool:
         """Return whether the target is in view. After a change of orbit it may come a moment late, or not at all."""
@@ -163,19 +175,18 @@ class Camera:
             attitude.would_spoil(task.target, execution.end_s, other)
             and (has_waited or owner.booked_s(other) > owner.booked_s(task))
             for other in owner.waiting_tasks()
-            if other.target and other.output.job != task.output.job and other.start_s >= task.start_s
+            if other.target and other.is_rival_of(task) and other.start_s >= task.start_s
         )
 
-    def _begin(self, execution: Execution) -> Callable[[], None]:
-        task = execution.task
-        shot, product = self._shot(task, execution.start_s), self._owner.is_product(task)
+    def _begin(self, task: Task, start_s: float) -> _Image:
+        shot, product = self._shot(task, start_s), self._owner.is_product(task)
         if not self._fleet.settings.is_large(task.size_mb):
-            data = start_early(self._host, partial(self._imager.capture, shot, task.size_mb, product=product))
-            return partial(self._finish, execution, shot, data)
+            return shot, start_early(
+                self._host, partial(self._imager.capture, shot, task.size_mb, product=product)
+            )
         stream = partial(self._imager.stream, shot, task.size_mb, product=product)
         count = self._fleet.artifact(task.size_mb).piece_count
-        spool = Spool(self._host, task.output, stream, count, lambda: self._owner.is_capturing(task))
-        return partial(self._finish, execution, shot, spool)
+        return shot, Spool(self._host, task.output, stream, count, lambda: self._owner.is_capturing(task))
 
     def may_start_early(self, task: Task) -> bool:
         return False
@@ -198,15 +209,23 @@ class Camera:
         if self._attitude and execution.task.target:
             self._attitude.looked(execution.task.target, self._host.now())
 
-    def _finish(self, execution: Execution, shot: Shot, begun: Callable[[], bytes] | Spool) -> None:
-        task, target = execution.task, execution.task.target
+    def _finish(self, execution: Execution, images: dict[Output, _Image]) -> None:
+        now_s, target = self._host.now(), execution.task.target
         assert target is not None
-        now_s = self._host.now()
         turn = self._turned(target, execution.start_s, now_s)
-        if execution.stalled or now_s > target.until_s:
-            # The capture began in time, so unless the satellite was frozen, the host has fallen behind.
-            self._owner.drop(task, "spoiled_capture" if execution.stalled else "overrun")
-            return
+        for task in execution.tasks:
+            assert task.target is not None
+            if execution.stalled or now_s > task.target.until_s:
+                # The capture began in time, so unless the satellite was frozen, the host has fallen behind.
+                self._owner.drop(task, "spoiled_capture" if execution.stalled else "overrun")
+            else:
+                is_plain = len(execution.tasks) == 1 and target.aim == (target.lat, target.lon)
+                aim = {} if is_plain else {"aim": list(target.aim)}
+                self._yield(task, *images[task.output], {"t": round(now_s, 3), **turn, **aim})
+
+    def _yield(
+        self, task: Task, shot: Shot, begun: Callable[[], bytes] | Spool, fields: dict[str, object]
+    ) -> None:
         try:
             data = begun if isinstance(begun, Spool) else begun()
             if isinstance(data, Spool) and data.error:
@@ -214,10 +233,8 @@ class Camera:
         except OverflyError as error:
             self._owner.failed(task, error)
             return
-        angles = {"off_nadir_deg": shot.off_nadir_deg, "azimuth_deg": shot.azimuth_deg} | turn
-        self._owner.made(
-            task, data, task.size_mb, {}, "captured", t=round(now_s, 3), start=shot.time_s, **angles
-        )
+        angles = {"off_nadir_deg": shot.off_nadir_deg, "azimuth_deg": shot.azimuth_deg}
+        self._owner.made(task, data, task.size_mb, {}, "captured", start=shot.time_s, **angles, **fields)
 
     def _turned(self, target: Target, start_s: float, now_s: float) -> dict[str, float]:
         """Note that a capture is over, and return the fields that its event has about the turn before it."""

@@ -74,8 +74,8 @@ class Supply:
         task, now_s, waiting = execution.task, execution.start_s, self._consumer.waiting_tasks
         load = _first_load(battery, execution, self._consumer.tasks_to_run(task.output.job))
         if not _is_in_slot(execution):
-            later = (other for other in waiting() if other.start_s > now_s and other is not task)
-            booked = [battery.load_of(other, other.start_s, other.end_s) for other in later]
+            later = {other.use: other for other in waiting() if other.start_s > now_s and other is not task}
+            booked = [battery.load_of(other, other.start_s, other.end_s) for other in later.values()]
             execution.needs_a_slot = not (battery.fits_the_margin(load) and battery.can_bear(load, booked))
             return not execution.needs_a_slot
         if not (is_borne := battery.can_bear(load)) and task not in self._refused:

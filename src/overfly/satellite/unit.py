@@ -79,7 +79,7 @@ class Unit:
         """Replace the tasks of the command's job on this unit with `tasks`."""
         self._withdraw(command.job, keep={task.output for task in tasks})
         self._order.commands[command.job] = command
-        under_way = {execution.task.output for execution in self._under_way(command.job)}
+        under_way = {task.output for _, task in self._under_way(command.job)}
         for task in tasks:
             if task.output not in under_way and self.pending.get(task.output) != task:
                 if task.output in self.pending and command.is_repaired:
@@ -96,12 +96,10 @@ class Unit:
 
     def interrupt(self) -> None:
         """Stop the running task and queue it again. It has produced no output, so this does not repeat an attempt."""
-        if self.running is not None:
-            output = self.running.task.output
-            self.abandon(self.running)
-            self._schedule(
-                next(task for task in self._order.commands[output.job].tasks if task.output == output)
-            )
+        if (running := self.running) is not None:
+            self.abandon(running)
+            for output in (task.output for task in running.tasks):
+                self._schedule(next(t for t in self._order.commands[output.job].tasks if t.output == output))
 
     def is_idle_for(self, job: str) -> bool:
         return not self._under_way(job) and all(output.job != job for output in self.pending)
@@ -114,12 +112,12 @@ class Unit:
         `latest_s`.
         """
         now_s, runs = self._host.now(), []
-        for execution in self._under_way(job):
+        for execution, task in self._under_way(job):
             end_s = execution.end_s
             if execution is not self.running or (execution.step is not None and now_s > end_s):
                 doublings = math.ceil(math.log2(max(1, (now_s - end_s) / ON_TIME_S)))
                 end_s = max(now_s + ON_TIME_S, min(end_s + ON_TIME_S * 2**doublings, latest_s))
-            runs.append(Run(execution.task.output, end_s))
+            runs.append(Run(task.output, end_s))
         return runs
 
     def behind(self, job: str, begun: Iterable[Run]) -> list[Run]:
@@ -175,7 +173,8 @@ class Unit:
             if execution.needs_a_slot and now_s > task.start_s:
                 self._order.unpowered.add(output)
             return False
-        del self.pending[output]
+        for begun in execution.tasks:
+            del self.pending[begun.output]
         self._order.running = execution
         if now_s <= task.start_s:
             self._slow = None
@@ -185,8 +184,10 @@ class Unit:
         return True
 
     def _withdraw(self, job: str, keep: Collection[Output]) -> None:
-        for execution in self._under_way(job):
-            if execution.task.output not in keep:
+        for execution, task in self._under_way(job):
+            if task.output not in keep and execution.others:
+                execution.leave_out(task)
+            elif task.output not in keep:
                 self.abandon(execution)
         for output in [o for o in self.pending if o.job == job and o not in keep]:
             del self.pending[output]
@@ -194,8 +195,9 @@ class Unit:
         self._order.queued.intersection_update(self.pending)
         self._order.unpowered.intersection_update(self.pending)
 
-    def _under_way(self, job: str) -> list[Execution]:
-        return [e for e in (self.running, *self.overrunning.values()) if e and e.task.output.job == job]
+    def _under_way(self, job: str) -> list[tuple[Execution, Task]]:
+        executions = (self.running, *self.overrunning.values())
+        return [(e, task) for e in executions if e for task in e.tasks if task.output.job == job]
 
     def abandon(self, execution: Execution) -> None:
         """Stop an execution that is under way."""
@@ -282,7 +284,8 @@ class Unit:
                 return
             self._order.running = None
             if self._slow or execution.stalled or not execution.may_push:
-                self._work.held_up(execution.task)
+                for task in execution.tasks:
+                    self._work.held_up(task)
             if step is None or step.plug_in is None or step.plug_in.done:
                 finish()
             else:

@@ -295,7 +295,8 @@ class Worker(Agent):
         for unit in self._units():
             if execution in (unit.running, *unit.overrunning.values()):
                 unit.abandon(execution)
-        self.drop(execution.task, kind, detail)
+        for task in execution.tasks:
+            self.drop(task, kind, detail)
         for unit in self._units():
             unit.advance()
 

@@ -21,7 +21,7 @@ def reserve_storage(draft: Draft, mark: Mark) -> bool:
     steps, flows = draft.steps_since(mark), draft.flows[mark.flows :]
     pipeline = graph.pipelines.get(graph.capture_of.get(steps[0].step, "")) if steps else None
     saved_s = {flow.step: flow.saved_s for flow in flows if not flow.is_second}
-    for step, node, start_s, _, _ in steps:
+    for step, node, start_s, *_ in steps:
         end_s, purpose = None, HOLD
         may_stay = (
             graph.job.if_cloudy == "deliver_best" and graph.job.step[step].max_cloud_percent is not None

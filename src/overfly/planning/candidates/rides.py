@@ -1,0 +1,105 @@
+"""Finds the *rides* for a scene's tiles: exposures that other jobs have booked, and whose frames a tile lies in.
+
+A ride takes no camera time, no turn and no energy, so it is open to any job in any overflight. It lies within the
+tile's own access window, and so keeps to the job's start, its terms, and the time that its command needs.
+"""
+
+from collections.abc import Collection
+from typing import NamedTuple
+
+import numpy as np
+from numba import njit
+
+from overfly.model.plan import Point
+from overfly.orbits.earth import surface_km
+from overfly.orbits.kernel import Floats
+from overfly.planning.candidates.opportunities import Load, can_store, finish
+from overfly.planning.candidates.overflights import Overflights, Scene
+from overfly.planning.problem.objective import Objective
+from overfly.planning.problem.prices import Prices
+from overfly.planning.routing.network import Network
+from overfly.planning.tier import Tier
+from overfly.resources.kinds import CAMERA
+from overfly.resources.timelines import NEVER, Ints, Timelines
+
+_FRAME_SHARE = 0.99
+"""A target keeps within this share of its distance from the aim, which allows for other figures of the Earth."""
+
+
+class Ride(NamedTuple):
+    """An exposure that could yield one of a scene's tiles."""
+
+    ready_s: int
+    """When the tile would have been processed on board. `cost` is that of the processor's time."""
+    cost: int
+    tile: int
+    node: int
+    start_s: int
+    window_end_s: int
+    aim: Point
+
+
+def find_rides(
+    tier: Tier, scene: Scene, tiles: Collection[int], until_s: int, load: Load, limit_s: int
+) -> list[Ride]:
+    """Return the rides for `tiles` in the overflights up to `until_s` that are ready by `limit_s`, soonest first."""
+    ledger, flights = tier.problem.ledger, scene.overflights(until_s)
+    if not (tiles and len(flights.satellite) and tier.problem.policy.search.share_exposures):
+        return []
+    held = [
+        ledger.exposures.joinable(camera) for camera in tier.net.resources[CAMERA, flights.satellite].tolist()
+    ]
+    exposures, ends = np.concatenate(held), np.cumsum([0, *map(len, held)])
+    targets = np.array([(tile.capture.lat, tile.capture.lon) for tile in scene.pipelines], float)
+    found = _rides(
+        *tier.context, flights, exposures, ends, targets, ledger.resources.beside_km, load, limit_s
+    )
+    return sorted(Ride(*row[:6], row[6:]) for row in found if row[2] in tiles)
+
+
+def all_ready_s(own_s: list[int], rides: list[Ride], count: int) -> int:
+    """Return when `count` tiles can be ready, each by a ride or at one of the times `own_s`, or NEVER."""
+    times_s = sorted([*own_s[:count], *{ride.tile: ride.ready_s for ride in reversed(rides)}.values()])
+    return times_s[count - 1] if 0 < count <= len(times_s) else NEVER
+
+
+@njit(cache=True)
+def _rides(
+    net: Network,
+    timelines: Timelines,
+    prices: Prices,
+    objective: Objective,
+    flights: Overflights,
+    exposures: Floats,
+    ends: Ints,
+    targets: Floats,
+    beside_km: Floats,
+    load: Load,
+    limit_s: int,
+) -> list[tuple[int, int, int, int, int, int, float, float]]:
+    """Return the fields of each `Ride`. The `exposures` of an overflight's camera lie between two of `ends`."""
+    found = []
+    for flight, node in enumerate(flights.satellite):
+        for i in range(ends[flight], ends[flight + 1]):
+            start_s, end_s, lat, lon = (
+                int(exposures[i, 0]),
+                int(exposures[i, 1]),
+                exposures[i, 2],
+                exposures[i, 3],
+            )
+            for tile in range(len(targets)):
+                until_s = flights.end_s[flight, tile]
+                if start_s < flights.start_s[flight, tile] or end_s > until_s:
+                    continue
+                if _apart_km(lat, lon, targets[tile, 0], targets[tile, 1]) > _FRAME_SHARE * beside_km[node]:
+                    continue
+                ready_s, cost = finish(net, timelines, prices, objective, node, end_s, load.steps_s, limit_s)
+                if ready_s <= limit_s and can_store(net, timelines, node, load.stored_mb, start_s, ready_s):
+                    found.append((ready_s, int(cost), tile, node, start_s, until_s, lat, lon))
+    return found
+
+
+@njit(cache=True)
+def _apart_km(lat: float, lon: float, other_lat: float, other_lon: float) -> float:
+    (a, b, c), (x, y, z) = surface_km(lat, lon), surface_km(other_lat, other_lon)
+    return float(((a - x) ** 2 + (b - y) ** 2 + (c - z) ** 2) ** 0.5)

@@ -130,10 +130,10 @@ class Camera:
     def prepare(self, execution: Execution) -> Callable[[], None] | None:
         task = execution.task
         assert task.target is not None
-        if self._host.now() + self._capture_s > task.target.until_s:
-            return None
         if not (
-            self._has_in_view(execution) and self._has_turned(execution) and self._supply.allows(execution)
+            self._has_in_view(task, execution.start_s)
+            and self._has_turned(execution)
+            and self._supply.allows(execution)
         ):
             return None
         if self._attitude:
@@ -142,20 +142,20 @@ class Camera:
             other
             for other in self._owner.waiting_tasks()
             if other.start_s == task.start_s and other is not task and other.use == task.use
-            if other.target and self._host.now() + self._capture_s <= other.target.until_s
+            if self._has_in_view(other, execution.start_s)
         ]
         images = {each.output: self._begin(each, execution.start_s) for each in execution.tasks}
         return self._supply.draw(execution, partial(self._finish, execution, images))
 
-    def _has_in_view(self, execution: Execution) -> bool:
+    def _has_in_view(self, task: Task, start_s: float) -> bool:
         """Return whether the target is in view. After a change of orbit it may come a moment late, or not at all."""
-        host, task = self._host, execution.task
-        if task.target is None or not host.true_orbits.versions:
+        host = self._host
+        if task.target is None or start_s + self._capture_s > task.target.until_s:
+            return False
+        if not host.true_orbits.versions or self._sky.sees(host.name, task.target, start_s):
             return True
-        if self._sky.sees(host.name, task.target, execution.start_s):
-            return True
-        if execution.start_s < task.start_s + ON_TIME_S:
-            host.at(execution.start_s + _LOOK_AGAIN_S, self._owner.try_capture)
+        if start_s < task.start_s + ON_TIME_S:
+            host.at(start_s + _LOOK_AGAIN_S, self._owner.try_capture)
         return False
 
     def _has_turned(self, execution: Execution) -> bool:

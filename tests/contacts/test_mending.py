@@ -13,7 +13,7 @@ from overfly.audit.geometry import Orbits
 from overfly.audit.record import Contact
 from overfly.contacts.mending import NOTICE_S
 from overfly.contacts.plan import PUBLISHED_S, ContactPlan
-from overfly.model.almanac import Almanac
+from overfly.model.almanac import Almanac, FleetVersion
 from tests.swarm.fleets import contacts_of, fleet_of
 
 FROM_S, SPAN_S = 5003, 8 * 3600
@@ -73,6 +73,15 @@ def test_a_satellite_that_has_drifted_far_is_given_new_contacts_with_notice() ->
 
 def test_a_satellite_on_a_battery_is_given_new_passes_too() -> None:
     assert len(mended("no-crosslinks", {"s-007": 1500}).of("s-007", 7200, 86_400)) > 10
+
+
+@pytest.mark.parametrize("shape", ["crowded", "flight"])
+def test_a_fleet_that_has_decayed_by_mistake_gets_contacts_again(shape: str) -> None:
+    first = fleet_of(shape).satellites
+    fallen = FleetVersion.of(2, 0, 0, (replace(one, mean_motion_rev_per_day=18) for one in first))
+    plan = contacts_of(shape).following(Almanac([fallen, FleetVersion.of(3, 0, 7200, first)]))
+    assert list(plan.rows(0, 7200)) == []
+    assert len(list(plan.rows(14_400, 21_600))) > len(list(contacts_of(shape).rows(14_400, 21_600))) / 4
 
 
 def test_an_added_contact_is_published_too() -> None:

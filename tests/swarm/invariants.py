@@ -216,11 +216,30 @@ def has_intact_segments(archive: Archive) -> bool:
     return all(hashlib.sha256(segment[32:]).digest() == segment[:32] for segment in segments)
 
 
+def unheard_orbits(world: World) -> Iterator[str]:
+    """Yield each node that lacks the latest orbits, or has not confirmed them, though word can reach it.
+
+    None can reach a satellite that a manoeuvre has left without any contact that it knows of.
+    """
+    plan, now_s = world.contacts, world.timeline.now_s
+    sites = (world.machines[site] for site in world.fleet.sites)
+    behind = {
+        name for site in sites if site.running and site.core.leader for name in site.core.leader.state.behind
+    }
+    for name, machine in world.machines.items():
+        known = machine.core.almanac
+        if name not in world.radios.off_air and (name in behind or known.digest != plan.almanac.digest):
+            coming = plan.of(name, now_s, now_s + 86_400)
+            if any(plan.added_in(name, c.peer, c.start_s, c.end_s) <= known.latest for c in coming):
+                yield f"{name} has version {known.latest} of the fleet, and has not confirmed the latest"
+
+
 def leftovers(world: World) -> Iterator[str]:
     """Yield all state about jobs outside the archives and products. None may remain after the last fault."""
     for prefix in (LIVE, VACATING, LOAN, JOB, HISTORY, SEGMENT):
         for entry in world.cluster.scan(prefix, "", 3):
             yield f"the records have {entry.key}"
+    yield from unheard_orbits(world)
     for site in world.fleet.sites:
         machine = world.machines[site]
         if machine.running and machine.core.archive.count != head_of(world.cluster.get(HEAD)).count:

@@ -28,6 +28,7 @@ from tests.swarm.growth import grown
 from tests.swarm.jobs import LONGEST_DEADLINE_S, random_surge, random_workload, with_terms
 from tests.swarm.lagging import lagging
 from tests.swarm.nemesis import COUNTS, DURATIONS_S, Nemesis
+from tests.swarm.orbits import changing_trial
 from tests.swarm.sharded import sharded
 from tests.swarm.trial import Trial
 
@@ -57,6 +58,8 @@ WEATHER_SEEDS = range(60_000_000, 70_000_000)
 They play every fleet, one in four in a world that varies, and their faults are spread over those hours.
 """
 WEATHER_SPAN_S = 8 * 3600
+ORBIT_SEEDS = range(80_000_000, 81_000_000)
+"""In these the orbits change: see `orbits.py`."""
 HARD_SEEDS = range(100_000_000, 106_000_000)
 """Each million of these adds one hardship. They play every fleet, and now and then a surge, weather or variation."""
 LOW_SPEED_SEEDS = HARD_SEEDS[:1_000_000]
@@ -126,6 +129,8 @@ def plain_clients() -> AbstractContextManager[object]:
 
 
 def _play(seed: int, folder: Path) -> Result:
+    if seed in ORBIT_SEEDS:
+        return _judged(seed, *changing_trial(seed, folder))
     if seed in HARD_SEEDS:
         return _judged(seed, *_hard_trial(seed, folder))
     number, is_varied = seed, FIRST_VARIED <= seed < FIRST_ORDINARY_AGAIN

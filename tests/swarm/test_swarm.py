@@ -23,6 +23,7 @@ from tests.swarm.seeds import (
     LONG_OUTAGE_SEEDS,
     LOW_SPEED_SEEDS,
     MIXED_SEEDS,
+    ORBIT_SEEDS,
     SLOW_PLAN_SEEDS,
     WEATHER_SEEDS,
     play,
@@ -67,6 +68,11 @@ def test_every_promise_holds_in_a_world_that_varies(first: int) -> None:
 @pytest.mark.parametrize("first", [FLIGHT_SEEDS.start, FLIGHT_SEEDS.start + len(FLIGHT_SEEDS) // 2])
 def test_every_promise_and_flight_limit_holds(first: int) -> None:
     assert problems(range(first, first + len(FLIGHT_SHAPES))) == {}
+
+
+@pytest.mark.parametrize("first", ORBIT_SEEDS[: 2 * BATCH : BATCH])
+def test_every_promise_holds_while_orbits_change(first: int) -> None:
+    assert problems(range(first, first + BATCH)) == {}
 
 
 def test_every_promise_holds_with_processors_on_the_ground() -> None:

@@ -5,7 +5,7 @@ Planning a block again would change most of it, since each choice of a contact f
 1. Each contact and opening of a satellite with a new orbit is *trimmed* to its longest part that the geometry still
    allows, and a crosslink to the rate that it allows. It keeps its terminals. If too little is left, it is dropped.
 2. Terminals and antennas that are then idle are given *added* contacts, if one end has lost a contact or is far from
-   where the first version had it. So a satellite stays in touch however far it drifts.
+   where an earlier version had it. So a satellite stays in touch however far it drifts.
 
 A trimmed contact lies within the old one, so it takes place even if neither end has heard of the new orbits. An added
 one needs word at both ends. Each battery must be able to pay for it, and be full again within the block.
@@ -24,7 +24,7 @@ from overfly.contacts.table import ContactTable, senders
 from overfly.contacts.terminals import COLUMNS, END, KBPS, LANE_A, LANE_B, START, A, B
 from overfly.contacts.thinning import REACH_S
 from overfly.contacts.tuning import Tuning
-from overfly.model.almanac import Almanac
+from overfly.model.almanac import FIRST_VERSION, Almanac
 from overfly.model.fleet import Fleet
 from overfly.orbits.earth import ground_point
 from overfly.orbits.ephemeris import Ephemeris, Propagator, tracks_km
@@ -55,7 +55,8 @@ class BlockMender(BlockPlanner):
         """
         is_moved = np.array([self._almanac.has_moved(node, legal_in) for node in self._fleet.names])
         kept = self._trimmed(self._rows(table), is_moved)
-        self._is_in_need[: len(self._terminals)] |= is_moved[: len(self._terminals)] & self._is_far()
+        is_far = self._is_far(FIRST_VERSION) | self._is_far(legal_in)
+        self._is_in_need[: len(self._terminals)] |= is_moved[: len(self._terminals)] & is_far
         from_s = max(self._start_s, self._version.from_s + NOTICE_S)
         first, last = math.ceil(from_s / self._tick_s), self._end_s // self._tick_s
         if self._is_in_need.any() and last - first > self._footprint:
@@ -123,10 +124,11 @@ class BlockMender(BlockPlanner):
         links = added.crosslinks[[pay(row, standing.watts.crosslink) for row in added.crosslinks]]
         return Contacts(links, passes, added.openings)
 
-    def _is_far(self) -> NDArray[np.bool_]:
-        times_s = np.linspace(self._start_s, self._end_s, 5)
-        first_km = Propagator(self._first_fleet, self._first_fleet.satellites).positions_km(times_s)
-        apart_km = np.linalg.norm(self._propagator.positions_km(times_s) - first_km, axis=-1)
+    def _is_far(self, version: int) -> NDArray[np.bool_]:
+        """Return for each satellite whether it is far from where an earlier version had it."""
+        fleet, times_s = self._first_fleet, np.linspace(self._start_s, self._end_s, 5)
+        earlier_km = Propagator(fleet, fleet.satellites, self._almanac.up_to(version)).positions_km(times_s)
+        apart_km = np.linalg.norm(self._propagator.positions_km(times_s) - earlier_km, axis=-1)
         return np.asarray(~(apart_km < _FAR_KM).all(axis=0))
 
     def _assign_terminals(self, tracks: Floats, first: int, busy: Ints) -> Ints:

@@ -23,6 +23,7 @@ nav:
       - docs/extending.md
   - Running it:
       - docs/operations.md
+      - docs/orbits.md
       - docs/alerts.md
       - docs/security.md
   - How it works:

@@ -13,26 +13,38 @@ from pathlib import Path
 import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 from typer.testing import CliRunner
 
+from overfly.api.orbits import read_orbits
 from overfly.audit.check import check
 from overfly.cli.app import app
 from overfly.cli.jobs import read_json
 from overfly.client import Client
+from overfly.contacts.plan import ContactPlan
+from overfly.model.almanac import Almanac, FleetVersion
 from overfly.model.errors import OverflyError
 from overfly.model.fleet_file import copy_fleet, load_fleet
 from overfly.model.job_format import parse_job
+from overfly.model.new_orbits import NewOrbits
 from overfly.orders.recipes import DEFAULT_TERMS, write_job
 from overfly.runtime.cluster.file import check_cluster, read_cluster
 from overfly.simulation.run import simulate
 from overfly.studies.study import read_study
 from overfly.studies.variants import make_variants
+from overfly.workloads.changes import read_changes
 from overfly.workloads.faults import read_faults
 from overfly.workloads.scenario import Scenario
 from overfly.workloads.workload import read_workload, write_workload
+from tests.api.test_orbit_files import oem
 from tests.fleets import EXAMPLES, SMALL
+from tests.new_orbits import omm_text
 
 FLEET = load_fleet(SMALL)
+NUMBERED = replace(
+    FLEET, satellites=tuple(replace(one, name=str(i)) for i, one in enumerate(FLEET.satellites))
+)
+NUMBERED_CONTACTS = ContactPlan(NUMBERED)
 JOB = json.dumps(json.loads((EXAMPLES / "job.json").read_text()))
 LONG_NUMBER = "9" * 5000
 DEEP_LIST = "[" * 100_000 + "]" * 100_000
@@ -62,6 +74,12 @@ def read_elements(path: Path) -> None:
     )
     path.with_name("fleet.toml").write_text(text)
     load_fleet(path.with_name("fleet.toml"))
+
+
+def take_new_orbits(path: Path) -> None:
+    """Orbits that are accepted reach every node for good, so the contact plan must be able to follow them."""
+    orbits = read_orbits(NewOrbits(path.read_text(errors="replace")), NUMBERED, 0)
+    NUMBERED_CONTACTS.following(Almanac([FleetVersion.of(2, 0, 0, orbits)])).blocks(0, 1)
 
 
 def read_jobs(path: Path) -> None:
@@ -97,6 +115,9 @@ READERS: dict[str, tuple[Callable[[Path], object], str]] = {
         "1 25544U 98067A   08264.51782528 -.00002182  00000-0 -11606-4 0  2927\n"
         "2 25544  51.6416 247.4627 0006703 130.5360 325.0288 15.72125391563537\n",
     ),
+    "new elements": (take_new_orbits, omm_text(FLEET.satellites[5:6])),
+    "new ephemeris": (take_new_orbits, "\n".join(oem().replace("s-003", "3").split("\n")[:40])),
+    "fleet changes": (lambda path: read_changes(path, FLEET), f'{{"at": 1, "from": 2, "fleet": "{SMALL}"}}'),
     "workload": (read_jobs, f'{{"at": 1, "cancel_at": 9, "note": 0, "job": {JOB}}}'),
     "faults": (
         lambda path: read_faults(path, FLEET),

@@ -14,12 +14,14 @@ from fastapi import FastAPI
 from fastapi_offline import FastAPIOffline
 
 from overfly.api.desk import CATALOGUE
+from overfly.model.almanac import OrbitsChanged
 from overfly.model.backup import BackupTaken, SavedJob, Snapshot
 from overfly.model.history import JobHistory
 from overfly.model.incident import Incidents
 from overfly.model.job import ErrorBody, Job, JobRecord, Quote
 from overfly.model.link import Link, LinkRequest
 from overfly.model.listing import Changes, Page
+from overfly.model.new_orbits import FleetVersions, NewOrbits
 from overfly.model.outage import PlannedOutage, PlannedOutages
 from overfly.model.overview import Overview
 from overfly.model.pause import AdmissionStatus, PauseRequest
@@ -68,6 +70,8 @@ _CALLS = {
     "get /v1/outages": Call(PlannedOutages, (200, 403)),
     "post /v1/outages": Call(PlannedOutage, (201, 403, 409, 413, 422), PlannedOutage, "/v1/outages"),
     "delete /v1/outages": Call(dict[str, str], (200, 403, 404, 422), read_at="/v1/outages"),
+    "get /v1/orbits": Call(FleetVersions, (200, 403)),
+    "post /v1/orbits": Call(OrbitsChanged, (201, 200, 403, 409, 413, 422), NewOrbits, "/v1/orbits"),
     "get /v1/backup": Call(Snapshot, (200, 403)),
     "get /v1/backup/segments/{number}": Call(list[SavedJob], (200, 403, 404, 422)),
     "post /v1/backup/taken": Call(BackupTaken, (200, 403, 413, 422), BackupTaken),

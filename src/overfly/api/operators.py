@@ -9,6 +9,7 @@ from overfly.api.incidents import incident_routes
 from overfly.api.loss import loss_routes
 from overfly.api.metrics import Metrics
 from overfly.api.monitoring import monitoring_routes
+from overfly.api.orbits import orbit_routes
 from overfly.api.outages import outage_routes
 from overfly.api.trail import trail_routes
 from overfly.contacts.plan import ContactPlan
@@ -20,6 +21,7 @@ def operator_routes(site: SiteCore, contacts: ContactPlan, metrics: Metrics) -> 
     return [
         fleet,
         outages,
+        orbit_routes(site.operators, contacts.fleet),
         incident_routes(site.operators),
         admission_routes(site.operators),
         loss_routes(site.operators),

@@ -17,6 +17,7 @@ from overfly.cli import (
     generate,
     incidents,
     jobs,
+    orbits,
     order,
     orders,
     outages,
@@ -148,6 +149,7 @@ _add_group(
     outages.remove,
     panel=_RUNNING,
 )
+_add_group("orbits", "Give a running fleet new orbits.", orbits.update, orbits.list_versions, panel=_RUNNING)
 _add_group(
     "admission",
     "Pause and resume the admission of new jobs.",

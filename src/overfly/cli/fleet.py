@@ -20,6 +20,7 @@ DEFAULT_SPEED = 120.0
 
 Workload = Annotated[Path, typer.Option(help="The jobs and their times: JSON Lines, plain or .gz.")]
 Faults = Annotated[Path | None, typer.Option(help="The faults to inject: JSON Lines.")]
+Changes = Annotated[Path | None, typer.Option(help="The new orbits to hand in: JSON Lines.")]
 Out = Annotated[Path, typer.Option(help="The folder for the run's record: new, empty, or an earlier record.")]
 Products = Annotated[Path | None, typer.Option(help="A folder to keep the fetched products in.")]
 # TLS encrypts the API and contacts; the gain is in security, and has no figure. It is off since a fleet on one
@@ -34,6 +35,7 @@ def run(
     workload: Workload,
     out: Out,
     faults: Faults = None,
+    changes: Changes = None,
     speed: Speed = DEFAULT_SPEED,
     products: Products = None,
     tls: Tls = False,
@@ -45,7 +47,7 @@ def run(
 
     _warn_of_stand_ins(fleet, tell_inputs(fleet).ops)
     _check_products(products, workload)
-    scenario = Scenario(fleet, workload, faults, out, products)
+    scenario = Scenario(fleet, workload, faults, out, products, changes)
     play(lambda on_status: drive(scenario, speed, on_status, tls=tls), as_json=as_json)
     suggest_check(out)
 
@@ -55,6 +57,7 @@ def simulate(
     workload: Workload,
     out: Out,
     faults: Faults = None,
+    changes: Changes = None,
     seed: Seed = 0,
     cores: Annotated[
         int | None,
@@ -76,7 +79,7 @@ def simulate(
 
     _warn_of_stand_ins(fleet, tell_inputs(fleet).ops)
     _check_products(products, workload)
-    scenario = Scenario(fleet, workload, faults, out, products)
+    scenario = Scenario(fleet, workload, faults, out, products, changes)
     play(lambda on_status: drive(scenario, seed, on_status, cores, speed), as_json=as_json)
     suggest_check(out)
 

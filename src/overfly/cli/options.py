@@ -7,6 +7,8 @@ from typing import Annotated, Any
 
 import typer
 
+from overfly.model.errors import InputError
+
 
 def positive(value: float) -> float:
     if not 0 < value < math.inf:
@@ -34,6 +36,22 @@ FleetFile = Annotated[Path, typer.Option("--fleet", help="The fleet file, such a
 Speed = Annotated[float, typer.Option(callback=positive, help="Mission seconds per second of wall time.")]
 Seed = Annotated[int, typer.Option(help="The random seed. The same seed gives the same result.")]
 AsJson = Annotated[bool, typer.Option("--json", help="Print the result as JSON, for scripts.")]
+
+
+Start = Annotated[str, typer.Option("--from", help="A mission time in seconds, or +SECONDS from now.")]
+
+
+def start_in(start: str) -> float:
+    """Return the number in a `Start`. The caller adds the present time if it begins with a plus."""
+    try:
+        from_s = float(start)
+    except ValueError:
+        from_s = math.nan
+    if not math.isfinite(from_s):
+        raise InputError(
+            f"--from: {start!r} is not a time; give mission seconds, or +600 for ten minutes from now"
+        )
+    return from_s
 
 
 def _range(about: str) -> Any:

@@ -6,9 +6,8 @@ from typing import Annotated
 import typer
 
 from overfly.cli.address import FleetAddress
-from overfly.cli.options import AsJson, positive
+from overfly.cli.options import AsJson, Start, positive, start_in
 from overfly.cli.output import print_json, show
-from overfly.model.errors import InputError
 
 Node = Annotated[str, typer.Argument(help="A satellite or a station.")]
 
@@ -19,22 +18,13 @@ def add(
     for_s: Annotated[
         float, typer.Option("--for", callback=positive, help="How long it lasts, in mission seconds.")
     ],
-    start: Annotated[
-        str, typer.Option("--from", help="A mission time in seconds, or +SECONDS from now.")
-    ] = "+0",
+    start: Start = "+0",
     as_json: AsJson = False,
 ) -> None:
     """Announce an outage. New plans avoid it, and jobs whose plans it would break are planned again now."""
     from overfly.model.outage import PlannedOutage
 
-    try:
-        from_s = float(start)
-    except ValueError:
-        from_s = math.nan
-    if not math.isfinite(from_s):
-        raise InputError(
-            f"--from: {start!r} is not a time; give mission seconds, or +600 for ten minutes from now"
-        )
+    from_s = start_in(start)
     with address.connect() as client:
         if start.startswith("+"):
             from_s += math.ceil(client.outages().now_s)

@@ -3,16 +3,20 @@
 import json
 import math
 from collections.abc import Iterator
+from pathlib import Path
 
 import msgspec
 from msgspec.structs import asdict, replace
 
 from overfly.client.connection import Confirming, Connection, decoded, query_string, segment_of
+from overfly.model.almanac import OrbitsChanged
 from overfly.model.backup import BackupTaken, SavedJob, Snapshot
+from overfly.model.decoding import read_text
 from overfly.model.errors import (
     InputError,
 )
 from overfly.model.incident import Incidents
+from overfly.model.new_orbits import FleetVersions, NewOrbits
 from overfly.model.outage import PlannedOutage, PlannedOutages
 from overfly.model.pause import AdmissionStatus
 from overfly.model.performance import Comparison
@@ -61,6 +65,20 @@ class OperatorCalls(Connection):
     def performance(self) -> list[Comparison]:
         """Return the declared and the observed figures of each op and kind of link. An analyst may not."""
         return self._ask(list[Comparison], "GET", "/v1/fleet/performance")
+
+    def fleet_versions(self) -> FleetVersions:
+        """Return the versions of the fleet after the first. An analyst may not."""
+        return self._ask(FleetVersions, "GET", "/v1/orbits")
+
+    def update_orbits(
+        self, file: Path, from_s: float | None = None, *, dry_run: bool = False
+    ) -> OrbitsChanged:
+        """Give the fleet the orbits in a file of TLEs, OMMs or OEMs, or in a fleet file, whose name ends in `.toml`."""
+        from overfly.model.fleet_file import texts_of
+
+        fleet, elements = texts_of(file) if file.suffix == ".toml" else (None, read_text(file))
+        body = msgspec.json.encode(NewOrbits(elements, fleet, from_s, dry_run))
+        return decoded(OrbitsChanged, self._change("POST", "/v1/orbits", body=body))
 
     def outages(self) -> PlannedOutages:
         """Return the planned outages that are not over yet. An analyst may not, and only an operator changes them."""

@@ -11,6 +11,7 @@ from pathlib import Path
 
 from msgspec import Struct
 
+from overfly.model.almanac import FleetVersion
 from overfly.model.codec import Extensible
 from overfly.model.errors import InputError, OverflyError
 from overfly.model.fleet import Fleet
@@ -159,6 +160,8 @@ class Deployment(Struct, frozen=True):
     """What the control sites' folders and the backups name, so that a restore can tell another fleet's folder."""
     has_desks: bool = False
     """Whether each control site has an order desk. A run that plays a workload needs none."""
+    changes: tuple[FleetVersion, ...] = ()
+    """The versions that the world of a run follows, whatever its nodes hear. They are for the radio and the camera."""
 
     def __post_init__(self) -> None:
         for node, host in () if self.tls else self.layout.hosts.items():

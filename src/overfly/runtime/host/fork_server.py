@@ -20,6 +20,7 @@ from msgspec.structs import replace
 
 from overfly.aio.rpc import BlockingChannel
 from overfly.contacts.plan import ContactPlan
+from overfly.model.almanac import Almanac
 from overfly.planning.moves import Proposer
 from overfly.processes.forks import adopt_orphans, die_with, fork
 from overfly.processes.sharing import prepare_to_fork
@@ -102,7 +103,10 @@ class ForkServer:
         # Little of a node's garbage is cyclic, and a full collection stalls it for mission seconds.
         gc.set_threshold(20_000, 20, 100)
         if name == CONTACT_CACHE:
-            maintain_contact_cache(self._contacts, MissionClock.open(self._deployment.folders.clock))
+            maintain_contact_cache(
+                self._contacts.following(Almanac(self._deployment.changes)),
+                MissionClock.open(self._deployment.folders.clock),
+            )
         else:
             with ending_for_disk_errors(name):
                 NodeProcess(self._deployment, name, self._contacts).run(self._planner, founding=founding)

@@ -8,7 +8,8 @@ import contextlib
 import json
 import ssl
 import threading
-from collections.abc import Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+from functools import partial
 from pathlib import Path
 from urllib.parse import quote
 
@@ -19,15 +20,19 @@ from yarl import URL
 
 from overfly.model import codec
 from overfly.model.confirming import HEADER, MAX_QUESTIONS, QUESTION, WAITED, confirming
-from overfly.model.future import Future
+from overfly.model.fleet_file import texts_of
+from overfly.model.future import Future, spawn
 from overfly.model.job import Answer, JobRecord
 from overfly.model.job_format import GEOJSON, GEOTIFF
+from overfly.model.new_orbits import NewOrbits
 from overfly.model.timeouts import CALL_WALL_S, SAMPLE_WALL_S
 from overfly.runs.analysts import Analysts
 from overfly.runs.calls import Call
+from overfly.runs.operator import Operator
 from overfly.runs.record import Record
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.layout import Deployment
+from overfly.workloads.changes import FleetChange
 from overfly.workloads.scenario import Tally
 from overfly.workloads.workload import Submission, run_limit_s
 
@@ -46,10 +51,25 @@ class HttpTransport:
         self._tasks = tasks
 
     def __call__(self, site: str, call: Call) -> Future[Answer | None]:
+        return self._start(partial(self._ask, site, call))
+
+    def hand_in(self, site: str, change: FleetChange) -> Future[Answer | None]:
+        return self._start(partial(self._hand_in, site, change))
+
+    async def _hand_in(self, site: str, change: FleetChange) -> Answer | None:
+        (fleet, elements), version = texts_of(change.fleet_path), change.version
+        body = msgspec.json.encode(NewOrbits(elements, fleet, version.from_s, version=version.number))
+        try:
+            response, content = await self._confirmed("POST", URL(f"{self._urls[site]}/v1/orbits"), body, {})
+        except (aiohttp.ClientError, OSError):
+            return None
+        return Answer(response.status, reason=content.decode(errors="replace"))
+
+    def _start(self, work: Callable[[], Awaitable[Answer | None]]) -> Future[Answer | None]:
         answer: Future[Answer | None] = Future()
 
         async def ask() -> None:
-            answer.resolve(await self._ask(site, call))
+            answer.resolve(await work())
 
         asking = ask()
         try:
@@ -139,10 +159,14 @@ class Clients:
                 sites = deployment.fleet.sites
                 analysts = Analysts(clock, transport, sites, self._workload, self._record, 0, self._products)
                 analysts.start()
+                operator = Operator(clock, transport.hand_in, sites, self._record.changes())
+                operating = spawn(operator.work())
                 last_round = None
                 while last_round is None or not last_round.done:
                     await asyncio.sleep(SAMPLE_WALL_S)
-                    self.tally, self.settled = analysts.tally, analysts.settled
+                    self.tally, self.settled = analysts.tally, analysts.settled and operator.settled
+                    if operating.done:
+                        operating.result()
                     self.limit_s = max(self.limit_s, analysts.needed_until_s)
                     if self._abandoned.is_set():
                         raise asyncio.CancelledError

@@ -29,6 +29,7 @@ from overfly.runtime.launch.clients import Clients
 from overfly.runtime.launch.local import claim, deploy_locally, renew_credentials, until_signalled
 from overfly.runtime.launch.up import publish_endpoints
 from overfly.runtime.layout import Folders
+from overfly.workloads.changes import read_changes, versions_of
 from overfly.workloads.faults import Fault, read_faults, read_variation
 from overfly.workloads.scenario import RunStatus, Scenario
 from overfly.workloads.workload import read_workload
@@ -65,13 +66,19 @@ class _Run:
         fleet = load_fleet(scenario.fleet_path)
         workload = read_workload(scenario.workload_path)
         faults = read_faults(scenario.faults_path, fleet)
+        changes = read_changes(scenario.changes_path, fleet)
+        self._versions = versions_of(changes)
 
         out = scenario.out.absolute()
         self._folders = folders = Folders(out / "disks", out / EVENTS_FOLDER, out / "logs")
         deployment = deploy_locally(fleet, folders, held, tls=tls, stand_ins=True)
-        deployment = replace(deployment, variation=read_variation(scenario.faults_path))
+        deployment = replace(
+            deployment, variation=read_variation(scenario.faults_path), changes=self._versions
+        )
         claim(out, folders, held)
-        self._record = Record.create(out, scenario.fleet_path, scenario.workload_path, scenario.faults_path)
+        self._record = Record.create(
+            out, scenario.fleet_path, scenario.workload_path, scenario.faults_path, changes
+        )
         for stale in (folders.work, folders.logs):
             shutil.rmtree(stale, ignore_errors=True)
         held.callback(self._tidy)
@@ -93,7 +100,10 @@ class _Run:
         # The contact cache is keyed by the fleet as the fork server decoded it, which turns integer defaults into
         # floats. Encode and decode the fleet here too, to get the same key.
         contacts = ContactPlan(codec.decode(codec.encode(self._fleet), Fleet), self._folders.contacts)
-        self._record.write_contacts(contacts.rows(0, self._end_s), read_meters([self._folders.work]))
+        contacts.almanac.set(self._versions)
+        self._record.write_contacts(
+            contacts.rows(0, self._end_s), read_meters([self._folders.work]), contacts
+        )
         return self._record.finish(
             speed=self._speed,
             wall_s=self._usage.wall_s,

@@ -16,6 +16,7 @@ import psutil
 
 from overfly.contacts.plan import ContactPlan
 from overfly.imaging.computer import OnBoardComputer
+from overfly.model.almanac import Almanac
 from overfly.model.bundles import Bundle
 from overfly.model.contact import Contact
 from overfly.model.inventory import Damaged
@@ -83,6 +84,8 @@ class ProcessHost:
         self.signing_key = self.identity.signing_key
         self.maker_keys = maker_keys(deployment, name)
         addresses = deployment.layout.addresses("radio")
+        if deployment.changes:
+            contacts = contacts.following(Almanac(deployment.changes))
         self.true_orbits = contacts.almanac
         self.radio = Radio(
             fleet,

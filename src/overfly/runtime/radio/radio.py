@@ -23,6 +23,7 @@ from overfly.dtn.wire.bundles import Codec, node_id
 from overfly.dtn.wire.errors import Untrusted, WireError
 from overfly.dtn.wire.messages import Reason
 from overfly.dtn.wire.tcpcl import Acknowledged, Greeted, Received
+from overfly.model.almanac import FIRST_VERSION
 from overfly.model.bundles import Bundle
 from overfly.model.contact import Contact
 from overfly.model.errors import OverflyError
@@ -50,6 +51,10 @@ class Contacts(Protocol):
     def of(self, node: str, start_s: float, end_s: float) -> list[Contact]: ...
 
     def closes_s(self, sender: str, hop: Hop) -> float: ...
+
+    def added_in(self, node: str, peer: str, start_s: float, end_s: float) -> int: ...
+
+    def allows_pass(self, satellite: str, station: str, start_s: float, end_s: float) -> bool: ...
 
 
 class Radio:
@@ -129,6 +134,10 @@ class Radio:
         bisect.insort(self._links, link, key=lambda link: link.contact.start_s)
         if (contact.peer, contact.start_s) in self._cancelled:
             self.cancel(contact)
+        if contact.is_booked and not self._contacts.allows_pass(
+            *self._ends(link), contact.start_s, contact.end_s
+        ):
+            link.cancel()
         if link.dials:
             clock.at(contact.start_s - self._context.timeouts.dial_ahead_s, link.dial)
         clock.at(contact.start_s, partial(self._open, link))
@@ -208,7 +217,22 @@ class Radio:
         for contact in self._contacts.of(self._name, from_s, self._read_to_s):
             new = contact.end_s > from_s if under_way else contact.start_s >= from_s
             if new and contact.start_s < self._read_to_s:
-                self.point(contact)
+                added_in = self._contacts.added_in(self._name, contact.peer, contact.start_s, contact.end_s)
+                if added_in == FIRST_VERSION:
+                    self.point(contact)
+                else:
+                    clock.at(
+                        contact.start_s - self._fleet.pointing_s,
+                        partial(self._point_if_heard, contact, added_in),
+                    )
+
+    def _point_if_heard(self, contact: Contact, added_in: int) -> None:
+        if self._context.core.would_point(added_in, contact.start_s):
+            self.point(contact)
+
+    def _ends(self, link: Link) -> tuple[str, str]:
+        """Return the link's two nodes in the fleet's order, which has the satellite of a pass first."""
+        return (self._name, link.contact.peer) if link.dials else (link.contact.peer, self._name)
 
     def _open(self, link: Link) -> None:
         # The core identifies a link by its peer, so the previous contact with this peer must end first.
@@ -227,7 +251,7 @@ class Radio:
             link.finish()
 
     def _write_meter(self, link: Link) -> None:
-        a, b = sorted((self._name, link.contact.peer), key=self._fleet.index.__getitem__)
+        a, b = self._ends(link)
         csv.writer(self._meter, lineterminator="\n").writerow(
             (a, b, link.contact.start_s, link.control_bytes)
         )

@@ -1,0 +1,72 @@
+"""Serves the calls with which operators give a running fleet new orbits, and list its versions."""
+
+import asyncio
+from datetime import timedelta
+from pathlib import Path
+
+from fastapi import APIRouter, Request, Response
+
+from overfly.aio.bridge import awaited
+from overfly.api.access import OBSERVERS_TOO, holder_of
+from overfly.api.preconditions import precondition_of, with_version
+from overfly.api.replies import as_http_errors, json_body, respond
+from overfly.api.waiting import waiting_for
+from overfly.ground.service.operators import OperatorService
+from overfly.model.almanac import FleetVersion
+from overfly.model.element_file import parse_elements
+from overfly.model.errors import InputError
+from overfly.model.fields import convert
+from overfly.model.fleet import Elements, Fleet
+from overfly.model.fleet_file import parse_fleet_alone
+from overfly.model.job import Answer
+from overfly.model.new_orbits import MOST_AHEAD_S, NewOrbits, orbits_in, require_known
+from overfly.model.preconditions import ORBITS_VERSION
+
+
+def orbit_routes(service: OperatorService, fleet: Fleet) -> APIRouter:
+    """`fleet` is as its file has it, before any guard time is fitted to the clock's speed."""
+    routes = APIRouter(prefix="/v1/orbits", tags=["operators"], dependencies=[OBSERVERS_TOO])
+
+    @routes.get("")
+    async def list_versions() -> Response:
+        """List the versions of the fleet after the first, and give the mission time."""
+        if isinstance(version := await awaited(service.version(ORBITS_VERSION)), Answer):
+            return respond(version)
+        return with_version(respond(await awaited(service.fleet_versions())), version)
+
+    @routes.post("", status_code=201)
+    async def update_orbits(request: Request) -> Response:
+        """Hand in new orbits. The answer is 200 after a dry run, or if none is new, so the call is safe to repeat."""
+        precondition, now_s = precondition_of(request, routes.prefix), service.now_s
+        with as_http_errors():
+            asked = convert(await json_body(request), NewOrbits, "body")
+            from_s = now_s if asked.from_s is None else asked.from_s
+            if from_s > now_s + MOST_AHEAD_S and not asked.version:
+                raise InputError(f"from_s: is over a day away; give mission time, which is now {now_s:.0f} s")
+            orbits = await asyncio.to_thread(read_orbits, asked, fleet, max(from_s, now_s))
+        draft = FleetVersion.of(asked.version or 0, now_s, from_s, orbits, holder_of(request).signature)
+        answer = await awaited(
+            service.change_orbits(draft, waiting_for(request), precondition, is_dry_run=asked.dry_run)
+        )
+        return (
+            Response(answer.body, answer.code, media_type="application/json")
+            if answer.body
+            else respond(answer)
+        )
+
+    return routes
+
+
+def read_orbits(asked: NewOrbits, fleet: Fleet, from_s: float) -> tuple[Elements, ...]:
+    """Return the orbits that are handed in. Raise `InputError` if any part of them is wrong."""
+    from overfly.orbits.oem import fit_oem, is_oem  # loads Skyfield, which every node would otherwise carry
+
+    if asked.fleet is not None:
+        return orbits_in(parse_fleet_alone(asked.fleet, asked.elements or ""), fleet, "fleet")
+    if asked.elements is None:
+        raise InputError("body: it has no orbits; give the text of a file as `elements` or as `fleet`")
+    if is_oem(asked.elements):
+        return fit_oem(asked.elements, "elements", fleet, from_s)
+    orbits = parse_elements(asked.elements, Path("elements"), fleet.epoch + timedelta(seconds=from_s))
+    require_known(orbits, fleet, "elements")
+    return orbits

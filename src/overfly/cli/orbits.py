@@ -1,0 +1,54 @@
+"""Commands with which an operator gives a running fleet new orbits."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from overfly.cli.address import FleetAddress
+from overfly.cli.options import AsJson, Start, start_in
+from overfly.cli.output import print_json, show
+
+_NAMED = 10
+
+
+def update(
+    address: FleetAddress,
+    file: Annotated[
+        Path, typer.Argument(help="TLEs, OMMs or OEMs of any of the satellites, or a fleet file (.toml).")
+    ],
+    start: Start = "+1800",
+    dry_run: Annotated[bool, typer.Option("--dry-run", help="Only say what would be touched.")] = False,
+    as_json: AsJson = False,
+) -> None:
+    """Hand in new orbits. Only the jobs that lose a capture or a contact by them are planned again."""
+    from_s = start_in(start)
+    with address.connect() as client:
+        if start.startswith("+"):
+            from_s += round(client.fleet_versions().now_s)
+        done = client.update_orbits(file, from_s, dry_run=dry_run)
+    if not done.satellites:
+        return show(done, f"None of these orbits is new. The fleet stays at version {done.version}.", as_json)
+    gives, lose = ("would give", "would lose") if dry_run else ("gives", "lose")
+    text = (
+        f"Version {done.version} {gives} new orbits from {done.from_s:.15g} s.\n"
+        f"  Satellites: {_some(done.satellites)}\n  Jobs that {lose} a capture or a contact: {_some(done.jobs)}"
+    )
+    show(done, text, as_json)
+
+
+def list_versions(address: FleetAddress, as_json: AsJson = False) -> None:
+    """List the versions of the fleet."""
+    with address.connect() as client:
+        known = client.fleet_versions()
+    if as_json:
+        return print_json(known)
+    print(f"Mission time is {known.now_s:.0f} s.\n  Version 1 is the fleet file.")
+    for one in known.versions:
+        print(
+            f"  Version {one.version} holds from {one.from_s:.15g} s. New orbits: {one.satellites}, by {one.by}."
+        )
+
+
+def _some(names: tuple[str, ...]) -> str:
+    return f"{len(names)} ({', '.join(names[:_NAMED])}{', ...' * (len(names) > _NAMED)})" if names else "none"

@@ -1,0 +1,125 @@
+"""The files in which new orbits come. A bad one is refused whole."""
+
+import math
+from datetime import timedelta
+from pathlib import Path
+
+import numpy as np
+import pytest
+from sgp4.api import WGS72, Satrec
+from skyfield.api import EarthSatellite, load
+from skyfield.framelib import ICRS, itrs
+from skyfield.sgp4lib import TEME
+
+from overfly.api.orbits import read_orbits
+from overfly.model.errors import InputError
+from overfly.model.fleet import Fleet
+from overfly.model.fleet_file import load_fleet, texts_of
+from overfly.model.new_orbits import NewOrbits
+from overfly.orbits.earth import days_since_j2000
+from overfly.orbits.ephemeris import Propagator
+from overfly.workloads.changes import read_changes
+from tests.new_orbits import Shift, omm_text, write_changing_fleet
+from tests.swarm.fleets import fleet_of, text_of
+
+FLEET, TIMES_S = fleet_of("sparse"), np.arange(0.0, 90_000, 120)
+TIMES = [FLEET.epoch + timedelta(seconds=time_s) for time_s in TIMES_S]
+FRAMES = {"EME2000": ICRS, "TEME": TEME, "ITRF2014": itrs}
+
+
+def states(frame: str, eccentricity: float = 0.001, inclination_deg: float = 97.4) -> np.ndarray:
+    satrec, days = Satrec(), days_since_j2000(FLEET.epoch) + 18_263.5
+    satrec.sgp4init(
+        WGS72, "i", 1, days, 3e-4, 0, 0, eccentricity, 1, math.radians(inclination_deg), 2, 0.064, 3
+    )
+    at = EarthSatellite.from_satrec(satrec, scale := load.timescale()).at(scale.from_datetimes(TIMES))
+    position, velocity = at.frame_xyz_and_velocity(FRAMES[frame])
+    return np.vstack((position.km, velocity.km_per_s)).T
+
+
+def oem(frame: str = "TEME", *orbit: float, as_xml: bool = False) -> str:
+    keys = {"OBJECT_NAME": "s-003", "CENTER_NAME": "EARTH", "REF_FRAME": frame, "TIME_SYSTEM": "UTC"}
+    rows = [
+        [f"{time:%Y-%m-%dT%H:%M:%S}", *map(str, row)]
+        for time, row in zip(TIMES, states(frame, *orbit), strict=True)
+    ]
+    if not as_xml:
+        lines = (
+            "META_START",
+            *(f"{key} = {value}" for key, value in keys.items()),
+            "META_STOP",
+            *map(" ".join, rows),
+        )
+        return "\n".join(("CCSDS_OEM_VERS = 2.0", *lines))
+
+    def tags(pairs: object) -> str:
+        return "".join(f"<{key}>{value}</{key}>" for key, value in pairs)
+
+    columns = "EPOCH", "X", "Y", "Z", "X_DOT", "Y_DOT", "Z_DOT"
+    data = tags(("stateVector", tags(zip(columns, row, strict=True))) for row in rows)
+    segment = tags((("metadata", tags(keys.items())), ("data", data)))
+    return f'<oem id="CCSDS_OEM_VERS" version="2.0"><body><segment>{segment}</segment></body></oem>'
+
+
+@pytest.mark.parametrize("orbit", [(0.001, 97.4), (0.0, 53), (0.03, 5)])
+@pytest.mark.parametrize(("frame", "as_xml"), [("EME2000", False), ("TEME", True), ("ITRF2014", False)])
+def test_elements_follow_an_ephemeris_for_a_day(frame: str, as_xml: bool, orbit: tuple[float, float]) -> None:
+    orbits = read_orbits(NewOrbits(oem(frame, *orbit, as_xml=as_xml)), FLEET, 1000)
+    off_km = Propagator(FLEET, orbits).positions_km(TIMES_S)[:, 0] - states("ITRF2014", *orbit)[:, :3]
+    assert [one.name for one in orbits] == ["s-003"]
+    assert np.linalg.norm(off_km, axis=1).max() < 0.3
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "saying"),
+    [
+        ("s-003", "Sputnik", "names 0 satellites"),
+        ("= UTC", "= TAI", "`TIME_SYSTEM`"),
+        ("= TEME", "= RTN", "`REF_FRAME`"),
+        ("= TEME", "= ITRF", "miss its states by|no orbit of the Earth"),
+        ("T05:00:00 ", "T05:00:00 x", "a time and six numbers"),
+        ("2027-01-0", "2026-01-0", "give a later ephemeris"),
+        ("META_START", "", "no segment has"),
+    ],
+)
+def test_a_bad_ephemeris_is_refused(old: str, new: str, saying: str) -> None:
+    with pytest.raises(InputError, match=saying):
+        read_orbits(NewOrbits(oem().replace(old, new)), FLEET, 0)
+
+
+@pytest.fixture
+def fleet(tmp_path: Path) -> Fleet:
+    return load_fleet(write_changing_fleet(tmp_path, text_of("sparse"), [Shift(10, 20, {"3": 60})])[0])
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "saying"),
+    [
+        ("capture_s = 15", "capture_s = 16", "`satellite` differs, but only orbits"),
+        ("lat = 78.23", "lat = 78", "`station` differs"),
+        ("oregon", "utah", "oregon is missing"),
+        ("2027-01-04", "2027-01-05", "`epoch` differs"),
+        ("[overfly]", '[overfly]\nimagery = "/etc"', "`overfly` differs"),
+    ],
+)
+def test_a_fleet_file_may_change_only_orbits(
+    fleet: Fleet, tmp_path: Path, old: str, new: str, saying: str
+) -> None:
+    text, elements = texts_of(tmp_path / "version-2.toml")
+    assert len(read_orbits(NewOrbits(elements, text), fleet, 0)) == len(fleet.satellites)
+    with pytest.raises(InputError, match=saying):
+        read_orbits(NewOrbits(elements, text.replace(old, new)), fleet, 0)
+
+
+def test_elements_may_leave_satellites_out_but_add_none(fleet: Fleet) -> None:
+    assert len(read_orbits(NewOrbits(omm_text(fleet.satellites[:2])), fleet, 0)) == 2
+    with pytest.raises(InputError, match="no satellite 8"):
+        read_orbits(NewOrbits(omm_text(fleet.satellites * 2)), fleet, 0)
+
+
+def test_a_change_may_not_hold_before_it_is_handed_in(fleet: Fleet, tmp_path: Path) -> None:
+    path = tmp_path / "changes.jsonl"
+    assert read_changes(path, fleet)[0].version.satellites == ("3",)
+    path.write_text(path.read_text().replace("20", "5"))
+    with pytest.raises(InputError, match="line 1: `from` is 5"):
+        read_changes(path, fleet)

@@ -1,0 +1,78 @@
+"""New orbits on real processes: in a run that `overfly check` judges, and by an operator's command."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+from random import Random
+
+import pytest
+
+from overfly.client import Client
+from overfly.model.errors import InputError, OverflyError
+from overfly.model.fleet_file import load_fleet
+from overfly.model.principal import Principal
+from overfly.workloads.faults import Fault
+from tests.cluster.fleets import PATIENCE_WALL_S, events, eventually, three_site_fleet
+from tests.cluster.test_run import JOBS, play
+from tests.cluster.test_up import up
+from tests.fleets import JOB, small
+from tests.new_orbits import Shift, refresh, write_changing_fleet
+
+SHIFTS = Shift(600, 900, refresh(len(small().satellites), Random(0))), Shift(1200, 1200, {"3": 400, "11": 60})
+
+
+def test_a_run_follows_its_changes(tmp_path: Path) -> None:
+    fleet, changes = write_changing_fleet(tmp_path, three_site_fleet(tmp_path).read_text(), SHIFTS)
+    summary = play(tmp_path, [Fault(1500, "dropout", "5", for_s=600)], "--changes", str(changes), fleet=fleet)
+    assert summary["delivered"] == JOBS
+    assert {event["version"] for event in events(tmp_path / "out", "fleet_changed")} == {2, 3}
+
+
+def test_an_operator_hands_in_orbits_and_they_outlast_a_restart(tmp_path: Path) -> None:
+    fleet, _ = write_changing_fleet(tmp_path, three_site_fleet(tmp_path).read_text(), SHIFTS)
+    data, nodes = tmp_path / "data", set(load_fleet(fleet).names)
+
+    def update(file: str, *options: str) -> dict[str, object]:
+        command = [
+            sys.executable,
+            "-m",
+            "overfly",
+            "orbits",
+            "update",
+            tmp_path / file,
+            "--data",
+            data,
+            "--json",
+        ]
+        return json.loads(subprocess.run([*command, *options], capture_output=True, check=True).stdout)
+
+    def all_have(version: int) -> bool:
+        return {
+            event["node"] for event in events(data, "fleet_heard") if event["version"] == version
+        } == nodes
+
+    with up(fleet, data) as first, Client.from_folder(data, retry_for_s=PATIENCE_WALL_S) as operator:
+        operator.submit(JOB)
+        (tmp_path / "torn.json").write_text((tmp_path / "version-2.json").read_text()[:-50])
+        with pytest.raises(InputError, match="not valid JSON"):
+            operator.update_orbits(tmp_path / "torn.json")
+        for role in ("analyst", "observer"):
+            token = operator.add_token(Principal(role, role))
+            with (
+                Client(first.urls, token, retry_for_s=PATIENCE_WALL_S) as other,
+                pytest.raises(OverflyError, match=r"operator|may only read"),
+            ):
+                other.update_orbits(tmp_path / "version-2.json")
+        assert update("version-2.json", "--dry-run")["version"] == 2
+        assert operator.fleet_versions().versions == ()
+        assert update("version-2.json")["version"] == 2
+        assert update("version-2.toml")["satellites"] == []
+        eventually(lambda: all_have(2), first.launcher)
+        first.launcher.terminate()
+        assert first.launcher.wait(PATIENCE_WALL_S) == 0
+    with up(fleet, data) as second, Client.from_folder(data, retry_for_s=PATIENCE_WALL_S) as operator:
+        assert operator.update_orbits(tmp_path / "version-3.toml").version == 3
+        assert [one.satellites for one in operator.fleet_versions().versions] == [len(small().satellites), 2]
+        eventually(lambda: all_have(3), second.launcher)
+        assert second.product(JOB["key"])

@@ -1,5 +1,7 @@
 """Routes telecommands from ground control to satellites, and predicts when their answers will be back."""
 
+import math
+from collections import OrderedDict
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
@@ -15,12 +17,16 @@ from overfly.model.contact import BrokenContact
 from overfly.model.fleet import GROUND
 from overfly.model.messages import (
     ON_TIME_S,
+    EndJobs,
     Execute,
     Telecommand,
 )
 from overfly.model.plan import CommandRoute
 from overfly.model.ports import SiteHost
 from overfly.model.timeouts import BEAT_WALL_S
+
+_CROSSING_S = 900
+"""Word of an end is counted on only if it takes less than this, and is remembered for as long after it is due."""
 
 
 class Awaited(NamedTuple):
@@ -59,14 +65,15 @@ class CommandRouter:
         """Return when a telecommand could reach each satellite that is not suspected, if that is by `until_s`."""
         return self._router.from_ground(self._state.now_s, self._state.to_avoid(), until_s)
 
-    def route(self, satellite: str, also_avoid: Iterable[str] = ()) -> CommandRoute | None:
+    def route(self, satellite: str, also_avoid: Iterable[str] = (), from_s: float = 0) -> CommandRoute | None:
         """Return the quickest route that avoids suspected nodes, and planned outages too if that is possible.
 
+        It leaves now, or at `from_s` if that is later.
         A station's route has no hops, as it takes its telecommands over the terrestrial network.
         """
         if self._state.fleet.is_station(satellite):
             return CommandRoute(satellite, ()) if self._state.membership.hears(satellite) else None
-        now_s, avoid = self._state.now_s, self._state.to_avoid().union(also_avoid) - {satellite}
+        now_s, avoid = max(from_s, self._state.now_s), self._state.to_avoid().union(also_avoid) - {satellite}
         quickest = way = self._router.to_satellite(satellite, now_s, avoid)
         while way is not None and (crossed := self._state.outages.crossing_route(way, now_s)):
             avoid = avoid.union(crossed)
@@ -93,7 +100,22 @@ class Uplinks:
 
     def __init__(self, host: SiteHost, router: CommandRouter, tell: Callable[[str, Message], None]) -> None:
         self.router, self.signer, self.tell = router, Signer(host, on_ground=True), tell
+        self._clock = host
+        self._ends_s: OrderedDict[tuple[str, str], float] = OrderedDict()
+        """By satellite and job: when the latest word of the job's end is due there."""
         self._warrantor = Warrantor(host.sealing_key, host.signing_key)
+
+    def end_is_on_its_way(self, satellite: str, key: str, at_s: float) -> bool:
+        """Return whether word of a job's end has been sent that could not have reached the satellite by `at_s`."""
+        return at_s < self._ends_s.get((satellite, key), -math.inf)
+
+    def _note_ends(self, satellite: str, ended: EndJobs, due_s: float) -> None:
+        ends_s, now_s = self._ends_s, self._clock.now()
+        while ends_s and next(iter(ends_s.values())) < now_s - _CROSSING_S:
+            ends_s.popitem(last=False)
+        for job in ended.jobs if due_s < now_s + _CROSSING_S else ():
+            ends_s[satellite, job.key] = due_s
+            ends_s.move_to_end((satellite, job.key))
 
     def send(
         self, satellite: str, telecommand: Telecommand, way: CommandRoute | None = None
@@ -112,4 +134,6 @@ class Uplinks:
         elif way:
             body = self.signer.sign(satellite, self.router.with_charges(satellite, telecommand))
             self.tell(way.station, Uplink(address(way.station, satellite, body, way.route)))
+            if isinstance(telecommand, EndJobs):
+                self._note_ends(satellite, telecommand, way.route[-1].end_s)
         return way

@@ -5,12 +5,14 @@ nothing but another copy of the command.
 
 The commands of a plan that begins hours ahead are held back until its `uplink_s`.
 
-A command with relays is sent twice. The second copy does not arrive before the first can have left the ground, so a
-station whose slow uplink delays the first knows that the job is still waiting for it.
+A command with relays is sent twice, by different ways. If there is time, the second copy waits until the first is
+overdue, and so is seldom sent. It never arrives before the first can have left the ground, so a station whose slow
+uplink delays the first knows that the job is still waiting for it.
 """
 
 import math
 from collections.abc import Iterable
+from itertools import pairwise
 
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.jobs.actions import Action, SendToSatellite
@@ -21,7 +23,7 @@ from overfly.model.messages import (
     Execute,
     Telecommand,
 )
-from overfly.model.plan import CommandRoute
+from overfly.model.plan import CommandRoute, Plan
 
 
 class Commands:
@@ -33,8 +35,10 @@ class Commands:
         self._held: dict[str, CommandRoute | None] = {}
         """The satellites whose commands are held back until `_uplink_s`, each with the route that is reserved then."""
         self._uplink_s = 0.0
-        self._to_copy: dict[str, CommandRoute] = {}
-        """The satellites whose second copies wait for the first copy's pass, each with the first's route."""
+        self._to_copy: dict[str, tuple[float, CommandRoute]] = {}
+        """The satellites whose second copies wait, each with the time until which it does, and the first's route."""
+        self._needed_s: dict[str, float] = {}
+        """When each satellite first needs its command. One that is not listed needs it at once."""
 
     def issue(self, live: LiveJob, expires_s: float, *, use_reserved_routes: bool) -> None:
         """Send a command to each satellite whose part of the plan has changed.
@@ -47,6 +51,8 @@ class Commands:
         )
         blamed = {node: revision.at_s for revision in live.revisions for node in revision.about}
         allowance_s = self._state.allowance_s
+        # A satellite's later commands may take work away, which it must hear of at once.
+        self._needed_s = {node: at_s for node, at_s in _first_uses_s(plan).items() if node not in self.latest}
         for node in dict.fromkeys([*self.latest, *working, *plan.command_routes]):
             old, new = self.latest.get(node), _command(live, node, expires_s, blamed, allowance_s)
             if (
@@ -86,7 +92,7 @@ class Commands:
 
     def next_due_s(self) -> float:
         due_s = min((awaited.answer_due_s for awaited in self._awaited.values()), default=math.inf)
-        due_s = min([due_s, *(first.route[0].opens_s for first in self._to_copy.values())])
+        due_s = min([due_s, *(copy_s for copy_s, _ in self._to_copy.values())])
         return min(due_s, self._uplink_s) if self._held else due_s
 
     def send_due(self) -> None:
@@ -99,9 +105,10 @@ class Commands:
                     way and not is_late and avoid.isdisjoint((way.station, *(hop.to for hop in way.route)))
                 )
                 self._send_first(satellite, way if is_open else self._router.route(satellite))
-        for satellite, first in list(self._to_copy.items()):
-            if first.route[0].opens_s <= self._state.now_s:
-                self._send_second(satellite, self._to_copy.pop(satellite))
+        for satellite, (copy_s, first) in list(self._to_copy.items()):
+            if copy_s <= self._state.now_s:
+                del self._to_copy[satellite]
+                self._send_second(satellite, first)
         for satellite, awaited in self._awaited.items():
             if awaited.answer_due_s <= self._state.now_s:
                 self._send_command(satellite, None)
@@ -116,14 +123,25 @@ class Commands:
 
     def _send_first(self, satellite: str, way: CommandRoute | None) -> None:
         if self._send_command(satellite, way) and way and len(way.route) > 1:
-            self._send_second(satellite, way)
+            if self._can_wait(satellite, way, overdue_s := self._awaited[satellite].answer_due_s):
+                self._to_copy[satellite] = overdue_s, way
+            else:
+                self._send_second(satellite, way)
+
+    def _can_wait(self, satellite: str, first: CommandRoute, until_s: float) -> bool:
+        """Return whether a second copy that left at `until_s` would still be there in good time."""
+        by_s = self._needed_s.get(satellite, 0) - self._state.fleet.policy.detection.answer_slack_s
+        if until_s >= by_s:
+            return False
+        way = self._router.route(satellite, [hop.to for hop in first.route], until_s)
+        return way is not None and way.route[-1].end_s < by_s
 
     def _send_second(self, satellite: str, first: CommandRoute) -> None:
         """Send a second copy by other relays. A lost command would be noticed too late for its capture."""
         if (way := self._router.route(satellite, [hop.to for hop in first.route])) is None:
             return
         if max(self._state.now_s, *(hop.opens_s for hop in way.route)) < first.route[0].opens_s:
-            self._to_copy[satellite] = first
+            self._to_copy[satellite] = first.route[0].opens_s, first
         else:
             self.send(satellite, Execute(self.latest[satellite], is_unbooked=True), way)
 
@@ -138,6 +156,18 @@ class Commands:
         way = self.send(satellite, Execute(self.latest[satellite], is_unbooked=way is None), way)
         self._awaited[satellite] = self._router.awaited(satellite, way)
         return True
+
+
+def _first_uses_s(plan: Plan) -> dict[str, float]:
+    """Return when each node first has a task, or a contact by which it is to send or receive pieces."""
+    uses = [(task.start_s, task.node) for task in plan.tasks]
+    for transfer in plan.transfers:
+        uses += (
+            (transfer.route[0].opens_s, transfer.source),
+            (transfer.route[-1].opens_s, transfer.destination),
+        )
+        uses += ((onward.opens_s, hop.to) for hop, onward in pairwise(transfer.route))
+    return {node: at_s for at_s, node in sorted(uses, reverse=True)}
 
 
 def _command(

@@ -87,22 +87,26 @@ class Copies:
     def sightings(self, node: str, plan: Plan, start_s: float) -> dict[str, Telecommand]:
         """Return, by satellite, word of the other holders of the pieces that `node` has just reported.
 
-        Without such word, a satellite sends a spare. None is needed for a job that began at `start_s` and will have
-        ended by the time that any satellite would.
+        Without such word, a satellite sends a spare. None is needed if the job, which began at `start_s`, will have
+        ended by the time that any satellite would. A belief in a copy is no older than its output.
         """
         now_s, retry_s = self._state.now_s, self._policy.spare_retry_s
-        if max(now_s, plan.delivery_s) + retry_s < start_s + BELIEVE_S:
+        if (over_s := max(now_s, plan.delivery_s) + retry_s) < start_s + BELIEVE_S:
             return {}
         on_ground = {GROUND, *(station.name for station in self._state.fleet.stations)}
         news: dict[str, dict[tuple[str, float], dict[Output, list[int]]]] = {}
+        made_s = {task.output: task.start_s for task in plan.tasks if task.start_s <= now_s}
         for output in self._holders.has_what(node):
+            if over_s < made_s.get(output, start_s) + BELIEVE_S:
+                continue
             for piece, seen in self._who_has(output).items():
                 for holder in (holder for holder in seen if holder not in on_ground and len(seen) > 1):
                     others = [other for other in seen if other != holder]
                     if output in self._telemetry.cloudy:  # Word of a station would have a look copied again.
                         others = [other for other in others if other not in on_ground] or others
                     other = max(others, key=seen.__getitem__)
-                    if seen[other] >= self._told_s.get((holder, output, piece), start_s) + retry_s:
+                    told_s = self._told_s.get((holder, output, piece), made_s.get(output, start_s))
+                    if seen[other] >= told_s + retry_s:
                         self._told_s[holder, output, piece] = seen[other]
                         outputs = news.setdefault(holder, {}).setdefault((other, seen[other]), {})
                         outputs.setdefault(output, []).append(piece)

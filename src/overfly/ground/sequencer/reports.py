@@ -58,8 +58,10 @@ class JobReports:
             owner.send(said.Reported(replace(telemetry, reports=tuple(reports))))
         for other in changed:
             self._shards.send_all(said.NodeChanged(other))
-        if unknown:
-            self._look_up(node, partial(self._tell_satellite_if_ended, telemetry, list(unknown)))
+        if untold := [
+            key for key in unknown if not self._uplinks.end_is_on_its_way(node, key, telemetry.at_s)
+        ]:
+            self._look_up(node, partial(self._tell_satellite_if_ended, telemetry, untold))
 
     def _look_up(self, node: str, work: Callable[[], Awaitable[None]]) -> None:
         """Read the records for a node, unless too much is being read for it. It will then report the job again."""

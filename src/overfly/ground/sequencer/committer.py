@@ -78,6 +78,12 @@ class Committer:
         self._revisions |= {job: old.revision for job, old in before.items() if old.revision is not None}
         return list(before)
 
+    def free_mb(self, satellite: str, from_s: float) -> float:
+        """Return how much of a store stays free from `from_s` on, also if the unsaved changes are taken back."""
+        free_mb = self.ledger.free_mb(satellite, from_s)
+        with self.ledger.supposing([jobs[key].reservations for key, jobs in self.unsaved.items()]):
+            return min(free_mb, self.ledger.free_mb(satellite, from_s))
+
     def is_current(self, plan: Plan) -> bool:
         return self._revisions.get(plan.job) == plan.revision
 

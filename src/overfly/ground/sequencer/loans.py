@@ -98,7 +98,7 @@ class Loans:
         )
         until_s = old.until_s
         if lone and lone.wanted_mb and node not in state.stores.overfull:
-            free_mb = self._committer.ledger.free_mb(node, state.now_s)
+            free_mb = self._committer.free_mb(node, state.now_s)
             size_mb = max(size_mb, min(math.ceil(lone.wanted_mb), math.floor(old.size_mb + free_mb)))
             if size_mb != old.size_mb or until_s < state.now_s + LEASE_S / 2:
                 until_s = state.now_s + LEASE_S

@@ -115,7 +115,9 @@ class JobRunner:
         return self._endings[key]
 
     def handle(self, controller: JobController, event: events.Event) -> None:
-        if (waiting := self._movable.held.get(controller.record.key)) is not None:
+        if self.controllers.get(key := controller.record.key) is not controller:
+            return  # It has been closed or replaced, and this is one of its timers.
+        if (waiting := self._movable.held.get(key)) is not None:
             waiting.append(event)
         else:
             self._perform_all(controller, self._actions_for(controller, event))

@@ -96,6 +96,12 @@ def prepare_shards(
     def count(rounds: float) -> None:
         stream.send(Lagged(rounds))
 
+    def watch_backlog() -> None:
+        """A queue makes no timer late, so it is counted as a lag by itself."""
+        if stream.lag_s > fleet.policy.queue.slow_clock_backlog_s:
+            count(1)
+        host.at(host.now() + ROUND_WALL_S * host.speed, watch_backlog)
+
     async def run(connection: socket.socket) -> None:
         crash_on_loop_errors(host.crash)
         stream.send(Started(os.getpid()))
@@ -104,6 +110,7 @@ def prepare_shards(
             host.clock.notice_freezes(ROUND_WALL_S)
             jobs, has_slots = core.jobs.controllers.keys, site in fleet.working_stations
             OverrunWatch(host.clock, fleet.settings, jobs, report, count, on_ground=True, has_slots=has_slots)
+            watch_backlog()
             await stream.run(
                 connection, lambda word: (stream.send if isinstance(word, Ping) else core.link.receive)(word)
             )

@@ -7,7 +7,7 @@ from unittest.mock import patch
 import pytest
 
 from overfly.ground.uplink import Uplinks
-from overfly.model.messages import EndJobs, Execute, Telemetry
+from overfly.model.messages import EndJobs, Execute, Report, Telemetry
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_moves import lose_commands
 
@@ -34,16 +34,16 @@ def test_an_end_is_told_again_only_for_a_report_made_after_it_was_due(tmp_path: 
     stage = Stage(tmp_path, chain(), shape="dense")
     maker = stage.until("captured")["node"]
 
-    def ends_sent_for_a_report() -> int:
+    def ends_sent_for_a_report(at_s: float) -> int:
         with patch.object(Uplinks, "send", autospec=True, side_effect=Uplinks.send) as send:
-            stage.downlink(Telemetry(maker, 0, stage.now_s, (), (), stored_mb={"a": 100}))
+            stage.downlink(Telemetry(maker, 0, at_s, (Report("a", 1, True, (), (), (), (), (), ()),), ()))
             stage.run(3)
         return sum(
             call.args[1] == maker and isinstance(call.args[2], EndJobs) for call in send.call_args_list
         )
 
-    stage.until("delivered")
+    ended_s = stage.until("delivered")["t"]
     stage.run(3)
-    assert ends_sent_for_a_report() == 0
+    assert ends_sent_for_a_report(ended_s - 1) == 0
     stage.run(900)
-    assert ends_sent_for_a_report() == 1
+    assert ends_sent_for_a_report(stage.now_s) == 1

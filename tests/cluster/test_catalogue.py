@@ -98,6 +98,7 @@ def test_a_team_finds_and_opens_its_own_products_at_every_site_and_nobody_elses(
                 ("search?filter=a", 422),
             ]:
                 assert answer("GET", f"{url}/stac/{path}", headers=headers).status_code == code
+            assert answer("POST", f"{url}/stac/search", headers=headers, json=[0]).status_code == 400
             assert answer("GET", f"{url}/stac/search").status_code == 401
 
         for url in fleet.urls:
@@ -129,6 +130,7 @@ def test_a_team_finds_and_opens_its_own_products_at_every_site_and_nobody_elses(
         kill(fleet, "overfly desk")
         check_searches(fleet.urls[1])
         operator.revoke_token("ada")
+        operator.add_token(Principal("ada", "analyst", team="ports"))
         assert answer("GET", link.url).status_code == 403
         for page in ("orders", "stac"):
             assert answer("GET", f"{fleet.urls[0]}/docs/{page}/openapi.json").json()["paths"]

@@ -1,6 +1,7 @@
 """The order desk on real processes, through the client and the command line, while sites and desks are killed."""
 
 import json
+import signal
 import subprocess
 import sys
 import threading
@@ -42,10 +43,10 @@ def command(*arguments: object, code: int = 0) -> str:
     return done.stdout + done.stderr * bool(code)
 
 
-def kill(fleet: Up, title: str) -> None:
+def kill(fleet: Up, title: str, how: signal.Signals = signal.SIGKILL) -> None:
     for process in eventually(lambda: fleet.named(title)):
         with suppress(psutil.NoSuchProcess):
-            process.kill()
+            process.send_signal(how)
 
 
 def leader(data: Path) -> str:
@@ -118,6 +119,7 @@ def test_each_part_and_period_is_one_job_and_is_told_of_while_leaders_and_desks_
             kill(fleet, leader(data))
             eventually(lambda jobs=jobs: len(list(ada.jobs())) > jobs or ada.standing_order("watch").ended)
 
+        kill(fleet, "overfly desk", signal.SIGSTOP)
         eventually(lambda: ada.standing_order("watch").status == "finished")
         orders = [ada.wait_for_order(order.key) for order in ada.orders()]
         assert len(orders) == 4 and not list(bob.orders()) and not bob.standing_orders()

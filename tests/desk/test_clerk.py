@@ -160,6 +160,27 @@ async def test_an_order_that_never_gets_an_answer_holds_up_no_other() -> None:
 
 
 @played
+async def test_a_receiver_that_fails_now_and_then_gets_through_a_backlog() -> None:
+    world = World()
+    await place(world, "flood", 6)
+    await world.play(5 * HOUR_S)
+    await add_webhooks(world, "ada/fitful")
+    await world.play(5 * HOUR_S)
+    assert list(world.posts.values()) == [1] * 6
+
+
+@played
+async def test_a_period_that_a_restore_has_forgotten_finds_its_job_again() -> None:
+    world = World()
+    await place_standing(world, "FREQ=HOURLY;COUNT=2")
+    backup = world.state.snapshot()
+    await world.play(5 * HOUR_S)
+    world.restore(backup)
+    await world.play(HOUR_S)
+    assert [order.status for order in periods(world)] == ["delivered"] * 2 and len(world.admitted) == 2
+
+
+@played
 async def test_an_owner_without_a_token_gets_no_job_and_no_message() -> None:
     world = World()
     world.holders = []

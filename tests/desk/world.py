@@ -39,7 +39,6 @@ class World:
 
     def __init__(self, seed: int = 0, faults: float = 0) -> None:
         self.draw, self.faults, self.now_s = random.Random(seed), faults, 0
-        self.state = State(Snapshot())
         self.holders = [Principal("ada", "analyst"), Principal("bob", "analyst")]
         self.latest: dict[str, Change] = {}
         self.admitted: dict[str, Job] = {}
@@ -47,10 +46,14 @@ class World:
         self.ends = ["delivered"]
         self.posts = Counter[tuple[str, str, bytes]]()
         self.bugs: list[Exception] = []
-        self.books = Books(_Records(self, is_sound=True))  # type: ignore[arg-type]
         self._tasks: list[asyncio.Task[None]] = []
         self._records: dict[str, _Records] = {}
-        self._cursor = 0
+        self._cursor = self._tries = 0
+        self.restore(Snapshot())
+
+    def restore(self, backup: Snapshot) -> None:
+        self.state = State(backup)
+        self.books = Books(_Records(self, is_sound=True))  # type: ignore[arg-type]
         for site in "abc":
             self.restart(site)
 
@@ -153,6 +156,9 @@ class World:
             )
         )
 
+    async def status(self, key: str) -> JobRecord | None:
+        return await self.call(lambda: self.latest[key].job if key in self.latest else None)
+
     async def history(self, key: str) -> JobHistory:
         record, job = self.latest[key].job, self.admitted[key]
         tasks = tuple(
@@ -162,6 +168,9 @@ class World:
         return JobHistory(record, job, (), tasks, ())
 
     async def post(self, hook: Webhook, its_id: str, body: bytes) -> str | None:
+        self._tries += 1
+        if hook.name == "fitful" and self._tries % 3 == 0:
+            return "it answered 500"
         if hook.name == "dead":
             await asyncio.Future()
         try:

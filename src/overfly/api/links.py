@@ -1,7 +1,7 @@
 """Links that open one product without a token, for programs such as QGIS that send no headers.
 
-A link carries a signed *grant*, so the sites store nothing for it. It ends at its time, which is wall time, or once its
-maker has no token that may see the product. It names the product's checksum, so it never opens another job that has
+A link carries a signed *grant*, so the sites store nothing for it. It ends at its time, which is wall time, or once the
+token that made it is revoked. It names the product's checksum, so it never opens another job that has
 been given the same key after a loss.
 """
 
@@ -24,8 +24,8 @@ from overfly.model.codec import Extensible, decode_json
 from overfly.model.errors import Unavailable
 from overfly.model.fields import convert
 from overfly.model.link import Link, LinkRequest
-from overfly.model.principal import FIRST_OPERATOR
-from overfly.security.tokens import Tokens
+from overfly.model.principal import FIRST_OPERATOR, Principal
+from overfly.security.tokens import Revoked, Tokens
 
 PREFIX = "/links/"
 
@@ -34,6 +34,7 @@ class _Grant(Extensible, frozen=True):
     key: str
     sha256: str
     by: str
+    """The mark of the token that made it."""
     until_unix_s: int
 
 
@@ -45,6 +46,11 @@ def _signature(tokens: Tokens, text: str) -> str:
     return hmac.digest(tokens.derived_key("links"), text.encode(), "sha256")[:16].hex()
 
 
+async def _holders_by_mark(tokens: Tokens) -> dict[str, Principal]:
+    """Return who holds each token, by a mark that tells it from a later token of that name, and gives nothing away."""
+    return {"": FIRST_OPERATOR} | {token.sha256[:16]: token.holder for token in await tokens.hashes()}
+
+
 def link_routes(service: JobService, tokens: Tokens) -> APIRouter:
     routes = APIRouter(tags=["jobs"])
 
@@ -53,11 +59,17 @@ def link_routes(service: JobService, tokens: Tokens) -> APIRouter:
         """Make a link that opens the product without a token, until it expires. Its path is valid at every site."""
         with as_http_errors():
             asked, who = convert(await json_body(request), LinkRequest, "link"), holder_of(request)
+            marks = {holder.name: mark for mark, holder in (await _holders_by_mark(tokens)).items()}
+        if who.name not in marks:
+            raise Revoked
         answer = await awaited(service.product(key_in(key), who))
         if answer.code != 200 or answer.record is None or answer.record.delivery is None:
             return respond(answer)
         grant = _Grant(
-            answer.record.key, answer.record.delivery.sha256, who.name, int(time.time() + asked.valid_s)
+            answer.record.key,
+            answer.record.delivery.sha256,
+            marks[who.name],
+            int(time.time() + asked.valid_s),
         )
         text = base64.urlsafe_b64encode(msgspec.json.encode(grant)).decode().rstrip("=")
         url = f"{request.base_url}{PREFIX[1:]}{text}/{_signature(tokens, text)}"
@@ -79,9 +91,7 @@ def with_links(public: ASGIApp, site: ASGIApp, tokens: Tokens) -> ASGIApp:
             )
         grant = decode_json(base64.urlsafe_b64decode(text + "=="), _Grant)
         try:
-            maker = next(
-                (it for it in (FIRST_OPERATOR, *await tokens.holders()) if it.name == grant.by), None
-            )
+            maker = (await _holders_by_mark(tokens)).get(grant.by)
         except Unavailable:
             return await respond(UNSURE)(scope, receive, send)
 

@@ -78,5 +78,9 @@ def show_standing(standing: StandingOrder, as_json: bool) -> None:
 
 
 def _line(standing: StandingOrder) -> str:
-    following = f"  next: {date_text(standing.next.opens)}" if standing.next else ""
+    following = (
+        f"  next: {date_text(standing.next.opens)}"
+        if standing.next
+        else f"  {standing.reason or ''}".rstrip()
+    )
     return printable(f"{standing.key}  {standing.status}  {standing.recipe}  {standing.schedule}{following}")

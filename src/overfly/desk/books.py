@@ -110,8 +110,10 @@ class Books:
                 self._last_read = self._reads_begun
 
     async def _read(self) -> None:
-        entries = await awaited(self.records.changed(_BOOKS, self._revision))
-        era = head_of(await awaited(self.records.get(HEAD))).era
+        entries, head = await asyncio.gather(
+            awaited(self.records.changed(_BOOKS, self._revision)), awaited(self.records.get(HEAD))
+        )
+        era = head_of(head).era
         if era != self.era or any(entry.key == _EDITION for entry in entries):
             entries = await awaited(self.records.changed(_BOOKS, 0))
             self.era, self._revision, self._revisions = era, 0, {}

@@ -21,10 +21,10 @@ from overfly.desk.courier import Courier, Post
 from overfly.desk.desk import Desk
 from overfly.desk.submitter import Submitter
 from overfly.model import codec
-from overfly.model.errors import Unavailable
+from overfly.model.errors import InputError, Unavailable
 from overfly.model.job import UNDER_WAY, JobRecord
 from overfly.model.timeouts import SILENT_WALL_S, STUCK_WALL_S
-from overfly.orders.order import Order, StandingOrder
+from overfly.orders.order import Order, Period, StandingOrder
 from overfly.orders.webhook import Webhook
 
 KEPT_ORDERS = 1000
@@ -74,14 +74,19 @@ class Clerk:
             for change in batch.changes:
                 by_order[progress.order_key_of(change.job.key)].append(change.job)
             for key, records in by_order.items():
-                follow = partial(progress.with_jobs, records=records, epoch=self._ground.fleet.epoch, now=now)
-                await self._books.change(Order, key, follow)
+                await self._take_in(key, records, now)
                 for record in records:
                     if (order := self._books.get(Order, key)) and progress.is_stray(order, record):
                         await self._ground.cancel(record.key, order.owner)
             if await self._books.swap((duty, replace(duty, cursor=batch.cursor))) and not batch.more:
                 return True
         return False
+
+    async def _take_in(self, key: str, records: list[JobRecord], now: datetime) -> None:
+        epoch = self._ground.fleet.epoch
+        await self._books.change(
+            Order, key, partial(progress.with_jobs, records=records, epoch=epoch, now=now)
+        )
 
     def _start_errands(self, now: datetime) -> None:
         for order in self._books.all(Order):
@@ -119,6 +124,9 @@ class Clerk:
             self._errands[kind, subject] = asyncio.create_task(run())
 
     async def _give_up(self, order: Order, now: datetime) -> None:
+        # After a restore, a job may be older than its order, and so lie behind the clerk's cursor.
+        jobs = [await self._ground.status(part.job) for part in order.parts if part.status == "waiting"]
+        await self._take_in(order.key, [job for job in jobs if job], now)
         await self._books.change(Order, order.key, partial(progress.without_unwanted, now=now))
         for part in order.parts if order.status == "cancelling" else ():
             if part.status in UNDER_WAY:
@@ -127,18 +135,21 @@ class Clerk:
     async def _open_periods(self, key: str, now: datetime) -> None:
         """Make the order of each period that is due, in the same commit that moves the standing order past it."""
         while (old := self._books.get(StandingOrder, key)) and old.next and old.next.opens <= now:
-            following = await self._desk.worker.first_period(
-                old.schedule, old.starts, old.next.opens, old.owner
-            )
-            new = (
-                replace(old, next=following)
-                if following
-                else replace(old, next=None, status="finished", ended=now)
-            )
+            new = await self._moved_on(old, old.next, now)
             if not (cuts := await self._books.area(old)):
                 return
             order = progress.order_for_period(old, cuts, now)
             await self._books.swap((old, new), (None, order), put={area_key(order): codec.encode(cuts)})
+
+    async def _moved_on(self, standing: StandingOrder, past: Period, now: datetime) -> StandingOrder:
+        finished = replace(standing, next=None, status="finished", ended=now)
+        try:
+            following = await self._desk.worker.first_period(
+                standing.schedule, standing.starts, past.opens, standing.owner
+            )
+        except InputError as error:
+            return replace(finished, reason=str(error))
+        return replace(standing, next=following) if following else finished
 
     async def _forget_old_orders(self) -> None:
         """Remove many at a time, since a removal makes every desk read the books anew."""

@@ -95,8 +95,9 @@ class Courier:
             self._cursor = self._saved_cursor = codec.decode(saved.value, int)
         while (duty := self._books.get(Duty)) and self._cursor < duty.cursor:
             batch = await ground.changes(self._cursor)
-            ended = [it.job for it in batch.changes if it.job.ended and it.job.owner == self._hook.owner]
-            for job in ended:
+            ended = [it for it in batch.changes if it.job.ended and it.job.owner == self._hook.owner]
+            for change in ended:
+                job, self._cursor = change.job, change.cursor - 1  # After a failure, it goes on from here.
                 message = {
                     "type": f"job.{job.status}",
                     "timestamp": ground.fleet.date_of(job.ended_s or 0),

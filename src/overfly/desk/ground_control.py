@@ -52,9 +52,12 @@ class GroundControl:
         """Submit a job. If one with its key has been admitted before, on whatever terms, return that one's record."""
         answer = await self._ask(JobRecord, "POST", "/v1/jobs", who, job_to_json(job), is_wanted)
         if isinstance(answer, ErrorBody) and not answer.refused:
-            earlier = await self._ask(JobRecord, "GET", _path(job.key), who)
-            return earlier if isinstance(earlier, JobRecord) else answer
+            return await self.status(job.key, who) or answer
         return answer
+
+    async def status(self, key: str, who: Principal = FIRST_OPERATOR) -> JobRecord | None:
+        answer = await self._ask(JobRecord, "GET", _path(key), who)
+        return answer if isinstance(answer, JobRecord) else None
 
     async def quote(self, job: Job, who: Principal) -> Quote | ErrorBody:
         return await self._ask(Quote, "POST", "/v1/quotes", who, job_to_json(job))

@@ -106,6 +106,8 @@ class StandingOrder(Extensible, frozen=True):
     starts: datetime
     next: Period | None
     ended: datetime | None = None
+    reason: str | None = None
+    """Why it has finished before its schedule did."""
 
 
 class OrderPage(Struct, frozen=True):

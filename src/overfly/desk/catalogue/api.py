@@ -11,7 +11,7 @@ import msgspec
 import shapely
 from fastapi import APIRouter, Request, Response
 from fastapi.exceptions import RequestValidationError
-from pydantic import ConfigDict, ValidationError
+from pydantic import ConfigDict, ValidationError, model_validator
 from shapely.geometry.base import BaseGeometry
 from stac_fastapi.api.app import StacApi
 from stac_fastapi.api.models import ItemCollectionUri, create_get_request_model
@@ -41,6 +41,14 @@ class _Asked(BaseSearchPostRequest):
     model_config = ConfigDict(extra="forbid", title="Search", allow_inf_nan=False)
     query: dict[str, dict[str, float]] | None = None
     token: str | None = None
+
+    @model_validator(mode="before")
+    @classmethod
+    def _require_object(cls, body: object) -> object:
+        """The library's own check takes this for granted."""
+        if not isinstance(body, dict):
+            raise ValueError("give a JSON object in braces")
+        return body
 
 
 class _Catalogue(AsyncBaseCoreClient):

@@ -70,12 +70,15 @@ class CatalogueKeeper:
                     await asyncio.sleep(STUCK_WALL_S)
 
     async def _catch_up(self) -> Index:
-        await self._desk.books.refresh()
-        source = f"{self._desk.tokens.derived_key('catalogue').hex()[:16]} {self._desk.books.era}"
-        if (index := self._index) is None or index.source != source:
-            index = self._index = await self._in_thread(partial(Index, self._folder, source))
         while True:
-            batch = await self._ground.changes(index.cursor)
+            index, books = self._index, self._desk.books
+            batch, _ = await asyncio.gather(
+                self._ground.changes(index.cursor if index else None), books.refresh()
+            )
+            source = f"{self._desk.tokens.derived_key('catalogue').hex()[:16]} {books.era}"
+            if index is None or index.source != source:
+                self._index = await self._in_thread(partial(Index, self._folder, source))
+                continue
             ended = {change.job.key: change.job for change in batch.changes if change.job.ended}
             delivered = [key for key, job in ended.items() if job.delivery]
             listings = await asyncio.gather(*(self._listing(key, CALL_WALL_S) for key in delivered))

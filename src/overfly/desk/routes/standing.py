@@ -149,6 +149,7 @@ async def _edited(
         await requests.check_terms(desk, old.recipe, terms, ground, who)
     new = replace(old, status="paused" if asked.paused else "active", terms=terms)
     if (timing := (asked.schedule, asked.starts or old.starts)) != (old.schedule, old.starts):
-        first = await _first_period(desk, *timing, await desk.ground.now(), who, may_have_begun=False)
-        new = replace(new, schedule=timing[0], starts=timing[1], next=first)
+        first = await _first_period(desk, *timing, now := await desk.ground.now(), who, may_have_begun=False)
+        overdue = old.next if old.next and old.next.opens <= now else None
+        new = replace(new, schedule=timing[0], starts=timing[1], next=overdue or first)
     return new, cuts

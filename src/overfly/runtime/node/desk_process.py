@@ -8,6 +8,7 @@ import asyncio
 import logging
 import os
 import socket
+import subprocess
 import sys
 from contextlib import suppress
 from pathlib import Path
@@ -21,6 +22,7 @@ from overfly.model.timeouts import SILENT_WALL_S
 from overfly.processes.forks import how_it_ended, set_title
 from overfly.processes.spawn import spawn
 from overfly.runtime.layout import Deployment
+from overfly.runtime.node.frozen import until_frozen
 from overfly.runtime.node.records_proxy import RecordsProxy, RecordsServer
 from overfly.security.tokens import Tokens
 
@@ -50,14 +52,22 @@ class DeskProcess:
                 BlockingChannel[None](ours, None).send(self._start)
                 process = spawn(_run_desk, stdin=theirs.fileno())
             streams = await asyncio.open_unix_connection(sock=ours)
+            watch = asyncio.create_task(_kill_if_frozen(process))
             with suppress(EOFError):
                 await RecordsServer(streams).run(records)
+            watch.cancel()
             streams[1].close()
             process.kill()
             ending = how_it_ended(await asyncio.to_thread(process.wait))
             with suppress(OSError):
                 print(f"The order desk {ending}, and is started again.", file=sys.stderr, flush=True)
             await asyncio.sleep(SILENT_WALL_S)
+
+
+async def _kill_if_frozen(process: "subprocess.Popen[bytes]") -> None:
+    """The requests that wait for a frozen desk would use up their tokens' turns at this site."""
+    await until_frozen(process.pid)
+    process.kill()
 
 
 def _run_desk() -> None:

@@ -79,6 +79,20 @@ def test_other_shards_admit_jobs_while_one_is_frozen(tmp_path: Path) -> None:
     assert not stage.all("shard_lost")
 
 
+def test_the_repairs_of_a_frozen_shard_keep_no_planner_from_the_others(
+    tmp_path: Path, monkeypatch: Patch
+) -> None:
+    stage = Stage(tmp_path, chain(), policy=f"{THREE}\nqueue.min_workers = 1")
+    stage.strike("dropout", stage.until("captured")["node"], for_s=3000)
+    struck = once_sent(monkeypatch, said.AskRepair, lambda shard: stage.strike_shard(shard, 2000))
+    while not struck:
+        stage.run(1)
+    key = next(key for key in "bcdefg" if owner(stage, key) not in struck)
+    assert stage.ground_control.sequencer.planners.at_once == 1
+    assert stage.ask(stage.leader(), "submit", key, chain(key)).code == 201
+    assert not stage.all("shard_lost")
+
+
 @BLOWS
 @pytest.mark.parametrize("moment", [said.Call, said.Verdict, said.Outcome, said.Replied])
 def test_a_submission_outlasts_its_shard(

@@ -8,7 +8,7 @@ from enum import IntEnum
 from functools import partial
 from itertools import count
 from statistics import fmean
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
@@ -25,7 +25,7 @@ from overfly.model.job import Job
 from overfly.model.plan import Plan, PlanChange, PlanRequest, Proposal
 from overfly.model.ports import SiteHost
 from overfly.model.refusals import Obstacle, PlannedOutages, Refusal, SlowPlanning
-from overfly.model.timeouts import LEADER_WALL_S, SAMPLE_WALL_S, TICK_WALL_S
+from overfly.model.timeouts import BEAT_WALL_S, LEADER_WALL_S, SAMPLE_WALL_S, TICK_WALL_S
 
 MakeRequest = Callable[[float], Awaitable[PlanRequest]]
 """A function that builds a `PlanRequest`, given the plan's start time. It is called anew for each try at planning."""
@@ -148,6 +148,19 @@ class PlannerQueue:
             if over in self._right_of_way:
                 self._right_of_way = [other for other in self._right_of_way if other is not over]
                 self._host.at(self._host.now(), partial(over.resolve, None))
+
+    def lend_turn_if_slow(self, reply: Future[Any]) -> None:
+        """Let others have the caller's turn, if it waits long for a shard's `reply`. That shard may be frozen."""
+
+        def take_back() -> None:
+            self._planning += 1
+
+        def lend() -> None:
+            if not reply.done:
+                reply.when_done(take_back)
+                self._end_turn()
+
+        self._state.term.at(self._host, self._host.now() + self._state.wall(BEAT_WALL_S), lend)
 
     def note_saved(self, job: str) -> None:
         """Note that a job's new plan has been saved, so its commands are being sent.

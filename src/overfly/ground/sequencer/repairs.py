@@ -31,7 +31,8 @@ class Repairs:
         owner = self._shards.of(asked.key)
 
         async def request(from_s: float) -> PlanRequest:
-            return (await owner.ask(said.AskRepair(asked.key, from_s))).requests[0]
+            self._planners.lend_turn_if_slow(reply := owner.ask(said.AskRepair(asked.key, from_s)))
+            return (await reply).requests[0]
 
         job = self._jobs.saved[asked.key].live.job
         found = await self._planners.plan(

@@ -70,6 +70,13 @@ async def _kill_if_frozen(process: "subprocess.Popen[bytes]") -> None:
     process.kill()
 
 
+async def _hear_api_process(records: RecordsProxy) -> None:
+    """End the desk with the API process, and say nothing, since that is no fault of the desk's."""
+    with suppress(EOFError):
+        await records.run(print)
+    os._exit(0)
+
+
 def _run_desk() -> None:
     set_title("overfly desk")
     os.setpriority(os.PRIO_PROCESS, 0, max(5, os.getpriority(os.PRIO_PROCESS, 0)))  # Behind every node.
@@ -89,6 +96,6 @@ def _run_desk() -> None:
         records = RecordsProxy(await asyncio.open_unix_connection(sock=connection))
         ground = GroundControl(relay_to(Path(start.relay)))
         desk = Desk(start.site, Books(records), ground, Tokens(records, start.token), Worker())
-        await asyncio.gather(records.run(print), serve(desk, listener, Path(start.catalogue)))
+        await asyncio.gather(_hear_api_process(records), serve(desk, listener, Path(start.catalogue)))
 
     uvloop.run(run())

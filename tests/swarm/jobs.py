@@ -49,6 +49,21 @@ def random_surge(rng: Random, span_s: float) -> list[Submission]:
     return sorted(lines, key=lambda line: line.at_s)
 
 
+def random_queue(rng: Random, start_s: float) -> list[Submission]:
+    """Return jobs of every kind for one place. Many wait for `start_s`, and urgent ones also come about then."""
+    place, lines = _place(rng), []
+    for number in range(rng.choice((16, 32, 60))):
+        job, at_s = _job(rng, f"job-{number}", place), round(rng.uniform(0, start_s / 6), 1)
+        job["deadline_s"] = rng.choice((10_800, 18_000, 21_600))
+        if job.get("priority") and rng.random() < 0.6:
+            at_s += rng.choice((0.7, 1)) * start_s
+        elif rng.random() < 0.75:
+            job["not_before_s"] = start_s - at_s
+        cancel_at_s = at_s + rng.uniform(0, start_s) if rng.random() < 0.1 else None
+        lines.append(Submission(at_s, job, cancel_at_s))
+    return sorted(lines, key=lambda line: line.at_s)
+
+
 def with_terms(rng: Random, workload: list[Submission], epoch: datetime) -> list[Submission]:
     """Return the workload with most of its jobs asking for daylight, a window, a view, little cloud or a late start."""
     changed: dict[int, Json] = {}

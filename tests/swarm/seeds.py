@@ -15,6 +15,7 @@ from overfly.simulation.noise import Noise
 from overfly.simulation.run import infrequent_gc
 from overfly.simulation.timeline import NOMINAL_SPEED
 from overfly.workloads.workload import MAX_TAIL_S, Submission, run_limit_s
+from tests.swarm.exchanges import exchange_trial
 from tests.swarm.fleets import (
     ALL_SHAPES,
     BARE_SHAPES,
@@ -60,6 +61,8 @@ They play every fleet, one in four in a world that varies, and their faults are 
 WEATHER_SPAN_S = 8 * 3600
 ORBIT_SEEDS = range(80_000_000, 81_000_000)
 """In these the orbits change: see `orbits.py`."""
+EXCHANGE_SEEDS = range(85_000_000, 86_000_000)
+"""These have urgent, patient and waiting jobs at one place: see `exchanges.py`."""
 HARD_SEEDS = range(100_000_000, 106_000_000)
 """Each million of these adds one hardship. They play every fleet, and now and then a surge, weather or variation."""
 LOW_SPEED_SEEDS = HARD_SEEDS[:1_000_000]
@@ -131,6 +134,8 @@ def plain_clients() -> AbstractContextManager[object]:
 def _play(seed: int, folder: Path) -> Result:
     if seed in ORBIT_SEEDS:
         return _judged(seed, *changing_trial(seed, folder))
+    if seed in EXCHANGE_SEEDS:
+        return _judged(seed, *exchange_trial(seed, folder, _noise(Random(seed))))
     if seed in HARD_SEEDS:
         return _judged(seed, *_hard_trial(seed, folder))
     number, is_varied = seed, FIRST_VARIED <= seed < FIRST_ORDINARY_AGAIN

@@ -42,7 +42,7 @@ class Admission:
         self._spread_share = min(policy.spread_margin * request.performance.spread, policy.busy_margin_share)
         self.headroom = 0
         """How much of each satellite's storage the plan must leave free, in parts of `FULL`."""
-        is_controlled = request.progress is None and request.now_s >= policy.starts_s
+        is_controlled = request.progress is None and not request.revision and request.now_s >= policy.starts_s
         if is_controlled and not self._is_urgent:
             self.headroom = max(0, min(int(policy.storage_share * FULL), (FULL - 2 * largest_parts) // 2))
             from_s, (busy, saturated) = max(request.now_s, request.start_s), policy.processor_loads

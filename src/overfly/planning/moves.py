@@ -6,6 +6,7 @@ again with their plans. The worker takes the slots, and plans the displaced step
 plans. A job that cannot make way keeps its slots, and the urgent job is planned around it.
 
 A job that has a plan already moves only the few that are most in its way. One that would be refused may move more.
+Jobs whose commands are still held back are planned again from nothing, also among themselves: see `waiting.py`.
 
 A job makes way only if all of these hold:
 
@@ -28,13 +29,22 @@ from overfly.contacts.plan import ContactPlan
 from overfly.contacts.routes import Router
 from overfly.model.almanac import Almanac
 from overfly.model.fleet import Fleet
-from overfly.model.plan import NO_GAIN, InTheWay, Movable, Plan, PlanRequest, Progress, Proposal, Reservations
+from overfly.model.plan import (
+    NO_GAIN,
+    InTheWay,
+    Movable,
+    Plan,
+    PlanRequest,
+    Progress,
+    Proposal,
+    Reservations,
+)
 from overfly.model.refusals import Refusal
 from overfly.orbits.sky import Sky
 from overfly.planning.patience import Patience
 from overfly.planning.planner import Planner
 from overfly.planning.problem.reopen import without_steps
-from overfly.planning.standings import is_waiting
+from overfly.planning.waiting import is_better, is_waiting
 from overfly.resources import timelines as tl
 
 _STEPS = (tl.CAPTURE, tl.COMPUTE)
@@ -60,7 +70,24 @@ class Proposer:
                 return self._survey(request, slack_s)
             case InTheWay() as in_the_way:
                 return self._with_moves(request, in_the_way)
+        if request.regroup is not None:
+            return self._regroup((request, *request.regroup))
         return Proposal.of(self._plan(request))
+
+    def _regroup(self, requests: tuple[PlanRequest, ...]) -> Proposal:
+        """Free all that these waiting jobs have, and plan them in turn. Return their plans, if those are better."""
+        olds = [request.progress.plan for request in requests if request.progress]
+        if not all(is_waiting(old, self._policy, requests[0].now_s) for old in olds):
+            return NO_GAIN
+        plans = []
+        with ExitStack() as trials:
+            trials.enter_context(self.ledger.supposing([Reservations(old.job) for old in olds]))
+            for request in requests:
+                if isinstance(plan := self._replan(replace(request, aim="improve")), Refusal):
+                    return NO_GAIN
+                trials.enter_context(self.ledger.supposing([plan.reservations]))
+                plans.append(plan)
+        return self._if_it_fits(requests[0], *plans) if is_better(requests, plans, self._policy) else NO_GAIN
 
     def _plan(self, request: PlanRequest) -> Plan | Refusal:
         later = self._patience.put_off(request)

@@ -8,14 +8,7 @@ from typing import NamedTuple
 
 from overfly.model.job import Job
 from overfly.model.plan import Movable, Plan
-from overfly.model.policy import MovePolicy, Policy
-
-_SAVING_S = 120
-
-
-def is_waiting(plan: Plan, policy: MovePolicy, now_s: float) -> bool:
-    """Return whether a plan's commands stay on the ground for long enough to make it again from nothing."""
-    return plan.uplink_s > now_s + policy.notice_s + _SAVING_S
+from overfly.model.policy import Policy
 
 
 class Standing(NamedTuple):

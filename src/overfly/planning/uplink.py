@@ -87,7 +87,9 @@ def late_uplink(draft: Draft, router: Router, duties: Duties) -> LateUplink | No
         if not problem.fleet.is_station(node)
     }
     first_s, lead_s = min(begins_s.values()), policy.uplink_lead_s
-    while first_s > problem.now_s + policy.far_ahead_s and first_s - lead_s > problem.now_s + lead_s:
+    was_held = problem.request.revision > 0
+    is_far_ahead = was_held or first_s > problem.now_s + policy.far_ahead_s
+    while is_far_ahead and first_s - lead_s > problem.now_s + (0 if was_held else lead_s):
         mark, at_s = draft.mark(), first_s - lead_s
         reach = router.from_ground(at_s, problem.request.avoid, max(begins_s.values()), problem.reach.size_mb)
         spare_s = min(by_s - reach.arrival_s[problem.fleet.index[node]] for node, by_s in begins_s.items())

@@ -18,6 +18,7 @@ from overfly.model.refusals import Refusal
 from overfly.orbits.light import start_of
 from overfly.planning.moves import Proposer
 from overfly.planning.standings import Standing, movable
+from overfly.planning.waiting import WaitingJobs
 from overfly.resources.flight import FlightLog
 from overfly.runs.summary import nearest_rank
 from overfly.studies.figures import Figures
@@ -71,6 +72,7 @@ def plan_workload(fleet: Fleet, contacts: ContactPlan, workload: list[Submission
             )
             if isinstance(outcomes[-1].answer, Plan):
                 admitted.add(job.key)
+    desk.advance(max((o.answer.uplink_s for o in outcomes if isinstance(o.answer, Plan)), default=0))
     return outcomes
 
 
@@ -81,8 +83,22 @@ class _Desk:
         self._fleet, self._proposer, self._now_s = fleet, Proposer(fleet, contacts), now_s
         self._flight = FlightLog(fleet, contacts, self._proposer.ledger, lambda: self._now_s)
         self._under_way: dict[str, Outcome] = {}
+        self._waiting, self._review_s = WaitingJobs(fleet.policy.moves), now_s
 
     def advance(self, now_s: float) -> None:
+        """Let time pass, and regroup the jobs that wait meanwhile."""
+        while self._review_s <= now_s:
+            self._end_jobs(self._review_s)
+            for group in self._waiting.regroupings(
+                [o.standing for o in self._under_way.values()], self._now_s
+            ):
+                first, *others = map(self._request, group)
+                self._commit(self._proposer.propose(replace(first, regroup=tuple(others))))
+            gap_s = self._fleet.policy.moves.regroup_gap_s
+            self._review_s = (self._review_s if self._under_way else now_s) + gap_s
+        self._end_jobs(now_s)
+
+    def _end_jobs(self, now_s: float) -> None:
         self._now_s = now_s
         ended = [key for key, outcome in self._under_way.items() if outcome.ends_s <= now_s]
         self._apply([Reservations(self._under_way.pop(key).job.key) for key in ended])

@@ -54,6 +54,9 @@ class Commands:
         # A satellite's later commands may take work away, which it must hear of at once.
         self._needed_s = {node: at_s for node, at_s in _first_uses_s(plan).items() if node not in self.latest}
         for node in dict.fromkeys([*self.latest, *working, *plan.command_routes]):
+            if node in self._held and node not in working:  # It has never heard of the job, and never need.
+                del self._held[node], self.latest[node]
+                continue
             old, new = self.latest.get(node), _command(live, node, expires_s, blamed, allowance_s)
             if (
                 old

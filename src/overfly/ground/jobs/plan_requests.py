@@ -19,7 +19,8 @@ from overfly.ground.records.schema import LiveJob
 from overfly.model.history import REPAIRS
 from overfly.model.job import JobRecord
 from overfly.model.plan import Plan, PlanRequest, Progress
-from overfly.planning.standings import Standing, is_waiting
+from overfly.planning.standings import Standing
+from overfly.planning.waiting import is_waiting
 
 _MAX_SLACK_DOUBLINGS = 3
 

@@ -2,6 +2,7 @@
 
 An urgent job is admitted, or repaired, with the plan that it can get unaided. If that is slow, it then moves routine
 work for a better one: see `planning/moves.py`. Only an urgent job that has no unaided plan moves others at once.
+Jobs whose commands are held back are reviewed from time to time: see `planning/waiting.py`.
 
 Nobody waits for an exchange. It has the lowest priority, few are sought at a time, and none is begun while the planners
 are behind. Its jobs follow their old plans until all of them are held, and their new plans are saved in one write. So
@@ -9,7 +10,6 @@ an exchange that fails, or is lost with its leader, changes nothing.
 """
 
 from collections.abc import Iterator
-from contextlib import suppress
 
 from msgspec.structs import replace
 
@@ -23,9 +23,12 @@ from overfly.model.plan import NO_GAIN, InTheWay, PlanRequest, Proposal
 from overfly.model.ports import SiteHost, sleep
 from overfly.model.timeouts import BEAT_WALL_S, TURN_WALL_S
 from overfly.planning.standings import Standing, movable
+from overfly.planning.waiting import Group, WaitingJobs
 
 _WORKERS_SHARE = 0.25
 """Exchanges keep at most this share of the planner workers busy."""
+_SURVEYS = 2
+"""An urgent job's exchange that keeps losing conflicts is sought this often, with the jobs then in its way."""
 _ASKS = 4
 """A job that is busy, as with a write of its status, is asked this often whether it is free for a new plan."""
 
@@ -36,6 +39,7 @@ class Exchanges:
         self._policy = state.fleet.policy
         self._urgent: dict[str, None] = {}
         """The urgent jobs that have had a new plan since an exchange was last sought for them, oldest first."""
+        self._sought: set[str] = set()
         self._seekers = 0
         jobs.on_new_plan = self.consider
 
@@ -65,6 +69,33 @@ class Exchanges:
             self._seekers += 1
             self._state.term.spawn(self._seek_for_urgent_jobs)
 
+    async def watch(self) -> None:
+        """Improve the jobs that wait, for as long as this site leads."""
+        state, policy = self._state, self._policy.moves
+        waiting = WaitingJobs(policy)
+        regroupings: Iterator[Group] = iter(())
+        while state.term.is_open and policy.max_jobs:
+            next_s = state.now_s + policy.review_gap_s
+            for group in regroupings:
+                await self._regroup(group)
+                if state.now_s >= next_s:
+                    break
+            else:
+                await sleep(self._host, max(0, next_s - state.now_s))
+                regroupings = waiting.regroupings(self._standings(), state.now_s)
+            down = state.detector.down.items()
+            long_down = {node for node, since_s in down if state.now_s > since_s + policy.long_down_s}
+            for group in waiting.last_looks(self._standings(), long_down, state.now_s):
+                await self._regroup(group)
+
+    async def _regroup(self, group: Group) -> None:
+        async def propose(request: PlanRequest) -> Proposal:
+            others = await self._requests(group[1:], request)
+            return await self._host.planners.plan(replace(request, regroup=others))
+
+        if await self._has_a_quiet_moment() and self._jobs.is_under_way(group[0]):
+            await self._seek(group[0], propose)
+
     def _may_gain(self, key: str) -> bool:
         return self._jobs.is_under_way(key) and self._standing(key).is_urgent_and_slow(
             self._policy, self._state.now_s
@@ -74,10 +105,15 @@ class Exchanges:
         await sleep(
             self._host, self._state.wall(TURN_WALL_S)
         )  # The job's shard has yet to hear of the write.
-        while await self._has_a_quiet_moment() and self._urgent:
-            del self._urgent[key := next(iter(self._urgent))]
-            if self._may_gain(key):
-                await self._seek(self._jobs.saved[key].live.job, self._moving_others())
+        while await self._has_a_quiet_moment() and (
+            free := [k for k in self._urgent if k not in self._sought]
+        ):
+            del self._urgent[key := free[0]]
+            self._sought.add(key)
+            for _ in range(_SURVEYS):
+                if not self._may_gain(key) or await self._seek(key, self._moving_others()):
+                    break
+            self._sought.remove(key)
         self._seekers -= 1
 
     async def _has_a_quiet_moment(self) -> bool:
@@ -86,24 +122,26 @@ class Exchanges:
             await sleep(self._host, self._state.wall(BEAT_WALL_S))
         return self._state.term.is_open
 
-    async def _seek(self, job: Job, propose: Propose) -> None:
-        """Have an exchange for `job` planned and committed, if there is one to be had."""
-        holds = self._planners.holds
+    async def _seek(self, key: str, propose: Propose) -> bool:
+        """Have an exchange for a job committed, if there is one. Return False if that could not be settled."""
+        holds, job = self._planners.holds, self._jobs.saved[key].live.job
 
         async def request(from_s: float) -> PlanRequest:
-            for own in await holds.requests([job.key], from_s):
+            for own in await holds.requests([key], from_s):
                 return replace(own, aim="improve")
             raise Unavailable("the job is not free for a new plan")
 
         try:
             for _ in range(_ASKS):
-                if await holds.requests([job.key], self._host.now()):
+                if await holds.requests([key], self._host.now()):
                     break
                 await sleep(self._host, self._state.wall(BEAT_WALL_S))
-            with suppress(Unavailable):
-                await self._planners.plan(Priority.EXCHANGE, job, request, propose=propose)
+            await self._planners.plan(Priority.EXCHANGE, job, request, propose=propose)
+        except Unavailable:
+            return False
         except Exception as error:
-            self._jobs.log_bug(job.key, Bug.of(error))
+            self._jobs.log_bug(key, Bug.of(error))
+        return True
 
     def _moving_others(self) -> Propose:
         """Return a function that asks a worker who is in a job's way, and then for the plans of them all.
@@ -144,4 +182,4 @@ class Exchanges:
         return Standing(job.live.job, job.live.plan, job.record.start_s, job.record.due_s - job.live.unseen_s)
 
     def _standings(self) -> Iterator[Standing]:
-        return map(self._standing, filter(self._jobs.is_under_way, self._jobs.saved))
+        yield from map(self._standing, filter(self._jobs.is_under_way, self._jobs.saved))

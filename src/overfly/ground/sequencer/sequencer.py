@@ -193,6 +193,7 @@ class Sequencer:
         self.term.spawn(self.watch.watch)
         self.term.spawn(partial(self._vacating.watch, self._overstays.review))
         self.term.spawn(self.learning.watch)
+        self.term.spawn(self._exchanges.watch)
         self.term.spawn(self._savings.watch)
         self.term.spawn(self._keep_flight_recent)
 

@@ -11,7 +11,7 @@ refused.
 - A withheld overflight is released as its time draws near, to small jobs first, so that it does not go unused.
 - Jobs that start hours from now all queue from the same moment, such as dawn, and more will come before then. So
   there a large job leaves the last overflights before its deadline, each of which can still save several small jobs.
-- Urgent jobs and repairs may use every overflight.
+- Urgent jobs and repairs may use every overflight. So may a waiting job that is planned again, as it frees as many.
 """
 
 import numpy as np
@@ -27,7 +27,7 @@ _GOLDEN_RATIO = (5**0.5 - 1) / 2
 
 def open_overflights(problem: Problem, flights: Overflights) -> Overflights:
     """Return `flights` without the overflights that are withheld from this job for urgent and smaller jobs."""
-    if problem.has_priority or not len(flights.satellite):
+    if problem.has_priority or problem.request.revision or not len(flights.satellite):
         return flights
     policy = problem.policy.admission
     start_s, end_s = flights.start_s.min(axis=1), flights.end_s.max(axis=1)

@@ -182,6 +182,8 @@ class Work:
     """The satellite in the old plan, for each step that keeps its attempt number if it is scheduled there again."""
     running: Set[str] = frozenset()
     """The steps that have begun and not yet ended."""
+    keeps_tiles: bool = False
+    """Whether no tile may be captured again unless it must be."""
 
     @cached_property
     def merge(self) -> tuple[str, ...]:
@@ -199,7 +201,9 @@ class Work:
         for name in graph.reads(self.merge) or [graph.job.product]:
             outputs.setdefault(graph.capture_of.get(name, name), []).append(name)
         # All that descends from a new capture must run again, so that is a choice only while it must run anyway.
-        may_capture = graph.job.product in self.steps and len(self.merge) == len(graph.merge)
+        may_capture = (
+            graph.job.product in self.steps and len(self.merge) == len(graph.merge) and not self.keeps_tiles
+        )
         branches = []
         for root, names in outputs.items():
             pipeline = graph.pipelines.get(root)

@@ -77,6 +77,7 @@ class ResidualPlan:
             lasting=available,
             to_protect=[step for step in self._needed() if step in protected and step in available],
             old_nodes={step: self._fleet.index[self.tasks[step].node] for step in self.resumable},
+            keeps_tiles=self._problem.request.aim == "make_way",
             running={
                 step
                 for step in self.progress.begun & available.keys()

@@ -1,5 +1,6 @@
 """Routine jobs crowd one place, and an urgent job there moves some of them."""
 
+import zlib
 from collections.abc import Callable
 from pathlib import Path
 
@@ -24,9 +25,15 @@ NO_MOVES = "moves.max_jobs = 0"
 
 
 def tiles(key: str, **more: object) -> Json:
-    """Return a job of eight small tiles. It needs little but camera time, which no search can find more of."""
+    """Return a job of eight small tiles. It needs little but camera time, which no search can find more of.
+
+    Each key has a target of its own, a little beside the others, so that no two jobs can share an exposure.
+    """
+    lon = -140 + zlib.crc32(key.encode()) % 10_000 / 1e5
     captures = [(f"cap{i}", "capture") for i in range(8)]
-    return job(key, *captures, ("join", "mosaic", *(name for name, _ in captures)), size_mb=40, **more)
+    return job(
+        key, *captures, ("join", "mosaic", *(name for name, _ in captures)), size_mb=40, lon=lon, **more
+    )
 
 
 URGENT = tiles("urgent", priority="urgent")

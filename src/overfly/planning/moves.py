@@ -46,6 +46,7 @@ from overfly.planning.planner import Planner
 from overfly.planning.problem.reopen import without_steps
 from overfly.planning.waiting import is_better, is_waiting
 from overfly.resources import timelines as tl
+from overfly.resources.exposures import exposure_of, shares_in
 
 _STEPS = (tl.CAPTURE, tl.COMPUTE)
 
@@ -182,8 +183,12 @@ class Proposer:
 
     def _steps(self, plan: Plan) -> Iterator[tl.Row]:
         """Yield the plan's reservations of processors, and of the cameras for exposures that it does not just join."""
-        rows = self.ledger.exposures.not_held(self.ledger.unpack(plan.reservations))
-        return (row for row in tl.from_array(rows) if row.purpose in _STEPS)
+        rows = self.ledger.unpack(plan.reservations)
+        shares, holders = shares_in(plan.reservations, rows), self.ledger.exposures.holders
+        for row in tl.from_array(rows[np.isin(rows[:, tl.PURPOSE], _STEPS)]):
+            aim = shares[exposure_of(row)].aim if row.purpose == tl.CAPTURE else None
+            if aim is None or all(share.aim != aim for share in holders(row).values()):
+                yield row
 
     def _displaced_by(self, plan: Plan) -> dict[str, Counter[int]]:
         """Return the jobs that lose a slot or a turn to `plan`, and the seconds lost, by position of the step."""

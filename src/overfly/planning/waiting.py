@@ -117,7 +117,7 @@ class WaitingJobs:
         earliest = {job.tiles: job for job in queue if job.steps_back_to_s > job.delivery_s}
         best: tuple[float, Group] = self._policy.regroup_gain_s, ()
         for large in earliest.values():
-            room, small = large.tiles, []
+            room, small = large.tiles, list[_Queued]()
             slower = islice(
                 (job for job in queue if large.delivery_s < job.delivery_s <= large.steps_back_to_s), _SLOWEST
             )

@@ -1,6 +1,5 @@
 """Writes fleets whose orbits change. They have element files, so their satellites are called "0", "1" and so on."""
 
-import json
 import tomllib
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import timedelta
@@ -9,7 +8,9 @@ from random import Random
 from typing import NamedTuple
 
 import tomli_w
+from msgspec.structs import replace
 
+from overfly.model.element_file import omm_json
 from overfly.model.fleet import Elements
 from overfly.model.fleet_file import parse_fleet
 from overfly.workloads.lines import write_timed
@@ -30,22 +31,10 @@ def refresh(satellites: int, rng: Random, most_s: float = KILOMETRE_S) -> dict[s
 
 
 def omm_text(satellites: Iterable[Elements], ahead_s: Mapping[str, float] = {}) -> str:
-    return json.dumps(
-        [
-            {
-                "NORAD_CAT_ID": number,
-                "EPOCH": (one.epoch - timedelta(seconds=ahead_s.get(str(number), 0))).isoformat(),
-                "INCLINATION": one.inclination_deg,
-                "RA_OF_ASC_NODE": one.raan_deg,
-                "MEAN_ANOMALY": one.mean_anomaly_deg,
-                "MEAN_MOTION": one.mean_motion_rev_per_day,
-                "ECCENTRICITY": one.eccentricity,
-                "ARG_OF_PERICENTER": one.arg_perigee_deg,
-                "BSTAR": one.bstar,
-            }
-            for number, one in enumerate(satellites)
-        ]
-    )
+    return omm_json(
+        replace(one, name=str(number), epoch=one.epoch - timedelta(seconds=ahead_s.get(str(number), 0)))
+        for number, one in enumerate(satellites)
+    ).decode()
 
 
 def write_changing_fleet(folder: Path, text: str, shifts: Sequence[Shift]) -> tuple[Path, Path]:

@@ -8,12 +8,17 @@ from random import Random
 
 import pytest
 
+from overfly.audit.check import check
+from overfly.audit.verdict import Rule
 from overfly.client import Client
 from overfly.model.errors import InputError, OverflyError
 from overfly.model.fleet_file import load_fleet
 from overfly.model.principal import Principal
 from overfly.workloads.faults import Fault
+from overfly.workloads.workload import Submission, write_workload
 from tests.cluster.fleets import PATIENCE_WALL_S, events, eventually, three_site_fleet
+from tests.cluster.hosts import NAMES, command, hosts_in
+from tests.cluster.test_hosts import SPEED
 from tests.cluster.test_run import JOBS, play
 from tests.cluster.test_up import up
 from tests.fleets import JOB, small
@@ -29,12 +34,12 @@ def test_a_run_follows_its_changes(tmp_path: Path) -> None:
     assert {event["version"] for event in events(tmp_path / "out", "fleet_changed")} == {2, 3}
 
 
-def test_an_operator_hands_in_orbits_and_they_outlast_a_restart(tmp_path: Path) -> None:
+def test_an_operator_hands_in_orbits_and_they_outlast_a_restart_and_a_restore(tmp_path: Path) -> None:
     fleet, _ = write_changing_fleet(tmp_path, three_site_fleet(tmp_path).read_text(), SHIFTS)
     data, nodes = tmp_path / "data", set(load_fleet(fleet).names)
 
     def update(file: str, *options: str) -> dict[str, object]:
-        command = [
+        words = [
             sys.executable,
             "-m",
             "overfly",
@@ -45,7 +50,7 @@ def test_an_operator_hands_in_orbits_and_they_outlast_a_restart(tmp_path: Path) 
             data,
             "--json",
         ]
-        return json.loads(subprocess.run([*command, *options], capture_output=True, check=True).stdout)
+        return json.loads(subprocess.run([*words, *options], capture_output=True, check=True).stdout)
 
     def all_have(version: int) -> bool:
         return {
@@ -76,3 +81,49 @@ def test_an_operator_hands_in_orbits_and_they_outlast_a_restart(tmp_path: Path) 
         assert [one.satellites for one in operator.fleet_versions().versions] == [len(small().satellites), 2]
         eventually(lambda: all_have(3), second.launcher)
         assert second.product(JOB["key"])
+        command("backup", tmp_path / "backup", "--data", data)
+    command("restore", tmp_path / "backup", "--fleet", fleet, "--data", data := tmp_path / "restored")
+    with up(fleet, data) as third:
+        eventually(lambda: all_have(3), third.launcher)
+
+
+def test_a_replaced_host_hears_of_new_orbits_and_the_merged_record_has_them(tmp_path: Path) -> None:
+    def all_have_heard(name: str) -> bool:
+        started, heard = (
+            {e["node"] for e in events(tmp_path / name / "record", kind)}
+            for kind in ("started", "fleet_heard")
+        )
+        return bool(heard) and started == heard
+
+    with hosts_in(tmp_path) as hosts:
+        hosts.fleet, _ = write_changing_fleet(tmp_path, hosts.fleet.read_text(), SHIFTS)
+        hosts.init(SPEED)
+        hosts.start(*NAMES)
+        with hosts.client() as operator:
+            operator.update_orbits(tmp_path / "version-3.json")
+        eventually(lambda: all(map(all_have_heard, NAMES)))
+        hosts.await_serving()
+        hosts.stop("h1", kill=True)
+        hosts.erase("h1")
+        hosts.start("h1")
+        hosts.await_serving()
+        eventually(lambda: all_have_heard("h1"))
+        write_workload(tmp_path / "jobs.jsonl", [Submission(0, JOB)])
+        command(
+            "play",
+            hosts.bundles,
+            "--workload",
+            tmp_path / "jobs.jsonl",
+            "--out",
+            tmp_path / "played",
+            "--linger",
+            0,
+        )
+        hosts.stop(*NAMES)
+    parts, out = (tmp_path / name / "record" for name in NAMES), tmp_path / "out"
+    command("merge", hosts.bundles, tmp_path / "played", *parts, "--out", out)
+    assert (
+        load_fleet(out / "fleets/2/fleet.toml").satellites
+        == load_fleet(tmp_path / "version-3.toml").satellites
+    )
+    assert not {Rule.CONTACT, Rule.TERMINALS, Rule.CAPTURE} & check(out).counts.keys()

@@ -11,7 +11,17 @@ from overfly.api.access import OPERATORS_ONLY, holder_of
 from overfly.api.replies import as_http_errors, as_json, json_body, respond
 from overfly.ground.estimation.outages import read_outages
 from overfly.ground.network.calls import UNSURE
-from overfly.ground.records.schema import HEAD, JOBS_AND_HEAD, PAUSE, decode_record, head_of, pause_of, unpack
+from overfly.ground.records.schema import (
+    HEAD,
+    JOBS_AND_HEAD,
+    PAUSE,
+    VERSION,
+    decode_record,
+    head_of,
+    pause_of,
+    read_all,
+    unpack,
+)
 from overfly.ground.site import SiteCore
 from overfly.model.backup import DESK, BackupTaken, SavedJob, Snapshot, TokenHash
 from overfly.model.errors import Unavailable
@@ -66,6 +76,7 @@ async def _snapshot(site: SiteCore, tokens: tuple[TokenHash, ...], fleet_id: str
     outages = tuple(await read_outages(site.host.records))
     pause = pause_of(await site.host.records.get(PAUSE))
     desk = {entry.key: entry.value for entry in await site.host.records.changed(DESK, 0)}
+    versions = {entry.key: entry.value async for entry in read_all(site.host.records, VERSION)}
     entries = await site.host.records.changed(JOBS_AND_HEAD, 0)
     head = head_of(next((entry for entry in entries if entry.key == HEAD), None))
     jobs = tuple(
@@ -75,7 +86,18 @@ async def _snapshot(site: SiteCore, tokens: tuple[TokenHash, ...], fleet_id: str
     )
     fleet, now_s = site.fleet, site.host.now()
     return Snapshot(
-        fleet.name, fleet.epoch, now_s, head.count, jobs, outages, tokens, pause, head.era, fleet_id, desk
+        fleet.name,
+        fleet.epoch,
+        now_s,
+        head.count,
+        jobs,
+        outages,
+        tokens,
+        pause,
+        head.era,
+        fleet_id,
+        desk,
+        versions,
     )
 
 

@@ -45,6 +45,7 @@ JOBS = "jobs.jsonl.gz"
 OUTAGES = "outages.json"
 TOKENS = "tokens.json"
 DESK = "desk.json"
+VERSIONS = "versions.json"
 TRAIL = "trail.json"
 ARCHIVE = "archive"
 PRODUCTS = "products"
@@ -165,7 +166,14 @@ class Backup(Struct, frozen=True):
 
     def desk(self) -> dict[str, bytes]:
         """Return the order desk's entries in the records. A fleet that has none writes no file."""
-        return codec.decode_json(self._read(DESK), dict[str, bytes]) if DESK in self.manifest.files else {}
+        return self._entries(DESK)
+
+    def versions(self) -> dict[str, bytes]:
+        """Return the entries of the fleet's versions after the first."""
+        return self._entries(VERSIONS)
+
+    def _entries(self, name: str) -> dict[str, bytes]:
+        return codec.decode_json(self._read(name), dict[str, bytes]) if name in self.manifest.files else {}
 
     def product(self, delivery: Delivery) -> Path | None:
         name = product_name(delivery)

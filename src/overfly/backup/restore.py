@@ -189,7 +189,7 @@ def _fill(
     head = Head(sites.segments, cursor_base=first_cursor + len(later), era=next_era(since.eras, time.time()))
     outages = {key_of(outage): codec.encode(outage) for outage in backup.outages()}
     records = {HEAD: encode(head), **outages, **initial_records(kept), **records_of(backup.trail())}
-    records |= sites.digests | backup.desk()
+    records |= sites.digests | backup.desk() | backup.versions()
     records[BACKED_UP] = encode(backup.manifest.mission_s)
     if backup.manifest.pause is not None:
         records[PAUSE] = encode(backup.manifest.pause)

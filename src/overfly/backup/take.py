@@ -89,8 +89,9 @@ class _Copier:
         self._write(files.JOBS, encode_jobs(jobs))
         self._write(files.OUTAGES, msgspec.json.encode(snapshot.outages))
         self._write(files.TOKENS, msgspec.json.encode(snapshot.tokens))
-        if snapshot.desk:
-            self._write(files.DESK, msgspec.json.encode(snapshot.desk))
+        for name, entries in ((files.DESK, snapshot.desk), (files.VERSIONS, snapshot.versions)):
+            if entries:
+                self._write(name, msgspec.json.encode(entries))
         # The trail is read after the snapshot, so it tells of every change that the backup holds.
         self._write(files.TRAIL, msgspec.json.encode(list(self._client.trail())))
         manifest = Manifest(

@@ -41,6 +41,8 @@ class Snapshot(Struct, frozen=True):
     """What the folders of this fleet's control sites name as their owner."""
     desk: dict[str, bytes] = {}
     """The order desk's entries. They are read before the jobs, so they tell of no job that the snapshot lacks."""
+    versions: dict[str, bytes] = {}
+    """The entries of the fleet's versions after the first."""
 
 
 class BackupTaken(Struct, frozen=True, forbid_unknown_fields=True):

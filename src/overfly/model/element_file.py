@@ -6,14 +6,14 @@ Elements of another theory or frame are refused. Those of a satellite that has d
 
 import re
 import unicodedata
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Annotated
 from xml.etree import ElementTree
 
-from msgspec import Meta, Struct, field, structs
+from msgspec import Meta, Struct, field, json, structs
 from sgp4.alpha5 import from_alpha5
 from sgp4.io import compute_checksum
 
@@ -64,6 +64,14 @@ def parse_elements(text: str, path: Path, epoch: datetime) -> tuple[Elements, ..
     if not listed:
         raise InputError(f"{path}: no satellites in it; give two-line element sets, or OMMs")
     return tuple(_nearest(sets, epoch, path) for sets in listed.values())
+
+
+def omm_json(satellites: Iterable[Elements]) -> bytes:
+    """Return an element file for some satellites, whose names must be catalogue numbers."""
+    omms = ((_Omm(**structs.asdict(one)), one) for one in satellites)
+    return json.encode(
+        [structs.replace(omm, name=int(one.name), epoch=one.epoch.isoformat()) for omm, one in omms]
+    )
 
 
 def _nearest(sets: list[Elements], epoch: datetime, path: Path) -> Elements:

@@ -103,9 +103,12 @@ class Versions:
 
     async def _touched(self, plans: Sequence[Plan], almanac: Almanac) -> list[str]:
         """Return the jobs whose plans lose something by the latest version in `almanac`."""
-        review, touched = OrbitReview(self._state.fleet, self._state.contacts.following(almanac)), []
+        contacts, touched = self._state.contacts.following(almanac), []
+        old, new = (
+            OrbitReview(self._state.fleet, plan) for plan in (contacts.as_of(almanac.latest - 1), contacts)
+        )
         for count, plan in enumerate(plans, 1):
-            touched += [plan.job] if review.losses(plan).about else []
+            touched += [plan.job] if (lost := new.losses(plan)).about and lost != old.losses(plan) else []
             if count % _JOBS_PER_TURN == 0:
                 await next_turn(self._host)
         return touched

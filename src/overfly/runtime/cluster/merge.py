@@ -7,20 +7,26 @@
   comparing them with a schedule. Its `vary` line is kept in variation.jsonl.
 """
 
+import math
 import shutil
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
+import tomli_w
 
 from overfly.contacts.plan import ContactPlan
-from overfly.model.almanac import FleetVersion
+from overfly.model.almanac import Almanac, FleetVersion
+from overfly.model.decoding import decode_toml, read_text
+from overfly.model.element_file import omm_json
 from overfly.model.errors import InputError
+from overfly.model.fleet import Fleet
+from overfly.model.fleet_file import copy_fleet
 from overfly.model.variation import EXACT
 from overfly.runs.events import read_events
 from overfly.runs.history import HistoryEntry
-from overfly.runs.record import EVENTS_FOLDER, FAULTS, HISTORY, VARIATION, WORKLOAD, Record
+from overfly.runs.record import EVENTS_FOLDER, FAULTS, HISTORY, VARIATION, VERSIONS_FOLDER, WORKLOAD, Record
 from overfly.runs.summary import Summary
 from overfly.runtime.cluster.credentials import FLEET, HostBundle
 from overfly.runtime.cluster.host_faults import read_host_faults
@@ -70,6 +76,7 @@ def merge(
     commits = {event["version"]: event for event in read_events(out / EVENTS_FOLDER, ("fleet_changed",))}
     contacts = ContactPlan(bundle.fleet)
     contacts.almanac.hear([FleetVersion.from_log(commits[number]) for number in sorted(commits)])
+    _write_versions(out, bundle.fleet, contacts.almanac)
     record.write_contacts(contacts.rows(0, end_s), read_meters(parts), contacts)
     speed = bundle.cluster.speed
     return record.finish(
@@ -83,6 +90,16 @@ def _join_events(parts: Sequence[Path], folder: Path) -> None:
             with (folder / writer).open("ab") as file:
                 file.write(whole_lines(path))
         put_back(part, folder)
+
+
+def _write_versions(out: Path, first: Fleet, almanac: Almanac) -> None:
+    """Write a fleet file for each version. No element file can name a shell's satellites, so such a fleet gets none."""
+    tables = decode_toml(read_text(out / FLEET))
+    for number in range(1, almanac.latest + 1) if almanac.versions and "elements" in tables else ():
+        path = copy_fleet(out / FLEET, out / VERSIONS_FOLDER / str(number))
+        path.write_text(tomli_w.dumps(tables | {"orbits_ahead_s": 0}), encoding="utf-8")
+        orbits = almanac.up_to(number).fleet_at(first, math.inf).satellites
+        path.with_name(tables["elements"]).write_bytes(omm_json(orbits))
 
 
 def _declare(record: Record, faults: Sequence[Fault]) -> None:

@@ -21,7 +21,9 @@ _LEVELS = {
     **dict.fromkeys(
         (*_INFO, "outage_planned", "outage_withdrawn", "etcd_serving", "etcd_membership"), "info"
     ),
-    **dict.fromkeys(("planner_borrowed", "planner_returned", "drift_ended", "admission_resumed"), "info"),
+    **dict.fromkeys(
+        ("planner_borrowed", "planner_returned", "drift_ended", "admission_resumed", "fleet_changed"), "info"
+    ),
     **dict.fromkeys(
         (
             "admission_paused",
@@ -79,6 +81,8 @@ class OperatorLog:
             return
         if event == "incident" and fields["kind"] in _ERROR_KINDS:
             return  # The node has raised this alarm itself, and an operator is not to be called twice.
+        if event == "fleet_changed":
+            fields = {name: fields[name] for name in ("version", "from_s", "by")}
         head = {
             "time": datetime.now(UTC).isoformat(timespec="milliseconds"),
             "level": "error" if fields.get("kind") in _ERROR_KINDS else level,

@@ -275,8 +275,10 @@ def test_a_dense_fleet_routes_far_less_for_a_job_that_needs_a_thorough_search(
         fleet = small()
         search = replace(fleet.policy.search, reference_satellites=len(fleet.satellites) // density)
         bench = Bench(replace(fleet, policy=replace(fleet.policy, search=search)))
+        bench.release(quick := bench.admit(tiled("hasty", 9)))
         thorough.clear()
-        assert refusal(bench.submit(tiled("hasty", 9, hours=0.1))).earliest_deadline_s
+        hasty = tiled("hasty", 9, hours=quick.delivery_s / HOUR_S)
+        bench.planner.plan(PlanRequest(hasty, 0, 0, hasty.deadline_s))
         return sum(thorough)
 
     assert 0 < 3 * routed(10) < routed(1)

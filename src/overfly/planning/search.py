@@ -1,11 +1,12 @@
 """Searches with growing effort for a schedule that is in time.
 
 1. Captures with a limit on cloud get the quick tier over their clearest looks, and then over more and more of them.
-2. The quick tier searches the next hours, over all looks.
-3. The thorough tiers search wider and wider.
+2. The quick tier searches the next hours from the head of the cameras' queue, over all looks.
+3. The thorough tiers search wider and wider. None runs if the queue alone makes the job late.
 
-The tiers do not depend on the deadline. So if a job is refused and resubmitted with the longer deadline that the
-refusal suggests, the same plan can be found again.
+Until some plan has been found, the tiers do not depend on the deadline. So if a job is refused and resubmitted with the
+longer deadline that the refusal suggests, the same plan can be found again. After a late plan, the search looks no
+further than it must to find one that is in time.
 """
 
 import math
@@ -23,6 +24,7 @@ from overfly.planning.candidates.arrivals import Estimates
 from overfly.planning.candidates.clear_looks import clear_looks
 from overfly.planning.candidates.options import list_options
 from overfly.planning.candidates.overflights import Scene, scenes_of
+from overfly.planning.candidates.queue import head_of_queue
 from overfly.planning.candidates.ranking import rank
 from overfly.planning.headroom import Admission, refusal_for_backlog
 from overfly.planning.placement.aggregator import ScheduleSearch
@@ -35,6 +37,11 @@ from overfly.planning.problem.residual import ResidualPlan
 from overfly.planning.tier import Tier, Times, first_span_s
 from overfly.resources.timelines import NEVER
 from overfly.weather.forecast import Forecast
+
+_SHORT_QUEUE_S = 1200
+"""A tier's horizon allows for a wait of this long for the cameras."""
+_ESTIMATE_ERROR_S = 600
+"""A search for a plan that must deliver by some time looks this much further, since its estimates may be too late."""
 
 
 class Search:
@@ -70,15 +77,23 @@ class Search:
         times = _times(problem, work, windows_s.values())
         largest_parts = problem.parts(problem.smallest_store, graph.largest_need()[1])
         admission = Admission(request, problem.ledger, problem.policy.admission, largest_parts)
+        probe = Tier(problem, 0, times, admission.headroom)
+        head_s = max((head_of_queue(probe, scene, work.steps) for scene in scenes), default=0)
+        if head_s == NEVER:
+            probe.limit_s = probe.gathered_s = last_s
+            return _refusal_without_plan(probe, work, times)
+        times = times._replace(queued_s=max(0, head_s - _SHORT_QUEUE_S - times.covered_s))
         late: list[tuple[Plan, Tier]] = []
         for number in range(min(tiers, len(problem.policy.search.horizons_s))):
             tier = Tier(problem, number, times, admission.headroom)
             plan = self._run(tier, work, scenes, residual)
             if plan and plan.delivery_s <= admission.deliver_by_s:
                 return refusal_for_backlog(problem, plan) or plan
-            late += [(plan, tier)] if plan else []
-            is_hopeless = plan is not None and times.inputs_s > admission.deliver_by_s
-            if is_hopeless or (tier.is_thorough and (plan or tier.limit_s == last_s)):
+            if plan:
+                late.append((plan, tier))
+                times = times._replace(last_s=min(last_s, int(request.due_s) + _ESTIMATE_ERROR_S))
+            is_hopeless = plan is not None and max(times.inputs_s, head_s) > admission.deliver_by_s
+            if is_hopeless or (tier.is_thorough and (plan or tier.limit_s == times.last_s)):
                 break
         if not late:
             return _refusal_without_plan(tier, work, times)
@@ -142,7 +157,7 @@ def _why_late(plan: Plan, tier: Tier, work: Work, times: Times, captures: Collec
         return Obstacle.MARGIN
     parts = diagnosis.breakdown(fleet, request.job, plan, request.start_s)
     steps = (problem.graph.job.step[capture] for capture in captures)
-    allowed = (allowed_spans(step, fleet.epoch, request.start_s, times.last_s) for step in steps)
+    allowed = (allowed_spans(step, fleet.epoch, request.start_s, problem.last_s) for step in steps)
     barred_s = max((spans[0, 0] - request.start_s for spans in allowed if len(spans)), default=0)
     delay = diagnosis.too_slow(parts, barred_s, times.inputs_s - request.start_s, tier.shortages)
     return diagnosis.for_long_steps(delay, _least_s(problem, work), math.inf, request.due_s - request.start_s)

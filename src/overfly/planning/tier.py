@@ -30,6 +30,8 @@ class Times(NamedTuple):
     """By then, the data that a repair counts on exists too."""
     last_s: int
     """No tier schedules anything after this."""
+    queued_s: int = 0
+    """For at least this long after `covered_s`, the job waits in the queue for the cameras."""
 
 
 def first_span_s(fleet: Fleet, number: int) -> int:
@@ -51,9 +53,11 @@ class Tier:
     def __init__(self, problem: Problem, number: int, times: Times, headroom: int) -> None:
         """Set up the tier with this `number`, which leaves `headroom` parts of each store free."""
         self.problem, self.is_thorough, self.covered_s = problem, number > 0, times.covered_s
+        self.head_s = times.covered_s + times.queued_s
+        """The search counts its horizon and its effort from this time, before which the job cannot have its tiles."""
         self.horizon_s = problem.policy.search.horizons_s[number]
         self.first_span_s = first_span_s(problem.fleet, number)
-        self.limit_s = min(times.inputs_s + int(1.2 * self.horizon_s) + 5400, times.last_s)
+        self.limit_s = min(max(times.inputs_s, self.head_s) + int(1.2 * self.horizon_s) + 5400, times.last_s)
         """Nothing is scheduled after this."""
         self.objective = objective_for(problem, in_haste=self.is_thorough)
         self.net = network_for(problem, times.from_s, self.limit_s)
@@ -83,7 +87,9 @@ class Tier:
         objective, rate = self.objective, marginal_cost(self.objective, delivery_s)
         self.weight = 1 / rate
         """How many seconds of this job's latency one unit of cost is worth."""
-        effort = (self._number + 1) * self.breadth if self.is_thorough else min(max(rate**0.5, 0.5), 2)
+        # No search shortens the wait in the queue, so that earns none.
+        worth = marginal_cost(objective, delivery_s - (self.head_s - self.covered_s))
+        effort = (self._number + 1) * self.breadth if self.is_thorough else min(max(worth**0.5, 0.5), 2)
         self.effort = effort * self.breadth
         """A multiplier on how many options are tried. A job whose latency matters more gets more."""
         self.net = self.net._replace(

@@ -65,7 +65,7 @@ class Estimates:
         rows = ((o.option.node, o.ready_s + buffer_s, o.option.cut == ON_BOARD) for o in group.captures)
         nodes, ready_s, on_board = map(np.array, zip(*rows, strict=True))
         slack_s = (
-            problem.policy.search.slack_s + max(0, tier.covered_s - ready_s[0]) if self._is_local else NEVER
+            problem.policy.search.slack_s + max(0, tier.head_s - ready_s[0]) if self._is_local else NEVER
         )
         spread_all(
             self._net, tier.timelines, tier.objective, nodes, ready_s, self._goal,

@@ -19,7 +19,7 @@ from overfly.planning.candidates.turning import with_time_to_turn
 from overfly.planning.problem.job_graph import Branch, TilePipeline, Work
 from overfly.planning.tier import CAMERAS, DOWNLINK_S, Tier
 from overfly.resources.kinds import CAMERA
-from overfly.resources.timelines import FULL, NEVER, first_gap
+from overfly.resources.timelines import FULL, NEVER, Ints, first_gap
 
 ON_BOARD = NEVER
 """The `cut` of an option in which the capturing satellite runs all of the tile's steps."""
@@ -113,17 +113,11 @@ def _on_board(tier: Tier, number: int, scene: Scene, branches: list[Branch]) -> 
     tile = sorted(scene.pipelines, key=lambda pipeline: pipeline.size_mb)[len(branches) // 2]
     waiting_mb = tile.size_mb if problem.is_large(tile.size_mb) else tile.capture.size_mb
     load, capture_s = Load(graph.slots_s(tile.step_ids), float(waiting_mb)), graph.slot_s[tile.capture.id]
-    last_s, span_s = min(tier.limit_s, tier.covered_s + tier.horizon_s), tier.first_span_s
+    last_s, span_s = min(tier.limit_s, tier.head_s + tier.horizon_s), tier.first_span_s
     to_capture = sum(branch.steps_left is None for branch in branches)
     while True:
-        until_s = min(scene.round_down_s(tier.covered_s + span_s), last_s)
-        every = scene.overflights(until_s)
-        flights = open_overflights(problem, every)
-        tier.shortages[CAMERAS] += len(every.satellite) - len(flights.satellite)
-        flights, turn_s = with_time_to_turn(tier, flights, [pipeline.capture for pipeline in scene.pipelines])
-        found = find_on_board(
-            *tier.context, flights, problem.capture_s, turn_s, load, tier.limit_s, tier.shortages
-        )
+        until_s = min(scene.round_down_s(tier.head_s + span_s), last_s)
+        flights, found = find_captures(tier, scene, until_s, load, tier.limit_s)
         in_span = np.count_nonzero(found[:, READY] <= until_s + capture_s + load.steps_s.sum())
         if until_s == last_s or in_span >= 3 * to_capture + 4 or not to_capture:
             break
@@ -133,9 +127,21 @@ def _on_board(tier: Tier, number: int, scene: Scene, branches: list[Branch]) -> 
     return Group(number, branches, flights, tile, captures)
 
 
+def find_captures(
+    tier: Tier, scene: Scene, until_s: int, load: Load, limit_s: int
+) -> tuple[Overflights, Ints]:
+    """Return the overflights up to `until_s` that the job may use, and what `find_on_board` finds in them."""
+    problem, every = tier.problem, scene.overflights(until_s)
+    flights = open_overflights(problem, every)
+    tier.shortages[CAMERAS] += len(every.satellite) - len(flights.satellite)
+    flights, turn_s = with_time_to_turn(tier, flights, [pipeline.capture for pipeline in scene.pipelines])
+    found = find_on_board(*tier.context, flights, problem.capture_s, turn_s, load, limit_s, tier.shortages)
+    return flights, found
+
+
 def _guess_gathering_s(tier: Tier, work: Work, groups: list[Group]) -> int:
     """Return a first guess of when the aggregator will have all its inputs."""
-    guess_s = tier.covered_s
+    guess_s = tier.head_s
     for group in groups:
         if early := group.captures[: group.to_capture * 3 // 2 + bool(group.to_capture)]:
             guess_s = max(guess_s, early[-1].ready_s + _GATHERING_S * group.to_capture)
@@ -149,7 +155,7 @@ def _worth_evaluating(tier: Tier, group: Group, tile: TilePipeline, gathered_s: 
     graph, policy = tier.problem.graph, tier.problem.policy.search
     tiles = group.to_capture + _RECAPTURE_SHARE * (len(group.branches) - group.to_capture)
     earliest = group.captures[: int(tier.effort * policy.opportunities_per_tile * (tiles + 1)) + 1]
-    last_s = max(earliest[-1].ready_s, tier.covered_s + DOWNLINK_S + graph.slots_s(tile.step_ids).sum())
+    last_s = max(earliest[-1].ready_s, tier.head_s + DOWNLINK_S + graph.slots_s(tile.step_ids).sum())
     if not group.to_capture and not tier.is_thorough:
         last_s = min(last_s, gathered_s + policy.slack_s)
     return [opportunity for opportunity in group.captures if opportunity.ready_s <= last_s]

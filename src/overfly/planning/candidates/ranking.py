@@ -46,7 +46,7 @@ def rank(tier: Tier, work: Work, estimates: Estimates) -> list[Candidate]:
         tier.shortages[PASSES] += down_s == NEVER
         return [Candidate(0, ground, down_s, down_s)] if down_s < NEVER else []
     from_s[:ground] = np.where(
-        problem.stations.processors, np.maximum(problem.commanded_s, tier.covered_s), NEVER
+        problem.stations.processors, np.maximum(problem.commanded_s, tier.head_s), NEVER
     )
     gathered_s, costs = choose(
         estimates.arrivals, estimates.quotas(), tier.objective, from_s, work.merge_s + DOWNLINK_S

@@ -128,7 +128,7 @@ class ScheduleSearch:
         return deliver(draft, limit_s)
 
     def _gathering_cost(self, gathered_s: int) -> float:
-        return _GATHERING_WEIGHT * (gathered_s - self._tier.covered_s) / self._tier.weight
+        return _GATHERING_WEIGHT * (gathered_s - self._tier.head_s) / self._tier.weight
 
 
 def _score(schedule: Schedule) -> float:

@@ -136,7 +136,7 @@ class BranchPlacer:
         """Return `_score_s` for each opportunity. Those that were not seen to arrive come after all the others."""
         tier, (times_s, costs) = self._tier, (column[:, aggregator] for column in self._estimates.arrivals)
         times_s = np.where(
-            times_s < NEVER, times_s, tier.limit_s + np.maximum(self._ready_s - tier.covered_s, 0)
+            times_s < NEVER, times_s, tier.limit_s + np.maximum(self._ready_s - tier.head_s, 0)
         )
         scores_s = (
             _EARLINESS * times_s + (1 - _EARLINESS) * np.maximum(times_s, gathered_s) + tier.weight * costs

@@ -8,8 +8,10 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from overfly.ground.uplink import Uplinks
 from overfly.model.almanac import FleetVersion, OrbitsChanged
 from overfly.model.fleet_file import load_fleet
+from overfly.model.messages import NewVersions
 from overfly.model.plan import Plan
 from tests.new_orbits import Shift, refresh
 from tests.simulation.stage import Stage, chain
@@ -91,6 +93,22 @@ def test_word_reaches_a_satellite_that_was_away_or_erased(tmp_path: Path, kind: 
     added_s = [float(row["start_s"]) for row in rows if row["added_s"] and "7" in (row["a"], row["b"])]
     assert max(added_s) > heard_s
     assert not any(back_s + 60 < start_s < heard_s for start_s in added_s)
+
+
+def test_the_satellite_that_moves_furthest_is_told_first(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    told, send = [], Uplinks.send
+
+    def note(uplinks: Uplinks, satellite: str, order: object, *way: object) -> object:
+        told.extend([satellite] * isinstance(order, NewVersions))
+        return send(uplinks, satellite, order, *way)
+
+    monkeypatch.setattr(Uplinks, "send", note)
+    Stage(
+        tmp_path, chain(), shape="crowded", shifts=[Shift(AT_S, 400, refresh(48, Random(0)) | {"9": 900})]
+    ).run(400)
+    assert told[0] == "9"
 
 
 def test_a_dry_run_names_the_jobs_and_changes_nothing(tmp_path: Path) -> None:

@@ -11,6 +11,9 @@ only the first version until it is heard.
 
 import math
 from collections.abc import Callable
+from operator import itemgetter
+
+import numpy as np
 
 from overfly.contacts.plan import MAX_LOOKAHEAD_S
 from overfly.ground.estimation.cancelled import REPORTED_S
@@ -22,6 +25,7 @@ from overfly.model.messages import MissedContact, NewVersions, Telemetry
 from overfly.model.plan import CommandRoute, Hop
 from overfly.model.ports import Clock, sleep
 from overfly.model.timeouts import CALL_WALL_S
+from overfly.orbits.ephemeris import Propagator
 
 _PER_ROUND = 25
 _GUARD_SHARE = 0.2
@@ -44,10 +48,15 @@ class Herald:
         self._is_calling = False
 
     def announce(self, known: int) -> None:
-        """Send word to every satellite. All that are not behind already are taken to have the version `known`."""
+        """Send word to every satellite. All that are not behind already are taken to have the version `known`.
+
+        Those that the latest version moves furthest are told first, since they are about to lose their contacts.
+        """
+        fleet, around_s = self._state.fleet, self._almanac.last_from_s + np.array((-1e-3, 0))
+        before_km, after_km = Propagator(fleet, fleet.satellites, self._almanac).positions_km(around_s)
         self._due_s.clear()
-        for satellite in self._state.fleet.satellites:
-            self._note_behind(satellite.name, self._state.behind.get(satellite.name, known))
+        for number in np.argsort(-np.linalg.norm(after_km - before_km, axis=1), kind="stable"):
+            self._note_behind(name := fleet.names[number], self._state.behind.pop(name, known))
 
     def hear_station(self, beat: msg.Heartbeat) -> None:
         state = self._state
@@ -91,8 +100,8 @@ class Herald:
     async def _call_until_all_have_heard(self) -> None:
         state, round_s = self._state, max(self._state.fleet.settings.command_guard_s, 1)
         while state.behind and state.term.is_open:
-            busy_s, due = 0.0, sorted((self._due_s.get(name, -math.inf), name) for name in state.behind)
-            for due_s, satellite in due[:_PER_ROUND]:
+            busy_s, due = 0.0, [(self._due_s.get(name, -math.inf), name) for name in state.behind]
+            for due_s, satellite in sorted(due, key=itemgetter(0))[:_PER_ROUND]:
                 if due_s <= state.now_s and busy_s < round_s:
                     busy_s += self._call(satellite) * 8e-6 / state.fleet.ground_link.up_mbps / _GUARD_SHARE
             await sleep(self._clock, max(round_s, busy_s))

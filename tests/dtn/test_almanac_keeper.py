@@ -1,0 +1,51 @@
+"""A node's almanac, through repeated and overtaken word, restarts, damage, another fleet file and a restore."""
+
+from types import SimpleNamespace
+
+from msgspec.structs import replace
+
+from overfly.dtn.almanac_keeper import AlmanacKeeper
+from overfly.model.almanac import Almanac, FleetVersion
+from overfly.model.fleet import Fleet
+from overfly.model.messages import NewVersions
+from overfly.simulation.disk import MemoryDisk
+from tests.swarm.fleets import fleet_of
+
+FLEET = fleet_of("sparse")
+SECOND, THIRD, FOURTH = (FleetVersion.of(n, 0, 100 * n, FLEET.satellites[:n]) for n in (2, 3, 4))
+NOW_S = 1000
+
+
+def start(disk: MemoryDisk, *words: NewVersions, fleet: Fleet = FLEET) -> tuple[FleetVersion, ...]:
+    """Start a node on `disk`, have it hear `words`, and return the versions that it then has."""
+    host, almanac = SimpleNamespace(disk=disk, now=lambda: NOW_S, log=lambda *_, **__: None), Almanac()
+    (keeper := AlmanacKeeper(host, fleet, almanac)).load()
+    for word in words:
+        keeper.hear(word)
+    return almanac.versions
+
+
+def full_disk() -> MemoryDisk:
+    start(disk := MemoryDisk(), NewVersions((SECOND, THIRD, FOURTH), 4, 0))
+    return disk.after_crash()
+
+
+def test_old_word_takes_nothing_away_and_a_gap_adds_nothing() -> None:
+    assert start(full_disk(), NewVersions((SECOND,), 2, 0)) == (SECOND, THIRD, FOURTH)
+    assert start(MemoryDisk(), NewVersions((THIRD, FOURTH), 4, 0)) == ()
+
+
+def test_a_damaged_version_is_left_out_with_all_after_it() -> None:
+    key, label = list((disk := full_disk()).labels("versions"))[1]
+    disk.put("versions", key, label, disk.get("versions", key)[:-1] + b"x")
+    assert start(disk) == (SECOND,)
+
+
+def test_versions_of_another_fleet_file_do_not_count() -> None:
+    assert start(full_disk(), fleet=replace(FLEET, satellites=FLEET.satellites[1:])) == ()
+
+
+def test_after_a_restore_the_records_decide() -> None:
+    other = replace(THIRD, from_s=777.0)
+    assert start(disk := full_disk(), NewVersions((SECOND, other), 3, 0)) == start(disk) == (SECOND, other)
+    assert start(disk := full_disk(), NewVersions((SECOND,), 2, NOW_S + 1)) == start(disk) == (SECOND,)

@@ -23,6 +23,7 @@ from overfly.model.history import JobHistory, PlacedStep
 from overfly.model.identity import JobId
 from overfly.model.job import Answer, Delivery, Job, Step
 from overfly.model.principal import FIRST_OPERATOR, Principal, Quota
+from overfly.orders.resolution import resolutions_m
 from overfly.simulation import planners
 from tests.simulation.stage import STEP_S, Stage, chain
 
@@ -197,6 +198,22 @@ def test_a_search_and_an_order_go_on_beyond_days_without_an_opportunity(site: Si
         assert await site.order("k", 24 * gap, 24 * 15, filter=STEEP) == 201
 
     uvloop.run(scenario())
+
+
+def test_finer_pixels_take_more_of_a_quota(site: Site) -> None:
+    site.holder, usual_m = (
+        Principal("ada", "analyst", Quota(capture_gb=4)),
+        resolutions_m(site.fleet)["mosaic"],
+    )
+
+    async def order() -> list[httpx.Response]:
+        return [
+            await site.post("orders", 24, 72, order_parameters={"resolution_m": m})
+            for m in (0, usual_m / 2, usual_m)
+        ]
+
+    invalid, fine, usual = uvloop.run(order())
+    assert (invalid.status_code, usual.status_code) == (422, 201) and "would add 12.0" in fine.text
 
 
 def test_an_order_over_its_quota_is_told_which_limit(site: Site) -> None:

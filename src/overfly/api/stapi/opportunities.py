@@ -60,7 +60,9 @@ class Opportunities:
         limit: int,
         request: Request,
     ) -> ResultE[tuple[list[Opportunity[Any, Any]], Maybe[str]]]:
-        job = await job_for(router.product.id, asked, Parameters(key=None), request, self._geometry)
+        job = await job_for(
+            router.product.id, asked, Parameters(key=None), request, self._geometry, self._service.fleet
+        )
         from_s, until_s = (seconds_of(self._service, date) for date in asked.datetime)
         check_dates(self._service, from_s, until_s)
         if after is not None:

@@ -66,7 +66,9 @@ class Orders:
     async def create(
         self, router: ProductRouter, asked: OrderPayload[Parameters], request: Request
     ) -> ResultE[Order[Any]]:
-        job = await job_for(router.product.id, asked, asked.order_parameters, request, self._geometry)
+        job = await job_for(
+            router.product.id, asked, asked.order_parameters, request, self._geometry, self._service.fleet
+        )
         from_s, until_s = (seconds_of(self._service, date) for date in asked.datetime)
         job = replace(job, dates_s=(from_s, until_s))
         # Ground control knows a repeat too, but one that comes after its dates have passed never gets that far.

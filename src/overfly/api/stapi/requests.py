@@ -15,10 +15,12 @@ from overfly.api.replies import as_http_errors, retry_header
 from overfly.api.stapi.filters import limits_in
 from overfly.api.stapi.geometry import GeometryWorker
 from overfly.ground.service.jobs import JobService
+from overfly.model.fleet import Fleet
 from overfly.model.job import CAPTURE, Answer, IfCloudy, Job
 from overfly.model.job_format import MAX_DEADLINE_S, MAX_NOT_BEFORE_S, job_to_json
 from overfly.orbits.light import allowed_spans
-from overfly.orders.recipes import Terms, job_over
+from overfly.orders.recipes import Terms, at_resolution, job_over
+from overfly.orders.resolution import resolutions_m
 
 FILTER = "stapi filter"
 """The ASGI scope key under which a request's CQL2 filter is kept."""
@@ -41,6 +43,9 @@ class Parameters(OrderParameters):
     if_cloudy: IfCloudy = Field(
         default="fail", description="What is done if `eo:cloud_cover` cannot be met in time."
     )
+    resolution_m: float | None = Field(
+        default=None, description="The size of the product's pixels, in metres."
+    )
 
 
 async def job_for(
@@ -49,6 +54,7 @@ async def job_for(
     how: Parameters,
     request: Request,
     geometry: GeometryWorker,
+    fleet: Fleet,
 ) -> Job:
     """Build the job that a STAPI order or opportunity search asks for, by applying `recipe` to its area.
 
@@ -57,6 +63,8 @@ async def job_for(
     asked.filter = request.scope[FILTER]
     terms = Terms(key=how.key, priority=how.priority, if_cloudy=how.if_cloudy, **limits_in(asked.filter))
     with as_http_errors():
+        if how.resolution_m is not None:
+            terms = at_resolution(how.resolution_m, recipe, terms, resolutions_m(fleet))
         tiles = await geometry.tiles_of(asked.geometry.model_dump(mode="json"), holder_of(request).name)
         return job_over(tiles, recipe, terms)
 

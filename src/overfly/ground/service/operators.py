@@ -7,6 +7,8 @@ is.
 import math
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from overfly.ground.estimation.outages import read_outages
 from overfly.ground.network.calls import Calls
 from overfly.ground.network.messages import (
@@ -65,7 +67,7 @@ class OperatorService:
     async def incidents(self, limit: int, node: str | None, job: str | None) -> Answer:
         """Answer with the leader's `Incidents`, as JSON in the answer's `body`. `node` and `job` narrow them down."""
         if node is not None:
-            self._require_node(node)
+            node = self._node_called(node)
         return await self._calls.ask_leader(LEADER_WALL_S, AskIncidents, limit, node, job)
 
     @answered
@@ -122,7 +124,7 @@ class OperatorService:
         It replaces one with the same node and start time.
         """
         now_s = self._host.now()
-        self._require_node(outage.node)
+        outage = replace(outage, node=self._node_called(outage.node))
         if not 0 < outage.for_s <= _DECADE_S:
             raise InputError(f"for_s: must be a number of seconds above 0 and at most {_DECADE_S:,}")
         if outage.from_s > now_s + _DECADE_S:
@@ -144,7 +146,7 @@ class OperatorService:
         """Withdraw the node's planned outage that starts at `from_s`, or all its outages if `from_s` is None."""
         return spawn(
             self._calls.ask_for_change(
-                LEADER_WALL_S, is_waiting, Withdraw, node, from_s, who.signature, precondition
+                LEADER_WALL_S, is_waiting, Withdraw, self._by_title(node), from_s, who.signature, precondition
             )
         )
 
@@ -173,7 +175,13 @@ class OperatorService:
             )
         )
 
-    def _require_node(self, node: str) -> None:
-        if node not in self._fleet.index:
+    def _by_title(self, node: str) -> str:
+        """Return the name of the only satellite with the title `node`, or else `node` itself."""
+        named = [name for name, title in self._fleet.titles.items() if title == node]
+        return named[0] if len(named) == 1 and node not in self._fleet.index else node
+
+    def _node_called(self, node: str) -> str:
+        if (node := self._by_title(node)) not in self._fleet.index:
             like = f"{self._fleet.names[0]!r} or {self._fleet.names[-1]!r}"
             raise InputError(f"node: the fleet has no {node!r}; give a name such as {like}")
+        return node

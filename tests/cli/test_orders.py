@@ -456,3 +456,24 @@ def test_a_wait_ends_at_its_timeout_though_the_sites_have_stopped_answering(monk
         passed_s.clear()
         with pytest.raises(NoAnswer):
             client.wait("k", timeout_s=100)
+
+
+def test_outages_are_given_and_shown_as_dates(site):
+    fleet, none = {"epoch": "2027-01-04T00:00:00Z", "resolution_m": {}}, {"now_s": 0, "outages": []}
+    site.script += [(200, fleet), (200, none), (201, {})]
+    said = overfly("outage", "add", "a-003", "--from", "2027-01-05T07:00+01:00", "--for", "1.5h").stdout
+    assert said == "a-003 is out from 2027-01-05T06:00:00Z until 2027-01-05T07:30:00Z.\n"
+    for wrong in (
+        ("--for", "6 weeks"),
+        ("--for", "-1h"),
+        ("--for", "1h", "--from", "soon"),
+        ("--for", "1h", "--from", "+x"),
+    ):
+        assert overfly("outage", "add", "a-003", *wrong).exit_code == 2
+
+
+def test_init_writes_a_fleet_and_an_area_and_overwrites_neither(tmp_path):
+    assert "overfly up --fleet" in overfly("init", tmp_path).stdout
+    assert (tmp_path / "fleet.toml").read_text() == (EXAMPLES / "tutorial.toml").read_text()
+    (tmp_path / "fleet.toml").unlink()
+    assert overfly("init", tmp_path).exit_code == 2 and not (tmp_path / "fleet.toml").exists()

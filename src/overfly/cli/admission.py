@@ -1,13 +1,17 @@
 """Commands with which an operator stops a running fleet from taking new jobs, and lets it take them again."""
 
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from overfly.cli.address import FleetAddress
 from overfly.cli.options import AsJson
 from overfly.cli.output import printable, show
+from overfly.cli.times import mission_text
 from overfly.model.pause import AdmissionStatus
+
+if TYPE_CHECKING:
+    from overfly.client import Client
 
 
 def pause(
@@ -17,26 +21,27 @@ def pause(
 ) -> None:
     """Refuse all new jobs until admission is resumed. Jobs under way go on."""
     with address.connect() as client:
-        _show(client.pause_admission(reason), as_json)
+        _show(client, client.pause_admission(reason), as_json)
 
 
 def resume(address: FleetAddress, as_json: AsJson = False) -> None:
     """Admit jobs again."""
     with address.connect() as client:
-        _show(client.resume_admission(), as_json)
+        _show(client, client.resume_admission(), as_json)
 
 
 def status(address: FleetAddress, as_json: AsJson = False) -> None:
     """Say whether admission is paused, and by whom and why."""
     with address.connect() as client:
-        _show(client.admission(), as_json)
+        _show(client, client.admission(), as_json)
 
 
-def _show(admission: AdmissionStatus, as_json: bool) -> None:
+def _show(client: "Client", admission: AdmissionStatus, as_json: bool) -> None:
     if (paused := admission.pause) is None:
         return show(admission, "The fleet admits jobs.", as_json)
     show(
         admission,
-        f"Admission is paused since {paused.since_s:.0f} s, by {paused.by}: {printable(paused.reason)}",
+        f"Admission is paused since {mission_text(paused.since_s, client)}, by {paused.by}: "
+        f"{printable(paused.reason)}",
         as_json,
     )

@@ -8,9 +8,10 @@ import typer
 
 from overfly.cli.address import FleetAddress
 from overfly.cli.jobs import Key
-from overfly.cli.options import AsJson, duration
-from overfly.cli.orders import Bbox, area_in, time_in
+from overfly.cli.options import AsJson
+from overfly.cli.orders import Bbox, area_in
 from overfly.cli.output import printable, show
+from overfly.cli.times import duration, time_in
 from overfly.model.link import DEFAULT_VALID_S
 
 

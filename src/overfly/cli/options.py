@@ -1,13 +1,10 @@
 """Options that several commands share."""
 
 import math
-from contextlib import suppress
 from pathlib import Path
 from typing import Annotated, Any
 
 import typer
-
-from overfly.model.errors import InputError
 
 
 def positive(value: float) -> float:
@@ -16,42 +13,13 @@ def positive(value: float) -> float:
     return value
 
 
-_UNITS_S = {"d": 86_400, "h": 3600, "m": 60, "min": 60, "s": 1}
-
-
-def seconds_in(text: str | float) -> float:
-    """Return the seconds in a duration such as `6h`. A plain number is seconds."""
-    number = str(text).rstrip("dhmins")
-    with suppress(ValueError, KeyError):
-        if 0 <= (seconds := float(number) * _UNITS_S[str(text).removeprefix(number) or "s"]) < math.inf:
-            return seconds
-    raise typer.BadParameter("give a duration such as 90s, 45m, 6h or 2d")
-
-
-def duration(about: str, **more: Any) -> Any:
-    return typer.Option(parser=seconds_in, metavar="DURATION", help=about, **more)
-
-
 FleetFile = Annotated[Path, typer.Option("--fleet", help="The fleet file, such as examples/kestrel.toml.")]
 Speed = Annotated[float, typer.Option(callback=positive, help="Mission seconds per second of wall time.")]
 Seed = Annotated[int, typer.Option(help="The random seed. The same seed gives the same result.")]
 AsJson = Annotated[bool, typer.Option("--json", help="Print the result as JSON, for scripts.")]
 
 
-Start = Annotated[str, typer.Option("--from", help="A mission time in seconds, or +SECONDS from now.")]
-
-
-def start_in(start: str) -> float:
-    """Return the number in a `Start`. The caller adds the present time if it begins with a plus."""
-    try:
-        from_s = float(start)
-    except ValueError:
-        from_s = math.nan
-    if not math.isfinite(from_s):
-        raise InputError(
-            f"--from: {start!r} is not a time; give mission seconds, or +600 for ten minutes from now"
-        )
-    return from_s
+Start = Annotated[str, typer.Option("--from", help="A date, mission seconds, or a wait such as +1h.")]
 
 
 def _range(about: str) -> Any:

@@ -6,8 +6,9 @@ from typing import Annotated
 import typer
 
 from overfly.cli.address import FleetAddress
-from overfly.cli.options import AsJson, Start, start_in
+from overfly.cli.options import AsJson, Start
 from overfly.cli.output import print_json, show
+from overfly.cli.times import start_in
 
 _NAMED = 10
 
@@ -22,11 +23,8 @@ def update(
     as_json: AsJson = False,
 ) -> None:
     """Hand in new orbits. Only the jobs that lose a capture or a contact by them are planned again."""
-    from_s = start_in(start)
     with address.connect() as client:
-        if start.startswith("+"):
-            from_s += round(client.fleet_versions().now_s)
-        done = client.update_orbits(file, from_s, dry_run=dry_run)
+        done = client.update_orbits(file, start_in(start, client), dry_run=dry_run)
     if not done.satellites:
         return show(done, f"None of these orbits is new. The fleet stays at version {done.version}.", as_json)
     gives, lose = ("would give", "would lose") if dry_run else ("gives", "lose")

@@ -11,8 +11,9 @@ import typer
 from overfly.cli import orders
 from overfly.cli.address import FleetAddress
 from overfly.cli.jobs import Download, DryRun, ThenWait, Timeout, place
-from overfly.cli.options import AsJson, duration, positive
+from overfly.cli.options import AsJson, positive
 from overfly.cli.standing import show_standing
+from overfly.cli.times import duration, time_in
 from overfly.model.errors import InputError, NoAnswer, NotFound, Refused
 from overfly.model.job_format import DAYLIGHT_DEG, job_to_json
 from overfly.orders.recipes import DEFAULT_TERMS, RECIPES, TILE_MB, Terms, job_over
@@ -136,7 +137,7 @@ def order(
             if dry_run:
                 return orders.show_quote(client.quote_parts(recipe, area, terms, width_km=width_km), as_json)
             if every:
-                rule, begins = orders.rule_in(every), orders.time_in(starts, "--starts") if starts else None
+                rule, begins = orders.rule_in(every), time_in(starts, "--starts") if starts else None
                 standing = client.place_standing_order(
                     recipe, area, rule, terms, starts=begins, width_km=width_km
                 )

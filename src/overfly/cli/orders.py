@@ -4,7 +4,6 @@ import math
 import shlex
 import sys
 from collections import Counter
-from datetime import UTC, datetime
 from itertools import islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -17,6 +16,7 @@ from overfly.cli.exits import Exit
 from overfly.cli.jobs import Download, Timeout, read_json
 from overfly.cli.options import AsJson
 from overfly.cli.output import printable, show
+from overfly.cli.times import date_text
 from overfly.model.errors import InputError
 from overfly.orders.order import Order, OrderQuote, Part, PartQuote
 
@@ -126,15 +126,6 @@ def rule_in(every: str) -> str:
     return _RULES.get(every, every)
 
 
-def time_in(text: str, option: str) -> datetime:
-    """Return the time that an option gives. One without a zone is in UTC."""
-    try:
-        time = datetime.fromisoformat(text)
-    except ValueError:
-        raise InputError(f"{option} must be a time such as 2027-01-05T06:00Z") from None
-    return time.replace(tzinfo=time.tzinfo or UTC)
-
-
 def follow(client: "Client", key: str, folder: Path | None, timeout_s: float | None, as_json: bool) -> None:
     """Wait for an order, and download each part into `folder` as it arrives."""
     shown, products = "", dict[str, str]()
@@ -176,10 +167,6 @@ def show_quote(quote: OrderQuote, as_json: bool) -> None:
     show(quote, "\n".join([head, *lines]), as_json)
     if not quote.expected:
         raise typer.Exit(Exit.REFUSED)
-
-
-def date_text(time: datetime) -> str:
-    return f"{time.astimezone(UTC):%Y-%m-%d %H:%M} UTC"
 
 
 def _share_text(share: float) -> str:

@@ -12,11 +12,10 @@ from overfly.cli.orders import (
     Starts,
     Width,
     area_in,
-    date_text,
     rule_in,
-    time_in,
 )
 from overfly.cli.output import printable, show
+from overfly.cli.times import date_text, time_in
 from overfly.model.errors import InputError
 from overfly.orders.order import StandingOrder
 

@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import closing
 from datetime import datetime
+from functools import cached_property
 from typing import NamedTuple, TypeVar
 
 import httpx
@@ -46,6 +47,11 @@ class FleetFacts(msgspec.Struct):
 
 
 class JobCalls(Connection):
+    @cached_property
+    def epoch(self) -> datetime:
+        """The date from which the fleet counts its mission seconds."""
+        return self._ask(FleetFacts, "GET", "/v1/fleet").epoch
+
     def submit(self, job: object) -> JobRecord:
         """Submit a job, given as decoded JSON. Submitting the same job again returns the same record."""
         return self._ask(JobRecord, "POST", "/v1/jobs", json.dumps(job).encode())

@@ -30,9 +30,4 @@ with fields of a later release. Two failed for changes elsewhere, one counted th
 A submission ended its turn in a `finally`. That also runs when the garbage collector closes the coroutines of an ended term, at a time that no seed decides, and it then resumed a coroutine that was closed already.
 No message is sent from a `finally` around an `await`.
 
-## What is left for shards in other processes
-
-- Both parts still use their site's `Membership`, its router of contacts, and its reads of the records. A shard's process needs its own, fed with the site's heartbeats.
-- `JobNotes`, which has the nodes that jobs have blamed, belongs to one shard. With several, blame must be published.
-- There is one shard, so messages name no slot and no epoch, and telemetry is not divided by key.
-- `AskSlack` still goes over all of a shard's jobs, a thousand in each turn, for each try at planning an urgent job.
+[Shards in processes](shards-in-processes.md) tells how the story went on.

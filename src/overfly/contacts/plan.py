@@ -16,7 +16,7 @@ import math
 import os
 import time
 import zlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import lru_cache
 from itertools import count, permutations
@@ -74,6 +74,8 @@ class ContactPlan:
         """For each station, how many antennas the standing plan leaves free to be booked on demand."""
         self._folder = None if cache is None else cache / _fingerprint(fleet, tuning)
         self._blocks: LruCache[_Span, ContactTable] = LruCache(48)
+        self._mended_blocks: LruCache[_Span, ContactTable] = LruCache(192)
+        """Each is made from that of the version before, so there are many for one time."""
         self._tables: LruCache[_Span, ContactTable] = LruCache(12)
         self.longest_s = self._planner.longest_s
         """No contact lasts longer than this."""
@@ -114,8 +116,7 @@ class ContactPlan:
         if self._unlimited:
             self._unlimited.forget(before_s)
         kept = self._span(before_s, before_s)[0]
-        self._blocks.drop(lambda span: span[1] < kept)
-        self._tables.drop(lambda span: span[1] < kept)
+        self._drop(lambda span: span[1] < kept)
         if self._folder is not None:
             for path in self._folder.glob("*_*"):
                 if int(path.stem.split("_")[1]) < kept:
@@ -128,11 +129,14 @@ class ContactPlan:
         """
         if self._unlimited:
             self._unlimited.discard_damaged()
-        self._blocks.drop(lambda _: True)
-        self._tables.drop(lambda _: True)
+        self._drop(lambda _: True)
         for path in self._folder.glob("*.table") if self._folder else ():
             if not is_intact(path):
                 path.unlink(missing_ok=True)
+
+    def _drop(self, unwanted: Callable[[_Span], bool]) -> None:
+        for tables in (self._blocks, self._mended_blocks, self._tables):
+            tables.drop(unwanted)
 
     def of(self, node: str, start_s: float, end_s: float) -> list[Contact]:
         """Return the node's contacts that overlap the span, sorted by start."""
@@ -240,7 +244,8 @@ class ContactPlan:
         return first, last, self.almanac.digest_at((last + 1) * self._block_s + self.longest_s)
 
     def _block(self, block: int) -> ContactTable:
-        return self._blocks.get(self._span_of(block, block), self._load)
+        span = self._span_of(block, block)
+        return (self._blocks if span[2] == FIRST_DIGEST else self._mended_blocks).get(span, self._load)
 
     def _load(self, span: _Span) -> ContactTable:
         if self._folder is None:

@@ -11,7 +11,7 @@ import struct
 from bisect import bisect_left
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import UTC, datetime
-from functools import cached_property
+from functools import cache, cached_property
 from itertools import accumulate, pairwise
 from typing import Any
 
@@ -104,7 +104,7 @@ class Almanac:
     def set(self, versions: Sequence[FleetVersion]) -> None:
         self.versions = tuple(versions)
         """Every version but the first, in order."""
-        self.digests = tuple(accumulate((v.digest for v in versions), _hash, initial=FIRST_DIGEST))
+        self.digests = tuple(accumulate((v.digest for v in versions), _chained, initial=FIRST_DIGEST))
         """For each version from the first on, a hash of that one and all before it."""
         self.digest, self.latest = self.digests[-1], len(self.digests)
 
@@ -182,6 +182,11 @@ def basis_of(first: Fleet) -> str:
 
 def _pack(elements: Elements) -> bytes:
     return _PACKED.pack(elements.epoch.timestamp(), *(getattr(elements, name) for name in _NUMBERS))
+
+
+@cache
+def _chained(before: int, digest: int) -> int:
+    return _hash(before, digest)
 
 
 def _hash(*values: object) -> int:

@@ -32,7 +32,7 @@ class Fitter:
     def __init__(self, fleet: Fleet, contacts: ContactPlan) -> None:
         self._fleet, self._contacts, self._policy = fleet, contacts, fleet.policy.search
         sky, self._router = Sky(fleet, contacts.almanac), Router(fleet, contacts)
-        self.ledger = Ledger(fleet)
+        self.sky, self.ledger = sky, Ledger(fleet)
         self.limits = FlightLimits(fleet, contacts, self.ledger, sky)
         self._forecaster = PriceForecaster(sky, self.ledger, fleet.policy.prices)
         self.weather = Forecast(fleet)

@@ -40,7 +40,6 @@ from overfly.model.plan import (
     Reservations,
 )
 from overfly.model.refusals import Refusal
-from overfly.orbits.sky import Sky
 from overfly.planning.patience import Patience
 from overfly.planning.planner import Planner
 from overfly.planning.problem.reopen import without_steps
@@ -61,7 +60,7 @@ class Proposer:
         contacts = contacts.following(self.almanac)
         self._planner, self._router = Planner(fleet, contacts), Router(fleet, contacts)
         self.ledger = self._planner.ledger
-        self._patience = Patience(fleet, Sky(fleet, self.almanac), self.ledger)
+        self._patience = Patience(fleet, self._planner.sky, self.ledger)
         self.discard_damaged_contacts = contacts.discard_damaged
 
     def propose(self, request: PlanRequest) -> Proposal:

@@ -20,6 +20,7 @@ from overfly.planning.routing.network import (
     Network,
     airtime_s,
     last_end_s,
+    uncounted,
 )
 from overfly.planning.routing.search import ANY_NEIGHBOUR, lateness, search
 from overfly.resources import timelines as tl
@@ -132,7 +133,7 @@ def _trace(net: Network, end: int) -> Ints:
     return route
 
 
-@njit(cache=True)
+@uncounted
 def _retime(
     net: Network, timelines: Timelines, route: Ints, from_s: int, size_mb: float, limit_s: int
 ) -> bool:
@@ -164,7 +165,7 @@ def _retime(
     return True
 
 
-@njit(cache=True)
+@uncounted
 def _reserve(
     net: Network,
     timelines: Timelines,

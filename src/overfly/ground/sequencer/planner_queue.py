@@ -22,7 +22,7 @@ from overfly.ground.stream.changes import PlannersBehind
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.job import Job
-from overfly.model.plan import Plan, PlanChange, PlanRequest, Proposal
+from overfly.model.plan import LostPlan, Plan, PlanChange, PlanRequest, Proposal
 from overfly.model.ports import SiteHost
 from overfly.model.refusals import Obstacle, PlannedOutages, Refusal, SlowPlanning
 from overfly.model.timeouts import BEAT_WALL_S, LEADER_WALL_S, SAMPLE_WALL_S, TICK_WALL_S
@@ -195,6 +195,7 @@ class PlannerQueue:
         stale_s = self._state.fleet.settings.command_guard_s / 2
         will_be_out: set[str] = set()
         clashed: set[str] = set()
+        lost: LostPlan | None = None
         planning_s, is_exchange = 0.0, kind[0] == Priority.EXCHANGE
         is_repair, conflicts, was_held_up = kind[0] == Priority.REPAIR, 0, False
         for _ in range(_EXCHANGE_TRIES if is_exchange else self._policy.max_tries):
@@ -208,6 +209,7 @@ class PlannerQueue:
             keeps_slack = host.is_in_cluster and flight.limits.batteries and request.progress is None
             request = replace(
                 request,
+                lost=lost,
                 avoid=request.avoid | will_be_out,
                 broken=request.broken | self._state.cancelled.ahead(asked_s),
                 performance=self._state.performance,
@@ -229,7 +231,9 @@ class PlannerQueue:
                 return too_large
             if plan.delivery_s > by_s:
                 return Refusal(Obstacle.NOTHING_SOONER)
-            self._lead.planned(kind, host.now() - asked_s)
+            if lost is None:  # Mending is quicker than a first try, so it is no measure of one.
+                self._lead.planned(kind, host.now() - asked_s)
+                lost = None if is_exchange else LostPlan.of(request.job, plan)
             change = PlanChange(plan, proposal.moved)
             crossed = {node for new in change.plans for node in outages.crossing(new, request.now_s)}
             if crossed := crossed - request.avoid:

@@ -2,6 +2,11 @@
 
 The improvement is a large neighbourhood search (Shaw, 1998). Each round takes some branches out of a schedule, mostly
 those that arrive last, and schedules them again with a little noise. The result is kept if it is better.
+
+The search ends with the first schedule that is *enough*, where more of it would be wasted:
+
+- A lost plan is *mended*. Its aggregator is tried first, and a schedule is enough if it delivers about as soon.
+- Any schedule is enough if even the estimates, which ignore that tiles compete for links, promise nothing of use.
 """
 
 import math
@@ -20,6 +25,8 @@ from overfly.resources.timelines import NEVER
 
 _ERROR_S = 400
 """An aggregator is tried only if its estimate is within this many seconds of latency of the best schedule so far."""
+_MENDING_S = 45
+"""A mended plan may deliver this much later than the one that was lost."""
 _FINALISTS = 3
 """This many of the best schedules share the first half of the rounds of improvement. The winner gets the rest."""
 _FINALIST_S = 100
@@ -51,12 +58,22 @@ class ScheduleSearch:
     def __init__(self, draft: Draft, work: Work, estimates: Estimates) -> None:
         self._draft, self._tier, self._policy, self._work = draft, draft.tier, draft.problem.policy, work
         self._placer = BranchPlacer(draft, work, estimates)
+        self._enough_s = -math.inf
+        """A schedule that delivers by then ends the search."""
 
     def best(self, candidates: list[Candidate]) -> Schedule | None:
         """Return the schedule with the lowest score, or None if none fits for any of `candidates`."""
         if not candidates:
             return None
         self._tier.expect(candidates[0].delivery_s)
+        if self._is_hopeless(candidates):
+            self._enough_s = math.inf
+        elif (lost := self._draft.problem.request.lost) and not self._tier.is_thorough:
+            self._enough_s, first = (
+                lost.delivery_s + _MENDING_S,
+                self._draft.problem.fleet.index[lost.aggregator],
+            )
+            candidates = sorted(candidates, key=lambda candidate: candidate.aggregator != first)
         if not (finalists := self._try_aggregators(candidates)):
             return None
         # A quick job has nothing to gain from more search, and a small one has little to rearrange.
@@ -64,6 +81,13 @@ class ScheduleSearch:
         rounds = self._policy.search.rounds * size * max(0, self._tier.effort - 1)
         improved = (self._improve(schedule, int(rounds / 2 / len(finalists))) for schedule in finalists)
         return self._improve(min(improved, key=_score), int(rounds / 2))
+
+    def _is_hopeless(self, candidates: list[Candidate]) -> bool:
+        """Return whether no plan will be sooner than the one to beat, or the cameras' queue makes a new job late."""
+        request = self._draft.problem.request
+        if request.progress is None:
+            return self._tier.head_s > max(request.due_s, self._tier.covered_s)
+        return min(candidate.delivery_s for candidate in candidates) >= request.to_beat_s
 
     def _try_aggregators(self, candidates: list[Candidate]) -> list[Schedule]:
         """Schedule the job for each of the most promising candidates, and return the finalists, best first."""
@@ -77,11 +101,15 @@ class ScheduleSearch:
                 break
             if schedule := self._schedule(candidate, best + _FINALIST_S / weight):
                 found = sorted([*found, schedule], key=_score)
+                if found[0].delivery_s <= self._enough_s:
+                    return found[:1]
         return [s for s in found[:_FINALISTS] if s.score < found[0].score + _FINALIST_S / weight]
 
     def _improve(self, best: Schedule, rounds: int) -> Schedule:
         random = self._placer.random
         for _ in range(rounds):
+            if best.delivery_s <= self._enough_s:
+                break
             by_s = best.gathered_s - int(random.uniform(-0.25, 1) * _SOONER_S)
             candidate = Candidate(best.score, best.aggregator, by_s, best.delivery_s - _SOONER_S // 2)
             kept = self._to_keep(best.branches, by_s)

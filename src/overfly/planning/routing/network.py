@@ -24,12 +24,6 @@ for a source. SINCE is the earliest that the batch could be on this node. AIRTIM
 contacts, and SLOWEST is the time of its longest hop. PAID is what it costs at the stations' prices.
 """
 
-uncounted = njit(cache=True, _nrt=False)  # type: ignore[call-overload]
-"""Compiles a function that makes no array, and calls none that does, without counting references.
-
-A network holds some twenty arrays, and each would otherwise be counted up and down, atomically, wherever it is passed.
-"""
-
 
 class BookingRules(NamedTuple):
     """The times that a booked pass must allow for."""
@@ -80,8 +74,6 @@ class Network(NamedTuple):
     reached: Ints
     """The number of nodes that the last search reached, and then those nodes. The KEY of all others is NEVER."""
     frontier: Frontier
-    wanted: NDArray[np.bool_]
-    """For each node, and last for the ground, whether it is a station that the search looks for."""
 
 
 def network_for(problem: Problem, start_s: int, end_s: int) -> Network:
@@ -118,7 +110,6 @@ def network_for(problem: Problem, start_s: int, end_s: int) -> Network:
         tree=np.full((problem.ground + 1, PAID + 1), NEVER),
         reached=np.zeros(problem.ground + 2, np.int64),
         frontier=new_frontier(problem.ground + 1),
-        wanted=np.zeros(problem.ground + 1, np.bool_),
     )
 
 

@@ -37,7 +37,6 @@ from overfly.planning.routing.network import (
     Network,
     airtime_s,
     last_end_s,
-    uncounted,
 )
 from overfly.resources.kinds import STORE, TRANSMITTER, parts_of
 from overfly.resources.timelines import NEVER, Ints, Timelines, first_gap, has_room
@@ -55,7 +54,7 @@ class _Batch(NamedTuple):
     enough_s: int
     limit_s: int
     wanted: NDArray[np.bool_]
-    """As in `Network`."""
+    """For each node, and last for the ground, whether it is a station that the search looks for."""
     has_goal: bool
     """Whether a route ends at such a station. If not, the search goes on to all of them."""
 
@@ -98,10 +97,11 @@ def _enter(
     return size if is_goal else offer(frontier, size, peer, key, not is_new)
 
 
-@uncounted
-def _mark_wanted(net: Network, goal: int) -> None:
-    """Set `net.wanted` for a search for `goal`."""
-    stations, ground, wanted = net.stations, len(net.usable), net.wanted
+@njit(cache=True)
+def _ends_on_ground(net: Network, goal: int) -> NDArray[np.bool_]:
+    """Return `_Batch.wanted` for a search for `goal`."""
+    stations, ground = net.stations, len(net.usable)
+    wanted = np.zeros(ground + 1, np.bool_)
     wanted[ground] = goal == ground
     for station in range(net.satellites, ground if stations.lanes else 0):
         if goal == ground:
@@ -110,6 +110,7 @@ def _mark_wanted(net: Network, goal: int) -> None:
             wanted[station] = stations.processors[station] > 0
         else:
             wanted[station] = goal in (station, ANY_NEIGHBOUR) and net.usable[station]
+    return wanted
 
 
 @njit(cache=True, inline="always")
@@ -117,7 +118,7 @@ def _is_source(tree: Ints, node: int) -> bool:
     return bool(tree[node, KEY] != NEVER and tree[node, CONTACT] < 0)
 
 
-@uncounted
+@njit(cache=True)
 def _worst_key(tree: Ints, wanted: NDArray[np.bool_], first: int) -> int:
     """Return the highest key of the `wanted` nodes from number `first` on. It is NEVER until all have been reached."""
     worst = 0
@@ -126,7 +127,7 @@ def _worst_key(tree: Ints, wanted: NDArray[np.bool_], first: int) -> int:
     return worst
 
 
-@uncounted
+@njit(cache=True)
 def _cross_lines(
     net: Network,
     timelines: Timelines,
@@ -158,7 +159,7 @@ def _cross_lines(
     return size, found
 
 
-@uncounted
+@njit(cache=True)
 def _book_pass(
     net: Network,
     timelines: Timelines,
@@ -197,7 +198,7 @@ def _book_pass(
     return size, -1
 
 
-@uncounted
+@njit(cache=True)
 def search(
     net: Network,
     timelines: Timelines,
@@ -222,8 +223,7 @@ def search(
     first, peers, opens_s, closes_s, mbps = table.first, table.peer, table.start_s, table.end_s, table.mbps
     lanes, busy, level, resources = table.lane, timelines.busy, timelines.level, net.resources
     reached, frontier, parts_per_mb, size = net.reached, net.frontier, net.parts_per_mb, 0
-    has_lines, prices, wanted = net.stations.lanes > 0, net.prices, net.wanted
-    _mark_wanted(net, goal)
+    has_lines, prices, wanted = net.stations.lanes > 0, net.prices, _ends_on_ground(net, goal)
     batch = _Batch(size_mb, enough_s, limit_s, wanted, goal != EVERYWHERE)
     # No route that has a higher key than this when it lands is of any use.
     landing_bound = NEVER if goal >= satellites or (goal == EVERYWHERE and net.stations.can_process) else 0
@@ -301,6 +301,5 @@ def search(
             found, bound = (end, tree[end, KEY]) if end >= 0 else (found, bound)
     if goal == ground and 0 <= found < ground:
         _enter(tree, reached, frontier, size, ground, bound, True)
-        for column in range(PAID + 1):
-            tree[ground, column] = tree[found, column]
+        tree[ground] = tree[found]
     return found

@@ -20,7 +20,6 @@ from overfly.planning.routing.network import (
     Network,
     airtime_s,
     last_end_s,
-    uncounted,
 )
 from overfly.planning.routing.search import ANY_NEIGHBOUR, lateness, search
 from overfly.resources import timelines as tl
@@ -133,7 +132,7 @@ def _trace(net: Network, end: int) -> Ints:
     return route
 
 
-@uncounted
+@njit(cache=True)
 def _retime(
     net: Network, timelines: Timelines, route: Ints, from_s: int, size_mb: float, limit_s: int
 ) -> bool:
@@ -165,7 +164,7 @@ def _retime(
     return True
 
 
-@uncounted
+@njit(cache=True)
 def _reserve(
     net: Network,
     timelines: Timelines,

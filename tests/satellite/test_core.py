@@ -9,7 +9,8 @@ from itertools import permutations
 import pytest
 from msgspec.structs import replace
 
-from overfly.model.bundles import DataBundle, SourceRoute
+from overfly.model import codec
+from overfly.model.bundles import ControlBundle, DataBundle, SourceRoute
 from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND
 from overfly.model.identity import JobId
@@ -22,6 +23,7 @@ from overfly.model.messages import (
 from overfly.model.plan import Hop, Output, Target, Task, Transfer
 from overfly.satellite.assignment import UNDER_WAY_S
 from overfly.satellite.booked_order import Execution
+from overfly.satellite.other_holders import Word
 from overfly.satellite.outbox import UNHURRIED_S
 from overfly.satellite.worker import REMIND_S, SWEEP_S
 from overfly.simulation.disk import MemoryDisk
@@ -325,6 +327,23 @@ def test_a_surplus_copy_is_deleted_only_while_the_order_is_sound(since_then: str
     elif since_then == "a restart":
         b = b.restarted()
     assert ("released ortho" in b.is_told(order)) == (since_then is None)
+
+
+@pytest.mark.parametrize(
+    "answer", ["has it", "has it not", "had it before its fault", "has it, after a repair"]
+)
+def test_a_holder_asks_a_keeper_that_it_doubts_and_deletes_on_its_word(answer: str) -> None:
+    b, holding = holding_a_backup()
+    b.is_told(replace(command(capture("other", at_s=5000)), blamed={C: 7}))
+    told = b.is_told(Release((holding,), revision=1, keepers={A: 6, C: 6}))
+    assert [line for line in told if not line.startswith("reported")] == [f"asked {C}"]
+    if answer == "has it, after a repair":
+        b.is_told(command(capture(at_s=6000), revision=2))
+    word = Word(
+        6 if answer == "had it before its fault" else b.now(), () if answer == "has it not" else (holding,)
+    )
+    heard = b.receives(C, ControlBundle(C, B, EXPIRES_S, codec.encode(word)))
+    assert ("released ortho" in heard) == (answer == "has it")
 
 
 @pytest.mark.parametrize(

@@ -98,11 +98,8 @@ class CopyKeeper:
         """When a crosslink last came up."""
 
     def surplus(self, release: Release, assignment: Assignment) -> list[Held]:
-        """Return the pieces that may be deleted on the order `release`. The job's state here is `assignment`."""
-        is_in_doubt = any(
-            self._custody.copies.doubts(node, since_s) for node, since_s in release.keepers.items()
-        )
-        if is_in_doubt or (assignment.command and assignment.command.revision > release.revision):
+        """Return the pieces that `release` may delete if its keepers have them. The job's state here is `assignment`."""
+        if assignment.command and assignment.command.revision > release.revision:
             return []
         sent = {(t.output, i) for t in assignment.under_way(self._host.now()) for i in t.pieces}
         return [

@@ -118,6 +118,8 @@ class SatelliteCore(Worker):
             and self._others.is_other_satellite(bundle.source)
         ):
             self._others.hear(bundle.source, bundle.body)
+            for release in self._others.orders_answered_by(bundle.source):
+                self.obey(release)
         else:
             super().receive(peer, bundle)
 
@@ -226,7 +228,7 @@ class SatelliteCore(Worker):
         return assignment is not None and output in assignment.cloudy
 
     def surplus(self, release: Release, assignment: Assignment) -> list[Held]:
-        return self._copies.surplus(release, assignment)
+        return self._others.kept_elsewhere(release, self._copies.surplus(release, assignment))
 
     # Captures
 

@@ -9,6 +9,9 @@ An answer also names further holders, which are then asked too. A satellite that
 three at least, whose names all come before its own, has a *surplus* spare. It gives that up if another spare needs the
 room. As with the orders of `ground/jobs/copies.py`, and whatever crosses with those, the first two of all holders never
 delete theirs. That holds even if one of the keepers lies.
+
+An order to delete may be an hour old, and by then this satellite may doubt one of its keepers. It then asks that one,
+and keeps the order until the answer comes.
 """
 
 import math
@@ -22,7 +25,7 @@ from overfly.dtn.store import Store
 from overfly.model import codec
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.fleet import Fleet
-from overfly.model.messages import BELIEVE_S, Holding
+from overfly.model.messages import BELIEVE_S, Holding, Release
 from overfly.model.plan import Output
 from overfly.model.ports import SatelliteHost
 from overfly.model.vetting import Implausible, check_past, require
@@ -74,11 +77,14 @@ class OtherHolders:
         self._host, self._fleet, self._store, self._custody, self._send = host, fleet, store, custody, send
         self._enough = max(_FEWEST_KEEPERS, fleet.policy.repair.max_copies)
         self._known: dict[Held, _Known] = {}
+        self._doubted: dict[str, tuple[Release, list[Held]]] = {}
+        """Each job's latest order to delete, if that waits for a keeper's answer, and the pieces concerned."""
 
     def ask(self) -> None:
         """Ask about each piece of which there has been no word for long, or of which further holders were named."""
         now_s = self._host.now()
         self._known = {held: known for held, known in self._known.items() if self._store.holds(held)}
+        self._doubted = {job: d for job, d in self._doubted.items() if any(map(self._store.holds, d[1]))}
         questions: dict[str, list[Held]] = defaultdict(list)
         for held in self._store.everything():
             is_stale = held.other_holder_s < now_s - ASK_AFTER_S and not held.is_in_trail
@@ -91,7 +97,28 @@ class OtherHolders:
                     questions[peer].append(held)
                 known.to_ask, known.asked_s = set(), now_s
         for peer, pieces in questions.items():
-            self._tell(peer, Word(now_s, _holdings(h for h in pieces if h.resting), _holdings(pieces)))
+            self._ask(peer, pieces)
+
+    def kept_elsewhere(self, release: Release, pieces: list[Held]) -> list[Held]:
+        """Return those of `pieces` for which no keeper of `release` is in doubt, and ask about the rest."""
+        job, doubts = release.holdings[0].output.job, self._custody.copies.doubts
+        is_asked = self._doubted.pop(job, (None,))[0] is release
+        unsure = set[Held]()
+        for keeper in (keeper for keeper, since_s in release.keepers.items() if doubts(keeper, since_s)):
+            unsure.update(unheard := [held for held in pieces if keeper not in self._keepers(held)])
+            if unheard and not is_asked and self.is_other_satellite(keeper):
+                self._ask(keeper, unheard)
+        if unsure:
+            self._doubted[job] = release, pieces
+        return [held for held in pieces if held not in unsure]
+
+    def orders_answered_by(self, keeper: str) -> list[Release]:
+        """Return the waiting orders to delete, of whose pieces `keeper` has said that it has some."""
+        return [
+            release
+            for release, pieces in self._doubted.values()
+            if keeper in release.keepers and any(keeper in self._keepers(held) for held in pieces)
+        ]
 
     def hear(self, sender: str, sealed: bytes) -> None:
         """Take in another satellite's question or answer."""
@@ -146,6 +173,9 @@ class OtherHolders:
     def _among(self, holdings: Iterable[Holding]) -> list[Held]:
         found = (self._store.pieces(holding.output).get(i) for holding in holdings for i in holding.pieces)
         return [held for held in dict.fromkeys(found) if held is not None]
+
+    def _ask(self, peer: str, pieces: list[Held]) -> None:
+        self._tell(peer, Word(self._host.now(), _holdings(h for h in pieces if h.resting), _holdings(pieces)))
 
     def _tell(self, peer: str, word: Word) -> None:
         self._send(peer, self._host.seals.seal(codec.encode(word)))

@@ -128,11 +128,6 @@ def test_a_cloudy_look_is_not_copied_again_and_again_for_word_of_its_copies_at_s
     assert play(60_761_029).problems == []
 
 
-@pytest.mark.xfail(
-    reason="a holder that doubts a keeper declines to delete",
-    raises=AssertionError,
-    strict=False,  # Any change of the system may have the seed play other events.
-)
 def test_surplus_copies_are_deleted_in_time_in_an_overloaded_sparse_fleet() -> None:
     assert play(41_731_009).problems == []
 

@@ -98,7 +98,7 @@ class CopyKeeper:
         """When a crosslink last came up."""
 
     def surplus(self, release: Release, assignment: Assignment) -> list[Held]:
-        """Return the pieces that `release` may delete if its keepers have them. The job's state here is `assignment`."""
+        """Return the pieces that `release` may delete if its keepers have them. `assignment` is its job's state."""
         if assignment.command and assignment.command.revision > release.revision:
             return []
         sent = {(t.output, i) for t in assignment.under_way(self._host.now()) for i in t.pieces}

@@ -100,7 +100,9 @@ class Index:
         return sum(len(pieces) * next(iter(pieces.values())).piece.size_mb for pieces in outputs)
 
     def everything(self) -> list[Held]:
-        return [held for job in self.jobs for held in self.of_job(job)]
+        return [
+            held for outputs in self.jobs.values() for pieces in outputs.values() for held in pieces.values()
+        ]
 
     def resting(self, output: Output) -> set[int]:
         """Return the numbers of the planned pieces of `output` that this node keeps whole."""

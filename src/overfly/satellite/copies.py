@@ -190,6 +190,8 @@ class CopyKeeper:
         has_lost_touch = self._has_lost_touch()
         wanting, in_doubt = list[Held](), list[Held]()
         for held in self._store.everything():
+            if held.is_in_trail:
+                continue
             if held.other_holder_s < now_s - BELIEVE_S or self._custody.copies.has_word_of_loss(held):
                 wanting.append(held)
             elif held.other_holder in self._stations:
@@ -201,7 +203,7 @@ class CopyKeeper:
         if in_doubt:
             down = self._links.find(GROUND, now_s, 0.0, ())
             wanting += in_doubt if down is None or down[-1].end_s > now_s + NEAR_GROUND_S else ()
-        return [h for h in wanting if not h.is_in_trail and not self._has_never_left(h.piece.output)]
+        return [h for h in wanting if not self._has_never_left(h.piece.output)]
 
     def _lacks_copy_in_orbit(self, held: Held) -> bool:
         """Return whether this is a piece of a look whose only other holder is a station that is still believed in."""

@@ -146,10 +146,12 @@ def test_a_satellite_that_may_just_have_restarted_is_left_time_for_the_longest_t
     assert unhindered.start_s < 15 + 180 <= task.start_s
 
 
+@pytest.mark.usefixtures("no_rides")
 def test_a_refusal_names_the_time_to_turn() -> None:
     assert "no time to turn" in Ground("settle_s = 600").refusal_when_full(snapshot("j", hours=1)).reason
 
 
+@pytest.mark.usefixtures("no_rides")
 def test_a_crowded_morning_keeps_its_last_overflights_for_small_jobs() -> None:
     ground = Ground(capture_s=60)
 

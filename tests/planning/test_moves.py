@@ -93,6 +93,7 @@ def test_no_job_is_moved_beyond_its_slack(crowd: Crowd, slack_s: float) -> None:
     assert crowd.ledger.fits([plan.reservations for plan in (proposal.plan, *proposal.moved) if plan])
 
 
+@pytest.mark.usefixtures("no_rides")
 def test_routine_jobs_keep_a_wider_margin_for_a_while_where_an_urgent_one_has_queued_for_cameras() -> None:
     bench = Bench()
 

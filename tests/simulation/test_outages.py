@@ -175,8 +175,10 @@ def test_commands_that_are_held_back_use_no_contact_that_opened_during_an_outage
 def test_a_station_keeps_a_pass_that_its_satellite_cannot_be_told_to_give_up(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, leader_restarts: bool
 ) -> None:
-    monkeypatch.setitem(ALL_SHAPES, "passes-only", SHAPES["five-sites"]._replace(terminals=0, bookable=1))
-    stage = Stage(tmp_path, chain(lon=160, size_mb=100, deadline_s=6 * 3600), shape="passes-only")
+    monkeypatch.setitem(
+        ALL_SHAPES, "booked-passes-only", SHAPES["five-sites"]._replace(terminals=0, bookable=1)
+    )
+    stage = Stage(tmp_path, chain(lon=160, size_mb=100, deadline_s=6 * 3600), shape="booked-passes-only")
     stage.until("captured")
     (booked,) = stage.plan("a").booked_passes()
     assert (

@@ -19,7 +19,7 @@ from overfly.studies.pool import Pool, local_cores
 from tests.swarm.seeds import Result, play, play_all
 
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
-TOTALS = ("jobs", "admitted", "delivered", "late", "failed", "cancelled", "moved", "cloudy")
+TOTALS = ("jobs", "admitted", "delivered", "late", "failed", "cancelled", "moved", "cloudy", "shared")
 LARGEST_BATCH = 120
 """Seeds are played in batches, because starting a process takes longer than playing a seed."""
 

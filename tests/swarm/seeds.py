@@ -31,6 +31,7 @@ from tests.swarm.lagging import lagging
 from tests.swarm.nemesis import COUNTS, DURATIONS_S, Nemesis
 from tests.swarm.orbits import changing_trial
 from tests.swarm.sharded import sharded
+from tests.swarm.sharing import sharing
 from tests.swarm.trial import Trial
 
 JOBS_SPAN_S = 3600
@@ -78,6 +79,8 @@ MIXED_SEEDS = HARD_SEEDS[5_000_000:]
 """These may have any of the other hardships together."""
 FIRST_GROWN = 200_000_000
 """The seeds from this one on play the world of the seed that is this much smaller, with outputs in fragments."""
+FIRST_SHARING = 400_000_000
+"""The seeds from this one on play the seed that is this much smaller, with jobs that share exposures."""
 FIRST_SHARDED = 1_000_000_000
 """The seeds from this one on play the seed that is this much smaller, with several shards, which are struck too."""
 FIRST_LAGGING = 2_000_000_000
@@ -118,6 +121,10 @@ def play(seed: int, folder: Path | None = None) -> Result:
         with sharded(seed):
             result = play(seed - FIRST_SHARDED, folder)
         return result._replace(seed=seed, setting=f"{result.setting}, shards")
+    if seed >= FIRST_SHARING:
+        with sharing(seed) as frame_km:
+            result = play(seed - FIRST_SHARING, folder)
+        return result._replace(seed=seed, setting=f"{result.setting}, shared frames of {frame_km} km")
     if seed >= FIRST_GROWN:
         with grown(fragments := Random(seed).choice((2, 3, 3, 7))):
             result = play(seed - FIRST_GROWN, folder)

@@ -229,7 +229,8 @@ class Trial:
         return Outcome(
             problems,
             verdict.figures
-            | {"moved": sum(map(is_move, self.events)), "cloudy": sum(map(is_cloudy, self.events))},
+            | {"moved": sum(map(is_move, self.events)), "cloudy": sum(map(is_cloudy, self.events))}
+            | {"shared": sum("aim" in event for event in self.events)},
         )
 
     def _blames_a_cut_for_its_open_links(self, problem: str) -> bool:

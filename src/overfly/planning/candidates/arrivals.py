@@ -47,7 +47,9 @@ class Estimates:
         sources: dict[tuple[int, int | None, int, bool], int] = {}
         options = [opportunity.option for opportunity in self.opportunities]
         source = [
-            sources.setdefault((o.group, o.flight, o.branch, o.cut == ON_BOARD), len(sources))
+            sources.setdefault(
+                (o.group, o.flight, o.branch, o.cut == ON_BOARD or o.flight is None), len(sources)
+            )
             for o in options
         ]
         allowed = [
@@ -62,7 +64,10 @@ class Estimates:
             return
         tier, problem = self._tier, self._tier.problem
         buffer_s = problem.graph.buffer_after_s(group.typical.exports)
-        rows = ((o.option.node, o.ready_s + buffer_s, o.option.cut == ON_BOARD) for o in group.captures)
+        rows = (
+            (o.option.node, o.ready_s + buffer_s, o.option.cut == ON_BOARD and group.adds_a_tile(o.option))
+            for o in group.captures
+        )
         nodes, ready_s, on_board = map(np.array, zip(*rows, strict=True))
         slack_s = (
             problem.policy.search.slack_s + max(0, tier.head_s - ready_s[0]) if self._is_local else NEVER

@@ -1,10 +1,12 @@
 """Lists the ways in which each branch of a job could be made.
 
-A tile can be captured in any overflight of its scene, and then be processed on board or be offloaded. In a repair, the
-data that still exists is one more option. So the same search decides whether to fetch a tile or to capture it again.
+A tile can be captured in any overflight of its scene, or ride on another job's exposure, and then be processed on board
+or be offloaded. In a repair, the data that still exists is one more option. So the same search decides whether to fetch
+a tile or to capture it again.
 """
 
 import math
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -15,6 +17,7 @@ from overfly.model.artifact import Holders
 from overfly.planning.candidates.camera_reserve import open_overflights
 from overfly.planning.candidates.opportunities import READY, Load, find_offloads, find_on_board, finish
 from overfly.planning.candidates.overflights import Overflights, Scene
+from overfly.planning.candidates.rides import Ride, all_ready_s, find_rides
 from overfly.planning.candidates.turning import with_time_to_turn
 from overfly.planning.problem.job_graph import Branch, TilePipeline, Work
 from overfly.planning.tier import CAMERAS, DOWNLINK_S, Tier
@@ -33,8 +36,10 @@ _STATION_NODES = 64
 """A thorough tier looks this far if stations can process, since the nearest satellites may have no pass for an hour."""
 _GATHERING_S = 25
 """A first guess of how much longer each further tile makes the gathering at the aggregator."""
+_LATE_RIDE = 4
+"""A ride that is ready after the other tiles counts as this many times further from them than one before."""
 _RECAPTURE_SHARE = 0.4
-"""A tile that has data already counts as this share of one, in how many opportunities are evaluated."""
+"""A tile that has data or a ride already counts as this share of one, in how many opportunities are evaluated."""
 
 
 class Option(NamedTuple):
@@ -43,11 +48,12 @@ class Option(NamedTuple):
     group: int
     node: int
     flight: int | None = None
-    """The overflight that captures the tile. It is None if the option uses the existing data of one branch."""
+    """The overflight that captures the tile. It is None if the option is a ride, or uses existing data."""
     cut: int = ON_BOARD
     """How many of the tile's steps run on the capturing satellite before `node` takes over."""
     branch: int = -1
-    """The branch whose existing data is used, as an index into its group's."""
+    """The branch that rides, or whose existing data is used, as an index into its group's."""
+    ride: Ride | None = None
 
 
 class Opportunity(NamedTuple):
@@ -71,11 +77,17 @@ class Group:
     """The opportunities to capture a tile, soonest first."""
     existing: list[Opportunity] = field(default_factory=list)
     """The opportunities to use data that the branches have already."""
+    rides: dict[int, Ride] = field(default_factory=dict)
+    """The best ride of each branch that has any among the `captures`."""
 
     @property
     def to_capture(self) -> int:
         """How many of the branches have no data yet."""
         return sum(branch.steps_left is None for branch in self.branches)
+
+    def adds_a_tile(self, option: Option) -> bool:
+        """Return whether a way to capture counts towards having all the tiles. A tile's further rides do not."""
+        return option.ride is None or option.ride is self.rides[option.branch]
 
 
 def list_options(tier: Tier, work: Work, scenes: list[Scene]) -> list[Group]:
@@ -100,6 +112,8 @@ def list_options(tier: Tier, work: Work, scenes: list[Scene]) -> list[Group]:
             group.captures += _offloaded(tier, group, group.typical, gathered_s + _OFFLOAD_SLACK_S)
         if group.typical and tier.is_thorough:
             group.captures += _only_elsewhere(tier, group, group.typical)
+        discount = tier.problem.policy.costs.exposure_s / tier.weight
+        group.captures = [o._replace(cost=o.cost - discount) if o.option.ride else o for o in group.captures]
         group.captures.sort(key=lambda opportunity: opportunity.ready_s)
     return groups
 
@@ -114,17 +128,39 @@ def _on_board(tier: Tier, number: int, scene: Scene, branches: list[Branch]) -> 
     waiting_mb = tile.size_mb if problem.is_large(tile.size_mb) else tile.capture.size_mb
     load, capture_s = Load(graph.slots_s(tile.step_ids), float(waiting_mb)), graph.slot_s[tile.capture.id]
     last_s, span_s = min(tier.limit_s, tier.head_s + tier.horizon_s), tier.first_span_s
-    to_capture = sum(branch.steps_left is None for branch in branches)
+    missing = [index for index, branch in enumerate(branches) if branch.steps_left is None]
     while True:
         until_s = min(scene.round_down_s(tier.head_s + span_s), last_s)
         flights, found = find_captures(tier, scene, until_s, load, tier.limit_s)
         in_span = np.count_nonzero(found[:, READY] <= until_s + capture_s + load.steps_s.sum())
-        if until_s == last_s or in_span >= 3 * to_capture + 4 or not to_capture:
+        rides = find_rides(tier, scene, missing, until_s, load, tier.limit_s)
+        unserved = len(missing) - len({ride.tile for ride in rides})
+        if until_s == last_s or in_span >= 3 * unserved + 4 or not missing:
             break
         span_s *= 2
     options = [Option(number, node, flight) for flight, node in enumerate(flights.satellite.tolist())]
     captures = [Opportunity(ready_s, cost, options[flight]) for flight, ready_s, cost in found.tolist()]
-    return Group(number, branches, flights, tile, captures)
+    group = Group(number, branches, flights, tile, captures)
+    _add_rides(tier, group, rides, all_ready_s(found[:, READY].tolist(), rides, len(missing)))
+    return group
+
+
+def _add_rides(tier: Tier, group: Group, rides: list[Ride], ready_s: int) -> None:
+    """Give the group the best of `rides` for each tile, if all of its tiles can be ready at `ready_s`.
+
+    Those are the latest before then, since a satellite that passed long before is far from the other tiles.
+    """
+    policy, counts = tier.problem.policy.search, Counter[int]()
+    for ride in sorted(
+        rides, key=lambda ride: max(ready_s - ride.ready_s, _LATE_RIDE * (ride.ready_s - ready_s))
+    ):
+        counts[ride.tile] += 1
+        is_near = counts[ride.tile] <= policy.rides_per_tile and ride.ready_s <= ready_s + policy.slack_s
+        if is_near or (tier.is_thorough and counts[ride.tile] <= 3 * policy.rides_per_tile):
+            group.rides.setdefault(ride.tile, ride)
+            option = Option(group.number, ride.node, branch=ride.tile, ride=ride)
+            group.captures.append(Opportunity(ride.ready_s, ride.cost, option))
+    group.captures.sort(key=lambda opportunity: opportunity.ready_s)
 
 
 def find_captures(
@@ -143,7 +179,8 @@ def _guess_gathering_s(tier: Tier, work: Work, groups: list[Group]) -> int:
     """Return a first guess of when the aggregator will have all its inputs."""
     guess_s = tier.head_s
     for group in groups:
-        if early := group.captures[: group.to_capture * 3 // 2 + bool(group.to_capture)]:
+        counted = [o for o in group.captures if group.adds_a_tile(o.option)]
+        if early := counted[: group.to_capture * 3 // 2 + bool(group.to_capture)]:
             guess_s = max(guess_s, early[-1].ready_s + _GATHERING_S * group.to_capture)
     if progress := tier.problem.request.progress:
         guess_s = max(guess_s, int(progress.plan.delivery_s) - work.merge_s, tier.problem.now_s + DOWNLINK_S)
@@ -153,12 +190,16 @@ def _guess_gathering_s(tier: Tier, work: Work, groups: list[Group]) -> int:
 def _worth_evaluating(tier: Tier, group: Group, tile: TilePipeline, gathered_s: int) -> list[Opportunity]:
     """Return the earliest of the group's captures: as many as the job is worth, and some for every tile."""
     graph, policy = tier.problem.graph, tier.problem.policy.search
-    tiles = group.to_capture + _RECAPTURE_SHARE * (len(group.branches) - group.to_capture)
-    earliest = group.captures[: int(tier.effort * policy.opportunities_per_tile * (tiles + 1)) + 1]
+    unserved, rides = (
+        group.to_capture - len(group.rides),
+        sum(o.option.ride is not None for o in group.captures),
+    )
+    tiles = unserved + _RECAPTURE_SHARE * (len(group.branches) - unserved)
+    earliest = group.captures[: int(tier.effort * policy.opportunities_per_tile * (tiles + 1)) + 1 + rides]
     last_s = max(earliest[-1].ready_s, tier.head_s + DOWNLINK_S + graph.slots_s(tile.step_ids).sum())
     if not group.to_capture and not tier.is_thorough:
         last_s = min(last_s, gathered_s + policy.slack_s)
-    return [opportunity for opportunity in group.captures if opportunity.ready_s <= last_s]
+    return [o for o in group.captures if o.ready_s <= last_s or o.option.ride]
 
 
 def _offloaded(tier: Tier, group: Group, tile: TilePipeline, by_s: int) -> list[Opportunity]:
@@ -168,7 +209,7 @@ def _offloaded(tier: Tier, group: Group, tile: TilePipeline, by_s: int) -> list[
     """
     if tier.problem.is_large(tile.size_mb):
         return []
-    limits_s = {o.option: min(o.ready_s + 100, by_s) for o in group.captures}
+    limits_s = {o.option: min(o.ready_s + 100, by_s) for o in group.captures if group.adds_a_tile(o.option)}
     return _offloads(tier, group, tile, limits_s)
 
 
@@ -206,11 +247,12 @@ def _offloads(tier: Tier, group: Group, tile: TilePipeline, limits_s: dict[Optio
     for option, limit_s in limits_s.items():
         node = option.node
         camera, capture_s = tier.net.resources[CAMERA, node], tier.problem.capture_s[node]
-        captured_s = (
-            first_gap(tier.timelines.busy, camera, firsts_s[option.flight], capture_s, limit_s) + capture_s
-        )
+        if option.ride:
+            start_s = option.ride.start_s
+        else:
+            start_s = first_gap(tier.timelines.busy, camera, firsts_s[option.flight], capture_s, limit_s)
         for cut, (before_s, offload) in cuts.items():
-            made_s, cost = finish(*tier.context, node, captured_s, before_s, limit_s)
+            made_s, cost = finish(*tier.context, node, start_s + capture_s, before_s, limit_s)
             for other, ready_s, more in offload.targets({node: made_s}, limit_s):
                 found.append(Opportunity(ready_s, cost + more, option._replace(node=other, cut=cut)))
     return found

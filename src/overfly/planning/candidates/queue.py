@@ -11,6 +11,7 @@ import numpy as np
 from overfly.planning.candidates.opportunities import READY, Load
 from overfly.planning.candidates.options import find_captures
 from overfly.planning.candidates.overflights import Scene
+from overfly.planning.candidates.rides import all_ready_s, find_rides
 from overfly.planning.tier import Tier
 from overfly.resources.timelines import NEVER
 
@@ -20,16 +21,17 @@ def head_of_queue(tier: Tier, scene: Scene, captures: Set[str]) -> int:
 
     Return NEVER if they cannot do so by the end of the whole search.
     """
-    sizes_mb = [tile.capture.size_mb for tile in scene.pipelines if tile.capture.id in captures]
+    sizes_mb = {
+        i: tile.capture.size_mb for i, tile in enumerate(scene.pipelines) if tile.capture.id in captures
+    }
     if not sizes_mb:
         return 0
-    load, last_s = Load(np.empty(0, np.int64), float(min(sizes_mb))), tier.problem.last_s
+    load, last_s = Load(np.empty(0, np.int64), float(min(sizes_mb.values()))), tier.problem.last_s
     span_s = tier.first_span_s
     while True:
         until_s = min(scene.round_down_s(tier.covered_s + span_s), last_s)
         taken_s = find_captures(tier, scene, until_s, load, last_s)[1][:, READY]
-        if len(taken_s) >= len(sizes_mb):
-            return int(taken_s[len(sizes_mb) - 1])
-        if until_s == last_s:
-            return NEVER
+        rides = find_rides(tier, scene, sizes_mb, until_s, load, last_s)
+        if (head_s := all_ready_s(taken_s.tolist(), rides, len(sizes_mb))) < NEVER or until_s == last_s:
+            return head_s
         span_s *= 2

@@ -34,7 +34,10 @@ class Candidate(NamedTuple):
 def rank(tier: Tier, work: Work, estimates: Estimates) -> list[Candidate]:
     """Return the candidate aggregators, best first. A repair's old aggregator is always among the first two."""
     problem, ground = tier.problem, tier.problem.ground
-    if any(len(group.captures) < group.to_capture for group in estimates.groups):
+    if any(
+        sum(group.adds_a_tile(o.option) for o in group.captures) < group.to_capture
+        for group in estimates.groups
+    ):
         return []
     from_s = np.full(ground + 1, NEVER)
     if not work.merge:

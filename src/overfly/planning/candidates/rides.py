@@ -50,11 +50,12 @@ def find_rides(
         ledger.exposures.joinable(camera) for camera in tier.net.resources[CAMERA, flights.satellite].tolist()
     ]
     exposures, ends = np.concatenate(held), np.cumsum([0, *map(len, held)])
-    targets = np.array([(tile.capture.lat, tile.capture.lon) for tile in scene.pipelines], float)
+    captures = ((tile, scene.pipelines[tile].capture) for tile in tiles)
+    targets = np.array([(tile, capture.lat, capture.lon) for tile, capture in captures], float)
     found = _rides(
         *tier.context, flights, exposures, ends, targets, ledger.resources.beside_km, load, limit_s
     )
-    return sorted(Ride(*row[:6], row[6:]) for row in found if row[2] in tiles)
+    return sorted(Ride(*row[:6], row[6:]) for row in found)
 
 
 def all_ready_s(own_s: list[int], rides: list[Ride], count: int) -> int:
@@ -77,25 +78,30 @@ def _rides(
     load: Load,
     limit_s: int,
 ) -> list[tuple[int, int, int, int, int, int, float, float]]:
-    """Return the fields of each `Ride`. The `exposures` of an overflight's camera lie between two of `ends`."""
-    found = []
+    """Return the fields of each `Ride`. The `exposures` of an overflight's camera lie between two of `ends`.
+
+    An exposure yields one capture for each job. So it is offered to one of the `targets`, that with the fewest so far.
+    """
+    found, offers = [], np.zeros(flights.start_s.shape[1], np.int64)
     for flight, node in enumerate(flights.satellite):
         for i in range(ends[flight], ends[flight + 1]):
-            start_s, end_s, lat, lon = (
-                int(exposures[i, 0]),
-                int(exposures[i, 1]),
-                exposures[i, 2],
-                exposures[i, 3],
-            )
-            for tile in range(len(targets)):
-                until_s = flights.end_s[flight, tile]
-                if start_s < flights.start_s[flight, tile] or end_s > until_s:
-                    continue
-                if _apart_km(lat, lon, targets[tile, 0], targets[tile, 1]) > _FRAME_SHARE * beside_km[node]:
-                    continue
+            start_s, end_s, tile = int(exposures[i, 0]), int(exposures[i, 1]), -1
+            lat, lon = exposures[i, 2], exposures[i, 3]
+            for k in range(len(targets)):
+                other = int(targets[k, 0])
+                if (
+                    flights.start_s[flight, other] <= start_s < end_s <= flights.end_s[flight, other]
+                    and (tile < 0 or offers[other] < offers[tile])
+                    and _apart_km(lat, lon, targets[k, 1], targets[k, 2]) <= _FRAME_SHARE * beside_km[node]
+                ):
+                    tile = other
+            if tile >= 0:
                 ready_s, cost = finish(net, timelines, prices, objective, node, end_s, load.steps_s, limit_s)
                 if ready_s <= limit_s and can_store(net, timelines, node, load.stored_mb, start_s, ready_s):
-                    found.append((ready_s, int(cost), tile, node, start_s, until_s, lat, lon))
+                    found.append(
+                        (ready_s, int(cost), tile, node, start_s, flights.end_s[flight, tile], lat, lon)
+                    )
+                    offers[tile] += 1
     return found
 
 

@@ -146,7 +146,7 @@ class BranchPlacer:
     def _scale(self, option: Option, branch: Branch) -> float:
         """Return the factor that makes this tile's cost comparable with the estimates, which are of a typical tile."""
         typical = self._groups[option.group].typical
-        is_capture = option.flight is not None
+        is_capture = option.flight is not None or option.ride is not None
         return typical.size_mb / branch.pipeline.size_mb if is_capture and typical and branch.pipeline else 1
 
     # Bounds
@@ -188,10 +188,10 @@ class BranchPlacer:
     def _in_order(self, scores_s: list[float]) -> list[list[int]]:
         """Return the indexes of each group's branches, in the order in which they take overflights.
 
-        A new capture goes to a tile that has no data, or else to the one whose data is hardest to fetch.
+        A new capture goes to a tile that has no data and no ride, or else to the one for which those are worst.
         """
         fetch_s = [[math.inf] * len(group.branches) for group in self._groups]
-        for (group, _, flight, _, branch), rows in self._rows.items():
+        for (group, _, flight, _, branch, _), rows in self._rows.items():
             if flight is None:
                 fetch_s[group][branch] = min(fetch_s[group][branch], scores_s[rows[0]])
         return [
@@ -201,9 +201,12 @@ class BranchPlacer:
 
     def _begin(self, option: Option, left: list[int]) -> int | None:
         """Return the first of the branches in `left` that `option` can serve, having scheduled its capture if any."""
-        if option.flight is None:
-            return option.branch if option.branch in left else None
         group, flight = self._groups[option.group], option.flight
+        if flight is None:
+            is_open, tile = option.branch in left, group.branches[option.branch].pipeline
+            if is_open and tile and option.ride:
+                is_open = self._draft.ride(tile.capture.id, option.ride)
+            return option.branch if is_open else None
         satellites, starts_s, ends_s = group.flights
         for index in self._nearest_first(group, satellites.item(flight), left):
             tile, window_s = (
@@ -238,7 +241,7 @@ class BranchPlacer:
     def _finish(self, option: Option, branch: Branch, aggregator: int, enough_s: int, by_s: int) -> int:
         """Schedule the branch's steps and send its outputs. Return from when `aggregator` has them, or NEVER."""
         draft = self._draft
-        if option.flight is None or branch.pipeline is None:
+        if (option.flight is None and not option.ride) or branch.pipeline is None:
             draft.cost -= draft.problem.policy.costs.change_s / self._tier.weight
             fits = draft.compute(branch.steps_left or (), option.node, by_s)
         else:

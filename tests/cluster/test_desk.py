@@ -14,13 +14,17 @@ import psutil
 import pytest
 import shapely
 import standardwebhooks
+from msgspec.structs import replace
 
 from overfly.client import Client, Terms
 from overfly.model.errors import InputError, Refused
 from overfly.model.principal import Principal, Quota
 from tests.cluster.fleets import PATIENCE_WALL_S, events, eventually, three_site_fleet
+from tests.cluster.hosts import NAMES, hosts_in
+from tests.cluster.test_lost_sites import SITES, erase
 from tests.cluster.test_up import Up, up
 from tests.desk.test_worker import write_area
+from tests.plug_ins import install, with_ops
 
 PORTS = shapely.MultiPolygon(
     [shapely.Point(at).buffer(0.02) for at in [(4.1, 51.9), (103.8, 1.3), (-118.2, 33.7), (23.6, 37.9)]]
@@ -199,3 +203,37 @@ def test_the_commands_place_follow_edit_and_cancel_orders_and_a_restore_keeps_th
         ask("webhook", "remove", "mine")
         assert "nowhere" in ask("webhook", "forbid", receiver.url) and not client.webhooks()
         assert_no_bugs(tmp_path)
+
+
+def test_on_many_hosts_an_order_for_a_plug_in_outlasts_a_frozen_host(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("PYTHONPATH", install(tmp_path, ["works"]))
+    with hosts_in(tmp_path) as hosts:
+        hosts.fleet.write_text(with_ops(hosts.fleet.read_text(), ["works"]))
+        hosts.init(speed=100)
+        hosts.start(*NAMES)
+        with hosts.client() as client:
+            jobs = sorted(part.job for part in client.place_order("works", PORTS, terms("ports")).parts)
+            with hosts.frozen(NAMES[0]):
+                eventually(
+                    lambda: all(part.status != "waiting" for part in client.order_status("ports").parts)
+                )
+            assert client.wait_for_order("ports").reason is None
+            assert sorted(job.key for job in client.jobs()) == jobs
+            assert sorted(item["id"] for item in client.search(recipe="works")) == jobs
+
+
+def test_orders_and_the_catalogue_go_on_after_an_accepted_loss(tmp_path: Path) -> None:
+    with up(three_site_fleet(tmp_path), data := tmp_path / "data") as fleet, connect(data) as client:
+        client.wait_for_order(client.place_order("mosaic", PORTS.geoms[0], terms("before")).key)
+        client.place_order("mosaic", PORTS.geoms[1], replace(terms("during"), not_before_s=20 * 86_400))
+        eventually(lambda: client.order_status("during").parts[0].status == "accepted")
+        with Client(fleet.urls[2:], fleet.token, retry_for_s=PATIENCE_WALL_S) as survivor:
+            assert len(list(survivor.search())) == 1
+            erase(fleet, data, *SITES[:2])
+            eventually(client.accept_loss)
+            client.place_order("mosaic", PORTS.geoms[2], terms("after"))
+            statuses = [client.wait_for_order(key).status for key in ("before", "during", "after")]
+            assert statuses == ["delivered", "failed", "delivered"]
+            assert [item["id"].split(".")[0] for item in survivor.search()] == ["after", "before"]

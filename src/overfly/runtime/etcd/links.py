@@ -17,6 +17,7 @@ import tempfile
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
+from typing import cast
 
 import psutil
 
@@ -111,28 +112,65 @@ async def guard_peers(
     async def let_through(_: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with suppress(OSError):
             etcd = await asyncio.open_unix_connection(folder / socket_name(INWARD))
-            await _splice((reader, writer), etcd, passes)
+            await splice((reader, writer), etcd, passes)
 
     listener = socket.create_server((me.host, me.peer_port))
     await identity.answer(_SERVICE, listener, {other.name for other in others}, let_through)
 
 
-async def _splice(caller: Streams, called: Streams, passes: Callable[[bytes], bool] = bool) -> None:
+async def splice(caller: Streams, called: Streams, passes: Callable[[bytes], bool] = bool) -> None:
     """Forward bytes between two connections until either ends, or `passes` rejects data from `caller`."""
-
-    async def copy(source: Streams, sink: Streams, passes: Callable[[bytes], bool]) -> None:
-        reader, writer = source[0], sink[1]
-        with suppress(OSError):
-            while (data := await reader.read(_CHUNK_BYTES)) and passes(data) and not writer.is_closing():
-                writer.write(data)
-                await writer.drain()
-        writer.close()
-
+    one, other = (cast(asyncio.Transport, writer.transport) for _, writer in (caller, called))
+    there, back = _Pipe(other, passes), _Pipe(one, bool)
     try:
-        await asyncio.gather(copy(caller, called, passes), copy(called, caller, bool))
+        if one.is_closing() or other.is_closing():
+            return
+        one.set_protocol(there)
+        other.set_protocol(back)
+        for (reader, _), pipe in ((caller, there), (called, back)):
+            has_ended = reader.at_eof()
+            reader.feed_eof()  # Reading what has already come then takes no turn of the loop, so nothing overtakes it.
+            if early := await reader.read():
+                pipe.data_received(early)
+            if has_ended:
+                pipe.eof_received()
+        await there.ended.wait()
+        await back.ended.wait()
     finally:
-        caller[1].transport.abort()
-        called[1].transport.abort()
+        one.abort()
+        other.abort()
+
+
+class _Pipe(asyncio.Protocol):
+    """Writes what one connection receives to another, in the loop's own callback, so that no task has to wake."""
+
+    def __init__(self, other: asyncio.Transport, passes: Callable[[bytes], bool]) -> None:
+        self._other, self._passes = other, passes
+        self.ended = asyncio.Event()
+
+    def data_received(self, data: bytes) -> None:
+        if self._other.is_closing():
+            return
+        if self._passes(data):
+            self._other.write(data)
+        else:
+            self._other.close()
+
+    def eof_received(self) -> None:
+        if not self._other.is_closing():
+            self._other.close()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.eof_received()
+        self.ended.set()
+
+    def pause_writing(self) -> None:
+        if not self._other.is_closing():
+            self._other.pause_reading()
+
+    def resume_writing(self) -> None:
+        if not self._other.is_closing():
+            self._other.resume_reading()
 
 
 class _Link:
@@ -158,7 +196,7 @@ class _Link:
     async def _tunnel(self, near: Streams) -> None:
         with suppress(OSError):
             far = await self._identity.call(_SERVICE, self._to.name, (self._to.host, self._to.peer_port))
-            await _splice(near, far)
+            await splice(near, far)
 
     def close(self) -> None:
         self._closed = True

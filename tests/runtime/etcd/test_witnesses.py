@@ -17,7 +17,7 @@ from overfly.model.messages import (
 )
 from overfly.runtime.etcd import rules
 from overfly.runtime.etcd.lineage import MAX_ENDS, Lineage, Mark
-from overfly.runtime.etcd.witnesses import SatelliteWitness, Witness, Witnesses
+from overfly.runtime.etcd.witnesses import SatelliteWitness, Witness, Witnesses, _Swap
 from tests.runtime.etcd.test_rules import NEW, idle
 
 
@@ -146,3 +146,11 @@ def test_a_site_waits_for_the_stations_from_when_it_could_recover(monkeypatch: p
     for clock.now_s in (600, 602, 604):
         had_time.append(witnesses.have_had_time())
     assert had_time == [False, False, True]
+
+
+@pytest.mark.parametrize(("offered", "is_taken"), [((5, 11), True), ((5, 9), False), ((6, 11), False)])
+def test_a_mark_that_no_site_has_read_gives_way_only_to_a_higher_one_of_its_generation(
+    offered: tuple[int, int], is_taken: bool
+) -> None:
+    seal = Witnesses(b"key", [], [], None).seal
+    assert _Swap(new=seal(Mark(*offered))).replaces(seal(Mark(5, 10))) == is_taken

@@ -1,8 +1,9 @@
 """Has other nodes remember how far the job records have got, so that sites on old disks are found out.
 
-A site that serves leaves the records' latest `Mark` with each station, several times a second. It reads the station's
-mark first, and never replaces one that its own records lack. See rule 10 in `rules.py`. It also does so before it tells
-a client that a change was made, and waits a little for a plain station, whose disk is not that of a site.
+A site that serves leaves the records' latest `Mark` with each station, several times a second. It never replaces one
+that its own records lack (rule 10 in `rules.py`), so a station gives up an unread mark only for a higher one of the
+same generation. A site also leaves its mark before it tells a client that a change was made, and waits a little for a
+plain station, whose disk is not that of a site.
 
 Each telecommand takes the mark of the leader's latest commit to its satellite, and each telemetry brings back what the
 satellite has. The leader's station passes that on to the next site that asks.
@@ -39,10 +40,14 @@ _SEALED_BYTES = 2 * _NUMBER_BYTES + _TAG_BYTES
 
 
 class _Swap(Message, frozen=True):
-    """Asks a station for its sealed mark, after it has taken `new` in its place if it still has `old`."""
+    """Asks a station for its sealed mark, after it has taken `new` in its place if it has `old`, or `new` follows."""
 
     old: bytes = b""
     new: bytes = b""
+
+    def replaces(self, held: bytes) -> bool:
+        follows = self.new[:_NUMBER_BYTES] == held[:_NUMBER_BYTES] and self.new > held
+        return len(self.new) == _SEALED_BYTES and (follows or self.old == held)
 
 
 class _Held(Message, frozen=True):
@@ -105,7 +110,7 @@ class Witness:
         channel = Channel[_Swap](streams, _Swap, _LIMIT_BYTES)
         with suppress(msgspec.DecodeError):
             while caller in self._sites and (swap := await channel.receive()) and not is_cut():
-                if len(swap.new) == _SEALED_BYTES and swap.old == self.held:
+                if swap.replaces(self.held):
                     self.held = swap.new
                     _write(self._path, swap.new)
                 relayed = tuple(map(self._relayed.pop, list(islice(self._relayed, _MOST_RELAYED))))
@@ -197,9 +202,11 @@ class Witnesses:
         hurry = self._hurry.get(station, asyncio.Event())
         while True:
             hurry.clear()
-            held = self.hear(sealed := await self._ask(channel, _Swap()))
+            offer = _Swap(new=self.seal(mark) if (mark := reached()) else b"")
+            held = self.hear(sealed := await self._ask(channel, offer))
             self._unheard.discard(station)
-            while (mark := reached()) and (held is None or held < mark):
+            is_told = mark is not None and held is not None and held >= mark
+            while (mark := reached()) and not is_told and (held is None or held < mark):
                 before, held = (
                     held,
                     self.hear(sealed := await self._ask(channel, _Swap(sealed, self.seal(mark)))),

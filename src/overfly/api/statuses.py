@@ -19,25 +19,13 @@ from overfly.model.errors import Unavailable
 from overfly.model.job import JobRecord
 from overfly.model.ports import Records
 
-MAX_REMEMBERED = 50_000
-
 
 def with_statuses(site: ASGIApp, records: Records, archived: Callable[[str], JobRecord | None]) -> ASGIApp:
-    logged: set[str] = set()
-    """The keys of jobs whose delivery is known to be logged, so that their status takes one read instead of two."""
-
     async def find(key: str) -> JobRecord | None:
-        entry = await awaited(records.get(JOB + key))
+        entry, unlogged = await awaited(records.get_many([JOB + key, UNLOGGED + key]))
         if entry is None:
             return archived(key)
-        record = decode_record(entry.value)
-        if record.delivery and key not in logged:
-            if await awaited(records.get(UNLOGGED + key)):
-                return None
-            if len(logged) >= MAX_REMEMBERED:
-                logged.clear()
-            logged.add(key)
-        return record
+        return None if unlogged else decode_record(entry.value)
 
     async def route(scope: Scope, receive: Receive, send: Send) -> None:
         answer = site

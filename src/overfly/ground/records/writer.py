@@ -32,7 +32,7 @@ from overfly.model.plan import Reservations
 from overfly.model.ports import Entry, Records
 from overfly.model.trail import TOPICS, Act, count_in, records_of
 
-BATCH_KEYS, BATCH_BYTES = 120, 1_000_000
+BATCH_KEYS, BATCH_BYTES = 2000, 1_000_000
 """The limits of one batch of writes. A larger write goes alone, and `MAX_PLAN_BYTES` keeps it within etcd's limit."""
 
 

@@ -29,7 +29,8 @@ SETTINGS = (
     "--logger=zap",
     "--log-level=error",
 )
-ENVIRONMENT = {"GOMAXPROCS": "4", "GOGC": "50"}
+ENVIRONMENT = {"GOMAXPROCS": "2", "GOGC": "50"}
+"""etcd needs a small part of one core, and each further thread spins while it looks for work."""
 
 # This script asks the kernel for SIGKILL when its parent dies, and then execs etcd. It is a separate program because
 # running Python between fork and exec is unsafe in a process with threads.

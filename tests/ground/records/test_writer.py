@@ -55,17 +55,17 @@ def test_writes_that_gather_during_one_commit_go_together_in_the_next() -> None:
     assert all(commit.expect == {LEADER: TERM} for commit in records.commits)
 
 
-def test_a_commit_stays_within_etcds_operations_however_many_jobs_each_write_has() -> None:
+def test_a_commit_stays_within_its_limit_of_keys_however_many_jobs_each_write_has() -> None:
     records = SlowRecords()
     writer = FencedWriter(records, TERM)
     for write in range(9):
         jobs = [
-            (JobRecord(f"{write}-{i}", "capturing", "", "routine", 0, 10800, 1800), None) for i in range(50)
+            (JobRecord(f"{write}-{i}", "capturing", "", "routine", 0, 10800, 1800), None) for i in range(800)
         ]
         spawn(writer.save(*jobs))
     for commit in records.commits:
         commit.outcome.resolve(8)
-    assert [len(commit.keys) for commit in records.commits] == [50, 100, 100, 100, 100]
+    assert [len(commit.keys) for commit in records.commits] == [800, 1600, 1600, 1600, 1600]
 
 
 @pytest.mark.parametrize("why", ["another site leads", "no answer"])

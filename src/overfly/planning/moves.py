@@ -32,6 +32,7 @@ from overfly.model.fleet import Fleet
 from overfly.model.plan import (
     NO_GAIN,
     InTheWay,
+    LostPlan,
     Movable,
     Plan,
     PlanRequest,
@@ -118,7 +119,11 @@ class Proposer:
             return self._if_it_fits(request, best)
         if unaided_s < math.inf:
             most = sorted(displaced, key=lambda job: -displaced[job].total())[: self._policy.max_for_gain]
-            return replace(NO_GAIN, in_the_way=tuple(most[: self._policy.max_jobs]))
+            return replace(
+                NO_GAIN,
+                in_the_way=tuple(most[: self._policy.max_jobs]),
+                sketch=LostPlan.of(request.job, best),
+            )
         plans = [best]
         # Where a job would be refused the fleet is full, and only those with the most slack may find other slots.
         if safer := self._plan_over(request, set(movable[: len(movable) // 3]), unaided_s):

@@ -125,7 +125,9 @@ class _Desk:
         if not survey.in_the_way:
             return survey
         others = tuple(map(self._request, survey.in_the_way))
-        return self._proposer.propose(replace(request, moves=InTheWay(others, request.to_beat_s)))
+        return self._proposer.propose(
+            replace(request, moves=InTheWay(others, request.to_beat_s), lost=survey.sketch)
+        )
 
     def _request(self, key: str) -> PlanRequest:
         job, plan, start_s, _ = standing = self._under_way[key].standing

@@ -19,7 +19,7 @@ from overfly.ground.sequencer.live_jobs import LiveJobs
 from overfly.ground.sequencer.planner_queue import PlannerQueue, Priority, Propose
 from overfly.model.errors import Unavailable
 from overfly.model.job import Job
-from overfly.model.plan import NO_GAIN, InTheWay, PlanRequest, Proposal
+from overfly.model.plan import NO_GAIN, InTheWay, LostPlan, PlanRequest, Proposal
 from overfly.model.ports import SiteHost, sleep
 from overfly.model.timeouts import BEAT_WALL_S, TURN_WALL_S
 from overfly.planning.standings import Standing, movable
@@ -146,9 +146,10 @@ class Exchanges:
     def _moving_others(self) -> Propose:
         """Return a function that asks a worker who is in a job's way, and then for the plans of them all.
 
-        If those lose a conflict, the same jobs are tried again.
+        If those lose a conflict, they are mended.
         """
         in_the_way: tuple[str, ...] = ()
+        lost: dict[str, LostPlan | None] = {}
 
         async def propose(request: PlanRequest) -> Proposal:
             nonlocal in_the_way
@@ -157,10 +158,15 @@ class Exchanges:
                 survey = await ask(replace(request, moves=movable(self._standings(), self._policy)))
                 if not (in_the_way := survey.in_the_way):
                     return survey
-            others = await self._requests(in_the_way, request)
-            return (
-                await ask(replace(request, moves=InTheWay(others, request.to_beat_s))) if others else NO_GAIN
-            )
+                lost[request.job.key] = survey.sketch
+            requests = {one.job.key: one for one in (request, *await self._requests(in_the_way, request))}
+            own, *others = (replace(one, lost=lost.get(key)) for key, one in requests.items())
+            if not others:
+                return NO_GAIN
+            proposal = await ask(replace(own, moves=InTheWay(tuple(others), request.to_beat_s)))
+            for plan in proposal.moved:
+                lost[plan.job] = LostPlan.of(requests[plan.job].job, plan)
+            return proposal
 
         return propose
 

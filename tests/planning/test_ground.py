@@ -10,12 +10,12 @@ from msgspec.structs import replace
 from overfly.contacts.plan import ContactPlan
 from overfly.model.fleet import Fleet
 from overfly.model.job import Job, Step
-from overfly.model.plan import Plan
+from overfly.model.plan import Movable, Plan
 from overfly.model.policy import Policy, StationPolicy
 from overfly.model.refusals import Refusal
 from tests.fleets import small, small_ground
 from tests.planning.bench import HOUR_S, Bench, dags, tiled
-from tests.planning.test_moves import Crowd
+from tests.planning.test_moves import URGENT, Crowd
 
 JOB = tiled("job", 8)
 
@@ -161,6 +161,8 @@ def test_a_job_is_refused_while_only_one_site_could_keep_its_product() -> None:
 
 def test_an_urgent_job_moves_jobs_that_are_merged_on_the_ground() -> None:
     crowd = Crowd(small_ground(), routine_jobs=48)
+    on_ground = (key for key, plan in crowd.plans.items() if small().is_station(aggregator(plan)))
+    crowd.survey = crowd.propose(replace(URGENT, moves=Movable(dict.fromkeys(on_ground, HOUR_S))))
     proposal = crowd.move(slack_s=8 * HOUR_S)
     assert any(small().is_station(aggregator(plan)) for plan in proposal.moved)
     crowd.check(proposal, 8 * HOUR_S)

@@ -11,6 +11,7 @@ from tests.swarm.fleets import FLIGHT_SHAPES
 from tests.swarm.seeds import (
     BARE_SEEDS,
     CUT_SEEDS,
+    EXCHANGE_SEEDS,
     FIRST_BOOKING_SEED,
     FIRST_GROWN,
     FIRST_LAGGING,
@@ -53,8 +54,8 @@ def test_every_promise_holds_in_an_overloaded_fleet(seed: int) -> None:
     assert result.figures["refused"] > 0
 
 
-@pytest.mark.parametrize("first", range(FIRST_SURGE, FIRST_SURGE + 2 * BATCH, BATCH))
-def test_every_promise_holds_while_urgent_jobs_move_others(first: int) -> None:
+@pytest.mark.parametrize("first", [FIRST_SURGE, FIRST_SURGE + BATCH, EXCHANGE_SEEDS.start])
+def test_every_promise_holds_while_jobs_move_others(first: int) -> None:
     results = [play(seed) for seed in range(first, first + BATCH)]
     assert {result.seed: result.problems[:3] for result in results if result.problems} == {}
     assert sum(result.figures["moved"] for result in results) > 0

@@ -113,7 +113,7 @@ class Metrics:
         self._refused = Counter("refusals", "Submissions refused for want of a plan.", ["priority"], **own)
         self._ended = Counter("jobs_ended", "Jobs that have ended.", ["status"], **own)
         self._repairs = Counter("repairs", "Plans changed after admission, other than by a move.", **own)
-        self._moves = Counter("moves", "Plans changed to make way for an urgent job.", **own)
+        self._moves = Counter("moves", "Plans changed in an exchange of slots.", **own)
         self._failures = Counter("failures", "Failures that this site noticed.", ["kind"], **own)
         self._incidents = Counter("incidents", "Incidents that this site has opened.", ["kind"], **own)
         self._elections = Counter("elections", "Terms that this site has begun.", **own)

@@ -340,6 +340,8 @@ class Telemetry(Message, frozen=True, tag=0):
     """Whether the sender's host had never run it before `boot_s`. The hosts of a cluster start at any time."""
     almanac: int = FIRST_DIGEST
     """The digest of the versions of the fleet that the satellite has."""
+    shares_exposures: bool = False
+    """Whether the sender's software can take one exposure for several jobs."""
 
 
 COMPRESS_FROM_BYTES = 8000

@@ -31,8 +31,8 @@ from overfly.orbits.kernel import Floats, Ints, kernel
 
 # Between samples 10 s apart, gravity can add 6e-5 to a range, and a line of sight can dip 0.6 km.
 _RANGE_MARGIN = 1.0002
-_RANGE_MARGIN_KM = 2.05
-_GRAZING_MARGIN_KM = 2.0
+_RANGE_MARGIN_KM = 0.05
+_GRAZING_MARGIN_KM = 1.0
 _NEARLY_BEST = 0.97
 """A crosslink is scheduled at once, and not requeued, if its score is at least this share of the best in the queue."""
 _CONTROL_BUNDLES_ONLY = 0.1

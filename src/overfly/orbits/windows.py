@@ -17,7 +17,7 @@ from overfly.orbits.kernel import Floats, Ints, kernel
 _SAMPLE_S = 5.0
 _STRIDE_S = 3 * _SAMPLE_S
 """The sampling interval while a satellite is in view. None can leave view and come back within this time."""
-_MARGIN_KM = 1.3
+_MARGIN_KM = 0.3
 """The margin for interpolation error, and for slightly different models of the Earth's rotation."""
 _FLATTENING_SLACK_KM = 60.0
 

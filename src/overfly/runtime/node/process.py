@@ -32,7 +32,7 @@ from overfly.ground.workers import workers_wanted
 from overfly.model.errors import Unavailable
 from overfly.model.timeouts import ROUND_WALL_S, STUCK_WALL_S
 from overfly.planning.moves import Proposer
-from overfly.processes.forks import fork, give_back_free_memory
+from overfly.processes.forks import fork
 from overfly.runs.overruns import log_overrun
 from overfly.runtime.clock import hold_sigcont
 from overfly.runtime.etcd.copies import RECORDS_FOLDER, note_first_start
@@ -245,10 +245,6 @@ class NodeProcess:
             host.disk.sync()
             if beat % round(scrub_wall_s / ROUND_WALL_S) == 0:
                 host.disk.scrub()
-                if isinstance(
-                    core, SatelliteCore
-                ):  # Its heap would stay as large as its largest job made it.
-                    give_back_free_memory()
             stats[name, Stat.SERVING] = isinstance(core, SiteCore) and core.serving
             # A site that has yet to hear a leader knows no better than it did before it started.
             open_jobs = core.open_jobs if isinstance(core, SiteCore) else 0

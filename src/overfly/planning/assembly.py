@@ -45,7 +45,7 @@ def build_plan(
         rows = np.concatenate((residual.reservations(transfers), rows))
         rows = residual.storage.with_unvacated(rows)
     aims = [*residual.plan.reservations.aims] if residual else []
-    aims += ((i, int(task.start_s), task.target.aim) for i, task in enumerate(tasks.values()) if task.target)
+    aims += ((f"{t.node}/camera/0", int(t.start_s), t.target.aim) for t in tasks.values() if t.target)
     reservations = draft.problem.ledger.pack(key, ended_by_delivery(rows, draft.problem, delivery_s), aims)
     used = {transfer.booked_pass for transfer in transfers}
     return Plan(

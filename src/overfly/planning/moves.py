@@ -188,7 +188,10 @@ class Proposer:
     def _steps(self, plan: Plan) -> Iterator[tl.Row]:
         """Yield the plan's reservations of processors, and of the cameras for exposures that it does not just join."""
         rows = self.ledger.unpack(plan.reservations)
-        shares, holders = shares_in(plan.reservations, rows), self.ledger.exposures.holders
+        shares, holders = (
+            shares_in(plan.reservations, rows, self.ledger.resources.ids),
+            self.ledger.exposures.holders,
+        )
         for row in tl.from_array(rows[np.isin(rows[:, tl.PURPOSE], _STEPS)]):
             aim = shares[exposure_of(row)].aim if row.purpose == tl.CAPTURE else None
             if aim is None or all(share.aim != aim for share in holders(row).values()):

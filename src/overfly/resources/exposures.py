@@ -8,7 +8,7 @@ A reservation's flags hold the aim to within a kilometre, which will do for turn
 in `Reservations.aims`. No further job can join an exposure whose exact aim is not known.
 """
 
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -54,14 +54,14 @@ class Share(NamedTuple):
 Shares = dict[tl.Row, Share]
 
 
-def shares_in(reservations: Reservations, rows: Rows) -> Shares:
-    """Return the job's part in each of its exposures. `rows` are its `reservations`, unpacked."""
+def shares_in(reservations: Reservations, rows: Rows, ids: Sequence[str]) -> Shares:
+    """Return the job's part in each of its exposures. `rows` are its `reservations`, and `ids` the resources'."""
     captures = tl.from_array(rows[rows[:, tl.PURPOSE] == tl.CAPTURE])
     aims, count = (
-        {(step, start_s): aim for step, start_s, aim in reservations.aims},
+        {(camera, start_s): aim for camera, start_s, aim in reservations.aims},
         min(len(captures), MAX_CAPTURES),
     )
-    found = ((row, aims.get((row.step, row.start_s))) for row in captures)
+    found = ((row, aims.get((ids[row.resource], row.start_s))) for row in captures)
     return {
         exposure_of(row): Share(aim if aim and flags_for(aim) == row.flags else None, count)
         for row, aim in found

@@ -54,8 +54,8 @@ that no plan uses any more, but that its satellite has not yet reported free. PA
 antenna, for a booked pass and the repointing after it. LINE is a lane of a station's line to or from the others."""
 
 UNTIL_JOB_ENDS = 1
-"""A flag: the satellite may have to keep this data until it learns that the job has ended. So the storage is reserved
-until the data expires, and is freed sooner only on the satellite's word."""
+"""A flag: the satellite may have to keep this data until it learns that the job has ended. So a repair or the job's end
+extends the storage, and it is freed early only on the satellite's word."""
 SUNK = 2
 """A flag: the data is already stored or on its way, so the reservation is accepted even if it does not fit.
 

@@ -43,6 +43,7 @@ At ten times Kestrel a block takes 23 s to plan, 17 s to mend after a refresh an
 
 - Six simulated hours of Kestrel, with 2,250 jobs, 5% churn and no notice of any change: eight refreshes set back 1 of the 1,786 jobs that were under way,
   and two manoeuvres set back 4 and 1. None was late or failed, and every promise held.
+  In one run each, p95 was 71.0 minutes against 70.3 without the changes, and both refused 22 jobs.
 - A refresh reached half of Kestrel's nodes in 4 minutes and all in 8.
 - Thirteen simulated days of 24 satellites that drift by up to 190 s, with 25 versions and one erased satellite a day: all 156 jobs were on time, ten of them
   ordered a week ahead. An erased satellite had all versions again within 210 s of its return.

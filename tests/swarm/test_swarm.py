@@ -93,7 +93,8 @@ def test_every_promise_holds_while_shards_die_and_freeze(first: int) -> None:
 
 
 def test_every_promise_holds_with_shards_at_a_low_speed() -> None:
-    assert problems(range(first := FIRST_SHARDED + LOW_SPEED_SEEDS.start, first + 3)) == {}
+    first = FIRST_SHARDED + LOW_SPEED_SEEDS.start
+    assert problems(range(first, first + 3)) == {}
 
 
 @pytest.mark.parametrize("first", [0, GROUND_SEEDS.start])

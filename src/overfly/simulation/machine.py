@@ -62,8 +62,7 @@ class Machine:
     computer: Computer
     gauge: Gauge
     true_orbits: Almanac
-    hear: Callable[[str, bytes], None]
-    """Takes a message from another station."""
+    _take: Callable[[str, bytes], None]
     costs: Costs | None = None
     signing_key: bytes | None = None
     sealing_key = b""
@@ -165,7 +164,7 @@ class Machine:
     def listen(self, core: StationCore) -> None:
         """Pass other stations' messages to `core`. If work has `costs`, reports queue as they do on a real host."""
         if (costs := self.costs) is None:
-            self.hear = lambda sender, encoded: core.hear(sender, encoded)
+            self._take = lambda sender, encoded: core.hear(sender, encoded)
             return
 
         def handle(message: Message) -> None:
@@ -176,7 +175,10 @@ class Machine:
             return max(self._busy_until_s, self.now()) / self.speed
 
         inbox = Inbox(core.read, handle, self.now, wall_s, lambda turn: self.at(self.now(), turn))
-        self.hear, core.membership.unread = inbox.hear, inbox.unread
+        self._take, core.membership.unread = inbox.hear, inbox.unread
+
+    def hear(self, sender: str, encoded: bytes) -> None:
+        self._take(sender, encoded)
 
     def charge(self, wall_ms: float) -> None:
         self.stay_busy(wall_ms / 1000 * self.speed)

@@ -6,7 +6,10 @@
 with its exact time of submission. A time of 0 is no sign, since every fleet's clock stands there. Without a sign the restore refuses, and names `--same-fleet FOLDER`.
 The bundles' id is no sign either, since it does not show whose the backup is.
 
-**What it costs.** A nameless backup with no job and no token may need the option. Logs name no fleet, and one host's may share no job with another's, so beside a backup that names its fleet they are taken as before.
+**What it costs.** A nameless backup with no job and no token may need the option.
+
+**The first fix spared logs.** They named no fleet, and one host's may share no job with another's, so beside a backup that names its fleet any logs were taken. Another fleet's jobs then appeared as failed, and one of a later era
+took a key from the backup. Now each `started` event has `fleet_id`, and logs are held to the same rule. Logs of release 0.2.0, or those whose `started` events have all been rotated away, may need the option.
 
 **A second gap.** `accept-loss` left no entry in the audit trail when it only ended the wait for a witness. The entry is now in the records with which the new generation starts, so the fleet never serves without it.
 

@@ -17,7 +17,7 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.backup.folder import Backup, DamagedBackup, write_manifest
-from overfly.backup.later_events import mentions_in_logs
+from overfly.backup.later_events import read_logs
 from overfly.backup.lost_folders import Leftovers, find_leftovers
 from overfly.backup.restore import restore_cluster, restore_fleet
 from overfly.backup.take import take_backup
@@ -169,7 +169,7 @@ def log_admission(data: Path, key: str, at_s: float) -> None:
 
 
 def logged_keys(folder: Path) -> set[str]:
-    mentions, _ = mentions_in_logs(find_leftovers(events=[folder]).logs)
+    mentions = read_logs(find_leftovers(events=[folder]).logs).mentions
     return {mention.record.key for mention in mentions}
 
 

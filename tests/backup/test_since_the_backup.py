@@ -80,7 +80,10 @@ def spoil(folder: Path, bucket: str, name: str) -> None:
         disk.sync()
 
 
-def log(data: Path, *events: dict[str, object]) -> Leftovers:
+def log(
+    data: Path, *events: dict[str, object], start: Mapping[str, object] = {"fleet_id": "ours"}
+) -> Leftovers:
+    events = ({"event": "started", **start}, *events)
     (data / "events").mkdir(parents=True)
     (data / "events/site.jsonl").write_text("\n".join(json.dumps({"t": 30} | event) for event in events))
     return find_leftovers(events=[data])
@@ -295,12 +298,33 @@ def test_logs_add_to_a_nameless_backup_only_if_something_shows_whose_they_are(
         events.append({"event": "admitted", "job": "recent", "submitted_s": 1.2345})
     if shown_by == "a disk beside them":
         site(tmp_path / "lost/disks/nodes/one", recent=[api.records["recent"]], owner="")
-    left = log(tmp_path / "lost", *events)
+    left = log(tmp_path / "lost", *events, start={})
     if shown_by == "nothing":
         with pytest.raises(InputError, match="lost: would add jobs"):
             NewFleet(tmp_path, left, api)
     else:
         assert NewFleet(tmp_path, left, api).told.admitted_later == ("later",)
+
+
+@pytest.mark.parametrize("start", [{}, {"fleet_id": "theirs"}])
+@pytest.mark.parametrize("job", [{"job": "foreign"}, {"job": "recent", "era": 1}])
+def test_strange_logs_add_nothing_to_a_backup_that_names_its_fleet_until_the_operator_vouches_for_them(
+    tmp_path: Path, start: dict[str, object], job: dict[str, object]
+) -> None:
+    lost = tmp_path / "lost"
+    left = log(lost, {"event": "admitted", "submitted_s": 20} | job, start=start)
+    with pytest.raises(InputError, match=r"lost: would add jobs.*--same-fleet"):
+        NewFleet(tmp_path / "first", left)
+    assert not (tmp_path / "first/data").exists()
+    fleet = NewFleet(tmp_path / "second", find_leftovers(events=[lost], same_fleet=[lost]))
+    assert fleet.told.admitted_later == (job["job"],)
+
+
+def test_logs_that_name_another_fleet_are_not_taken_for_those_of_a_disk_beside_them(tmp_path: Path) -> None:
+    site(tmp_path / "lost/host/disks/nodes/one")
+    left = log(tmp_path / "lost", {"event": "admitted", "job": "foreign"}, start={"fleet_id": "theirs"})
+    with pytest.raises(InputError, match="lost: would add jobs"):
+        NewFleet(tmp_path, left)
 
 
 def test_a_restore_does_not_guess_between_two_jobs_of_an_id_that_the_backup_lacks(tmp_path: Path) -> None:

@@ -19,8 +19,11 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.backup.folder import Backup, write_manifest
+from overfly.backup.later_events import read_logs
+from overfly.backup.lost_folders import find_leftovers
 from overfly.client import Client
 from overfly.model.errors import InputError, NotFound, Refused
+from overfly.model.fleet_file import load_fleet
 from overfly.model.history import JobHistory
 from overfly.model.job import JobRecord
 from overfly.model.listing import Query
@@ -190,6 +193,12 @@ def test_every_job_that_the_backup_calls_delivered_comes_back_whole(loss: Loss, 
         assert restored.client.product(key) == loss.products[key]
         assert restored.client.history(key) == loss.histories[key]
     assert restored.client.outages().outages == (OUTAGE,)
+
+
+def test_the_log_of_every_node_names_the_fleet(loss: Loss) -> None:
+    names = read_logs(find_leftovers(events=[loss.folder / "lost"]).logs).names
+    assert {name for _, name in names} == {Backup.verified(loss.backup).manifest.fleet_id}
+    assert len(names) >= len(load_fleet(loss.fleet).capabilities)
 
 
 def test_with_the_disks_and_no_log_a_restore_has_every_job_and_every_product(

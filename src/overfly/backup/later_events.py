@@ -7,6 +7,7 @@ import gzip
 import zlib
 from collections.abc import Iterable, Iterator
 from pathlib import Path
+from typing import NamedTuple, TypeVar
 
 import msgspec
 from msgspec import Struct
@@ -17,6 +18,8 @@ from overfly.ground.records.carrying_over import bare_record
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError
 from overfly.model.identity import FIRST_ERA, Era, JobId
+
+T = TypeVar("T")
 
 _GZIP_MAGIC = b"\x1f\x8b"
 _IDENTIFYING = "admitted", "booked", "delivered"
@@ -39,15 +42,31 @@ class _JobEvent(Struct, frozen=True):
     submitted_s: float | None = None
 
 
-def mentions_in_logs(logs: Iterable[Path]) -> tuple[list[Mention], float]:
-    """Return what the logs say of each key's latest job, and the time of their last event about any job."""
-    latest, last_s = dict[str, tuple[_JobEvent, Path]](), 0.0
+class _Start(Struct, frozen=True):
+    fleet_id: str
+
+
+class Logged(NamedTuple):
+    mentions: list[Mention]
+    """What the logs say of each key's latest job."""
+    last_s: float
+    """The time of their last event about any job."""
+    names: set[tuple[Path, str]]
+    """Each log that names a fleet, with that name."""
+
+
+def read_logs(logs: Iterable[Path]) -> Logged:
+    latest, last_s, names = dict[str, tuple[_JobEvent, Path]](), 0.0, set[tuple[Path, str]]()
     for log in logs:
-        for event in _job_events(log):
+        lines = _lines_of(log)
+        names.update((log, start.fleet_id) for start in _events(lines, b'"fleet_id"', _Start))
+        for event in _events(lines, b'"job"', _JobEvent):
+            if event.event not in _IDENTIFYING and event.event not in _TRACES:
+                continue
             last_s = max(last_s, event.t)
             if event.job not in latest or _rank(event) > _rank(latest[event.job][0]):
                 latest[event.job] = event, log
-    return [_mention(event, log) for event, log in latest.values()], last_s
+    return Logged([_mention(event, log) for event, log in latest.values()], last_s, names)
 
 
 def _rank(event: _JobEvent) -> tuple[bool, Era, float, bool, float]:
@@ -63,7 +82,7 @@ def _mention(event: _JobEvent, log: Path) -> Mention:
     return Mention(log, record, submitted_s=event.submitted_s, sha256=event.sha256)
 
 
-def _job_events(log: Path) -> Iterator[_JobEvent]:
+def _lines_of(log: Path) -> list[bytes]:
     try:
         data = log.read_bytes()
     except OSError as error:  # It may pass, and to go on would free the keys of the jobs that it hides.
@@ -84,11 +103,14 @@ def _job_events(log: Path) -> Iterator[_JobEvent]:
             f"{log}: is damaged ({error}); put in its place what `zcat` can read of it. "
             "A later job that no log tells of is forgotten"
         ) from None
-    for line in text.splitlines():
-        if b'"job"' in line:
+    return text.splitlines()
+
+
+def _events(lines: Iterable[bytes], field: bytes, kind: type[T]) -> Iterator[T]:
+    for line in lines:
+        if field in line:
             try:
-                event = msgspec.json.decode(line, type=_JobEvent)
+                event = msgspec.json.decode(line, type=kind)
             except UNDECODABLE:
                 continue
-            if event.event in _IDENTIFYING or event.event in _TRACES:
-                yield event
+            yield event

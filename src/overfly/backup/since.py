@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from overfly.backup.folder import PRODUCTS, Backup, product_name
 from overfly.backup.kinship import Kinship, signs_of_job
-from overfly.backup.later_events import mentions_in_logs
+from overfly.backup.later_events import read_logs
 from overfly.backup.lost_folders import Leftovers
 from overfly.backup.mention import Mention, news_in
 from overfly.backup.survivors import Survivors
@@ -36,14 +36,18 @@ class Since:
         backup, data = self._backup, self._data
         recent = (job.history for job in backup.recent_jobs() if not job.history.record.ended)
         under_way = [Mention.of_record(backup.folder, history.record, pack(history)) for history in recent]
-        logged, logged_s = mentions_in_logs(left.logs)
+        logged, logged_s, names = read_logs(left.logs)
+        for log, name in names:
+            disks.kinship.note(self._homes[log], [("name", name)])
         taken_s = backup.manifest.mission_s
         (data / PRODUCTS).mkdir(mode=0o700)
         shelved = [(at, key, its) for at, products in disks.shelved.items() for key, its in products.items()]
         only_products = (Mention(at, bare_record(JobId(key, its.era), taken_s)) for at, key, its in shelved)
         mentions = chain(disks.mentions(fleet), under_way, logged, only_products)
         self._news = news_in(self._noted(mentions, disks.kinship), self._saved, backup.manifest.era)
-        self._refuse_strangers(disks.kinship.kin_of(backup, left.vouched))
+        self._refuse_strangers(
+            disks.kinship.kin_of(backup, left.vouched), {self._homes[log] for log, _ in names}
+        )
         records = [mention.record for mentions in self._news.values() for mention in mentions]
         self._products: dict[JobId, list[Delivery]] = {}
         self._files: dict[str, str] = {}
@@ -67,15 +71,13 @@ class Since:
             kinship.note(self._homes.get(mention.source, mention.source), signs_of_job(mention))
             yield mention
 
-    def _refuse_strangers(self, kin: set[Path]) -> None:
+    def _refuse_strangers(self, kin: set[Path], named: set[Path]) -> None:
         """Raise `InputError` if a folder would add to the backup, and is not known to be of its fleet.
 
-        Logs are of the fleet whose nodes' folders lie beside them. They name no fleet, and one host's may have no job
-        that another's has, so they are not doubted if the backup names its fleet.
+        The logs in the folders `named` name their fleet. Others are of the fleet whose nodes' folders lie beside them.
         """
         nodes, homes = kin - set(self._homes.values()), set(self._homes.values())
-        if not self._backup.manifest.fleet_id:
-            homes = {home for home in homes if any(node.is_relative_to(home) for node in nodes)}
+        homes = {home for home in homes - named if any(node.is_relative_to(home) for node in nodes)}
         sources = {mention.source for mentions in self._news.values() for mention in mentions}
         folders = {self._homes.get(source, source) for source in sources}
         if strangers := sorted(folders - kin - homes - {self._backup.folder}):

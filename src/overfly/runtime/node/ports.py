@@ -59,7 +59,7 @@ class ProcessHost:
     witness: Witnessing
 
     def __init__(self, deployment: Deployment, name: str, contacts: ContactPlan) -> None:
-        self.is_in_cluster = deployment.is_in_cluster
+        self.is_in_cluster, self._fleet_id = deployment.is_in_cluster, deployment.fleet_id
         fleet, folders = deployment.fleet, deployment.folders
         self.name, self._folder = name, folders.node(name)
         self.clock = MissionClock.open(folders.clock)
@@ -116,6 +116,8 @@ class ProcessHost:
         self.clock.at(time_s, callback)
 
     def log(self, event: str, **fields: object) -> None:
+        if event == "started" and self._fleet_id:  # A restore must be able to tell whose log this is.
+            fields["fleet_id"] = self._fleet_id
         if self._held_back is not None:
             self._held_back.append((self.clock.now(), self.name, event, fields))
             return

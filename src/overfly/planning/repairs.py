@@ -8,6 +8,8 @@ A repair keeps all that still works. It lets go of more only if that is needed, 
 A job that seeks a better plan begins with the second of those.
 """
 
+from copy import copy
+
 from overfly.model.plan import Plan, Progress
 from overfly.model.refusals import Refusal
 from overfly.planning.problem.problem import Problem
@@ -59,7 +61,9 @@ def _afresh(search: Search, problem: Problem, progress: Progress, plan: Plan) ->
     slow_s = problem.request.start_s + _SLOW * problem.prices.latency_s
     if plan.delivery_s <= max(tolerated_s, slow_s) or problem.congestion:
         return None
+    problem = copy(problem)
+    problem.to_beat_s = plan.delivery_s - problem.policy.costs.change_s
     other = search.plan(problem, ResidualPlan(problem, reopen(problem, progress)), tiers=1)
-    if isinstance(other, Refusal) or other.delivery_s + problem.policy.costs.change_s >= plan.delivery_s:
+    if isinstance(other, Refusal) or other.delivery_s >= problem.to_beat_s:
         return None
     return None if repeats_a_guess(progress, other) else other

@@ -7,6 +7,7 @@ The search ends with the first schedule that is *enough*, where more of it would
 
 - A lost plan is *mended*. Its aggregator is tried first, and a schedule is enough if it delivers about as soon.
 - Any schedule is enough if even the estimates, which ignore that tiles compete for links, promise nothing of use.
+  Nor is a schedule improved that is further from being of use than one round could bring it.
 """
 
 import math
@@ -87,7 +88,7 @@ class ScheduleSearch:
         request = self._draft.problem.request
         if request.progress is None:
             return self._tier.head_s > max(request.due_s, self._tier.covered_s)
-        return min(candidate.delivery_s for candidate in candidates) >= request.to_beat_s
+        return min(candidate.delivery_s for candidate in candidates) >= self._draft.problem.to_beat_s
 
     def _try_aggregators(self, candidates: list[Candidate]) -> list[Schedule]:
         """Schedule the job for each of the most promising candidates, and return the finalists, best first."""
@@ -108,7 +109,7 @@ class ScheduleSearch:
     def _improve(self, best: Schedule, rounds: int) -> Schedule:
         random = self._placer.random
         for _ in range(rounds):
-            if best.delivery_s <= self._enough_s:
+            if not self._enough_s < best.delivery_s < self._draft.problem.to_beat_s + _SOONER_S:
                 break
             by_s = best.gathered_s - int(random.uniform(-0.25, 1) * _SOONER_S)
             candidate = Candidate(best.score, best.aggregator, by_s, best.delivery_s - _SOONER_S // 2)

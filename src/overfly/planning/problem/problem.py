@@ -47,6 +47,9 @@ class Problem:
         self.now_s, self.uplink_s = math.ceil(request.now_s), request.uplink_s
         self.last_s = horizon_s(fleet, request)
         """Nothing is planned after this."""
+        gain_s = (self.policy.moves if request.moves else self.policy.repair).min_gain_s
+        self.to_beat_s = request.to_beat_s - gain_s
+        """A plan that does not deliver before this is of no use, since the job has one that is as good."""
         self.backlog = Backlog(fleet, ledger, request.avoid, max(request.now_s, request.start_s))
         self.link_price = link_price(self.backlog, self.policy.costs)
         """The cost of one second of link time in this plan, in seconds of latency."""

@@ -7,6 +7,7 @@ is read and not mapped, since later damage to it would change products or kill t
 """
 
 import gzip
+import mmap
 import os
 from contextlib import suppress
 from functools import cache
@@ -43,7 +44,18 @@ def draw_land(out: Words, lons: Axis, lats: Axis) -> None:
 
 @cache
 def _land() -> NDArray[np.uint8]:
-    """Return one bit for each cell, in rows from the south pole and columns from the antimeridian."""
+    """Return one bit for each cell, in rows from the south pole and columns from the antimeridian.
+
+    The 19 MB are in shared memory, of which a forked node maps only the pages that it reads.
+    """
+    bits = _read_land()
+    shared = np.frombuffer(mmap.mmap(-1, bits.nbytes), np.uint8).reshape(bits.shape)
+    shared[:] = bits
+    shared.setflags(write=False)
+    return shared
+
+
+def _read_land() -> NDArray[np.uint8]:
     kept = cache_folder() / f"land-{_COLUMNS}.npy"
     with suppress(OSError):
         bits = np.frombuffer(kept.read_bytes(), np.uint8)[-_ROWS * _COLUMNS // 8 :]
@@ -54,7 +66,6 @@ def _land() -> NDArray[np.uint8]:
         kept.parent.mkdir(parents=True, exist_ok=True)
         np.save(draft := kept.with_suffix(f".{os.getpid()}.npy"), bits)
         draft.replace(kept)
-    bits.setflags(write=False)
     return bits
 
 

@@ -314,8 +314,9 @@ class JobController:
             return False
         self._commands.confirmed(node, report.revision)
         self._attempts.reported(report, plan)
-        if order := self._copies.spare_order(node, plan, is_stalled=self._replanner.is_stalled):
-            self._commands.send(node, order)
+        order = self._copies.spare_order(node, plan, is_stalled=self._replanner.is_stalled)
+        if order and self._commands.send(node, order):
+            self._copies.note_spares_asked(node)
         for holder, word in self._copies.sightings(node, plan, self.record.start_s).items():
             self._commands.send(holder, word)
         self._retakes.reported(report.cloudy, plan)

@@ -81,8 +81,12 @@ class Copies:
             if output in unplanned or min(first_reported_s.values()) < now_s - BELIEVE_S:
                 seen = self._who_has(output)
                 if pieces := [piece for piece in held[output] if seen.get(piece, {}).keys() <= {node}]:
-                    alone[output], self._spares_asked_s[node] = pieces, now_s
+                    alone[output] = pieces
         return SendSpares(_holdings(alone)) if alone else None
+
+    def note_spares_asked(self, node: str) -> None:
+        """Note that a `spare_order` has left. One that found no route is given again at the node's next report."""
+        self._spares_asked_s[node] = self._state.now_s
 
     def sightings(self, node: str, plan: Plan, start_s: float) -> dict[str, Telecommand]:
         """Return, by satellite, word of the other holders of the pieces that `node` has just reported.

@@ -12,12 +12,13 @@ from typing import Any
 
 import pytest
 import uvloop
+from msgspec.structs import replace
 
 from overfly.aio.bridge import awaited
 from overfly.model.almanac import Almanac
 from overfly.model.errors import Unavailable
 from overfly.model.job import Job
-from overfly.model.plan import Plan, PlanRequest, Progress, Proposal, Reservations
+from overfly.model.plan import Movable, Plan, PlanRequest, Progress, Proposal, Reservations
 from overfly.model.refusals import InternalError, Obstacle, Refusal
 from overfly.runtime.node import planners
 from overfly.runtime.node.planners import PlannerPool, start_fork_server
@@ -110,11 +111,13 @@ def test_a_bad_sector_in_a_contact_table_does_not_kill_every_later_worker() -> N
     with_pool(1, scenario)
 
 
-def test_repairs_go_first_and_then_urgent_jobs() -> None:
+def test_repairs_go_first_then_urgent_jobs_and_exchanges_last() -> None:
     async def scenario(pool: PlannerPool) -> None:
         answered: list[str] = []
         requests = [
             request("1"),
+            replace(request("regrouping", progress=PROGRESS), aim="improve", regroup=()),
+            replace(request("exchange", "urgent", PROGRESS), aim="improve", moves=Movable({})),
             request("2"),
             request("urgent", "urgent"),
             request("repair", progress=PROGRESS),
@@ -122,8 +125,8 @@ def test_repairs_go_first_and_then_urgent_jobs() -> None:
         answers = [pool.plan(asked) for asked in requests]
         for asked, answer in zip(requests, answers, strict=True):
             answer.when_done(lambda key=asked.job.key: answered.append(key))
-        await awaited(answers[1])
-        assert answered == ["repair", "urgent", "1", "2"]
+        await awaited(answers[2])
+        assert answered == ["repair", "urgent", "1", "2", "regrouping", "exchange"]
 
     with_pool(1, scenario)
 

@@ -262,7 +262,10 @@ class PlannerPool:
 
     def plan(self, request: PlanRequest) -> Future[Proposal]:
         rank = 0 if request.progress is not None else 1 if request.job.priority == "urgent" else 2
-        self._latest = request
+        if request.aim == "improve" and (request.moves or request.regroup is not None):
+            rank = 3  # Nobody waits for an exchange. Nor will it do as a warm-up, since it needs its jobs' plans.
+        else:
+            self._latest = request
         outcome: Future[Proposal] = Future()
         heapq.heappush(self._queue, _Task(rank, next(self._order), request, outcome))
         self._dispatch()

@@ -35,7 +35,7 @@ TICK_S = 10
 class World:
     """It is also each desk's ground control."""
 
-    fleet = FleetFacts("test", EPOCH, {})
+    fleet = FleetFacts("test", EPOCH, {"mosaic": 10})
 
     def __init__(self, seed: int = 0, faults: float = 0) -> None:
         self.draw, self.faults, self.now_s = random.Random(seed), faults, 0
@@ -45,6 +45,7 @@ class World:
         self.refusal_of: Callable[[Job], ErrorBody | None] = lambda _: None
         self.ends = ["delivered"]
         self.posts = Counter[tuple[str, str, bytes]]()
+        self.urls = set[str]()
         self.bugs: list[Exception] = []
         self._tasks: list[asyncio.Task[None]] = []
         self._records: dict[str, _Records] = {}
@@ -53,30 +54,40 @@ class World:
 
     def restore(self, backup: Snapshot) -> None:
         self.state = State(backup)
-        self.books = Books(_Records(self, is_sound=True))  # type: ignore[arg-type]
+        self.books = self.new_books()
         for site in "abc":
             self.restart(site)
 
-    def restart(self, site: str) -> None:
-        """Replace a desk. The old one can reach the records no more, but what it has sent may still arrive."""
+    def new_books(self) -> Books:
+        return Books(_Records(self, is_sound=True))  # type: ignore[arg-type]
 
+    def desk(self, site: str, books: Books) -> Desk:
         async def holders() -> list[Principal]:
             return self.holders
 
-        async def period(schedule: str, starts: datetime, time: datetime, _: str) -> Period | None:
-            return first_period(schedule, starts, time, may_have_begun=False)
+        async def period(
+            schedule: str, starts: datetime, time: datetime, _: str, *, may_have_begun: bool = False
+        ) -> Period | None:
+            return first_period(schedule, starts, time, may_have_begun=may_have_begun)
 
+        tokens, worker = SimpleNamespace(holders=holders), SimpleNamespace(first_period=period)
+        return Desk(site, books, self, tokens, worker)  # type: ignore[arg-type]
+
+    def stop(self, *sites: str) -> None:
+        """These desks can reach the records no more, but what they have sent may still arrive."""
+        for site in self._records.keys() & sites:
+            self._records[site].is_closed = True
+
+    def restart(self, site: str) -> None:
         async def run() -> None:
             while not records.is_closed:
                 with suppress(Unavailable):
                     await clerk.round()
                 await self._ticks(10)
 
-        if site in self._records:
-            self._records[site].is_closed = True
+        self.stop(site)
         records = self._records[site] = _Records(self)
-        tokens, worker = SimpleNamespace(holders=holders), SimpleNamespace(first_period=period)
-        clerk = Clerk(Desk(site, Books(records), self, tokens, worker), self.post, self.bugs.append)  # type: ignore[arg-type]
+        clerk = Clerk(self.desk(site, Books(records)), self.post, self.bugs.append)  # type: ignore[arg-type]
         self.start(run())
 
     def start(self, work: Coroutine[Any, Any, None]) -> None:
@@ -149,6 +160,9 @@ class World:
         await self._ticks(self.draw.randrange(2000) if self.draw.random() < self.faults else 0)
         return await self.call(admit)
 
+    async def quote(self, job: Job, who: Principal) -> ErrorBody:
+        return ErrorBody("no room", refused=True)
+
     async def cancel(self, key: str, owner: str) -> None:
         await self.call(
             lambda: (
@@ -169,6 +183,7 @@ class World:
 
     async def post(self, hook: Webhook, its_id: str, body: bytes) -> str | None:
         self._tries += 1
+        self.urls.add(hook.url)
         if hook.name == "fitful" and self._tries % 3 == 0:
             return "it answered 500"
         if hook.name == "dead":

@@ -5,7 +5,7 @@
     desk/books/webhook/OWNER/NAME   a webhook
     desk/books/destinations/        where webhooks may go
     desk/books/duty/                which desk is the clerk, and how far it has followed the jobs
-    desk/books/edition              rewritten when an entry above is removed, or a webhook is added
+    desk/books/edition              rewritten when an entry above is removed, or a webhook gets new subjects
     desk/area/order/KEY             the tiles of an order that has not ended, and likewise of a standing order
     desk/cursor/OWNER/NAME          up to which change a webhook has been told of the jobs that ended
     desk/news/OWNER/NAME/ID         a message about an order, until that webhook has taken it
@@ -146,7 +146,7 @@ class Books:
                 delete.append(_BOOKS + name)
             else:
                 put[_BOOKS + name] = codec.encode(new)
-            if new is None or (old is None and isinstance(new, Webhook)):
+            if new is None or (isinstance(new, Webhook) and new.about != getattr(old, "about", None)):
                 put[_EDITION] = codec.encode(None)
             if isinstance(new, Order | StandingOrder) and new.ended:
                 delete.append(area_key(new))

@@ -16,15 +16,15 @@ from functools import partial
 from msgspec.structs import replace
 
 from overfly.desk import progress
-from overfly.desk.books import Duty, area_key
+from overfly.desk.books import Duty
 from overfly.desk.courier import Courier, Post
 from overfly.desk.desk import Desk
+from overfly.desk.periods import due_period, open_periods
 from overfly.desk.submitter import Submitter
-from overfly.model import codec
-from overfly.model.errors import InputError, Unavailable
+from overfly.model.errors import Unavailable
 from overfly.model.job import UNDER_WAY, JobRecord
 from overfly.model.timeouts import SILENT_WALL_S, STUCK_WALL_S
-from overfly.orders.order import Order, Period, StandingOrder
+from overfly.orders.order import Order, StandingOrder
 from overfly.orders.webhook import Webhook
 
 KEPT_ORDERS = 1000
@@ -98,8 +98,8 @@ class Clerk:
                     f"submit {order.terms.priority}", order.owner, partial(self._submitter.submit, order)
                 )
         for standing in self._books.all(StandingOrder):
-            if standing.next and standing.next.opens <= now:
-                self._start("open", standing.key, partial(self._open_periods, standing.key, now))
+            if due_period(standing, now):
+                self._start("open", standing.key, partial(open_periods, self._desk, standing.key, now))
         hooks = {hook.secret: hook for hook in self._books.all(Webhook)}
         self._couriers = {
             it: self._couriers.get(it) or Courier(self._desk, hooks[it], self._post) for it in hooks
@@ -131,25 +131,6 @@ class Clerk:
         for part in order.parts if order.status == "cancelling" else ():
             if part.status in UNDER_WAY:
                 await self._ground.cancel(part.job, order.owner)
-
-    async def _open_periods(self, key: str, now: datetime) -> None:
-        """Make the order of each period that is due, in the same commit that moves the standing order past it."""
-        while (old := self._books.get(StandingOrder, key)) and old.next and old.next.opens <= now:
-            new = await self._moved_on(old, old.next, now)
-            if not (cuts := await self._books.area(old)):
-                return
-            order = progress.order_for_period(old, cuts, now)
-            await self._books.swap((old, new), (None, order), put={area_key(order): codec.encode(cuts)})
-
-    async def _moved_on(self, standing: StandingOrder, past: Period, now: datetime) -> StandingOrder:
-        finished = replace(standing, next=None, status="finished", ended=now)
-        try:
-            following = await self._desk.worker.first_period(
-                standing.schedule, standing.starts, past.opens, standing.owner
-            )
-        except InputError as error:
-            return replace(finished, reason=str(error))
-        return replace(standing, next=following) if following else finished
 
     async def _forget_old_orders(self) -> None:
         """Remove many at a time, since a removal makes every desk read the books anew."""

@@ -69,8 +69,7 @@ async def post(hook: Webhook, its_id: str, body: bytes) -> str | None:
 class Courier:
     def __init__(self, desk: Desk, hook: Webhook, send: Post) -> None:
         self._desk, self._books, self._hook, self._post = desk, desk.books, hook, send
-        self._cursor: int | None = None
-        self._saved_cursor = self._rested_rounds = self._rounds_to_rest = 0
+        self._cursor = self._rested_rounds = self._rounds_to_rest = 0
 
     async def round(self) -> None:
         """Deliver all that is due. After a failure, raise `Unavailable`, and rest for ever more rounds."""
@@ -81,7 +80,7 @@ class Courier:
         news = await awaited(
             records.scan(prefix)
         )  # It is read first, so that an order is told of after its jobs.
-        if "job" in self._hook.about:
+        if "job" in self._latest().about:
             await self._tell_of_jobs()
         for entry in news:
             await self._tell(entry.key.removeprefix(prefix), codec.decode(entry.value, bytes))
@@ -89,10 +88,11 @@ class Courier:
 
     async def _tell_of_jobs(self) -> None:
         ground, key = self._desk.ground, cursor_key(self._hook)
-        if self._cursor is None:
-            if (saved := await awaited(self._books.records.get(key))) is None:
-                return
-            self._cursor = self._saved_cursor = codec.decode(saved.value, int)
+        if (saved := await awaited(self._books.records.get(key))) is None:
+            return
+        # Another clerk may have moved it, and so does a webhook that asks for jobs anew.
+        saved_cursor = codec.decode(saved.value, int)
+        self._cursor = max(self._cursor, saved_cursor)
         while (duty := self._books.get(Duty)) and self._cursor < duty.cursor:
             batch = await ground.changes(self._cursor)
             ended = [it for it in batch.changes if it.job.ended and it.job.owner == self._hook.owner]
@@ -105,8 +105,8 @@ class Courier:
                 }
                 await self._tell(message_id("job", job.key, job.era), msgspec.json.encode(message))
             self._cursor = batch.cursor
-            if ended or batch.cursor > self._saved_cursor + _UNSAVED_CHANGES:
-                hook, self._saved_cursor = self._latest(), batch.cursor
+            if ended or batch.cursor > saved_cursor + _UNSAVED_CHANGES:
+                hook = self._latest()
                 await self._books.swap((hook, hook), put={key: codec.encode(batch.cursor)})
             if not batch.more:
                 return
@@ -126,7 +126,7 @@ class Courier:
         elif who is None:
             trouble = "its owner has no token"
         else:
-            trouble = await self._post(self._hook, its_id, body)
+            trouble = await self._post(self._latest(), its_id, body)
         rounds = min(2 * self._rounds_to_rest + 1, _MOST_RESTED_ROUNDS) if trouble else 0
         self._rested_rounds, self._rounds_to_rest = 0, rounds
         if (hook := self._latest()).trouble != trouble:

@@ -12,6 +12,7 @@ from overfly.api.replies import as_json, refuse_other_parameters
 from overfly.desk import progress
 from overfly.desk.books import area_key
 from overfly.desk.desk import Desk
+from overfly.desk.periods import due_period, open_periods
 from overfly.desk.routes import requests
 from overfly.model import codec
 from overfly.model.errors import InputError, Refused, Unavailable
@@ -89,8 +90,8 @@ def standing_routes(desk: Desk) -> APIRouter:
         """Edit, pause or resume a standing order, from its next period on. Give only the fields that change."""
         changes = await requests.fields_of(request)
         while True:
-            old = await requests.find(desk, StandingOrder, key, request)
-            new, cuts = await _edited(desk, old, changes, holder_of(request))
+            old, now = await _up_to_date(desk, key, request)
+            new, cuts = await _edited(desk, old, changes, now, holder_of(request))
             await requests.require_waiting(request)
             if await books.swap((old, new), put={area_key(new): codec.encode(cuts)} if cuts else {}):
                 return as_json(200, new)
@@ -98,16 +99,23 @@ def standing_routes(desk: Desk) -> APIRouter:
     @routes.delete("/{key}")
     async def cancel(request: Request, key: str) -> Response:
         """Cancel a standing order, and those of its periods that are under way."""
-        old = await requests.find(desk, StandingOrder, key, request)
-        await requests.require_waiting(request)
         while True:
-            new = replace(old, status="cancelled", next=None, ended=old.ended or await desk.ground.now())
+            old, now = await _up_to_date(desk, key, request)
+            await requests.require_waiting(request)
+            new = replace(old, status="cancelled", next=None, ended=old.ended or now)
             periods = (it for it in books.all(Order) if it.standing == old.key and not it.ended)
             if await books.swap((old, new), *((order, progress.cancelling(order)) for order in periods)):
                 return as_json(200, new)
-            old = await requests.find(desk, StandingOrder, key, request)
 
     return routes
+
+
+async def _up_to_date(desk: Desk, key: str, request: Request) -> tuple[StandingOrder, datetime]:
+    """Return a standing order and the time, once each period that has opened by then has its order."""
+    now = await desk.ground.now()
+    while due_period(standing := await requests.find(desk, StandingOrder, key, request), now):
+        await open_periods(desk, standing.key, now)
+    return standing, now
 
 
 def _read(fields: dict[str, object]) -> StandingRequest:
@@ -127,7 +135,7 @@ async def _first_period(
 
 
 async def _edited(
-    desk: Desk, old: StandingOrder, changes: dict[str, object], who: Principal
+    desk: Desk, old: StandingOrder, changes: dict[str, object], now: datetime, who: Principal
 ) -> tuple[StandingOrder, list[Cut]]:
     """Return a standing order with `changes`, and its new ground if that is among them."""
     if old.ended:
@@ -149,7 +157,6 @@ async def _edited(
         await requests.check_terms(desk, old.recipe, terms, ground, who)
     new = replace(old, status="paused" if asked.paused else "active", terms=terms)
     if (timing := (asked.schedule, asked.starts or old.starts)) != (old.schedule, old.starts):
-        first = await _first_period(desk, *timing, now := await desk.ground.now(), who, may_have_begun=False)
-        overdue = old.next if old.next and old.next.opens <= now else None
-        new = replace(new, schedule=timing[0], starts=timing[1], next=overdue or first)
+        first = await _first_period(desk, *timing, now, who, may_have_begun=False)
+        new = replace(new, schedule=timing[0], starts=timing[1], next=first)
     return new, cuts

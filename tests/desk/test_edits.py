@@ -1,0 +1,122 @@
+"""An edit of a webhook or a standing order holds from when it is answered: no later, and no earlier."""
+
+import json
+from datetime import timedelta
+from typing import Any
+
+import httpx
+import pytest
+from starlette.types import Receive, Scope, Send
+
+from overfly.api.waiting import IS_WAITING
+from overfly.desk import progress
+from overfly.desk.app import make_app
+from overfly.desk.books import news_prefix
+from overfly.ground.network.tickets import always_waiting
+from overfly.orders.order import Order
+from overfly.orders.webhook import Webhook
+from tests.desk.test_clerk import HOUR_S, add_webhooks, periods, place, place_standing, played
+from tests.desk.world import EPOCH, World
+
+WATCH = "/v1/standing-orders/watch"
+
+
+async def ask(world: World, method: str, path: str, **body: Any) -> None:
+    """Make a call as ada, at a desk that is no clerk."""
+    app = make_app(world.desk("d", world.books))
+
+    async def as_ada(scope: Scope, receive: Receive, send: Send) -> None:
+        await app({**scope, "holder": world.holders[0], IS_WAITING: always_waiting}, receive, send)
+
+    async with httpx.AsyncClient(transport=httpx.ASGITransport(as_ada), base_url="http://desk") as client:
+        (await client.request(method, path, json=body)).raise_for_status()
+
+
+async def edit_webhook(world: World, *about: str, url: str = "http://receiver/") -> None:
+    await ask(world, "PUT", "/v1/webhooks/own", url=url, about=about)
+    await world.play(HOUR_S)
+
+
+@played
+async def test_a_webhook_that_is_put_again_is_called_at_its_new_url_only() -> None:
+    world = World()
+    await add_webhooks(world, "ada/own")
+    await world.play(HOUR_S)
+    await edit_webhook(world, "job", "order", url="http://receiver/new")
+    await place(world, "port", 1)
+    await world.play(5 * HOUR_S)
+    assert world.urls == {"http://receiver/new"}
+
+
+@played
+async def test_a_webhook_hears_of_the_jobs_that_end_while_it_asks_for_jobs() -> None:
+    world = World()
+    await add_webhooks(world, "ada/own")
+    for key, about in (("first", "job"), ("second", "order"), ("third", "job")):
+        await edit_webhook(world, about)
+        await place(world, key, 1)
+        await world.play(5 * HOUR_S)
+    told = [json.loads(body) for _, _, body in world.posts]
+    assert [(it["type"], it["data"]["key"].partition(".")[0]) for it in told] == [
+        ("job.delivered", "first"),
+        ("order.delivered", "second"),
+        ("job.delivered", "third"),
+    ]
+
+
+@played
+async def test_a_desk_that_has_missed_a_webhooks_edit_ends_no_order_without_its_message() -> None:
+    world = World()
+    world.stop(*"abc")
+    await add_webhooks(world, "ada/own")
+    await edit_webhook(world, "job")
+    await place(world, "port", 1)
+    await (behind := world.new_books()).refresh()
+    await edit_webhook(world, "order")
+    await behind.change(Order, "port", lambda it: progress.without_unwanted(progress.cancelling(it), EPOCH))
+    assert len(world.state.changed(news_prefix(world.books.all(Webhook)[0]), 0)) == 1
+
+
+@played
+async def test_a_period_that_opened_while_no_clerk_was_at_work_keeps_the_terms_of_its_time() -> None:
+    world = World()
+    world.stop(*"abc")
+    await place_standing(world, "FREQ=HOURLY")
+    await world.play(HOUR_S / 2)
+    for edit in ({"paused": True}, {"paused": False}, {"priority": "urgent"}):
+        await ask(world, "PATCH", WATCH, **edit)
+        await world.play(HOUR_S)
+    world.restart("a")
+    await world.play(HOUR_S)
+    assert [("paused" in str(it.reason), it.terms.priority) for it in periods(world)[:4]] == [
+        (False, "routine"),
+        (True, "routine"),
+        (False, "routine"),
+        (False, "urgent"),
+    ]
+
+
+@pytest.mark.parametrize("method", ["PATCH", "DELETE"])
+@played
+async def test_a_new_schedule_or_a_cancellation_drops_no_period_that_has_opened(method: str) -> None:
+    world = World()
+    world.stop(*"abc")
+    await place_standing(world, "FREQ=HOURLY")
+    await world.play(2.5 * HOUR_S)
+    await ask(world, method, WATCH, schedule="FREQ=DAILY")
+    world.restart("a")
+    await world.play(5 * HOUR_S)
+    assert [it.created for it in periods(world) if it.ended] == [EPOCH + timedelta(hours=n) for n in range(3)]
+
+
+@played
+async def test_an_edit_at_a_site_whose_clock_is_behind_does_not_stop_a_standing_order() -> None:
+    world = World()
+    await place_standing(world, "FREQ=HOURLY")
+    await world.play(1.5 * HOUR_S)
+    world.stop(*"abc")
+    world.now_s = HOUR_S - 10
+    await ask(world, "PATCH", WATCH, schedule="FREQ=HOURLY;COUNT=4")
+    world.restart("a")
+    await world.play(5 * HOUR_S)
+    assert len(periods(world)) == 4

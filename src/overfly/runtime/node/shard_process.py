@@ -48,7 +48,7 @@ class ShardProcessHost:
     def __init__(self, deployment: Deployment, site: str) -> None:
         self.name, self.sealing_key = site, sealing_key(deployment.secret)
         self.clock = MissionClock.open(deployment.folders.clock)
-        self.stream = ShardStream(self.clock, ToShard)
+        self.stream = ShardStream(self.clock, ToShard | Ping)
 
     @property
     def speed(self) -> float:

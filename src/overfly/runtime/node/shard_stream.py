@@ -1,4 +1,7 @@
-"""Carries the stream between a site and one of its shards over a socket, with one write for each turn of the loop."""
+"""Carries the stream between a site and one of its shards over a socket, with one write for each turn of the loop.
+
+Nothing is ever skipped. A message that cannot be read raises, and so ends the process, which is then replaced.
+"""
 
 import asyncio
 import socket
@@ -11,13 +14,15 @@ from overfly.aio.rpc import Channel, Message
 from overfly.model import codec
 from overfly.model.ports import NodeClock
 
+_Batch = tuple[float, float, Raw]
+
 
 class ShardStream:
     """One end. Each batch bears its sender's time, and for how long that has been paused since the stream began."""
 
     def __init__(self, clock: NodeClock, receives: Any) -> None:
-        self._clock, self._batch_type = clock, tuple[float, float, list[receives]]
-        self._channel: Channel[tuple[float, float, list[Message]]] | None = None
+        self._clock, self._kinds = clock, list[receives]
+        self._channel: Channel[_Batch] | None = None
         self._unsent: list[Raw] = []
         self.is_open = True
         self.batches = 0
@@ -35,12 +40,12 @@ class ShardStream:
 
     async def run(self, connection: socket.socket, hear: Callable[[Message], None]) -> None:
         """Pass each message that comes to `hear`, until either end has closed the stream."""
-        self._channel = channel = await Channel[Any].open(connection, self._batch_type)
+        self._channel = channel = await Channel[_Batch].open(connection, _Batch)
         self.flush()
         while self.is_open and (batch := await channel.receive()):
             self.sent_s, self.peer_frozen_s, messages = batch
             self.batches, self.lag_s = self.batches + 1, max(0.0, self._clock.now() - self.sent_s)
-            for message in messages:
+            for message in codec.decode_bare(memoryview(messages), self._kinds):
                 hear(message)
         self.close()
 

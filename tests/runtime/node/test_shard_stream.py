@@ -19,7 +19,7 @@ class Stranger(Message, frozen=True):
 
 
 def heard_by_a_shard(folder: Path, batch: list[Message]) -> list[Message]:
-    MissionClock.create(folder / "clock", 1)
+    MissionClock.create(folder / "clock", 1, 0)
     shard = ShardProcessHost(Mock(secret=b"secret", folders=Mock(clock=folder / "clock")), "oregon")
     site, heard = ShardStream(shard, ToSequencer), list[Message]()
 

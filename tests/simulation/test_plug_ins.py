@@ -178,6 +178,7 @@ def test_a_job_whose_plug_in_hangs_is_seldom_planned_again_and_fails_for_that_re
 
 
 @pytest.mark.parametrize("is_heard_at_once", [True, False], ids=["right after it", "much later"])
+@pytest.mark.usefixtures("no_rides")
 def test_a_plug_in_runs_once_though_its_failure_is_heard_only_after_a_repair(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_heard_at_once: bool
 ) -> None:

@@ -26,6 +26,9 @@ from overfly.resources import timelines as tl
 from overfly.resources.kinds import STORE
 from overfly.resources.ledger import Ledger
 
+_MOST_TAKERS = 3
+"""A crowded store has data of dozens of repaired jobs. Only so many of them are named, those that take the most."""
+
 
 class _Room(NamedTuple):
     """One reservation of a store."""
@@ -125,7 +128,8 @@ class Overstays:
             *_, need_s, key = max(ranks)
             self._displaced.add((key, node))
             rooms[key] = [_Room(0, tl.NEVER, held_mb.get(key, 0) - unbooked_mb.get(key, 0), True)]
-            takers = {by: tuple(sorted(self._causes(by))) for by in unbooked_mb if by != key}
+            others = sorted(unbooked_mb.keys() - {key}, key=lambda by: (-unbooked_mb[by] - held_mb[by], by))
+            takers = {by: tuple(sorted(self._causes(by))) for by in others[:_MOST_TAKERS]}
             self._shards.of(key).send(
                 RoomTaken(key, self._jobs[key].live.plan.revision, node, need_s, takers)
             )

@@ -1,5 +1,7 @@
 # Room is free only once its satellite has said so
 
+Most room is now [booked only as it is used](room-as-it-is-used.md).
+
 **The problem.** A fault keeps a job's saved data in a store for longer than planned, and promise 2 forbids the satellite to
 delete it. The next job had reserved that room. [Setbacks](setbacks.md) has the first answer: ground control forecast each
 store, and gave up the stranded job. That took 172 s of the leader's loop in half an hour of twice the load, failed jobs that

@@ -44,6 +44,23 @@ The ledger's arrays were the same, byte for byte, before and after. Check and en
 
 Five hundred swarm seeds with one to four shards, a delayed stream, kills and freezes kept every promise. They found no bug, so the three faults above were found by reading.
 
+## What it costs
+
+`benchmarks main_job --seed 23 --hours 0.75 --lead-in-hours 0.25` has 531 jobs. It ran on 32 cores, three times each and alternately, with release 0.2.0 and with two shards.
+The later version has other changes too, so only the leader's figures say anything of shards. In the first three runs the host withheld CPU: both of those of the release ran out of time, and the other reached speed 99.
+
+| | release 0.2.0, one run | two shards, two runs |
+|---|--:|--:|
+| the leader's main process, s | 45.3 | 25.4; 25.4 |
+| another site's, on average | 10.6 | 8.7; 8.7 |
+| the shards | | 27.6; 27.3 |
+| what leading adds to the main process, ms a job | 65 | 31 |
+| the same with the shards | 65 | 83 |
+| speed, of 120 | 108 | 118; 120 |
+
+So the busiest loop has half the work, but the sum has grown by a quarter. The aims of 10 ms for the sequencer and 30 in all were missed. In a simulation the controllers take 16 ms a job,
+and the shards here take 52. The rest has not been profiled. One guess is that every heartbeat and every message of telemetry wakes every shard.
+
 ## What is left
 
 - Shards are children of the leading site, and end with its term.

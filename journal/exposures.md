@@ -31,6 +31,9 @@ What a ride is worth hardly matters. This later run of the same place also impro
 | **120** | 66 | 194 | 2,871 | 15.9 |
 | 500 | 68 | 193 | 2,794 | 16.5 |
 
+Simulated to the end with 41 km and 5% churn, 220 jobs for one dawn at that place were all delivered on time, with a p95 of 184. Of their 1,502 captures, 881 had an `aim`.
+The check passed, and no job's room was taken. The whole day has not been played.
+
 **The limit moves to processors and links.** Rides fill a satellite's processor for up to 100 minutes. The head of the queue knows only of cameras, so 84 of those 683 jobs needed the thorough tier.
 In a simulated morning with churn, 29 of the first 45 refusals were for congested crosslinks.
 

@@ -34,6 +34,6 @@ Both simulations were stopped at about seven hours, in the morning's peak, so ne
 | frame | jobs sent by then | named by `room_taken` | steps dropped for a full store |
 |---|--:|--:|--:|
 | 20.7 km | 1,226 | 0 | 0 |
-| 41 km | 1,219 | 9, on five satellites | 0 |
+| 41 km | 1,248 | 17 | 0 |
 
-With the wide frame that is above the aim of one job in a thousand. Whether those stores would really have overflowed is not known.
+With the wide frame that is above the aim of one job in a thousand, and it was still rising. Whether those stores would really have overflowed is not known.

@@ -43,6 +43,9 @@ question starts from the aggregator that the first found. On paper that took it 
 20 min. Such a repair takes about as long as a new job, and an exchange seldom helps it: what it needs is booked for the next few minutes, inside the notice.
 Most of the rest gain little even with every routine step out of their way.
 
+On hours 10 to 14 of a fresh, more crowded map (seed 7) with its own churn, 111 urgent jobs had a p95 of 62.2 and all jobs 81.4. None was late, and the check
+passed. So the aim of 50 is missed in the busy hours. No whole day was played.
+
 ## Jobs that wait
 
 A plan whose commands have not left can be made again from nothing. Swapping two equal jobs gains nothing, so a *regrouping* lets up to three
@@ -59,6 +62,12 @@ on paper, on the fleet with flight limits.
 That is a modest gain, far from what sorting all jobs before admission gave. The tail of a full queue is bound by the cameras, and a large job
 cannot step back beyond its deadline. Most of the tries that failed had asked for that, and are now skipped. We had expected a large job's slots to
 serve as many tiles of small jobs, but the last small job of a group often gains nothing.
+
+With churn, the second set of jobs had ten failures by the end of its first day. The eight that we read had a fault and found no camera before dusk, and six of them had been in an exchange.
+A moved job keeps a margin before its deadline, but none before the end of daylight. That is still open.
+
+One of the eight showed a bug. The time of a job's first review was taken from its first plan, since a repair never changes when commands leave. A job
+that an exchange had brought forward by hours went unrepaired until its old commands would have left. Each new plan now sets that time.
 
 The *last look* comes 6 to 16 min before a job's commands leave. It plans the job around satellites that have been down for 20 min, which would otherwise be a
 repair and a setback, and chooses a look with a limit on cloud again. What that saves in captures has not been measured.

@@ -24,6 +24,9 @@ are in minutes.
 The thinner the batch is spread, the better for the others. It keeps an hour before its deadline besides. With room booked as it is used,
 and with [exchanges](exchanges.md) as they are now, the same workload on paper with no satellite down has 22.1, 57.2 and 541.
 
+Simulated to its end with churn, once, the urgent tiles had a p95 of 30.0 and one of 240 was refused. All 300 jobs of the batch were admitted, no job
+was late or failed, and the check passed. The others' p95 was 73.3, which misses the aim of 70.
+
 ## Limits
 
 - Patience begins at a deadline of eight hours. Jobs in daylight have six, and all queue for one dawn, so there it would delay everybody.

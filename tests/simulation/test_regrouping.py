@@ -64,3 +64,17 @@ def test_a_look_is_chosen_again_by_the_newest_forecast(tmp_path: Path) -> None:
     first, second = stage.all("booked", job=key)
     assert first["uplink_s"] - 1200 < second["t"] < first["uplink_s"]
     assert abs(second["expected_s"] - first["expected_s"]) >= 120 and not stage.all("failure", jobs=[key])
+
+
+def test_a_job_that_has_gone_ahead_is_repaired_before_its_first_plan_would_have_left(tmp_path: Path) -> None:
+    stage = queue(tmp_path)
+    stage.until("replanned")
+    stage.run(600)
+    key = min(
+        moved_jobs(stage),
+        key=lambda key: stage.plan(key).uplink_s - stage.all("booked", job=key)[0]["uplink_s"],
+    )
+    stage.until("ordered", job=key)
+    stage.strike("dropout", stage.plan(key).tasks[0].node, for_s=7200)
+    repair = stage.until("replanned", job=key, cause="plan_broken")
+    assert repair["t"] < stage.all("booked", job=key)[0]["uplink_s"]

@@ -123,7 +123,7 @@ class Reviews:
 
     def replanned(self, cause: Cause, live: LiveJob, plan: Plan) -> None:
         """Note that `plan` is to replace that of `live`, and set the earliest time for the next review."""
-        policy = self._policy
+        policy, self._uplink_s = self._policy, plan.uplink_s
         if cause in ("cloudy", "moved"):
             self._first_delivery_s = plan.delivery_s  # Neither wait is time to be won back.
         if cause == "outage":

@@ -18,6 +18,10 @@ class Log:
     def __init__(self) -> None:
         self.barriers: asyncio.Queue[asyncio.Future[int]] = asyncio.Queue()
         self.commits: asyncio.Queue[bytes] = asyncio.Queue()
+        self.roll_call: int | None = None
+
+    async def highest(self, _: int) -> int | None:
+        return self.roll_call
 
     async def agreed_revision(self, _: float) -> int:
         self.barriers.put_nowait(barrier := asyncio.get_running_loop().create_future())
@@ -37,7 +41,7 @@ class Log:
 def play(scenario: Any) -> None:
     async def main() -> None:
         log: Any = Log()
-        replica = Replica(log, State(Snapshot()))
+        replica = Replica(log, log, State(Snapshot()))
         following = asyncio.create_task(replica.follow())
 
         async def has_job() -> bool:
@@ -63,6 +67,16 @@ def test_a_crowd_shares_one_barrier_and_sees_every_commit_before_it() -> None:
         assert not (await asyncio.wait(crowd, timeout=0.05))[0]
         await log.append(encode_commit({}, {"job": b""}, ()), 0)
         assert all(await asyncio.gather(*crowd)) and log.barriers.empty()
+
+    play(scenario)
+
+
+def test_a_read_waits_for_what_a_roll_call_has_found_and_puts_nothing_in_the_log() -> None:
+    async def scenario(log: Log, read: Any) -> None:
+        log.roll_call, reading = 2, read()
+        assert not (await asyncio.wait([reading], timeout=0.05))[0]
+        await log.append(encode_commit({}, {"job": b""}, ()), 0)
+        assert await reading and log.barriers.empty()
 
     play(scenario)
 

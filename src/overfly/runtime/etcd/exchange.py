@@ -22,7 +22,8 @@ from overfly.aio.rpc import Channel, Message
 from overfly.model.errors import Unavailable
 from overfly.model.timeouts import CALL_WALL_S, SAMPLE_WALL_S, SILENT_WALL_S, STUCK_WALL_S
 from overfly.runtime.etcd.address import MemberAddress
-from overfly.runtime.etcd.rules import MemberStatus
+from overfly.runtime.etcd.roll_call import Applied, AskApplied, RollCall
+from overfly.runtime.etcd.rules import MemberStatus, is_steady
 from overfly.security.identity import Identity
 
 _PART_BYTES = 1 << 18
@@ -49,7 +50,7 @@ class _AskRecords(Message, frozen=True):
     """Whether to send, in place of the records, what else the site knows about jobs: see `member.AfterLoss`."""
 
 
-_Request = _AskStatus | _AskRecords | bytes
+_Request = _AskStatus | _AskRecords | AskApplied | bytes
 """Bytes are a probe, and are sent back as they came."""
 
 
@@ -63,12 +64,14 @@ class StatusExchange:
         cut: Callable[[str], bool],
         identity: Identity,
         log: Callable[..., None],
+        applied: Callable[[], Applied | None] = lambda: None,
     ) -> None:
-        self._identity, self._log = identity, log
+        self._identity, self._log, self._applied = identity, log, applied
         self.statuses: dict[str, MemberStatus] = {}
         """The latest status of each other site that answers."""
         self._me, self._answer, self._share, self._cut = me, answer, share, cut
         self._others = {other.name: other for other in others}
+        self.roll_call = RollCall(self._others, lambda site: self._call(site, Applied))
         self._turns = {other.name: asyncio.Lock() for other in others}
         self._channels: dict[str, Channel[Any]] = {}
         self._probed_s: dict[str, float] = {}
@@ -78,10 +81,14 @@ class StatusExchange:
 
     async def run(self) -> None:
         try:
-            await asyncio.gather(self._listen(), *map(self._keep_asking, self._others))
+            asking = map(self._keep_asking, self._others)
+            await asyncio.gather(self._listen(), self.roll_call.run(self._is_steady), *asking)
         finally:
             for channel in self._channels.values():
                 channel.close()
+
+    def _is_steady(self) -> bool:
+        return is_steady({**self.statuses, self._me.name: self._answer(0)}, 1 + len(self._others))
 
     async def _listen(self) -> None:
         listener = socket.create_server((self._me.host, self._me.status_port))
@@ -162,6 +169,11 @@ class StatusExchange:
             while (request := await channel.receive()) and not self._cut(asker):
                 if isinstance(request, _AskStatus):
                     await channel.send_and_drain(self._answer(request.generation))
+                    continue
+                if isinstance(request, AskApplied):
+                    if (applied := self._applied()) is None:
+                        return
+                    await channel.send_and_drain(applied)
                     continue
                 if isinstance(request, bytes):
                     await channel.send_and_drain(request)

@@ -10,6 +10,7 @@ from overfly.runtime.etcd.checksums import Damaged, checksum_of, verified, with_
 from overfly.runtime.etcd.client import Client
 from overfly.runtime.etcd.copies import Copy
 from overfly.runtime.etcd.replica import Replica
+from overfly.runtime.etcd.roll_call import RollCall
 from overfly.runtime.etcd.scrubber import Scrubber, in_thread
 from overfly.runtime.etcd.state import Snapshot, State, encode_commit
 from overfly.runtime.etcd.wal import Bookmark
@@ -22,13 +23,13 @@ class BadSnapshot(Exception):
 
 
 class Incarnation:
-    def __init__(self, client: Client, copy: Copy, start: Snapshot | None) -> None:
+    def __init__(self, client: Client, roll_call: RollCall, copy: Copy, start: Snapshot | None) -> None:
         """Prepare to run a member.
 
         `start` holds the initial records of a new cluster, or is None if the member joins one.
         """
-        self.client = client
-        self.replica = Replica(client, State(start)) if start else None
+        self.client, self._roll_call = client, roll_call
+        self.replica = Replica(client, roll_call, State(start)) if start else None
         """The job records in memory. This is None until the member's copy on disk is complete."""
         self.answers, self.votes = asyncio.Event(), asyncio.Event()
         """`Member` sets `answers` once etcd has caught up, and `votes` once this member has become a voter."""
@@ -59,7 +60,7 @@ class Incarnation:
         if self.replica is None:
             await self.answers.wait()
             snapshot, place = await self._receive(fetch)
-            self.replica = Replica(self.client, State(snapshot))
+            self.replica = Replica(self.client, self._roll_call, State(snapshot))
         scrubber = Scrubber(self._copy, self.replica, place, alarm)
         await self.votes.wait()  # etcd does not serve watches on a learner.
         try:

@@ -42,6 +42,7 @@ from overfly.runtime.etcd.loss_reports import describe_loss
 from overfly.runtime.etcd.owner import Owner
 from overfly.runtime.etcd.process import EtcdProcess, cluster_flags
 from overfly.runtime.etcd.replica import Replica
+from overfly.runtime.etcd.roll_call import Applied
 from overfly.runtime.etcd.rules import MemberEntry, MemberStatus, Phase, Position, Statuses
 from overfly.runtime.etcd.scrubber import in_thread
 from overfly.runtime.etcd.state import Progress, Snapshot
@@ -133,7 +134,7 @@ class Member:
         self._copies = Copies(folder.absolute(), self._alarm, owner)
         self._founding = founding and not self._copies.labels()
         self._exchange = StatusExchange(
-            self._me, self._others, self._answer, self._share, self._cut, identity, log
+            self._me, self._others, self._answer, self._share, self._cut, identity, log, self._applied
         )
         self._status = MemberStatus(Phase.VOTING, founder_label(name))
         if not self._founding:
@@ -271,6 +272,12 @@ class Member:
             self._status = replace(self._status, generation=generation)
         self._weigh_marks()
         return self._status
+
+    def _applied(self) -> Applied | None:
+        if self.replica is None or not self._status.quorate:
+            return None
+        progress = self.replica.state.progress
+        return Applied(progress.generation, progress.applied)
 
     async def _share(self, remains: bool) -> bytes:
         if remains:
@@ -423,7 +430,8 @@ class Member:
             self._retire_member()
             await asyncio.sleep(SILENT_WALL_S)
             return
-        incarnation = self._incarnation = Incarnation(Client(self._sockets, self._sites), copy, start)
+        client, roll_call = Client(self._sockets, self._sites), self._exchange.roll_call
+        incarnation = self._incarnation = Incarnation(client, roll_call, copy, start)
         watching = asyncio.create_task(self._watch(etcd, incarnation))
         keeping = asyncio.create_task(incarnation.run(self._fetch, self._alarm))
         try:

@@ -1,8 +1,8 @@
 """A site's records in memory, kept up to date from its etcd's log of commits.
 
-A read first has a *barrier* committed, which is an entry in Raft's log that changes nothing, and waits until every
-commit before it has been applied. So reads are linearizable just as writes are, and no answer comes from a disk.
-All reads that wait share the next barrier.
+A read first passes a *barrier*, and waits until every commit before that has been applied. While all sites answer, the
+barrier is a roll call (`roll_call.py`). Otherwise it is an entry in Raft's log that changes nothing. So reads are
+linearizable just as writes are, and no answer comes from a disk. All reads that wait share the next barrier.
 """
 
 import asyncio
@@ -14,17 +14,18 @@ from overfly.model.errors import Unavailable
 from overfly.model.timeouts import RECORDS_WALL_S, REST_WALL_S
 from overfly.runtime.etcd.checksums import Damaged, checksum_of
 from overfly.runtime.etcd.client import Client
+from overfly.runtime.etcd.roll_call import RollCall
 from overfly.runtime.etcd.state import State, encode_commit
 
 BARRIERS_PER_COMMIT = 500
-"""One barrier in so many is an empty commit, since the log can be cut short only at a commit."""
+"""One barrier in so many of those in the log is an empty commit, since the log can be cut short only at a commit."""
 
 
 class Replica:
-    def __init__(self, client: Client, state: State) -> None:
+    def __init__(self, client: Client, roll_call: RollCall, state: State) -> None:
         self.state = state
         self.applied_bytes = 0
-        self._client = client
+        self._client, self._roll_call = client, roll_call
         self._advanced = asyncio.Event()
         self._outcomes: dict[bytes, asyncio.Future[int | None]] = {}
         """The results that this site is waiting for, by the checksum of the commit."""
@@ -70,7 +71,9 @@ class Replica:
         self._next_barrier, self._proposed_s = None, loop.time()
         try:
             async with _within(RECORDS_WALL_S):
-                if next(self._numbers) % BARRIERS_PER_COMMIT:
+                if (highest := await self._roll_call.highest(self.state.progress.generation)) is not None:
+                    await self._reach(highest)
+                elif next(self._numbers) % BARRIERS_PER_COMMIT:
                     await self._reach(await self._client.agreed_revision(RECORDS_WALL_S))
                 else:
                     await self.commit(encode_commit({}, {}, ()), RECORDS_WALL_S)

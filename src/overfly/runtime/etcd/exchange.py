@@ -20,7 +20,7 @@ import msgspec
 
 from overfly.aio.rpc import Channel, Message
 from overfly.model.errors import Unavailable
-from overfly.model.timeouts import CALL_WALL_S, SAMPLE_WALL_S, SILENT_WALL_S, STUCK_WALL_S
+from overfly.model.timeouts import CALL_WALL_S, ROUND_WALL_S, SAMPLE_WALL_S, SILENT_WALL_S, STUCK_WALL_S
 from overfly.runtime.etcd.address import MemberAddress
 from overfly.runtime.etcd.roll_call import Applied, AskApplied, RollCall
 from overfly.runtime.etcd.rules import MemberStatus, is_steady
@@ -122,7 +122,7 @@ class StatusExchange:
     async def _keep_asking(self, site: str) -> None:
         while True:
             await self._ask(site, 0)
-            await asyncio.sleep(SAMPLE_WALL_S)
+            await asyncio.sleep(ROUND_WALL_S if self._is_steady() else SAMPLE_WALL_S)
 
     async def _ask(self, site: str, generation: int) -> MemberStatus | None:
         async with self._turns[site]:

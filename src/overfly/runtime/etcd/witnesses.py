@@ -18,7 +18,7 @@ import os
 import time
 from collections.abc import Awaitable, Callable, Collection
 from contextlib import closing, suppress
-from itertools import islice
+from itertools import count, islice
 from pathlib import Path
 from typing import Annotated
 
@@ -30,6 +30,7 @@ from overfly.runtime.etcd.lineage import Mark
 
 FIRST_WAIT_S = CALL_WALL_S + SILENT_WALL_S
 """How long a site that could recover still waits for the plain stations that it has not heard since it started."""
+_BEATS_WITHOUT_NEWS = 4
 _FILE = "witness"
 _MOST_RELAYED = 64
 """The most satellites in one answer. A site checks each seal on the loop that keeps its etcd member alive."""
@@ -128,14 +129,14 @@ class Witnesses:
         call: Callable[[str], Awaitable[Streams]],
     ) -> None:
         """`awaited` are the stations that are worth waiting for, since they answer while the records are down."""
-        self._key, self._stations, self._call = key, stations, call
+        self._key, self._plain, self._call = key, frozenset(awaited), call
         self._unheard = set(awaited)
         self._waiting_since_s: float | None = None
         self.marks: dict[int, Mark] = {}
         """The highest mark of each generation that a node has shown."""
-        self._hurry = {station: asyncio.Event() for station in awaited}
+        self._due = {station: asyncio.Event() for station in stations}
         self._held: dict[str, Mark | None] = {}
-        """What each of those stations has, while it answers."""
+        """What each plain station has, while it answers."""
         self._news = asyncio.Event()
 
     def have_had_time(self) -> bool:
@@ -147,7 +148,7 @@ class Witnesses:
     @property
     def are_unheard(self) -> bool:
         """Whether there are plain stations, and none has answered since this site started."""
-        return bool(self._unheard) and self._unheard == self._hurry.keys()
+        return bool(self._unheard) and self._unheard == self._plain
 
     @property
     def are_in_touch(self) -> bool:
@@ -166,8 +167,8 @@ class Witnesses:
     async def leave(self, mark: Mark) -> None:
         """Return once a plain station has `mark`, or none answers. One that lies can put that off for ever."""
         if self._is_untold(mark):
-            for hurry in self._hurry.values():
-                hurry.set()
+            for station in self._plain:
+                self._due[station].set()
         while self._is_untold(mark):
             await self._news.wait()
 
@@ -183,7 +184,16 @@ class Witnesses:
 
         `reached` returns how far the records have got, or None unless they serve and have all of `marks`.
         """
-        await asyncio.gather(asyncio.Future(), *(self._keep_asking(name, reached) for name in self._stations))
+        await asyncio.gather(self._beat(reached), *(self._keep_asking(name, reached) for name in self._due))
+
+    async def _beat(self, reached: Callable[[], Mark | None]) -> None:
+        """Have the stations asked at each beat. A plain one that has the latest mark is left out of most beats."""
+        for beat in count(1):
+            await asyncio.sleep(BEAT_WALL_S)
+            mark = reached()
+            for station, due in self._due.items():
+                if mark is None or self._held.get(station) != mark or beat % _BEATS_WITHOUT_NEWS == 0:
+                    due.set()
 
     async def _keep_asking(self, station: str, reached: Callable[[], Mark | None]) -> None:
         while True:
@@ -199,9 +209,8 @@ class Witnesses:
     async def _keep_telling(
         self, station: str, channel: Channel[_Held], reached: Callable[[], Mark | None]
     ) -> None:
-        hurry = self._hurry.get(station, asyncio.Event())
         while True:
-            hurry.clear()
+            self._due[station].clear()
             offer = _Swap(new=self.seal(mark) if (mark := reached()) else b"")
             held = self.hear(sealed := await self._ask(channel, offer))
             self._unheard.discard(station)
@@ -214,12 +223,10 @@ class Witnesses:
                 # Try again only if another site has come between, with a mark that is not yet enough.
                 if held is None or held >= mark or (before is not None and held <= before):
                     break
-            if station in self._hurry:
+            if station in self._plain:
                 self._held[station] = held
                 self._spread_news()
-            with suppress(TimeoutError):
-                async with asyncio.timeout(BEAT_WALL_S):
-                    await hurry.wait()
+            await self._due[station].wait()
 
     async def _ask(self, channel: Channel[_Held], swap: _Swap) -> bytes:
         channel.send(swap)

@@ -45,6 +45,8 @@ ANY_NEIGHBOUR = -1
 """A value for a search's `goal`: any neighbour of a source that has room to store the data until the job ends."""
 EVERYWHERE = -2
 """A value for a search's `goal`: no destination, so that the search visits every node that could process."""
+_NODES_PER_CEILING = 16
+"""After each so many nodes, a search finds the highest key that could still improve the route to any node."""
 
 
 class _Batch(NamedTuple):
@@ -235,7 +237,7 @@ def search(
         tree[node, KEY], tree[node, ARRIVAL] = lateness(ready_s[i], enough_s), ready_s[i]
         tree[node, SINCE], tree[node, CONTACT] = ready_s[i] - net.hop_guard_s - 1, -1
         reached[1 + i], size = node, offer(frontier, size, node, tree[node, KEY], False)
-    found, settled = -1, 0
+    found, settled, ceiling = -1, 0, NEVER
     while size:
         node, size = take(frontier, size)
         key = tree[node, KEY]
@@ -258,13 +260,15 @@ def search(
             level, timelines.first_bin, store, tree[node, SINCE], net.hold_until_s, parts
         ):
             continue
+        if goal == EVERYWHERE and settled % _NODES_PER_CEILING == 0:
+            ceiling = max(_worst_key(tree, usable[:satellites], 0), landing_bound)
         low = first_row_from(opens_s, first[node], first[node + 1], free_s - table.longest_s)
         for c in range(low, first[node + 1]):
             if closes_s[c] <= free_s:
                 continue
             from_s = max(free_s, int(opens_s[c]) + net.open_guard_s)
             least = lateness(from_s, enough_s) + paid_s
-            if from_s >= limit_s or least >= bound:
+            if from_s >= limit_s or least >= min(bound, ceiling):
                 break
             is_pass = peers[c] >= satellites
             peer = ground if is_pass and not has_lines else peers[c]

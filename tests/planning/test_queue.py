@@ -1,9 +1,12 @@
 """A job over a crowded place is planned from the head of the cameras' queue, with no more search than any other."""
 
+import numpy as np
 import pytest
 
 from overfly.model.refusals import Obstacle, Refusal
 from overfly.planning.candidates.arrivals import Estimates
+from overfly.planning.diagnosis import Breakdown, too_slow
+from overfly.planning.tier import CAMERAS, ENERGY, PROCESSORS
 from overfly.resources import timelines as tl
 from overfly.resources.kinds import CAMERA
 from tests.fleets import small
@@ -49,3 +52,11 @@ def test_a_job_without_any_free_camera_is_refused_before_any_route_is_sought(
 ) -> None:
     assert crowded(30).submit(tiled("hopeless", 4)) == Refusal(Obstacle.CAMERAS)
     assert not are_thorough
+
+
+def test_processors_that_are_busy_after_the_queue_are_not_blamed_for_it() -> None:
+    shortages = np.zeros(ENERGY + 1, np.int64)
+    shortages[[CAMERAS, PROCESSORS]] = 51, 78
+    parts = Breakdown(capture_s=9700, queue_s=200, compute_s=400, gather_s=700, downlink_s=5, lines_s=0)
+    assert too_slow(parts, 0, 600, shortages, queued_s=7400) is Obstacle.CAMERAS
+    assert too_slow(parts, 0, 600, shortages, queued_s=0) is Obstacle.PROCESSORS

@@ -25,6 +25,7 @@ from overfly.resources.timelines import Ints
 
 _MAX_PIECES = 200_000
 """The planner keeps track of every piece. The largest order of an area has half as many, at a `byte_scale` of 1."""
+_FOR_A_CAPTURE = (CAMERAS, STORAGE, TURNS, ENERGY)
 _SHORTAGE = {
     CAMERAS: Obstacle.CAMERAS,
     PROCESSORS: Obstacle.PROCESSORS,
@@ -153,21 +154,31 @@ def for_long_steps(cause: Cause, least_s: float, first_access_s: float, allowed_
     return LongSteps(least_s) if is_too_long else cause
 
 
-def too_slow(parts: Breakdown, barred_s: float, first_access_s: float, shortages: Ints) -> Obstacle:
+def too_slow(
+    parts: Breakdown, barred_s: float, first_access_s: float, shortages: Ints, queued_s: float
+) -> Obstacle:
     """Return why a plan is late, which is the cause of the longest delay in `parts`.
 
     For the first `barred_s` a capture's own terms do not allow it. Any wait for a capture beyond `first_access_s` is
     blamed on whatever a capture needs that ran short most often. A wait for a processor is blamed on the batteries if
     those ran short more often than the processors.
+
+    The job would wait `queued_s` for its captures even with idle processors, so those are never blamed for that part.
     """
-    passed_over = max((PROCESSORS, CAMERAS, STORAGE, TURNS, ENERGY), key=lambda kind: shortages[kind])
     delays_s = dict.fromkeys([Obstacle.OVERFLIGHTS, *_SHORTAGE.values()], 0.0)
     delays_s[Obstacle.TOO_EARLY], delays_s[Obstacle.OVERFLIGHTS] = barred_s, first_access_s - barred_s
-    delays_s[_SHORTAGE[passed_over] if shortages[passed_over] else Obstacle.OVERFLIGHTS] += (
-        parts.capture_s - first_access_s
+    delays_s[_scarcest(_FOR_A_CAPTURE, shortages)] += queued_s
+    delays_s[_scarcest((PROCESSORS, *_FOR_A_CAPTURE), shortages)] += (
+        parts.capture_s - first_access_s - queued_s
     )
     delays_s[Obstacle.PROCESSORS] += parts.compute_s
     delays_s[_SHORTAGE[max((PROCESSORS, ENERGY), key=lambda kind: shortages[kind])]] += parts.queue_s
     delays_s[Obstacle.CROSSLINKS], delays_s[Obstacle.PASSES] = parts.gather_s, parts.downlink_s
     delays_s[Obstacle.LINES] = parts.lines_s
     return max(delays_s, key=delays_s.__getitem__)
+
+
+def _scarcest(kinds: tuple[int, ...], shortages: Ints) -> Obstacle:
+    """Return the obstacle for whichever of `kinds` ran short most often. If none did, overflights are too few."""
+    kind = max(kinds, key=lambda kind: shortages[kind])
+    return _SHORTAGE[kind] if shortages[kind] else Obstacle.OVERFLIGHTS

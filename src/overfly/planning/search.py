@@ -159,5 +159,7 @@ def _why_late(plan: Plan, tier: Tier, work: Work, times: Times, captures: Collec
     steps = (problem.graph.job.step[capture] for capture in captures)
     allowed = (allowed_spans(step, fleet.epoch, request.start_s, problem.last_s) for step in steps)
     barred_s = max((spans[0, 0] - request.start_s for spans in allowed if len(spans)), default=0)
-    delay = diagnosis.too_slow(parts, barred_s, times.inputs_s - request.start_s, tier.shortages)
+    delay = diagnosis.too_slow(
+        parts, barred_s, times.inputs_s - request.start_s, tier.shortages, times.queued_s
+    )
     return diagnosis.for_long_steps(delay, _least_s(problem, work), math.inf, request.due_s - request.start_s)

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.model.plan import LostPlan, Plan, PlanRequest
+from overfly.model.refusals import Obstacle, Refusal
 from overfly.planning.placement.branches import BranchPlacer
 from tests.planning.bench import Bench, tiled
 
@@ -44,10 +45,30 @@ def test_a_plan_that_has_lost_all_its_slots_is_made_to_fit() -> None:
     assert isinstance(bench.ask(replace(REQUEST, lost=LostPlan.of(JOB, lost))), Plan)
 
 
+def sooner_than(bench: Bench, plan: Plan, delivery_s: float) -> PlanRequest:
+    """Return a request to improve on `plan`, as if that delivered at `delivery_s`."""
+    progress = bench.after_loss(replace(plan, delivery_s=delivery_s), set(), 0)
+    return replace(REQUEST, progress=progress, aim="improve")
+
+
 def test_a_search_that_cannot_beat_the_old_plan_ends_with_its_first_schedule(schedules: list[object]) -> None:
     bench = Bench()
-    progress = bench.after_loss(bench.admit(JOB), set(), 0)
+    plan = bench.admit(JOB)
     schedules.clear()
-    unbeatable = replace(progress, plan=replace(progress.plan, delivery_s=60))
-    planned(bench, replace(REQUEST, progress=unbeatable, aim="improve"))
+    planned(bench, sooner_than(bench, plan, plan.delivery_s))
     assert len(schedules) == 1
+
+
+def test_nothing_is_scheduled_if_no_node_could_gather_the_tiles_soon_enough(schedules: list[object]) -> None:
+    bench = Bench()
+    request = sooner_than(bench, bench.admit(JOB), 60)
+    schedules.clear()
+    assert bench.planner.plan(request) == Refusal(Obstacle.NOTHING_SOONER)
+    assert not schedules
+
+
+def test_a_plan_that_is_only_just_soon_enough_is_found() -> None:
+    bench = Bench()
+    plan = bench.admit(JOB)
+    just_s = plan.delivery_s + bench.validator.fleet.policy.repair.min_gain_s + 1
+    assert planned(bench, sooner_than(bench, plan, just_s)).delivery_s <= plan.delivery_s

@@ -7,6 +7,8 @@
 Until some plan has been found, the tiers do not depend on the deadline. So if a job is refused and resubmitted with the
 longer deadline that the refusal suggests, the same plan can be found again. After a late plan, the search looks no
 further than it must to find one that is in time.
+
+A job that is in time, and only seeks a sooner plan, looks no further than the delivery that it has to beat.
 """
 
 import math
@@ -61,6 +63,8 @@ class Search:
             )
             if isinstance(answer, Plan) and answer.delivery_s <= request.start_s + request.job.deadline_s:
                 return answer
+            if isinstance(answer, Refusal) and answer.cause is Obstacle.NOTHING_SOONER:
+                return answer
         return self._in_tiers(problem, residual, work, scenes_of(self._sky, problem, pipelines), tiers)
 
     def _in_tiers(
@@ -83,12 +87,16 @@ class Search:
             probe.limit_s = probe.gathered_s = last_s
             return _refusal_without_plan(probe, work, times)
         times = times._replace(queued_s=max(0, head_s - _SHORT_QUEUE_S - times.covered_s))
+        if problem.to_beat_s <= min(admission.deliver_by_s, request.start_s + request.job.deadline_s):
+            times = times._replace(useful_s=math.ceil(problem.to_beat_s))
         late: list[tuple[Plan, Tier]] = []
         for number in range(min(tiers, len(problem.policy.search.horizons_s))):
             tier = Tier(problem, number, times, admission.headroom)
             plan = self._run(tier, work, scenes, residual)
             if plan and plan.delivery_s <= admission.deliver_by_s:
                 return refusal_for_backlog(problem, plan) or plan
+            if tier.gather_by_s < tier.limit_s:
+                return Refusal(Obstacle.NOTHING_SOONER)
             if plan:
                 late.append((plan, tier))
                 times = times._replace(last_s=min(last_s, int(request.due_s) + _ESTIMATE_ERROR_S))

@@ -11,7 +11,7 @@ from overfly.planning.problem.prices import Prices
 from overfly.planning.problem.problem import Problem
 from overfly.planning.routing.network import Network, network_for
 from overfly.planning.routing.transfers import route_batches
-from overfly.resources.timelines import Ints, Timelines, undo
+from overfly.resources.timelines import NEVER, Ints, Timelines, undo
 
 CAMERAS, PROCESSORS, STORAGE, LINKS, PASSES, LINES, TURNS, ENERGY = range(8)
 """The kinds of resource that can run short during planning, as indexes into `Tier.shortages`."""
@@ -32,6 +32,8 @@ class Times(NamedTuple):
     """No tier schedules anything after this."""
     queued_s: int = 0
     """For at least this long after `covered_s`, the job waits in the queue for the cameras."""
+    useful_s: int = NEVER
+    """A plan that delivers after this is of no use, since the job has one that is as good and is in time."""
 
 
 def first_span_s(fleet: Fleet, number: int) -> int:
@@ -59,6 +61,8 @@ class Tier:
         self.first_span_s = first_span_s(problem.fleet, number)
         self.limit_s = min(max(times.inputs_s, self.head_s) + int(1.2 * self.horizon_s) + 5400, times.last_s)
         """Nothing is scheduled after this."""
+        self.gather_by_s = self.limit_s if self.is_thorough else min(self.limit_s, times.useful_s)
+        """No node is sought as the aggregator that would have its inputs only after this."""
         self.objective = objective_for(problem, in_haste=self.is_thorough)
         self.net = network_for(problem, times.from_s, self.limit_s)
         self.timelines = problem.ledger.timelines._replace(headroom=headroom)

@@ -35,6 +35,7 @@ class Estimates:
         # An aggregator that these searches find is not much further away when the links are in use.
         tier.net = tier.net._replace(max_nodes=2 * self._net.max_nodes)
         self._goal, row = EVERYWHERE if work.merge else tier.problem.ground, 0
+        self._limit_s = tier.gather_by_s if work.merge else tier.limit_s
         for group in groups:
             for opportunity in group.existing:
                 self._spread_existing(opportunity, self.arrivals.time_s[row], self.arrivals.cost[row])
@@ -75,7 +76,7 @@ class Estimates:
         spread_all(
             self._net, tier.timelines, tier.objective, nodes, ready_s, self._goal,
             problem.batches_mb(group.typical.exports), tier.is_thorough, on_board, len(group.branches),
-            slack_s, tier.limit_s, arrivals,
+            slack_s, self._limit_s, arrivals,
         )  # fmt: skip
 
     def _spread_existing(
@@ -92,7 +93,7 @@ class Estimates:
                     sources = problem.sources(senders, problem.graph.buffer_s[step])
                     spread(
                         self._net, tier.timelines, tier.objective, *sources, self._goal,
-                        problem.batches(step, pieces)[1], tier.is_thorough, tier.limit_s, part_s, cost,
+                        problem.batches(step, pieces)[1], tier.is_thorough, self._limit_s, part_s, cost,
                     )  # fmt: skip
                 part_s[list(holders)] = list(holders.values())
                 if self._goal == problem.ground:

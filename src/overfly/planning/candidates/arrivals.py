@@ -32,6 +32,10 @@ class Estimates:
             (policy.reference_satellites, NEVER) if tier.is_thorough else (policy.near_nodes, _WIDE_NODES)
         )
         self._net = tier.net._replace(max_nodes=near if is_one_scene else far)
+        # Old tiles are sought far and wide, so they can come to the new tiles of their scene.
+        self._captures_net = (
+            self._net if tier.is_thorough or len(groups) > 1 else tier.net._replace(max_nodes=near)
+        )
         # An aggregator that these searches find is not much further away when the links are in use.
         tier.net = tier.net._replace(max_nodes=2 * self._net.max_nodes)
         self._goal, row = EVERYWHERE if work.merge else tier.problem.ground, 0
@@ -74,7 +78,7 @@ class Estimates:
             problem.policy.search.slack_s + max(0, tier.head_s - ready_s[0]) if self._is_local else NEVER
         )
         spread_all(
-            self._net, tier.timelines, tier.objective, nodes, ready_s, self._goal,
+            self._captures_net, tier.timelines, tier.objective, nodes, ready_s, self._goal,
             problem.batches_mb(group.typical.exports), tier.is_thorough, on_board, len(group.branches),
             slack_s, self._limit_s, arrivals,
         )  # fmt: skip

@@ -26,5 +26,20 @@ this change's alone. The mean leaves out the three slowest plans, since the slow
 | | after | 0 | 37, 1,427 | 0 | |
 | the reference day with moves, hours 12 to 13.3 | after | 0 | 69, 338 | 0 | 47.5 |
 
-**What it costs.** Finding the head is 0.6% of planning on the reference day. The flood had six more refusals, and their cause was not separated from the other changes.
-A refusal there took 213 ms, where it had taken 135. The worst dawns of the whole day were not measured here.
+**What it costs.** Finding the head is 0.6% of planning on the reference day.
+A refusal in the flood took 213 ms, where it had taken 135. The worst dawns of the whole day were not measured here.
+
+**The flood's refusals.** Each of the 29 refused jobs was planned again on the same ledger with the head switched off, and none got a plan.
+So the count depends on how the earlier jobs were packed. These are the refusals of slices that all end at hour 2.7:
+
+| first hour | 1.75 | 1.8 | 1.85 | 1.9 | 1.95 | mean |
+|---|--:|--:|--:|--:|--:|--:|
+| from the head | 23 | 29 | 25 | 21 | 23 | 24.2 |
+| from the first window | 22 | 20 | 24 | 25 | 20 | 22.2 |
+
+The slice above was the worst of five. A cost of about two refusals in 900 jobs is possible, and is within the scatter.
+More effort for queued jobs left the 29 as they were, and so did more rides. A wider search in haste turned 29 into 24, but 21 into 24 too, and was dropped.
+
+**A bug: the wrong reason.** Four of the 29 blamed the processors, although the cameras' queue was over 9,100 s of a wait of at most 10,400.
+The whole wait for a capture was blamed on what ran short most often, and a search from the head counts many busy processors beyond the queue.
+The time in the queue is now never blamed on processors, since the head does not count them. No refusal in the five slices names them any more.

@@ -20,7 +20,16 @@ Requests that took the new way over 1.5 s are left out.
 | a repair's first try | 62 | 207 | 204 | −11 | 0 |
 
 On paper, 84 staged conflicts of the reference day took 92 ms afresh and 60 mended, and delivered 3 s later.
-Whole runs of those 250 jobs diverge by more than this gains: with mending, planning took 56 s and p95 was 56.6 min, and without it 52 s and 54.0.
+
+**Whole runs.** A first pair spoke against mending: 56 s of planning and a p95 of 56.6 min with it, and 52 s and 54.0 without.
+That did not recur on a later version with `--speed 120`, which charges for ground control's work. The six runs shared a busy host at one time, and none had a late, refused or failed job.
+
+| seeds 1, 2, 3 | p95, min | requests | planning, s |
+|---|---|---|---|
+| with mending | 51.8, 51.9, 52.7 | 441, 471, 480 | 51, 59, 58 |
+| without | 54.4, 53.1, 53.5 | 476, 494, 493 | 65, 68, 71 |
+
+So mending stays. The seeds share one workload and one list of faults, so this is too little to claim that it shortens waits.
 
 **What lost.**
 
@@ -31,4 +40,4 @@ Whole runs of those 250 jobs diverge by more than this gains: with mending, plan
 | Trying only aggregators whose estimate is within 80 s of the best schedule, in place of 400 | 7 to 10% less time, with the mean wait 0.5 min longer on one map and 0.3 shorter on the other |
 
 **A wrong guess** was that first plans are most of the cost. In that simulation, repairs and searches for a sooner plan took 60% of all planning, and first plans 30%.
-A repair costs three times as much as a first plan, so that is where to look next.
+A repair costs three times as much as a first plan, which led to [cheaper repairs](cheaper-repairs.md).

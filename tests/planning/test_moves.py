@@ -110,3 +110,10 @@ def test_routine_jobs_keep_a_wider_margin_for_a_while_where_an_urgent_one_has_qu
     assert margin_s(here) > usual_s + 1800
     assert margin_s(tiled("elsewhere", 1, lon=-100)) == margin_s(here, now_s=2 * HOUR_S) == usual_s
     assert margin_s(replace(here, priority="urgent")) < usual_s
+
+
+def test_no_job_is_moved_that_would_lose_its_time_to_retake(
+    crowd: Crowd, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("overfly.planning.moves.keeps_time_to_retake", lambda *_: False)
+    assert not crowd.move(slack_s=8 * HOUR_S).moved

@@ -12,6 +12,7 @@ A job makes way only if all of these hold:
 
 - every satellite whose work changes can be told so early that a command which is lost can be sent again in time;
 - it still meets the deadline in its request, which keeps a margin;
+- a capture that is put off could still be taken again before dusk, or before its window closes;
 - its data needs no storage that other jobs have reserved.
 
 The urgent job itself may give up work at shorter notice. It then counts as repaired, since it may leave data behind.
@@ -40,10 +41,11 @@ from overfly.model.plan import (
     Proposal,
     Reservations,
 )
-from overfly.model.refusals import Refusal
+from overfly.model.refusals import Obstacle, Refusal
 from overfly.planning.patience import Patience
 from overfly.planning.planner import Planner
 from overfly.planning.problem.reopen import without_steps
+from overfly.planning.standings import keeps_time_to_retake
 from overfly.planning.waiting import is_better, is_waiting
 from overfly.resources import timelines as tl
 from overfly.resources.exposures import exposure_of, shares_in
@@ -100,7 +102,11 @@ class Proposer:
         """Plan one job of an exchange. If its old plan works, the new one takes no chances that only a repair may."""
         if request.progress is None or request.aim == "deliver":
             return self._planner.plan(request)
-        old = request.progress.plan
+        new = self._replace(request, old := request.progress.plan)
+        is_risky = isinstance(new, Plan) and not keeps_time_to_retake(self._fleet, request.job, old, new)
+        return Refusal(Obstacle.NOTHING_SOONER) if is_risky else new
+
+    def _replace(self, request: PlanRequest, old: Plan) -> Plan | Refusal:
         if is_waiting(old, self._policy, request.now_s):
             with self.ledger.supposing([Reservations(old.job)]):
                 return self._plan(replace(request, progress=None, era=old.era, revision=old.revision + 1))

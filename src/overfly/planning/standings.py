@@ -6,9 +6,11 @@ Ground control and a study on paper both choose by these rules. `moves.py` plans
 from collections.abc import Iterable
 from typing import NamedTuple
 
+from overfly.model.fleet import Fleet
 from overfly.model.job import Job
 from overfly.model.plan import Movable, Plan
 from overfly.model.policy import Policy
+from overfly.orbits.light import allowed_spans
 
 
 class Standing(NamedTuple):
@@ -38,6 +40,20 @@ class Standing(NamedTuple):
             and has_time
             and policy.moves.max_jobs > 0
         )
+
+
+def keeps_time_to_retake(fleet: Fleet, job: Job, old: Plan, new: Plan) -> bool:
+    """Return whether each capture that `new` puts off stays possible for `retake_s` afterwards.
+
+    A capture that is lost just before dusk fails its job, however far off the deadline is.
+    """
+    was_s = {task.output.step: task.start_s for task in old.tasks if task.target is not None}
+    for task in new.tasks:
+        if task.start_s > was_s.get(task.output.step, task.start_s):
+            span_s = [task.start_s, task.start_s + fleet.policy.moves.retake_s]
+            if allowed_spans(job.step[task.output.step], fleet.epoch, *span_s).tolist() != [span_s]:
+                return False
+    return True
 
 
 def movable(standings: Iterable[Standing], policy: Policy) -> Movable:

@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import asdict, replace
 
-from overfly.client.connection import Confirming, Connection, decoded, query_string, segment_of
+from overfly.client.connection import AnyPath, Confirming, Connection, decoded, query_string, segment_of
 from overfly.model.almanac import OrbitsChanged
 from overfly.model.backup import BackupTaken, SavedJob, Snapshot
 from overfly.model.decoding import read_text
@@ -71,12 +71,13 @@ class OperatorCalls(Connection):
         return self._ask(FleetVersions, "GET", "/v1/orbits")
 
     def update_orbits(
-        self, file: Path, from_s: float | None = None, *, dry_run: bool = False
+        self, file: AnyPath, from_s: float | None = None, *, dry_run: bool = False
     ) -> OrbitsChanged:
         """Give the fleet the orbits in a file of TLEs, OMMs or OEMs, or in a fleet file, whose name ends in `.toml`."""
         from overfly.model.fleet_file import texts_of
 
-        fleet, elements = texts_of(file) if file.suffix == ".toml" else (None, read_text(file))
+        path = Path(file)
+        fleet, elements = texts_of(path) if path.suffix.lower() == ".toml" else (None, read_text(path))
         body = msgspec.json.encode(NewOrbits(elements, fleet, from_s, dry_run))
         return decoded(OrbitsChanged, self._change("POST", "/v1/orbits", body=body))
 

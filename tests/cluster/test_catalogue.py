@@ -106,6 +106,8 @@ def test_a_team_finds_and_opens_its_own_products_at_every_site_and_nobody_elses(
         assert command("search", "--bbox", "100,0,105,5", "--since", "2027-01-04", "--data", data).startswith(
             "singapore  mosaic  2027-"
         )
+        day = next(ada.search((100, 0, 105, 5)))["properties"]["datetime"][:10]
+        assert "singapore" in command("search", "--since", day, "--until", day, "--data", data)
         assert [item["id"] for item in mate.search(FIJI)] == ["fiji"]
 
         link, brief = (

@@ -11,7 +11,7 @@ from overfly.cli.jobs import Key
 from overfly.cli.options import AsJson
 from overfly.cli.orders import Bbox, area_in
 from overfly.cli.output import printable, show
-from overfly.cli.times import duration, time_in
+from overfly.cli.times import duration, end_in, time_in
 from overfly.model.link import DEFAULT_VALID_S
 
 
@@ -23,7 +23,7 @@ def search(
     bbox: Bbox = None,
     since: Annotated[str | None, typer.Option(metavar="TIME", help="Captured at this time or later.")] = None,
     until: Annotated[
-        str | None, typer.Option(metavar="TIME", help="Captured at this time or earlier.")
+        str | None, typer.Option(metavar="TIME", help="Captured by this time, or by the end of this day.")
     ] = None,
     max_cloud: Annotated[
         float | None, typer.Option(min=0, max=100, help="The most cloud, in per cent.")
@@ -34,7 +34,7 @@ def search(
 ) -> None:
     """Find your products, the latest capture first. With --json, each is a STAC item."""
     area = area_in(aoi, bbox) if aoi or bbox else None
-    first, last = time_in(since, "--since") if since else None, time_in(until, "--until") if until else None
+    first, last = time_in(since, "--since") if since else None, end_in(until, "--until") if until else None
     with address.connect() as client:
         items = list(
             islice(

@@ -2,7 +2,7 @@
 
 import math
 from contextlib import suppress
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, date, datetime, timedelta
 from typing import TYPE_CHECKING, Any
 
 import typer
@@ -35,6 +35,13 @@ def time_in(text: str, option: str) -> datetime:
     except ValueError:
         raise InputError(f"{option} must be a time such as 2027-01-05T06:00Z") from None
     return time.replace(tzinfo=time.tzinfo or UTC)
+
+
+def end_in(text: str, option: str) -> datetime:
+    """Return the time at which an option's span ends. A date without a time takes in that whole day."""
+    with suppress(ValueError):
+        return datetime.combine(date.fromisoformat(text), datetime.max.time(), UTC)
+    return time_in(text, option)
 
 
 def date_text(time: datetime) -> str:

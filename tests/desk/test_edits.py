@@ -13,7 +13,7 @@ from overfly.desk import progress
 from overfly.desk.app import make_app
 from overfly.desk.books import news_prefix
 from overfly.ground.network.tickets import always_waiting
-from overfly.orders.order import Order
+from overfly.orders.order import Order, StandingOrder
 from overfly.orders.webhook import Webhook
 from tests.desk.test_clerk import HOUR_S, add_webhooks, periods, place, place_standing, played
 from tests.desk.world import EPOCH, World
@@ -120,3 +120,15 @@ async def test_an_edit_at_a_site_whose_clock_is_behind_does_not_stop_a_standing_
     world.restart("a")
     await world.play(5 * HOUR_S)
     assert len(periods(world)) == 4
+
+
+@played
+async def test_a_standing_corridor_keeps_its_width_when_its_line_is_edited() -> None:
+    async def area_km2_after(**edit: Any) -> float:
+        await ask(world, "PATCH", WATCH, area={"type": "LineString", "coordinates": [[4, 0], [5, 0]]}, **edit)
+        return sum(cut.area_km2 for cut in await world.books.area(world.books.all(StandingOrder)[0]))
+
+    world = World()
+    world.stop(*"abc")
+    await place_standing(world, "FREQ=DAILY")
+    assert await area_km2_after(width_km=60) == await area_km2_after() > await area_km2_after(width_km=None)

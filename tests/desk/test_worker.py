@@ -3,8 +3,10 @@
 import asyncio
 import io
 import json
+import sqlite3
 import zipfile
 from collections.abc import Callable, Coroutine, Iterator
+from contextlib import closing
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
@@ -15,6 +17,7 @@ import pytest
 import shapely
 from pyproj import Transformer
 
+from overfly.client.orders import area_field
 from overfly.desk.worker import Worker
 from overfly.model.errors import InputError
 from overfly.orders.order import AreaFile, OrderRequest, Period
@@ -63,6 +66,51 @@ def test_each_kind_of_file_is_read_in_its_own_coordinate_system(
     write_area(tmp_path / name, shapely.box(*BOX), crs)
     [part] = cut(ask, area_file=zipped({f"in/{path.name}": path.read_bytes() for path in tmp_path.iterdir()}))
     assert part.bbox == pytest.approx(BOX, abs=1e-4)
+
+
+@pytest.mark.parametrize(
+    "shape",
+    [
+        "<Point><coordinates>25, 35, 0</coordinates></Point>",
+        "<LineString><coordinates>25, 35 25.1, 35</coordinates></LineString>",
+        "<gx:Track><gx:coord>25 35 0</gx:coord><gx:coord>25.1 35 0</gx:coord></gx:Track>",
+    ],
+)
+def test_a_kml_file_gives_the_placemarks_that_google_earth_shows(ask: Ask, shape: str) -> None:
+    text = f"""<kml xmlns="http://www.opengis.net/kml/2.2" xmlns:gx="http://www.google.com/kml/ext/2.2"><Document>
+        <Placemark><Point><coordinates>4,52</coordinates></Point></Placemark><Placemark>{shape}</Placemark>
+        <GroundOverlay><LatLonBox><north>1</north><south>0</south><east>1</east><west>0</west></LatLonBox>
+        </GroundOverlay></Document></kml>"""
+    parts = cut(ask, area_file=AreaFile("a.kml", text.encode()))
+    assert [part.bbox[:2] for part in parts] == [(25, 35), (4, 52)]
+
+
+def write_two_sites(path: Path) -> Path:
+    sites = shapely.to_wkb(shapely.points([(4, 52), (25, 35)]))
+    pyogrio.raw.write(path, sites, [], [], geometry_type="Point", crs="EPSG:4326")
+    return path
+
+
+def test_a_geopackage_that_is_open_in_an_editor_is_read_with_its_saved_edits(
+    ask: Ask, tmp_path: Path
+) -> None:
+    with closing(sqlite3.connect(path := write_two_sites(tmp_path / "a.gpkg"))) as editor:
+        editor.executescript("PRAGMA journal_mode = WAL; DELETE FROM a WHERE fid = 1")
+        assert [part.bbox[:2] for part in cut(ask, **area_field(path))] == [(25, 35)]
+
+
+def test_a_site_that_a_shapefile_marks_as_deleted_is_not_ordered(ask: Ask, tmp_path: Path) -> None:
+    path = write_two_sites(tmp_path / "a.shp")
+    table = bytearray(path.with_suffix(".dbf").read_bytes())
+    first_row = int.from_bytes(table[8:10], "little")
+    table[first_row] = ord("*")
+    path.with_suffix(".dbf").write_bytes(table)
+    assert [part.bbox[:2] for part in cut(ask, **area_field(path))] == [(25, 35)]
+
+
+def test_the_suffixes_of_a_shapefile_may_differ_in_case(ask: Ask, tmp_path: Path) -> None:
+    path = write_two_sites(tmp_path / "[v1.2] λιμάνι.shp")
+    assert len(cut(ask, **area_field(path.rename(path.with_suffix(".SHP"))))) == 2
 
 
 def test_a_box_may_cross_the_antimeridian(ask: Ask) -> None:

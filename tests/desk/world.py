@@ -16,6 +16,7 @@ from overfly.desk.clerk import Clerk
 from overfly.desk.desk import Desk
 from overfly.desk.ground_control import FleetFacts
 from overfly.desk.schedules import first_period
+from overfly.desk.worker import cuts_for
 from overfly.ground.network.tickets import IsWaiting
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
@@ -23,7 +24,8 @@ from overfly.model.history import JobHistory, PlacedStep
 from overfly.model.job import UNDER_WAY, ErrorBody, Job, JobRecord
 from overfly.model.listing import Change, Changes
 from overfly.model.principal import Principal
-from overfly.orders.order import Period
+from overfly.orders.order import OrderRequest, Period
+from overfly.orders.parts import Cut
 from overfly.orders.webhook import Webhook
 from overfly.runtime.etcd.state import Snapshot, State, encode_commit
 
@@ -70,7 +72,10 @@ class World:
         ) -> Period | None:
             return first_period(schedule, starts, time, may_have_begun=may_have_begun)
 
-        tokens, worker = SimpleNamespace(holders=holders), SimpleNamespace(first_period=period)
+        async def cut(asked: OrderRequest, _: str) -> list[Cut]:
+            return cuts_for(asked)
+
+        tokens, worker = SimpleNamespace(holders=holders), SimpleNamespace(first_period=period, cut=cut)
         return Desk(site, books, self, tokens, worker)  # type: ignore[arg-type]
 
     def stop(self, *sites: str) -> None:

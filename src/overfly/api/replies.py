@@ -19,7 +19,7 @@ from overfly.model.job_format import product_type
 
 BODY_BYTES = 1024 * 1024
 """The largest body. A job of a thousand steps takes a tenth of this."""
-TOO_LARGE = f"the body may take {BODY_BYTES} bytes at most"
+TOO_LARGE = f"the body may take {BODY_BYTES} bytes at most; send less at a time, such as a simpler area"
 MAX_VALUES = 20_000
 """The most JSON values in a request body. The cost of validation depends more on this count than on the size."""
 MAX_NESTING = 32

@@ -43,7 +43,7 @@ def edit(
     given = {
         "schedule": every and rule_in(every),
         "starts": starts and time_in(starts, "--starts"),
-        "area": area_in(aoi, bbox) if aoi or bbox or width_km else None,
+        "area": area_in(aoi, bbox) if aoi or bbox else None,
         "width_km": width_km,
         "max_cloud_percent": max_cloud,
         "resolution_m": resolution,

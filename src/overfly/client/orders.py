@@ -1,5 +1,6 @@
 """The calls to the order desk: orders of any area, standing orders and webhooks."""
 
+import glob
 import io
 import math
 import zipfile
@@ -16,7 +17,7 @@ from overfly.client.connection import AnyPath, decoded, query_string, segment_of
 from overfly.client.products import Files, ProductCalls
 from overfly.model.errors import InputError, NoAnswer
 from overfly.model.timeouts import HUNG_WALL_S
-from overfly.orders.order import MAX_PER_PAGE, AreaFile, Order, OrderPage, OrderQuote, StandingOrder
+from overfly.orders.order import MAX_PER_PAGE, SIDECARS, AreaFile, Order, OrderPage, OrderQuote, StandingOrder
 from overfly.orders.recipes import DEFAULT_TERMS, Terms, new_key
 from overfly.orders.webhook import Destinations, Subject, Webhook, WebhookRequest
 
@@ -126,7 +127,7 @@ class OrderCalls(ProductCalls):
 
         `changes` may have `paused`, `schedule`, `starts`, `width_km`, `resolution_m`, and any field of `Terms`.
         """
-        fields = changes | ({} if area is None else _area_field(area))
+        fields = changes | ({} if area is None else area_field(area))
         return self._ask(StandingOrder, "PATCH", _at(_STANDING, key), msgspec.json.encode(fields))
 
     def cancel_standing_order(self, key: str) -> StandingOrder:
@@ -176,12 +177,13 @@ def _request(
 ) -> dict[str, object]:
     return (
         asdict(terms)
-        | _area_field(area)
+        | area_field(area)
         | {"recipe": recipe, "width_km": width_km, "resolution_m": resolution_m}
     )
 
 
-def _area_field(area: object) -> dict[str, object]:
+def area_field(area: object) -> dict[str, object]:
+    """Return the field of a request that gives an area."""
     if isinstance(area, str | PathLike) and (path := Path(area)).suffix.lower() in GIS_SUFFIXES:
         try:
             return {"area_file": _packed(path)}
@@ -195,11 +197,12 @@ def _area_field(area: object) -> dict[str, object]:
 def _packed(path: Path) -> AreaFile:
     if path.suffix.lower() in (".zip", ".kmz"):
         return AreaFile("area.zip", path.read_bytes())
-    sidecars = {".shp": (".shx", ".prj"), ".SHP": (".SHX", ".PRJ")}.get(path.suffix, ())
-    with zipfile.ZipFile(packed := io.BytesIO(), "w", zipfile.ZIP_DEFLATED) as archive:
-        for suffix in (path.suffix, *sidecars):
+    files = {path.suffix.lower(): path}
+    for other in sorted(path.parent.glob(f"{glob.escape(path.stem)}.*")):
+        if other.stem == path.stem and other.suffix.lower() in SIDECARS[path.suffix.lower()]:
+            files[other.suffix.lower()] = other
+    with zipfile.ZipFile(packed := io.BytesIO(), "w") as archive:
+        for suffix, file in files.items():
             # Without its date, the same file makes the same order.
-            archive.writestr(
-                zipfile.ZipInfo("area" + suffix), path.with_suffix(suffix).read_bytes(), zipfile.ZIP_DEFLATED
-            )
+            archive.writestr(zipfile.ZipInfo("area" + suffix), file.read_bytes(), zipfile.ZIP_DEFLATED)
     return AreaFile("area.zip", packed.getvalue())

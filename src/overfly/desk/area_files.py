@@ -20,12 +20,14 @@ from shapely.geometry.base import BaseGeometry, BaseMultipartGeometry
 
 from overfly.model.errors import InputError
 from overfly.orders.geojson import on_wgs_84
-from overfly.orders.order import AreaFile
+from overfly.orders.order import SIDECARS, AreaFile
 
 MAX_UNPACKED_BYTES = 32_000_000
-_DRIVERS = {".shp": "ESRI Shapefile", ".gpkg": "GPKG", ".kml": "KML"}
-_SIDECARS = (".shx", ".prj")
+_DRIVERS = {".shp": "ESRI Shapefile", ".gpkg": "GPKG", ".kml": "LIBKML"}
+"""GDAL's other driver for KML skips tracks, and reads `25, 35` as a place on the equator."""
+_SUFFIXES = set(SIDECARS).union(*SIDECARS.values())
 
+pyogrio.set_gdal_config_options({"LIBKML_READ_GROUND_OVERLAY": False, "LIBKML_EXTERNAL_STYLE": False})
 pyogrio.set_gdal_config_options({"GDAL_SKIP": ",".join(pyogrio.list_drivers().keys() - _DRIVERS.values())})
 _register_drivers()
 assert set(pyogrio.list_drivers()) == set(_DRIVERS.values())
@@ -47,7 +49,7 @@ def shapes_in(file: AreaFile) -> list[BaseGeometry]:
         except (DataSourceError, DataLayerError, ValueError, shapely.errors.ShapelyError) as error:
             why = str(error).replace(f"{folder}/", "").partition(";")[0][:200]
             raise InputError(
-                f"area_file: cannot be read as {_DRIVERS[suffix]} ({why}); export it again"
+                f"area_file: cannot be read as a {suffix} file ({why}); export it again"
             ) from None
 
 
@@ -60,7 +62,7 @@ def _unpacked(file: AreaFile) -> dict[str, bytes]:
         with zipfile.ZipFile(io.BytesIO(file.data)) as archive:
             for member in archive.infolist():
                 path = PurePosixPath(member.filename.lower())
-                if path.suffix not in (*_DRIVERS, *_SIDECARS) or path.name.startswith("."):
+                if path.suffix not in _SUFFIXES or path.name.startswith("."):
                     continue
                 if path.suffix in members:
                     raise InputError(f"area_file: holds more than one {path.suffix} file; give one at a time")

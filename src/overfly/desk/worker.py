@@ -55,7 +55,10 @@ def _result_of(request: _Cut | _FirstPeriod) -> object:
         return first_period(
             request.schedule, request.starts, request.time, may_have_begun=request.may_have_begun
         )
-    asked = msgspec.json.decode(request.request, type=OrderRequest)
+    return cuts_for(msgspec.json.decode(request.request, type=OrderRequest))
+
+
+def cuts_for(asked: OrderRequest) -> list[Cut]:
     shapes = _shapes_of(asked)
     return cut_into_parts(widened(shapes, asked.width_km) if asked.width_km else shapes, asked.tile_mb)
 

@@ -14,6 +14,8 @@ from overfly.model.job import UNDER_WAY, Status
 from overfly.orders.recipes import Terms
 
 MAX_PER_PAGE = 100
+SIDECARS = {".shp": (".shx", ".prj", ".dbf"), ".gpkg": (".gpkg-wal",), ".kml": ()}
+"""What belongs to each kind of area file. A `.dbf` marks deleted features, and a `-wal` has the latest edits."""
 
 Box = tuple[Longitude, Latitude, Longitude, Latitude]
 """West, south, east and north. Across the antimeridian, the west is the greater."""
@@ -108,6 +110,7 @@ class StandingOrder(Extensible, frozen=True):
     ended: datetime | None = None
     reason: str | None = None
     """Why it has finished before its schedule did."""
+    width_km: float | None = None
 
 
 class OrderPage(Struct, frozen=True):

@@ -58,6 +58,7 @@ def standing_routes(desk: Desk) -> APIRouter:
             asked.schedule,
             starts,
             first,
+            width_km=asked.width_km,
         )
         await requests.require_waiting(request)
         while not (old := requests.repeated(desk, StandingOrder, key, fingerprint, who)):
@@ -142,11 +143,14 @@ async def _edited(
         raise Refused(f"standing order {old.key!r} cannot be changed: it is {old.status}")
     if changes.keys() & {"key", "recipe"}:
         raise InputError("a standing order keeps its `key` and its `recipe`; cancel it, and place another")
+    if changes.keys() & _OF_THE_AREA == {"width_km"}:
+        raise InputError("width_km: give the area again with its new width")
     kept = {
         "recipe": old.recipe,
         "schedule": old.schedule,
         "starts": old.starts,
         "paused": old.status == "paused",
+        "width_km": old.width_km,
     }
     asked = _read(msgspec.to_builtins(codec.known_fields(old.terms) | kept) | changes)
     terms = replace(old.terms, **codec.known_fields(requests.terms_of(desk, asked)))
@@ -155,7 +159,7 @@ async def _edited(
         if not (ground := cuts or await desk.books.area(old)):
             raise Unavailable("this standing order has just ended; ask again")
         await requests.check_terms(desk, old.recipe, terms, ground, who)
-    new = replace(old, status="paused" if asked.paused else "active", terms=terms)
+    new = replace(old, status="paused" if asked.paused else "active", terms=terms, width_km=asked.width_km)
     if (timing := (asked.schedule, asked.starts or old.starts)) != (old.schedule, old.starts):
         first = await _first_period(desk, *timing, now, who, may_have_begun=False)
         new = replace(new, schedule=timing[0], starts=timing[1], next=first)

@@ -15,9 +15,30 @@ from overfly.client.jobs import Update
 from overfly.client.operators import OperatorCalls
 from overfly.client.orders import OrderCalls
 from overfly.client.products import Files, files_for
+from overfly.model.errors import InputError, NoAnswer, NotFound, OverflyError, Refused
+from overfly.model.listing import Query
+from overfly.model.outage import PlannedOutage
+from overfly.model.principal import Principal, QuotaChange
+from overfly.model.trail import TrailQuery
 from overfly.orders.recipes import Terms
 
-__all__ = ["Client", "Files", "Terms", "Update", "files_for"]
+__all__ = [
+    "Client",
+    "Files",
+    "InputError",
+    "NoAnswer",
+    "NotFound",
+    "OverflyError",
+    "PlannedOutage",
+    "Principal",
+    "Query",
+    "QuotaChange",
+    "Refused",
+    "Terms",
+    "TrailQuery",
+    "Update",
+    "files_for",
+]
 
 
 class Client(OrderCalls, CatalogueCalls, OperatorCalls):

@@ -162,7 +162,7 @@ function flightFigures(tasks) {
   const [lowest] = tasks.filter((task) => task.battery_wh !== null).sort((a, b) => a.battery_wh - b.battery_wh);
   const shared = tasks.filter((task) => task.shared_aim).length;
   return [
-    shared > 0 && figure("Shared exposures", `${shared}`, "captures that joined another job's"),
+    shared > 0 && figure("Shared exposures", `${shared}`, "joined another job's"),
     turns.length > 0 && figure("Largest turn", `${Math.round(Math.max(...turns))}°`, `of ${turns.length} between captures`),
     lowest && figure("Lowest battery", `${Math.round(lowest.battery_wh)} Wh`, `${called(lowest.node)}, after ${lowest.step}`),
   ];

@@ -195,5 +195,8 @@ class JobService:
 
 def _withheld(key: str, record: JobRecord | None) -> Answer:
     if record is None:
-        return Answer(404, reason=f"no job with the key {key!r} was ever admitted")
+        return Answer(
+            404,
+            reason=f"no job with the key {key!r} was ever admitted; for an order in parts, see `overfly orders`",
+        )
     return Answer(403, reason=f"the key {key!r} belongs to somebody else's job")

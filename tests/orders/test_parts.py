@@ -29,6 +29,12 @@ def test_a_flood_of_200_km_takes_no_more_tiles_for_being_cut() -> None:
     assert sum(cut.area_km2 for cut in cuts) == pytest.approx(200 * 200, rel=0.01)
 
 
+def test_a_region_with_more_positions_than_an_order_keeps_is_covered_with_little_to_spare() -> None:
+    region = shapely.Point(20, 45).buffer(3, quad_segs=10_000)
+    ground = captured(cut_into_parts([region]))
+    assert (region - ground).area < 1e-9 and ground.area < 1.01 * region.area
+
+
 def test_finer_pixels_make_smaller_parts() -> None:
     assert {len(cut.tiles) for cut in cut_into_parts([FLOOD], 4 * TILE_MB)} == {1}
 

@@ -84,11 +84,15 @@ def whole_tiles(parts: list[BaseGeometry]) -> list[Tile]:
 
 
 def outlined(
-    parts: list[BaseGeometry], tiles: list[Tile], most_positions: int = MAX_OUTLINE_POSITIONS
+    parts: list[BaseGeometry],
+    tiles: list[Tile],
+    most_positions: int = MAX_OUTLINE_POSITIONS,
+    least_margin_deg: float = 0,
 ) -> list[Tile]:
     """Return the tiles of one job, each with an outline of `parts` that has at most so many positions."""
     most_positions = min(most_positions, MAX_OUTLINE_POSITIONS, _MAX_POSITIONS // len(tiles))
-    return [tile._replace(outline=_outline(parts, tile, most_positions)) for tile in tiles]
+    margin_deg = max(least_margin_deg, _MARGIN_DEG)
+    return [tile._replace(outline=_outline(parts, tile, most_positions, margin_deg)) for tile in tiles]
 
 
 def as_geojson(area: object) -> object:
@@ -104,7 +108,7 @@ def as_geojson(area: object) -> object:
         raise InputError(f"{str(area)[:200]}: {why}; name a GeoJSON file") from None
 
 
-def _outline(parts: list[BaseGeometry], tile: Tile, most_positions: int) -> Outline:
+def _outline(parts: list[BaseGeometry], tile: Tile, most_positions: int, margin_deg: float) -> Outline:
     """Return rings that enclose all that `parts` have in the tile, or none if the whole tile is wanted."""
     area, (west, _, east, _) = tile_bounds(tile.lat, tile.lon), shapely.total_bounds(parts)
     half_lon = (area.east - area.west) / 2
@@ -113,7 +117,7 @@ def _outline(parts: list[BaseGeometry], tile: Tile, most_positions: int) -> Outl
     touching = [part for part in parts if frame.intersects(part)]
     if {part.geom_type for part in touching} != {"Polygon"}:
         return ()
-    wanted, margin_deg = shapely.union_all(shapely.intersection(touching, frame)), _MARGIN_DEG
+    wanted = shapely.union_all(shapely.intersection(touching, frame))
     while True:
         # The outline is widened by more than it is then simplified, until it is simple enough and not too small.
         widened = _simplified(wanted, margin_deg / 4).buffer(margin_deg, join_style="mitre", mitre_limit=2)

@@ -23,6 +23,8 @@ _SIDE_TILES = 3
 """A part is at most so many tiles wide and high. If tiles are larger than `TILE_MB`, it has fewer."""
 _MAX_POSITIONS = 20_000
 """The most positions in all the outlines of an order, which the records hold while it is under way."""
+_MARGIN_PER_EDGE = 0.05
+"""An outline that must lose positions is first widened by this share of an edge's length. Less seldom sheds enough."""
 _STRETCH_DEG, _STRETCH_EDGES = 0.1, 50
 """A shape is widened a stretch at a time, of so many edges of at most this length, on a map that is true there."""
 
@@ -46,10 +48,18 @@ def cut_into_parts(shapes: list[BaseGeometry], tile_mb: float = TILE_MB) -> list
                 f"area: is too large; an order may have {MAX_ORDER_TILES:,} tiles of 20 km, in {MAX_PARTS} parts. "
                 "Split it into several orders"
             )
-    return [
-        Cut(tuple(outlined(group, tiles, _MAX_POSITIONS // count)), _bbox(group), _area_km2(group, tiles))
-        for group, tiles in groups
-    ]
+    return [_cut(group, tiles, _MAX_POSITIONS // count) for group, tiles in groups]
+
+
+def _cut(shapes: list[BaseGeometry], tiles: list[Tile], positions_per_tile: int) -> Cut:
+    allowed, margin_deg = positions_per_tile * len(tiles), 0.0
+    if shapely.get_num_coordinates(shapes).sum() > allowed:
+        margin_deg = _MARGIN_PER_EDGE * sum(shape.length for shape in shapes) / allowed
+    return Cut(
+        tuple(outlined(shapes, tiles, positions_per_tile, margin_deg)),
+        _bbox(shapes),
+        _area_km2(shapes, tiles),
+    )
 
 
 def widened(shapes: list[BaseGeometry], width_km: float) -> list[BaseGeometry]:

@@ -43,9 +43,10 @@ def orbit_routes(service: OperatorService, fleet: Fleet) -> APIRouter:
             from_s = now_s if asked.from_s is None else asked.from_s
             if from_s > now_s + MOST_AHEAD_S and not asked.version:
                 raise InputError(f"from_s: is over a day away; give mission time, which is now {now_s:.0f} s")
+            if isinstance(earlier := await awaited(service.fleet_versions()), Answer):
+                return respond(earlier)
             # A file may have several orbits for a satellite, and the one that counts is that of their real start.
-            earlier = (await awaited(service.fleet_versions())).versions
-            begins_s = max(from_s, now_s, *(version.from_s for version in earlier))
+            begins_s = max(from_s, now_s, *(version.from_s for version in earlier.versions))
             orbits = await asyncio.to_thread(read_orbits, asked, fleet, begins_s)
         draft = FleetVersion.of(asked.version or 0, now_s, from_s, orbits, holder_of(request).signature)
         answer = await awaited(

@@ -20,6 +20,7 @@ from pyproj import Transformer
 from overfly.client.orders import area_field
 from overfly.desk.worker import Worker
 from overfly.model.errors import InputError
+from overfly.orders.limited_worker import LimitedWorker
 from overfly.orders.order import AreaFile, OrderRequest, Period
 
 BOX = (4.05, 51.93, 4.12, 51.98)
@@ -174,3 +175,12 @@ def test_a_period_lasts_until_the_next_and_the_last_as_long_as_the_one_before(as
 def test_a_rule_that_is_wrong_or_never_yields_a_date_is_refused(ask: Ask, rule: str) -> None:
     with pytest.raises(InputError, match="schedule: "):
         ask(lambda worker: worker.first_period(rule, MONDAY, MONDAY, rule))
+
+
+def test_an_order_that_is_sent_again_waits_neither_for_the_worker_nor_for_a_rest(
+    ask: Ask, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    first = cut(ask, area=BOX, width_km=1)
+    assert cut(ask, area=BOX, width_km=30) != first
+    monkeypatch.delattr(LimitedWorker, "_ask")
+    assert cut(ask, area=BOX, width_km=1) == first

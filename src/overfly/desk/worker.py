@@ -1,5 +1,7 @@
 """Works out areas and schedules in a process with limited time and memory, since a short one can take any amount."""
 
+import hashlib
+from collections import deque
 from datetime import datetime
 
 import msgspec
@@ -15,6 +17,7 @@ from overfly.orders.order import OrderRequest, Period
 from overfly.orders.parts import Cut, cut_into_parts, widened
 
 LIMITS = Limits(cpu_s=6.0, memory_mb=1024)
+_KEPT_AREAS = 16
 
 
 class _Cut(Message, frozen=True):
@@ -32,11 +35,21 @@ class _FirstPeriod(Message, frozen=True):
 class Worker(LimitedWorker):
     def __init__(self) -> None:
         super().__init__(_work, LIMITS)
+        self._latest = deque[tuple[tuple[str, bytes], list[Cut]]](maxlen=_KEPT_AREAS)
 
     async def cut(self, asked: OrderRequest, by: str) -> list[Cut]:
-        request = {name: getattr(asked, name) for name in OrderRequest.__struct_fields__}
+        """Return the parts of an order's ground.
+
+        A request that takes long is answered 503, since it may have been given up. So the latest results are kept,
+        or its next try would take as long.
+        """
+        request = msgspec.json.encode({name: getattr(asked, name) for name in OrderRequest.__struct_fields__})
+        if cuts := dict(self._latest).get(identity := (by, hashlib.sha256(request).digest())):
+            return cuts
         too_hard = "area: is too intricate to work out; simplify it, or split it into several orders"
-        return msgspec.convert(await self._ask(_Cut(msgspec.json.encode(request)), by, too_hard), list[Cut])
+        cuts = msgspec.convert(await self._ask(_Cut(request), by, too_hard), list[Cut])
+        self._latest.append((identity, cuts))
+        return cuts
 
     async def first_period(
         self, schedule: str, starts: datetime, time: datetime, by: str, *, may_have_begun: bool = False

@@ -160,6 +160,15 @@ async def test_an_order_that_never_gets_an_answer_holds_up_no_other() -> None:
 
 
 @played
+async def test_a_large_order_does_not_cost_its_owner_a_period_of_a_standing_order() -> None:
+    world = World()
+    await place_standing(world, "FREQ=HOURLY;COUNT=4")
+    await place(world, "flood", 170)
+    await world.play(8 * HOUR_S)
+    assert [period.status for period in periods(world)] == ["delivered"] * 4
+
+
+@played
 async def test_a_receiver_that_fails_now_and_then_gets_through_a_backlog() -> None:
     world = World()
     await place(world, "flood", 6)

@@ -3,7 +3,7 @@
 The clerk rewrites its `Duty` in every round, and another desk takes over once that has stood still. This only saves
 work. Two clerks at once do no harm, since a job is admitted once and every write is a compare-and-swap.
 
-Whatever may be slow is an *errand*, which runs beside the rounds. Each owner and each webhook has errands of its own,
+Whatever may be slow is an *errand*, which runs beside the rounds. Each order and each webhook has errands of its own,
 so none delays another.
 """
 
@@ -94,9 +94,7 @@ class Clerk:
                 self._start("give up", order.key, partial(self._give_up, order, now))
         for order in self._submitter.due(now):
             if now < order.waits_until:
-                self._start(
-                    f"submit {order.terms.priority}", order.owner, partial(self._submitter.submit, order)
-                )
+                self._start("submit", order.key, partial(self._submitter.submit, order))
         for standing in self._books.all(StandingOrder):
             if due_period(standing, now):
                 self._start("open", standing.key, partial(open_periods, self._desk, standing.key, now))

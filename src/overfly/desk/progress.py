@@ -120,7 +120,7 @@ def without_unwanted(order: Order, now: datetime) -> Order:
     def given_up(part: Part) -> Part:
         if order.status == "cancelling":
             return replace(part, status="cancelled", reason="its order was cancelled")
-        why = part.reason or "the order desk or ground control was out of service"
+        why = part.reason or "the order desk or ground control was too busy, or out of service"
         return replace(
             part, status="failed", reason=f"not admitted by {order.waits_until:%Y-%m-%d %H:%M %Z}: {why}"
         )

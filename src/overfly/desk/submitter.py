@@ -1,5 +1,7 @@
 """Submits the waiting parts of orders, as ordinary jobs of their owners."""
 
+import asyncio
+from collections import defaultdict
 from datetime import datetime, timedelta
 from functools import partial
 
@@ -21,11 +23,11 @@ class Submitter:
     def __init__(self, desk: Desk) -> None:
         self._desk, self._books, self._ground = desk, desk.books, desk.ground
         self._rests_until: dict[str, datetime] = {}
-        self._tried: dict[str, int] = {}
-        """The number of each due order's latest turn."""
+        self._turns = defaultdict[tuple[str, str], asyncio.Lock](asyncio.Lock)
+        """An owner's orders of one priority take turns, a part at a time, so none can hold up the others."""
 
     def due(self, now: datetime) -> list[Order]:
-        """Return the orders that have parts to submit. They take turns, so none can hold up the others."""
+        """Return the orders that have parts to submit. The one that can wait least is first."""
         self._rests_until = {key: until for key, until in self._rests_until.items() if until > now}
         orders = (
             it
@@ -33,15 +35,15 @@ class Submitter:
             if it.status == "under_way" and it.key not in self._rests_until
         )
         due = [order for order in orders if any(part.status == "waiting" for part in order.parts)]
-        self._tried = {order.key: self._tried.get(order.key, 0) for order in due}
-        return sorted(due, key=lambda order: (self._tried[order.key], order.waits_until))
+        return sorted(due, key=lambda order: order.waits_until)
 
     async def submit(self, order: Order) -> None:
         """Try each waiting part once, or until one meets a limit that the rest would meet too."""
-        refusal, self._tried[order.key] = None, 1 + max(self._tried.values(), default=0)
+        refusal = None
         for number, cut in enumerate(await self._books.area(order)):
             if self._is_waiting(order.key, number):
-                refusal = await self._submit_part(order, number, cut) or refusal
+                async with self._turns[order.owner, order.terms.priority]:
+                    refusal = await self._submit_part(order, number, cut) or refusal
                 if refusal and progress.holds_up_all(refusal):
                     break
         if refusal:
@@ -60,6 +62,8 @@ class Submitter:
                 return False
             return self._is_waiting(order.key, number)
 
+        if not self._is_waiting(order.key, number):  # It was given up while it waited for its turn.
+            return None
         answer: JobRecord | ErrorBody
         if (who := await self._desk.acting_for(order.owner)) is None:
             answer = _for_now(f"{order.owner} has no token that may order; ask an operator for one")

@@ -17,10 +17,10 @@ class Costs(NamedTuple):
     report_ms: float = 0.4
     """What the sequencer pays for one that it passes on to the shards."""
     from_shard_ms: float = 0.3
-    in_shard_ms: float = 0.3
+    in_shard_ms: float = 0.16
     """What the sequencer pays for a shard's message, and a shard for a message or a timer."""
     plan_ms: float = 10
-    capture_ms: float = 8
+    capture_ms: float = 11
     """What a planner pays for a plan, and for each capture in it."""
 
     def planning_ms(self, request: PlanRequest) -> float:

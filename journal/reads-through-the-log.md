@@ -38,3 +38,12 @@ Two of the three later runs waited 15 and 32 s for the host's CPUs, and one of t
 The cost probably lies in Raft's messages, which pass through Python's tunnels. That was not profiled.
 
 `test_a_paused_etcd_leader_gives_no_stale_read_though_its_peers_answers_come_late` stages 30 pauses, and `tests/runtime/etcd/test_replica.py` has the rules of sharing.
+
+## A roll call while all sites answer
+
+An entry in the log takes about 17 relayed messages and five syncs. But a read need only see what somebody has been told, and a site applies a commit before it tells anybody.
+So the highest revision that any site has applied is enough, and asking the other four for theirs takes eight messages and no etcd (`runtime/etcd/roll_call.py`).
+
+It must be all of them, in one generation: the only site that has applied a commit may be the one that a majority leaves out. If one does not serve, or takes over 0.1 s, the read goes
+through the log as before, and so do all reads for the next 2 s. So a frozen site delays a few reads by 0.1 s, and sites that are further apart than that gain nothing and pay it every few seconds.
+A site of release 0.2.0 does not answer, which has the same effect. [The cost of the records](cost-of-the-records.md) has the gain.

@@ -47,3 +47,12 @@ So the highest revision that any site has applied is enough, and asking the othe
 It must be all of them, in one generation: the only site that has applied a commit may be the one that a majority leaves out. If one does not serve, or takes over 0.1 s, the read goes
 through the log as before, and so do all reads for the next 2 s. So a frozen site delays a few reads by 0.1 s, and sites that are further apart than that gain nothing and pay it every few seconds.
 A site of release 0.2.0 does not answer, which has the same effect. [The cost of the records](cost-of-the-records.md) has the gain.
+
+These are medians of three alternating runs of `status_reads`, of 6 s for each rate, on four cores of a shared host. The later runs also have that page's two smaller changes.
+
+| reads a second | p50, ms | p99, ms | a submission, ms | CPU, cores |
+|---|--:|--:|--:|--:|
+| 10, through the log | 5.5 | 34 (30 to 140) | 53 | 0.52 |
+| 10, by roll call | 2.0 | 47 (38 to 50) | 54 | 0.31 |
+| 400, through the log | 5.4 | 21 (17 to 25) | 56 | 2.11 |
+| 400, by roll call | 1.7 | 13 (12 to 13) | 40 | 0.69 |

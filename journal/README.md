@@ -14,6 +14,8 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | **Structure** | |
 | [seven concepts](seven-concepts.md) | rebuilding the planner and ground control without changing one event |
 | [sequencer and shard](sequencer-and-shard.md) | the leader in two halves that speak only by messages |
+| [shards in processes](shards-in-processes.md) | slots, epochs and replacing a shard; half the leader's loop, for a quarter more in all |
+| [new orbits](new-orbits.md) | versions of the fleet, and a contact plan that is mended and not made again |
 | [codec](codec.md), [migrations](migrations.md), [eras](eras.md) | formats that can be added to; one door for old data; which history a job belongs to |
 | [one table of holders](one-table-of-holders.md) | who holds a piece, and blame that follows from typed breaks |
 | [what is left to delete](what-is-left-to-delete.md) | a search for dead and repeated code, and why it found little |
@@ -28,6 +30,9 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [one search](one-search.md) | overflights, processors and aggregator by one objective; what was tuned, and where the rest of the latency lies |
 | [finishing on the ground](finishing-on-the-ground.md) | which jobs get the passes, lines and processors of the stations |
 | [moves](moves.md) | which routine jobs make way for an urgent one, and why lost word of it does no harm |
+| [exchanges](exchanges.md), [patient work](patient-work.md) | better plans after admission, for urgent jobs and for those that wait |
+| [room as it is used](room-as-it-is-used.md), [exposures](exposures.md) | fitting a dawn's jobs into the stores and the cameras |
+| [head of the queue](head-of-the-queue.md), [mending](mending.md), [cheaper repairs](cheaper-repairs.md) | less planning for crowded places, lost conflicts and repairs |
 | [repair](repair.md) | what a failure costs a job, and what helps |
 | [the tail under churn](the-tail-under-churn.md) | many ideas measured at once, and the few that helped |
 | [overload](overload.md) | why load and churn jammed the fleet, the backlog that prevents it, and the way out |
@@ -43,6 +48,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [orders and incarnations](orders-and-incarnations.md) | why orders are kept in memory only |
 | [pauses](pauses.md) | how a satellite knows that it was frozen |
 | [wire and radio](wire-and-radio.md) | BPv7 and TCPCLv4, paced on a fast clock |
+| [a satellite's processor time](what-a-satellite-costs.md), [its memory](a-satellites-memory.md), [fewer telecommands](fewer-telecommands.md) | where they go, and what was saved |
 | [guards](guards.md) | how much slack plans need for real processes |
 | [imaging](imaging.md) | real pixels, the same on every machine; coasts, clipping and resolution |
 | [change](change.md) | a difference of NDVI, and the heuristics that it replaced |
@@ -58,6 +64,8 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [setbacks](setbacks.md) | naming a job only when a fault sets it back; a full store that spares the job on plan |
 | [who is down](who-is-down.md) | blaming the right end of a silent contact; expecting a relay back; one incident for each fault |
 | [elections](elections.md) | waiting for a winner for as long as it needs, and no longer |
+| [lag is no failure](lag-is-no-failure.md) | a stand-in that speaks for a busy station |
+| [cost of the records](cost-of-the-records.md) | what the API and etcd take; a roll call in place of an entry in the log |
 | [the governor's ceiling](governor-ceiling.md) | a clock that settles at what the host can bear; why more planners lost |
 | [a slow leader](a-slow-leader.md), [status reads](status-reads.md) | sparing the leader's loop |
 | [processes and disks](processes-and-disks.md) | 494 processes that sync, on one machine |
@@ -72,6 +80,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [paused senders](paused-senders.md) | frozen time that counted as airtime, and a check that missed it |
 | **What people touch** | |
 | [ordering](ordering.md) | areas, dry runs and STAPI |
+| [order desk](order-desk.md), [catalogue](catalogue.md) | orders in parts, standing orders and webhooks; finding products by place |
 | [studies](studies.md) | comparing fleets over seeds, and running them on Dask |
 | [console](console.md) | showing what only the leader knows |
 | [contact formats](contact-formats.md) | exports for ION and HDTN |
@@ -86,6 +95,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [RPC](rpc.md) | one typed way for processes to call each other, and why it is not gRPC |
 | [benchmarks](benchmarks.md) | which are kept, and the commit that has the rest |
 | [simulation speed](simulation-speed.md) | how a simulation is spread over cores, what limits it, and what did not help |
+| [simulated overload](simulated-overload.md) | charging ground control for its work, by a model |
 
 ## Bugs
 
@@ -168,6 +178,9 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | | |
 |---|---|
 | [scenes were misread](bug-scenes-were-misread.md) | bands, offsets and dates were guessed |
+| [files as users save them](bug-files-as-users-save-them.md) | areas and orbits were misread without a word |
+| [a nameless backup took any folder](bug-a-nameless-backup-took-any-folder.md) | a restore merged another fleet's jobs |
+| [a first start was taken for a restart](bug-first-start-taken-for-a-restart.md) | the leader inferred what the host knew |
 | [elements, areas and weather were misread](bug-elements-areas-and-weather-were-misread.md) | other frames, a `crs`, and a GRIB file's edges |
 | [a limit on cloud passed without weather](bug-a-limit-on-cloud-passed-without-weather.md) | outside its file the sky counted as clear |
 | [first tries were guessed](bug-first-tries-guessed.md) | a job was named for a wait that it never had |
@@ -253,6 +266,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 |---|---|
 | [the first token went to strangers](bug-first-token-sent-to-strangers.md) | anybody could take a down site's port |
 | [bursts](bug-bursts.md) | 150 orders at once deposed the leader |
+| [a ping lost its batch](bug-a-ping-lost-its-batch.md) | a slow shard skipped replies, and their jobs never ended |
 | [a vanished disk crashed its station](bug-a-vanished-disk-crashed-its-station.md) | asking for its free space raised |
 | [pauses of the sites caused needless repairs](bug-needless-repairs-after-pauses.md) | each repair now has a lost pass behind it |
 | [lags of the sites caused a storm of repairs](bug-lags-that-lose-slots.md) | what is late on the ground finishes in idle time while stations lag |
@@ -326,7 +340,9 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 
 | | |
 |---|---|
-| [surplus copies that stayed](bug-surplus-copies-that-stayed.md) | open in part: an overloaded fleet kept five copies of a piece for hours |
+| [surplus copies that stayed](bug-surplus-copies-that-stayed.md) | an overloaded fleet kept five copies of a piece for hours |
+| [an order for spares that never left](bug-an-order-for-spares-that-never-left.md) | it counted as given, though it had no route |
+| [a large order took every turn](bug-a-large-order-took-every-turn.md) | its owner's standing order lost a period |
 | [a lost product kept sites unready](bug-a-lost-product-kept-sites-unready.md) | its loss was forgotten whenever a site was down |
 | [a repair stopped admission](bug-a-repair-stopped-admission.md) | one site's copies took every line |
 | [an update overwrote the bundles](bug-update-overwrote-the-bundles.md) | jobs under way could then never end |

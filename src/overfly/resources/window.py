@@ -69,10 +69,10 @@ def _extent_s(rows: Rows) -> tuple[int, int]:
 
 def next_window(window: Span, asked: Collection[Span], held: Iterable[Span]) -> Span:
     """Return a window for the spans that are `asked` for and those that are `held`. That is `window` if it will do."""
-    if window.bins == BINS and all(map(window.has, asked)):
-        return window
-    held = tuple(held)
     asked_first = min(span.first for span in asked)
+    if (window.bins == BINS or asked_first < window.first + BINS) and all(map(window.has, asked)):
+        return window  # It has all that is held, since each of those was asked for once.
+    held = tuple(held)
     held_first = max(min((span.first for span in held), default=asked_first), asked_first - _PAST_BINS)
     needed = Span(min(asked_first, held_first), max(span.end for span in (*asked, *held)))
     if window.has(needed) and needed.first < window.first + BINS:

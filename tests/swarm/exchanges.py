@@ -18,12 +18,14 @@ patience = { deadline_s = 21600, calm_share = 0 }
 """
 
 
-def exchange_trial(seed: int, folder: Path, noise: Noise) -> tuple[str, Trial]:
+def exchange_trial(seed: int, folder: Path, new_trial: type[Trial], noise: Noise) -> tuple[str, Trial]:
     rng = Random(f"{seed} exchanges")
     shape, speed = rng.choice(list(ALL_SHAPES)), 30 if seed % 8 == 7 else NOMINAL_SPEED
     conditions = rng.choices(("calm", "faults", "faults and noise"), (30, 55, 15))[0]
     workload = random_queue(rng, START_S)
-    trial = Trial(folder, shape, workload, seed, noise if "noise" in conditions else None, EAGER, speed=speed)
+    trial = new_trial(
+        folder, shape, workload, seed, noise if "noise" in conditions else None, policy=EAGER, speed=speed
+    )
     trial.busy_until_s = SPAN_S
     if "faults" in conditions:
         trial.listeners.append(Nemesis(trial, rng, SPAN_S).strike_at_moves)

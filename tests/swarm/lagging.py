@@ -1,10 +1,7 @@
 """Plays any trial with stations whose loops are held up now and then. In half of the trials, all work takes time."""
 
-from contextlib import AbstractContextManager
-from functools import partial
 from random import Random
 from typing import Any
-from unittest.mock import patch
 
 from overfly.model.timeouts import STUCK_WALL_S
 from overfly.simulation.costs import Costs
@@ -14,23 +11,24 @@ SPAN_S = 7200
 LAGS_WALL_S = tuple(share * STUCK_WALL_S for share in (0.05, 0.2, 0.5, 0.9, 2))
 
 
-class LaggingTrial(Trial):
-    def __init__(self, rng: Random, *given: Any, **more: Any) -> None:
-        self._rng = rng
-        super().__init__(*given, **more)
-        for _ in range(rng.choice((2, 8, 32))):
-            self.world.timeline.at(rng.uniform(0, SPAN_S), self._lag_any)
-        self.busy_until_s = max(self.busy_until_s, SPAN_S)
+def lagging(seed: int, base: type[Trial]) -> type[Trial]:
+    rng = Random(f"{seed} lags")
 
-    def prepare(self) -> None:
-        if slowness := self._rng.choice((0, 0, 1, 20)):
-            self.world.costs = Costs(*(slowness * cost_ms for cost_ms in Costs()))
-            self.world.stream_delay_wall_s = lambda: 0
+    class LaggingTrial(base):
+        def __init__(self, *given: Any, **more: Any) -> None:
+            super().__init__(*given, **more)
+            for _ in range(rng.choice((2, 8, 32))):
+                self.world.timeline.at(rng.uniform(0, SPAN_S), self._lag_any)
+            self.busy_until_s = max(self.busy_until_s, SPAN_S)
 
-    def _lag_any(self) -> None:
-        station = self._rng.choice((self.leader(), self._rng.choice(self.world.fleet.stations).name))
-        self.lag(station, self._rng.choice(LAGS_WALL_S) * self.world.timeline.speed)
+        def prepare(self) -> None:
+            super().prepare()
+            if slowness := rng.choice((0, 0, 1, 20)):
+                self.world.costs = Costs(*(slowness * cost_ms for cost_ms in Costs()))
+                self.world.stream_delay_wall_s = lambda: 0
 
+        def _lag_any(self) -> None:
+            station = rng.choice((self.leader(), rng.choice(self.world.fleet.stations).name))
+            self.lag(station, rng.choice(LAGS_WALL_S) * self.world.timeline.speed)
 
-def lagging(seed: int) -> AbstractContextManager[object]:
-    return patch("tests.swarm.seeds.Trial", partial(LaggingTrial, Random(f"{seed} lags")))
+    return LaggingTrial

@@ -14,7 +14,7 @@ from tests.swarm.trial import Event, Trial
 _SPAN_S = 7200
 
 
-def changing_trial(seed: int, folder: Path) -> tuple[str, Trial]:
+def changing_trial(seed: int, folder: Path, new_trial: type[Trial]) -> tuple[str, Trial]:
     """Return the setting and the trial of one seed."""
     rng = Random(seed)
     shape, speed = rng.choice(list(ALL_SHAPES)), rng.choices((NOMINAL_SPEED, 30, 10), (10, 2, 1))[0]
@@ -25,7 +25,9 @@ def changing_trial(seed: int, folder: Path) -> tuple[str, Trial]:
         manoeuvre = {str(rng.randrange(satellites)): rng.choice((-30, 5, 30, 200, 1500))}
         moved = rng.choice((refresh(satellites, rng), refresh(satellites, rng, 15), manoeuvre, manoeuvre))
         shifts.append(Shift(at_s, from_s, moved))
-    trial = Trial(folder, shape, random_workload(rng, _SPAN_S, (6, 18, 40)), seed, speed=speed, shifts=shifts)
+    trial = new_trial(
+        folder, shape, random_workload(rng, _SPAN_S, (6, 18, 40)), seed, speed=speed, shifts=shifts
+    )
 
     def strike(event: Event) -> None:
         """Stop the first leader that commits a version, and now and then a satellite that has just heard of one."""

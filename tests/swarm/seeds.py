@@ -108,29 +108,27 @@ class Result(NamedTuple):
     """A hash of all events."""
 
 
-def play(seed: int, folder: Path | None = None) -> Result:
+def play(seed: int, folder: Path | None = None, new_trial: type[Trial] = Trial) -> Result:
     """Play and check one seed. Its record is kept only if a folder is given."""
     if folder is None:
         with tempfile.TemporaryDirectory() as scratch:
-            return play(seed, Path(scratch))
+            return play(seed, Path(scratch), new_trial)
     if seed >= FIRST_LAGGING:
-        with lagging(seed):
-            result = play(seed - FIRST_LAGGING, folder)
+        result = play(seed - FIRST_LAGGING, folder, lagging(seed, new_trial))
         return result._replace(seed=seed, setting=f"{result.setting}, lags")
     if seed >= FIRST_SHARDED:
-        with sharded(seed):
-            result = play(seed - FIRST_SHARDED, folder)
+        result = play(seed - FIRST_SHARDED, folder, sharded(seed, new_trial))
         return result._replace(seed=seed, setting=f"{result.setting}, shards")
     if seed >= FIRST_SHARING:
         with sharing(seed) as frame_km:
-            result = play(seed - FIRST_SHARING, folder)
+            result = play(seed - FIRST_SHARING, folder, new_trial)
         return result._replace(seed=seed, setting=f"{result.setting}, shared frames of {frame_km} km")
     if seed >= FIRST_GROWN:
         with grown(fragments := Random(seed).choice((2, 3, 3, 7))):
-            result = play(seed - FIRST_GROWN, folder)
+            result = play(seed - FIRST_GROWN, folder, new_trial)
         return result._replace(seed=seed, setting=f"{result.setting}, {fragments} fragments")
     with nullcontext() if Random(f"{seed} clients").random() < 0.5 else plain_clients():
-        return _play(seed, folder)
+        return _play(seed, folder, new_trial)
 
 
 def plain_clients() -> AbstractContextManager[object]:
@@ -138,13 +136,13 @@ def plain_clients() -> AbstractContextManager[object]:
     return patch("overfly.simulation.world.ThisTry", lambda _, left: ThisTry(left=left))
 
 
-def _play(seed: int, folder: Path) -> Result:
+def _play(seed: int, folder: Path, new_trial: type[Trial]) -> Result:
     if seed in ORBIT_SEEDS:
-        return _judged(seed, *changing_trial(seed, folder))
+        return _judged(seed, *changing_trial(seed, folder, new_trial))
     if seed in EXCHANGE_SEEDS:
-        return _judged(seed, *exchange_trial(seed, folder, _noise(Random(seed))))
+        return _judged(seed, *exchange_trial(seed, folder, new_trial, _noise(Random(seed))))
     if seed in HARD_SEEDS:
-        return _judged(seed, *_hard_trial(seed, folder))
+        return _judged(seed, *_hard_trial(seed, folder, new_trial))
     number, is_varied = seed, FIRST_VARIED <= seed < FIRST_ORDINARY_AGAIN
     family = GROUND_SHAPES if seed in GROUND_SEEDS else FLIGHT_SHAPES if seed in FLIGHT_SEEDS else None
     half, place = divmod(seed % len(GROUND_SEEDS), len(GROUND_SEEDS) // 2)
@@ -164,7 +162,7 @@ def _play(seed: int, folder: Path) -> Result:
     loads = OVERLOADS if is_overloaded else LOADS
     workload = random_surge(rng, JOBS_SPAN_S) if is_surge else random_workload(rng, JOBS_SPAN_S, loads)
     workload = with_terms(rng, workload, fleet_of(shape).epoch) if has_weather else workload
-    trial = Trial(
+    trial = new_trial(
         folder,
         shape,
         workload,
@@ -191,7 +189,7 @@ def _play(seed: int, folder: Path) -> Result:
     return _judged(number, f"{shape} fleet, {conditions}", trial)
 
 
-def _hard_trial(seed: int, folder: Path) -> tuple[str, Trial]:
+def _hard_trial(seed: int, folder: Path, new_trial: type[Trial]) -> tuple[str, Trial]:
     """Return the setting and the trial of one of the `HARD_SEEDS`."""
     rng = Random(seed)
 
@@ -212,7 +210,7 @@ def _hard_trial(seed: int, folder: Path) -> tuple[str, Trial]:
     workload = with_terms(rng, workload, fleet_of(shape).epoch) if has_weather else workload
     slow_share, slow_wall_s = rng.choice(SLOW_PLANS) if has_slow_plans else (0, 0)
     planner = Random(f"{seed} plans")
-    trial = Trial(
+    trial = new_trial(
         folder,
         shape,
         workload,

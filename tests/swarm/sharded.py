@@ -1,6 +1,5 @@
 """Plays any trial with one to four shards, whose messages are encoded and take time, and kills and freezes them."""
 
-from contextlib import AbstractContextManager
 from functools import partial
 from random import Random
 from typing import Any
@@ -32,41 +31,43 @@ def kind_of(message: Message) -> type:
     return type(getattr(message, "request", None) or getattr(message, "result", None) or message)
 
 
-class ShardedTrial(Trial):
-    def __init__(self, rng: Random, *given: Any, policy: str = "", **more: Any) -> None:
-        self._rng, self._delay_wall_s = rng, rng.choice(DELAYS_WALL_S)
-        super().__init__(*given, policy=f"{policy}\nshards.count = {rng.randint(1, 4)}", **more)
-        self._aimed = rng.choices(MOMENTS, k=rng.choice((0, 1, 3, 8)))
-        for _ in range(rng.choice((0, 0, 1, 3))):
-            self.world.timeline.at(rng.uniform(0, SPAN_S), self._strike_any)
-        self.busy_until_s = max(self.busy_until_s, SPAN_S)
+def sharded(seed: int, base: type[Trial]) -> type[Trial]:
+    rng = Random(f"{seed} shards")
 
-    def prepare(self) -> None:
-        self.world.stream_delay_wall_s = lambda: self._rng.uniform(0, self._delay_wall_s)
+    class ShardedTrial(base):
+        def __init__(self, *given: Any, policy: str = "", **more: Any) -> None:
+            self._delay_wall_s = rng.choice(DELAYS_WALL_S)
+            super().__init__(*given, policy=f"{policy}\nshards.count = {rng.randint(1, 4)}", **more)
+            self._aimed = rng.choices(MOMENTS, k=rng.choice((0, 1, 3, 8)))
+            for _ in range(rng.choice((0, 0, 1, 3))):
+                self.world.timeline.at(rng.uniform(0, SPAN_S), self._strike_any)
+            self.busy_until_s = max(self.busy_until_s, SPAN_S)
 
-    def judge(self) -> Any:
-        send = SimulatedShard.send
+        def prepare(self) -> None:
+            super().prepare()
+            self.world.stream_delay_wall_s = lambda: rng.uniform(0, self._delay_wall_s)
 
-        def send_and_strike(shard: SimulatedShard, message: Message) -> None:
-            send(shard, message)
-            chance = 0.7 if (kind := kind_of(message)) in (said.Move, said.Hold) else 0.15
-            if kind in self._aimed and self._rng.random() < chance:
-                self._aimed.remove(kind)
-                after_s = self._rng.choice((0, 0, 1, 3)) * self._delay_wall_s * shard.speed
-                self.world.timeline.after(after_s, partial(self._strike, shard))
+        def judge(self) -> Any:
+            send = SimulatedShard.send
 
-        with patch.object(SimulatedShard, "send", send_and_strike):
-            outcome = super().judge()
-        outcome.figures["shards lost"] = sum(event["event"] == "shard_lost" for event in self.events)
-        return outcome
+            def send_and_strike(shard: SimulatedShard, message: Message) -> None:
+                send(shard, message)
+                chance = 0.7 if (kind := kind_of(message)) in (said.Move, said.Hold) else 0.15
+                if kind in self._aimed and rng.random() < chance:
+                    self._aimed.remove(kind)
+                    after_s = rng.choice((0, 0, 1, 3)) * self._delay_wall_s * shard.speed
+                    self.world.timeline.after(after_s, partial(self._strike, shard))
 
-    def _strike_any(self) -> None:
-        if shards := self.shards():
-            self._strike(self._rng.choice(shards))
+            with patch.object(SimulatedShard, "send", send_and_strike):
+                outcome = super().judge()
+            outcome.figures["shards lost"] = sum(event["event"] == "shard_lost" for event in self.events)
+            return outcome
 
-    def _strike(self, shard: SimulatedShard) -> None:
-        self.strike_shard(shard, self._rng.choice((None, self._rng.choice(FREEZES_WALL_S) * shard.speed)))
+        def _strike_any(self) -> None:
+            if shards := self.shards():
+                self._strike(rng.choice(shards))
 
+        def _strike(self, shard: SimulatedShard) -> None:
+            self.strike_shard(shard, rng.choice((None, rng.choice(FREEZES_WALL_S) * shard.speed)))
 
-def sharded(seed: int) -> AbstractContextManager[object]:
-    return patch("tests.swarm.seeds.Trial", partial(ShardedTrial, Random(f"{seed} shards")))
+    return ShardedTrial

@@ -41,5 +41,7 @@ def sharing(seed: int) -> Iterator[float]:
         patch("tests.swarm.trial.text_of", with_frame(frame_km)),
         patch("tests.swarm.seeds.random_workload", crowding(jobs.random_workload)),
         patch("tests.swarm.seeds.random_surge", crowding(jobs.random_surge)),
+        patch("tests.swarm.orbits.random_workload", crowding(jobs.random_workload)),
+        patch("tests.swarm.exchanges.random_queue", crowding(jobs.random_queue)),
     ):
         yield frame_km

@@ -85,7 +85,11 @@ def test_every_promise_holds_while_outputs_grow_into_fragments(first: int) -> No
     assert problems(range(first, first + BATCH)) == {}
 
 
-@pytest.mark.parametrize("first", [0, BATCH, 2 * BATCH, FIRST_SURGE, GROUND_SEEDS.start, FLIGHT_SEEDS.start])
+@pytest.mark.parametrize(
+    "first",
+    [0, BATCH, 2 * BATCH, FIRST_SURGE, FIRST_LAGGING]
+    + [family.start for family in (GROUND_SEEDS, FLIGHT_SEEDS, ORBIT_SEEDS, EXCHANGE_SEEDS)],
+)
 def test_every_promise_holds_while_shards_die_and_freeze(first: int) -> None:
     results = [play(FIRST_SHARDED + seed) for seed in range(first, first + BATCH)]
     assert {result.seed: result.problems[:3] for result in results if result.problems} == {}

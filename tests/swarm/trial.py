@@ -117,8 +117,9 @@ class Trial:
         self._shifts = shifts
         write_workload(scenario.workload_path, workload)
         self._simulation = Simulation(scenario, seed, noise, None if shifts else contacts_of(shape), speed)
-        self._has_other_faults = noise is not None
-        """Whether there is noise or lag, or a shard has been struck. The contract has no such faults."""
+        self._noise = noise
+        self._delays_s: list[float] = []
+        """When each lag began, and each shard was struck. Like noise, these are no faults of the contract's."""
         self.world = self._simulation.world
         self.world.planning_delay_s = planning_delay_s
         self.faults: list[Fault] = []
@@ -147,7 +148,7 @@ class Trial:
 
     def strike_shard(self, shard: SimulatedShard, for_s: float | None = None) -> None:
         """Freeze a shard for so long, or else kill it."""
-        self._has_other_faults = True
+        self._delays_s.append(self.now_s)
         self.busy_until_s = max(self.busy_until_s, self.now_s + (for_s or 0))
         if for_s is None:
             shard.kill()
@@ -156,7 +157,7 @@ class Trial:
 
     def lag(self, station: str, for_s: float) -> None:
         """Hold up a station's loop, as too much work would."""
-        self._has_other_faults = True
+        self._delays_s.append(self.now_s)
         self.busy_until_s = max(self.busy_until_s, self.now_s) + for_s
         self.world.machines[station].stay_busy(for_s)
 
@@ -209,18 +210,19 @@ class Trial:
         with patch("overfly.audit.verdict.SHOWN_PER_RULE", math.inf) if self._cuts else nullcontext():
             verdict = check(folder)
         # Nothing that is delayed by a fault outside the contract can name a faulty node. It is still named.
-        excused = (Rule.LATE, Rule.FAILED, Rule.SET_BACK) if self._has_other_faults else ()
+        excused = [Rule.LATE, Rule.SET_BACK] if self._noise or self._delays_s else []
+        excused += [Rule.FAILED] if self._noise else []  # A lag or a lost shard may cost only time.
         broken = (str(violation) for violation in verdict.violations if violation.rule not in excused)
         problems += [problem for problem in broken if not self._blames_a_cut_for_its_open_links(problem)]
-        if self._has_other_faults and (verdict.counts[Rule.LATE] or verdict.counts[Rule.FAILED]):
+        if excused and (verdict.counts[Rule.LATE] or verdict.counts[Rule.FAILED]):
             problems += [f"unnamed: {problem}" for problem in unnamed(folder)]
         alarms = (e for e in self.events if e.get("kind") in ("product_lost", "archive_lost"))
         problems += [f"alarm: within the promises, {event}" for event in alarms]
         # Variation counts as one fault, which holds from the start.
         begun_s = [fault.at for fault in self.faults] + [0.0] * (self.world.variation != EXACT)
-        if (causes_s := begun_s + [shift.at_s for shift in self._shifts]) and not self._has_other_faults:
+        if (causes_s := begun_s + [shift.at_s for shift in self._shifts] + self._delays_s) and not self._noise:
             problems += [f"repairs: {excess}" for excess in excess_repairs(self.events, causes_s)]
-        if not begun_s and not self._has_other_faults:
+        if not begun_s and not excused:
             failures = (e for e in self.events if e["event"] in ("failure", "replanned", "failed"))
             failures = without_new_orbits(list(failures)) if self._shifts else failures
             problems += [

@@ -11,9 +11,11 @@ from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND, Fleet
 from overfly.model.job_format import duration_s, output_sizes_mb
 from overfly.model.plan import BookedPass, Output, Plan, PlanRequest, Route, Task, Transfer
+from overfly.orbits.earth import surface_km
 from overfly.orbits.sky import Sky
 from tests.contacts.test_contacts import elevation_deg
 
+TILE_KM = 20.7
 EPSILON = 1e-6
 Resting = dict[tuple[Output, int], dict[str, float]]
 """By output and piece: from when each holder has it."""
@@ -152,6 +154,8 @@ class Validator:
         assert task.node not in request.avoid
         if task.target:
             assert task.start_s >= request.start_s
+            beside_km = math.dist(surface_km(*task.target.aim), surface_km(step.lat, step.lon))
+            assert beside_km <= (self.fleet.capabilities[task.node].camera.frame_km - TILE_KM) / 2 + EPSILON
             assert task.end_s + self.settings.access_guard_s <= task.target.until_s + EPSILON
             for time_s in (task.start_s, task.end_s, task.target.until_s):
                 view = self.sky.view(task.node, step.lat, step.lon, time_s)

@@ -67,10 +67,14 @@ def without_cloud(events: Iterable[Event]) -> Iterator[Event]:
             yield event
 
 
-def without_new_orbits(events: Sequence[Event]) -> Iterator[Event]:
-    """Yield the events that are about some job from which no new orbit has taken anything."""
+def without_new_orbits(events: Sequence[Event], first_s: float) -> Iterator[Event]:
+    """Yield the events before the first new orbit, and those about some job from which none has taken anything."""
     touched = {job for event in events if event.get("kind") == "orbit_changed" for job in event["jobs"]}
-    return (event for event in events if not touched.issuperset(event.get("jobs", [event.get("job")])))
+    return (
+        event
+        for event in events
+        if event["t"] < first_s or not touched.issuperset(event.get("jobs", [event.get("job")]))
+    )
 
 
 def unnamed(folder: Path) -> Iterator[str]:
@@ -220,11 +224,13 @@ class Trial:
         problems += [f"alarm: within the promises, {event}" for event in alarms]
         # Variation counts as one fault, which holds from the start.
         begun_s = [fault.at for fault in self.faults] + [0.0] * (self.world.variation != EXACT)
-        if (causes_s := begun_s + [shift.at_s for shift in self._shifts] + self._delays_s) and not self._noise:
+        if (
+            causes_s := begun_s + [shift.at_s for shift in self._shifts] + self._delays_s
+        ) and not self._noise:
             problems += [f"repairs: {excess}" for excess in excess_repairs(self.events, causes_s)]
         if not begun_s and not excused:
             failures = (e for e in self.events if e["event"] in ("failure", "replanned", "failed"))
-            failures = without_new_orbits(list(failures)) if self._shifts else failures
+            failures = without_new_orbits(list(failures), self._shifts[0].at_s) if self._shifts else failures
             problems += [
                 f"calm: with no fault, {event}" for event in without_cloud(failures) if not is_move(event)
             ]

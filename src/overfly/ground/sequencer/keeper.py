@@ -1,6 +1,9 @@
 """The sequencer's own `FleetState`, and the only way to change that and its replicas."""
 
+import math
 from typing import TypeVar
+
+from msgspec.structs import replace
 
 from overfly.contacts.plan import ContactPlan
 from overfly.ground.estimation.failure_detector import FailureDetector
@@ -14,6 +17,7 @@ from overfly.ground.term import Term
 from overfly.model.codec import Message
 from overfly.model.fleet import Fleet
 from overfly.model.ports import Host
+from overfly.model.timeouts import SAMPLE_WALL_S
 
 _Effect = TypeVar("_Effect")
 
@@ -41,9 +45,16 @@ class FleetKeeper(FleetState):
         self._shards.send_all(change)
         return effect
 
-    def tell_of_stations(self) -> None:
-        """Bring the shards' view of the stations up to date."""
-        if (news := self.membership.news()) != self._news:
+    def tell_of_stations(self, *, exactly: bool = False) -> None:
+        """Bring the shards' view of the stations up to date.
+
+        The age of a backlog changes with each report that is read. To tell every shard each time would feed the
+        backlog. So unless it has changed much, that waits for the heartbeat, which tells it `exactly`.
+        """
+        news, told = self.membership.news(), self._news.unread
+        if not exactly and math.dist(news.unread, told) < self.wall(SAMPLE_WALL_S):
+            news = replace(news, unread=told)
+        if news != self._news:
             self._news = news
             self._shards.send_all(news)
 
@@ -67,7 +78,7 @@ class FleetKeeper(FleetState):
 
     def _send_term(self) -> None:
         if self.term.is_open:
-            self.tell_of_stations()
+            self.tell_of_stations(exactly=True)
             self._shards.send_all(self._term_as_change())
         else:
             self._shards.close()

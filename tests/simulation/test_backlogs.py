@@ -1,4 +1,4 @@
-"""A backlog of reports at the leader makes no further work."""
+"""A backlog at the leader or at a shard makes no further work."""
 
 from pathlib import Path
 
@@ -6,6 +6,7 @@ import pytest
 
 from overfly.ground.network.messages import StationReport
 from overfly.ground.network.stations import StationNews, Unread
+from overfly.simulation.costs import Costs
 from tests.simulation.stage import Stage, chain
 from tests.swarm.apart import keep_apart
 
@@ -25,3 +26,18 @@ def test_the_shards_hear_of_a_backlog_at_once_but_not_again_with_each_report(
     leader.state.membership.unread = Unread
     stage.run(60)
     assert stage.shard.state.membership.unread() == Unread()
+
+
+class SlowShard(Stage):
+    """Its shard needs over half of its time for the heartbeats alone."""
+
+    def prepare(self) -> None:
+        self.world.costs, self.world.stream_delay_wall_s = Costs(in_shard_ms=15), lambda: 0
+
+
+def test_clients_that_try_again_do_not_keep_a_shard_behind_for_good(tmp_path: Path) -> None:
+    stage = SlowShard(tmp_path, *(chain(f"j{number}", deadline_s=60) for number in range(100)), gap_s=1)
+    while len({event["job"] for event in stage.all("refused")}) < 100 or stage.shard.submissions.open:
+        stage.run(600)
+        assert stage.now_s < 6 * 3600
+    stage.keeps_every_promise()

@@ -42,11 +42,8 @@ class Leader:
                 sequencer.shards.send_all(message)
             case msg.Admit():
                 self._crowding.hear(message)
-                spawn(
-                    self._reply(
-                        message, self._ask_owner(message.job.key, Call(message, self._crowding.for_s))
-                    )
-                )
+                if sequencer.shards.of(key := message.job.key).takes_try():
+                    spawn(self._reply(message, self._ask_owner(key, Call(message, self._crowding.for_s))))
             case msg.Cancel() | msg.AskRuns():
                 spawn(self._reply(message, self._ask_owner(message.key, Call(message))))
             case _ if isinstance(message, SequencerCall):

@@ -17,6 +17,7 @@ from overfly.ground.term import Term
 from overfly.model.codec import Message
 from overfly.model.policy import KEY_SLOTS
 from overfly.model.ports import SiteHost
+from overfly.model.timeouts import SILENT_WALL_S
 
 _Item = TypeVar("_Item")
 
@@ -31,18 +32,33 @@ class Owner(Link):
     def __init__(self, host: SiteHost, term: Term, shards: "Shards", number: int, epoch: int) -> None:
         super().__init__(term, self._pass_on, shards)
         self.number, self.epoch = number, epoch
-        self._host = host
+        self._host, self._shards = host, shards
         self.started_s = self.heard_s = host.now()
         self.undecided_s = math.inf
         """When its earliest submission began whose client may still be trying, as of the last heartbeat."""
+        self._tries, self._most_tries = 0, math.inf
+        """How many tries at submitting a job have come since then, and how many of them it may be given."""
         self._held_back: list[Message] | None = []
         self.process = host.shards.start(self.receive, lambda how: shards.on_loss(self, how))
 
     def receive(self, message: Message) -> None:
         if isinstance(message, Undecided):
+            is_behind = message.behind_s > SILENT_WALL_S * self._host.speed
+            if self._tries > self._most_tries:
+                self._shards.on_lost_tries(self)
+            self._tries, self._most_tries = 0, 0 if is_behind else self._most_tries + 1
             self.undecided_s, self.heard_s = message.since_s, self._host.now()
         else:
             super().receive(message)
+
+    def takes_try(self) -> bool:
+        """Count a try at submitting a job, and return whether to pass it on. Otherwise it is lost, and comes again.
+
+        Clients try until they are answered in time, and would so keep a shard behind for good. So one that is behind
+        gets no tries, and then one more with each heartbeat that it answers.
+        """
+        self._tries += 1
+        return self._tries <= self._most_tries
 
     def open(self) -> None:
         """Send what has been held back. Until now the shard has had only what was sent to its `process` directly."""
@@ -70,6 +86,7 @@ class Shards(Handlers):
         self._owners: dict[int, Owner] = {}
         self._epochs = count(1)
         self.on_loss: Callable[[Owner, str], None] = lambda owner, how: None
+        self.on_lost_tries: Callable[[Owner], None] = lambda owner: None
 
     def __iter__(self) -> Iterator[Owner]:
         return iter(tuple(self._owners.values()))

@@ -27,18 +27,22 @@ class Succession:
     _admissions: Admissions
 
     def start(self) -> None:
-        self._shards.on_loss = self._replace
+        self._shards.on_loss, self._shards.on_lost_tries = self._replace, self._note_lost_tries
         for number in range(self._shards.wanted):
             self._shards.start(number, self._state.term, self._state.so_far()).open()
+
+    def _note_lost_tries(self, owner: Owner) -> None:
+        """To the clients of a shard that was lost or behind, the time since it was heard was one without a leader."""
+        first_tries = self._state.membership.first_tries
+        first_tries.leaderless(min(owner.heard_s, owner.undecided_s))
+        first_tries.trouble(self._state.site)
 
     def _replace(self, lost: Owner, how: str) -> None:
         if not lost.is_open:
             return
-        state, first_tries = self._state, self._state.membership.first_tries
+        state = self._state
         self._host.log("shard_lost", shard=lost.number, epoch=lost.epoch, how=how)
-        # To the clients of its keys, this was a time without a leader.
-        first_tries.leaderless(min(lost.heard_s, lost.undecided_s))
-        first_tries.trouble(state.site)
+        self._note_lost_tries(lost)
         heir = self._shards.start(lost.number, state.term, state.so_far())
         heir.undecided_s = lost.undecided_s
         lost.close()

@@ -40,6 +40,7 @@ class Shard:
         contacts: ContactPlan,
         to_sequencer: Callable[[codec.Message], None],
     ) -> None:
+        self._host = host
         self.term, contacts = Term(host.now()), contacts.following(Almanac())
         self.link = link = Link(self.term, to_sequencer)
         stations = ToldStations(host, fleet)
@@ -59,7 +60,7 @@ class Shard:
         if isinstance(change, FleetChanged):
             self.jobs.tell_in_turns(self.jobs.controllers, events.OrbitsChanged())
         if isinstance(change, TermChanged):  # That comes with every heartbeat.
-            self.link.send(said.Undecided(self.submissions.undecided_s))
+            self.link.send(said.Undecided(self.submissions.undecided_s, self._host.behind_s))
 
     async def _answer(self, asked: said.Call) -> said.Answered:
         match call := asked.call:

@@ -122,6 +122,8 @@ class Undecided(Message, frozen=True):
     """Says when the earliest submission began whose client may still be trying."""
 
     since_s: float
+    behind_s: float = 0.0
+    """How long the sequencer's messages wait for the shard."""
 
 
 # From a shard, about a live job

@@ -1,7 +1,7 @@
 """Invariants inside the nodes, which a run's record cannot show. This reads private state on purpose."""
 
 import hashlib
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
@@ -58,6 +58,8 @@ class Invariants:
         self._agreed: object = None
         self._mismatches: Counter[object] = Counter()
         self._unfollowed: Counter[str] = Counter()
+        self._overtaken: defaultdict[Reservations, list[Reservations]] = defaultdict(list)
+        """For a plan on its way from its commit to its write: what the jobs that were closed meanwhile had held."""
         self._commit = world.cluster.commit
         world.cluster.commit = self._watch_commit
 
@@ -156,6 +158,7 @@ class Invariants:
                 self._reserve(plan.reservations)
             elif key.startswith(VACATING):
                 self._changes += 1
+                self._note_overtaken(key.removeprefix(VACATING))
                 self._ledger.apply([Reservations(key.removeprefix(VACATING), value)])
             elif key.startswith(LOAN):
                 self._reserve(decode_lent(value).reservations)
@@ -183,13 +186,24 @@ class Invariants:
             count = self._world.machines[site].core.archive.count
             self._max_segments[site] = max(self._max_segments[site], count)
 
+    def _note_overtaken(self, closed: str) -> None:
+        """A closed job keeps room for its bytes whether or not they fit, which an earlier commit could not know."""
+        leader = self._world.machines[self._world.cluster.get(LEADER).value.decode()].core.leader
+        if leader and closed in self._ledger.held:
+            committer = leader.sequencer.committer
+            for job in committer.unsaved.keys() & committer.ledger.held.keys():
+                self._overtaken[committer.ledger.held[job]].append(self._ledger.held[closed])
+
     def _reserve(self, reservations: Reservations) -> None:
         self._changes += 1
         job, rows = reservations.owner, self._ledger.unpack(reservations)
         # Bytes that are in a store already are reserved whether or not they fit.
         new = replace(reservations, packed=self._ledger.pack(job, rows[rows[:, FLAGS] & SUNK == 0]).packed)
+        earlier = {held.owner: held for held in reversed(self._overtaken.pop(reservations, []))}
         if not self._ledger.fits([new]):
-            self._flag("over-reservation", f"{job} is committed to capacity that another job holds")
+            with self._ledger.supposing(list(earlier.values())):
+                if not self._ledger.fits([new]):
+                    self._flag("over-reservation", f"{job} is committed to capacity that another job holds")
         self._ledger.apply([reservations])
 
 

@@ -134,6 +134,14 @@ def test_a_shapefile_that_is_not_whole_is_refused(
         cut(ask, area_file=zipped(files))
 
 
+def test_a_kml_file_is_refused_if_some_of_its_shapes_are_behind_a_network_link(ask: Ask) -> None:
+    text = b"""<kml xmlns="http://www.opengis.net/kml/2.2"><Document>
+        <Placemark><Point><coordinates>25,35</coordinates></Point></Placemark>
+        <NetworkLink><Link><href>more.kml</href></Link></NetworkLink></Document></kml>"""
+    with pytest.raises(InputError, match="network link"):
+        cut(ask, area_file=AreaFile("a.kml", text))
+
+
 @pytest.mark.parametrize("suffix", [".kml", ".gpkg", ".shp", ".vrt"])
 def test_a_file_cannot_have_another_file_read(ask: Ask, tmp_path: Path, suffix: str) -> None:
     (other := tmp_path / "other.geojson").write_text(json.dumps(shapely.box(*BOX).__geo_interface__))

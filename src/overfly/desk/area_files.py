@@ -5,6 +5,7 @@ driver is removed from the process, which is why only the desk's worker may impo
 """
 
 import io
+import re
 import warnings
 import zipfile
 import zlib
@@ -41,6 +42,10 @@ def shapes_in(file: AreaFile) -> list[BaseGeometry]:
             "area_file: give one .gpkg, .kml or .kmz file, or a .zip with one of those or a Shapefile"
         )
     suffix = kinds.pop()
+    if re.search(rb"[<:]NetworkLink[\s>]", members.get(".kml", b"")):
+        raise InputError(
+            "area_file: has a network link, which is never followed; save its shapes in the file"
+        )
     with TemporaryDirectory() as folder, warnings.catch_warnings(action="ignore"):
         for its_suffix, data in members.items():
             Path(folder, "area" + its_suffix).write_bytes(data)

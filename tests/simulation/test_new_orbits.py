@@ -1,6 +1,7 @@
 """New orbits while jobs run. Each scenario is first played without them, to learn which satellites to move."""
 
 import csv
+from collections import Counter
 from pathlib import Path
 from random import Random
 
@@ -13,6 +14,7 @@ from overfly.model.almanac import FleetVersion, OrbitsChanged
 from overfly.model.fleet_file import load_fleet
 from overfly.model.messages import NewVersions
 from overfly.model.plan import Plan
+from overfly.satellite.core import SatelliteCore
 from tests.new_orbits import Shift, refresh
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_outages import answer, service
@@ -134,3 +136,24 @@ def test_old_and_decayed_elements_show_in_the_vitals(tmp_path: Path) -> None:
     assert answer(stage, service(stage).change_orbits(FleetVersion.of(0, 0, 0, [fallen]))).code == 201
     vitals = stage.ground_control.sequencer.vitals()
     assert (vitals.elements_age_s // 86_400, vitals.satellites_decayed) == (5, 1)
+
+
+def test_a_shared_exposure_that_is_out_of_view_is_tried_again_once_for_all_its_jobs(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    jobs = [chain(f"j{i}") for i in range(6)]
+    _, plans = planned(tmp_path, *jobs)
+    exposures = Counter((plan.tasks[0].node, plan.tasks[0].start_s) for plan in plans.values())
+    [((camera, start_s), sharers)] = exposures.most_common(1)
+    assert sharers > 1
+    tries, try_capture = Counter[float](), SatelliteCore.try_capture
+
+    def counted(core: SatelliteCore) -> None:
+        tries[core.host.now()] += 1
+        if tries.total() < 1000:
+            try_capture(core)
+
+    monkeypatch.setattr(SatelliteCore, "try_capture", counted)
+    stage = Stage(tmp_path, *jobs, shape="crowded", shifts=[Shift(start_s - 1, start_s - 1, {camera: 1500})])
+    assert stage.keeps_every_promise().figures["delivered"] == len(jobs)
+    assert len(tries) > 1 and max(tries.values()) == 1

@@ -123,6 +123,7 @@ class Camera:
         self._imager = imager
         self._supply = supply
         self._owner = owner
+        self._retries_s: set[float] = set()
 
     def duration_s(self, task: Task) -> float:
         return self._capture_s
@@ -155,8 +156,19 @@ class Camera:
         if not host.true_orbits.versions or self._sky.sees(host.name, task.target, start_s):
             return True
         if start_s < task.start_s + ON_TIME_S:
-            host.at(start_s + _LOOK_AGAIN_S, self._owner.try_capture)
+            self._try_again((start_s // _LOOK_AGAIN_S + 1) * _LOOK_AGAIN_S)
         return False
+
+    def _try_again(self, at_s: float) -> None:
+        """Set one timer for all captures that wait for this time. Each timer tries them all, so more would multiply."""
+
+        def wake() -> None:
+            self._retries_s.remove(at_s)
+            self._owner.try_capture()
+
+        if at_s not in self._retries_s:
+            self._retries_s.add(at_s)
+            self._host.at(at_s, wake)
 
     def _has_turned(self, execution: Execution) -> bool:
         """Return whether the camera is steady on the target, and may stay there without spoiling another job's capture.
@@ -168,7 +180,7 @@ class Camera:
         if attitude is None or task.target is None:
             return True
         if (ready_s := attitude.ready_s(task.target, execution.start_s)) > execution.start_s:
-            self._host.at(ready_s, owner.try_capture)
+            self._try_again(ready_s)
             return False
         has_waited = attitude.ready_s(task.target, task.start_s) > task.start_s + _PROMPT_S
         return not any(

@@ -190,9 +190,9 @@ class Invariants:
         """A closed job keeps room for its bytes whether or not they fit, which an earlier commit could not know."""
         leader = self._world.machines[self._world.cluster.get(LEADER).value.decode()].core.leader
         if leader and closed in self._ledger.held:
-            committer = leader.sequencer.committer
-            for job in committer.unsaved.keys() & committer.ledger.held.keys():
-                self._overtaken[committer.ledger.held[job]].append(self._ledger.held[closed])
+            for job, committed in leader.sequencer.committer.ledger.held.items():
+                if job != closed and committed != self._ledger.held.get(job):
+                    self._overtaken[committed].append(self._ledger.held[closed])
 
     def _reserve(self, reservations: Reservations) -> None:
         self._changes += 1

@@ -103,8 +103,9 @@ class Vacating:
         unvacated.rows[:, tl.END] = np.maximum(unvacated.rows[:, tl.END], math.ceil(expires_s))
         left = self._left(key, unvacated)
         remaining = self._pack(key, left)
-        await self._writer.close(remaining)
+        # No plan may take the added room during the write. One that takes the freed room is written after it.
         self._committer.release([remaining])
+        await self._writer.close(remaining)
         if remaining.packed:
             self._jobs[key] = left
 

@@ -43,7 +43,7 @@ with tight deadlines and four changes of orbit, of which nine passed `overfly ch
 Of 16 tries with 490 sites, 5 were taken. The worker now keeps its 16 latest results.
 
 **The general check is wrong about shared exposures.** Its rules `slew` and `battery` count each capture as a use of the camera. So each record was judged again by a copy that counts exposures, turns the camera
-to their aims, and requires each target to lie in the frame. The copy notices all 69 doctored records of the check's own test.
+to their aims, and requires each target to lie in the frame. An independent review added that no job may be in one exposure twice. The copy notices all 69 doctored records of the check's own test.
 
 **Left open:** when orbits change by kilometres with no notice, a job that is admitted just afterwards can be set back before its satellites have heard. Two such jobs were traced. They got a `plan_broken` and no
 `orbit_changed`, and were on time. Had they been late, no event would have explained it.
@@ -52,8 +52,8 @@ to their aims, and requires each target to lie in the frame. The copy notices al
 
 | general check | seed | commit | calls | faults | verdict | by exposures |
 |---|---|---|---|---|---|---|
-| plain | 8101 | `e3e1b010` |  |  | not finished when this was written |  |
-| ground, hosts | 8111 | `e3e1b010` |  |  | not finished when this was written |  |
+| plain | 8101 | `e3e1b010` | 30,136 | 140 | **broken**: slew (18) | held |
+| ground, hosts | 8111 | `e3e1b010` | 19,096 | 109 | **broken**: slew (14) | held |
 | flight | 8102 | `1e2f1a0d` | 29,892 | 124 | **broken**: battery (1), slew (79) | held |
 | plain, speed 10 | 8112 | `1e2f1a0d` | 26,577 | 134 | **broken**: slew (2) | held |
 | weather | 8103 | `03203b9a` | 24,636 | 123 | held | held |

@@ -193,3 +193,18 @@ def test_a_pool_that_has_lost_its_fork_server_ends_with_that_one_error() -> None
     pool = PlannerPool(fork_server, lambda *_, **__: None, lambda: None)
     with fork_server, pytest.raises(BrokenPipeError):
         uvloop.run(pool.run(4))
+
+
+def test_the_fork_server_outlives_a_moment_at_which_all_its_children_have_ended(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    async def scenario(pool: PlannerPool) -> None:
+        with pytest.raises(Unavailable):
+            await awaited(pool.plan(request("killed")))
+        assert (await awaited(pool.plan(request("k")))).answer == saying("")
+
+    wait = os.waitpid
+    monkeypatch.setattr(
+        os, "waitpid", lambda pid, _: wait(pid, 0)
+    )  # It looks only once its one worker has died.
+    with_pool(1, scenario)

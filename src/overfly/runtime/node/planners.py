@@ -111,10 +111,11 @@ def start_fork_server(
             (title, work), descriptors = kinds[order[0]], order[1]
             with socket.socket(fileno=descriptors[0]) as connection:
                 fork(title, partial(work, connection))
-            while (ended := os.waitpid(-1, os.WNOHANG))[0]:
-                if os.waitstatus_to_exitcode(ended[1]) == -signal.SIGBUS:
-                    with contextlib.suppress(OSError):
-                        planner.discard_damaged_contacts()
+            with contextlib.suppress(ChildProcessError):  # Even the newest child may have ended by now.
+                while (ended := os.waitpid(-1, os.WNOHANG))[0]:
+                    if os.waitstatus_to_exitcode(ended[1]) == -signal.SIGBUS:
+                        with contextlib.suppress(OSError):
+                            planner.discard_damaged_contacts()
 
     fork("overfly forks", serve)
     theirs.close()

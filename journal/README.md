@@ -7,6 +7,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 |---|---|
 | **Results** | |
 | [results](results.md) | the runs behind the README, and the targets that were missed |
+| [half the cost](half-the-cost.md) | the reference day with shards, its roofline, and days with crowds |
 | [baseline](baseline.md) | the first version that ran the reference day |
 | [alternatives](alternatives.md) | against contact graph routing, and against sending raw captures down |
 | [real constellation](real-constellation.md) | Planet's orbits, from an element file |
@@ -89,6 +90,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [audit](audit.md), [swarm](simulation-swarm.md) | a check that can disagree with the nodes; faults that nobody thought of |
 | [damage campaign](damage-campaign.md) | damaging real nodes' files under load, and knowing from outside that they have healed |
 | [checks under faults](checks-under-faults.md) | what clients saw of real fleets under faults, bursts, read errors and a proxy |
+| [the fault check of the new parts](fault-check-of-the-new-parts.md) | shards, exposures, new orbits and the order desk, as their clients saw them |
 | [kept seeds](kept-seeds.md) | why a bug is kept as a scenario and not as a seed; the test that catches each |
 | [unusual inputs](unusual-inputs.md) | fleets and jobs far from the reference day, and what they showed |
 | [input formats](input-formats.md) | one way to check input, what fuzzing found, and what ties a data folder to a fleet |
@@ -267,6 +269,8 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 | [the first token went to strangers](bug-first-token-sent-to-strangers.md) | anybody could take a down site's port |
 | [bursts](bug-bursts.md) | 150 orders at once deposed the leader |
 | [a ping lost its batch](bug-a-ping-lost-its-batch.md) | a slow shard skipped replies, and their jobs never ended |
+| [a shard that stays behind](bug-a-shard-that-stays-behind.md) | repeated submissions kept it from catching up |
+| [a fork server without children](bug-a-fork-server-without-children.md) | it died when it found none to reap |
 | [a vanished disk crashed its station](bug-a-vanished-disk-crashed-its-station.md) | asking for its free space raised |
 | [pauses of the sites caused needless repairs](bug-needless-repairs-after-pauses.md) | each repair now has a lost pass behind it |
 | [lags of the sites caused a storm of repairs](bug-lags-that-lose-slots.md) | what is late on the ground finishes in idle time while stations lag |
@@ -342,6 +346,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 |---|---|
 | [surplus copies that stayed](bug-surplus-copies-that-stayed.md) | an overloaded fleet kept five copies of a piece for hours |
 | [an order for spares that never left](bug-an-order-for-spares-that-never-left.md) | it counted as given, though it had no route |
+| [room taken while a job closed](bug-room-taken-while-a-job-closes.md) | the ledger changed only after the write |
 | [a large order took every turn](bug-a-large-order-took-every-turn.md) | its owner's standing order lost a period |
 | [a lost product kept sites unready](bug-a-lost-product-kept-sites-unready.md) | its loss was forgotten whenever a site was down |
 | [a repair stopped admission](bug-a-repair-stopped-admission.md) | one site's copies took every line |

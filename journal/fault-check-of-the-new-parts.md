@@ -46,7 +46,7 @@ Of 16 tries with 490 sites, 5 were taken. The worker now keeps its 16 latest res
 to their aims, and requires each target to lie in the frame. An independent review added that no job may be in one exposure twice. The copy notices all 69 doctored records of the check's own test.
 
 **Left open:** when orbits change by kilometres with no notice, a job that is admitted just afterwards can be set back before its satellites have heard. Two such jobs were traced. They got a `plan_broken` and no
-`orbit_changed`, and were on time. Had they been late, no event would have explained it.
+`orbit_changed`, and were on time. Had they been late, no event would have explained it. Another 54 simulations with such changes, and without faults, did not show it, so it has no test yet.
 
 ## The runs
 

@@ -39,3 +39,26 @@ One simulation of each, played to its end. `overfly check` held, no job failed, 
 | the flood with its faults | `ae3a3d74` | 32.8% of its 500 jobs missed; the others' p95 87.5 min | no worse than 34% and 86 |
 | the same with a frame of 41 km | `ae3a3d74` | none missed; the others' p95 85.6 | 2%; 86 |
 | the survey with churn | `e4426591` | alerts' p95 29.0, and 1 of 240 missed; all 300 patient jobs on time; the others' p95 73.8 | 30, 1%; 70 |
+
+## In turn with `e5623a60`
+
+The versions took turns on a machine with 32 cores. `overfly check` held on every run that ended, and no job was late or failed.
+
+    python -m benchmarks main_job --speed 240 --seed N --hours 1.5 --lead-in-hours 0.5
+
+| seed | speed: `e5623a60`, `e4426591` | CPU, s | p95, min | refused |
+|---|---|---|---|---|
+| 8211 | timed out on a starved host, 163 | none, 1,480 | none, 82.4 | none, 0 |
+| 8212 | 110, 180 | 2,236, 1,467 | 113.0, 94.6 | 5, 4 |
+| 8213 | 117, 185 | 2,020, 1,369 | 106.4, 81.9 | 6, 13 |
+
+That is 1.6 times the speed, where the aim was twice. No run reached 240, so these waits are those of an overloaded host.
+
+    python -m benchmarks main_job --simulate --seed 8201 --hours 2.5 --lead-in-hours 0.5
+
+| | wall, s | p95; of urgent jobs, min | refused |
+|---|---|---|--:|
+| `e5623a60` | 190, 185, 177 | 97.5; 57.1 | 42 |
+| `ae3a3d74` | 178, 163, 164 | 91.0; 59.0 | 44 |
+
+The simulator is 1.1 times as fast, where the aim was three. On this map urgent jobs gained nothing.

@@ -6,12 +6,14 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from sgp4.api import WGS72, Satrec
 from skyfield.api import EarthSatellite, load
 from skyfield.framelib import ICRS, itrs
 from skyfield.sgp4lib import TEME
 
 from overfly.api.orbits import read_orbits
+from overfly.model.almanac import Almanac
 from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet, texts_of
@@ -64,10 +66,32 @@ def oem(frame: str = "TEME", *orbit: float, as_xml: bool = False) -> str:
 @pytest.mark.parametrize("orbit", [(0.001, 97.4), (0.0, 53), (0.03, 5)])
 @pytest.mark.parametrize(("frame", "as_xml"), [("EME2000", False), ("TEME", True), ("ITRF2014", False)])
 def test_elements_follow_an_ephemeris_for_a_day(frame: str, as_xml: bool, orbit: tuple[float, float]) -> None:
-    orbits = read_orbits(NewOrbits(oem(frame, *orbit, as_xml=as_xml)), FLEET, 1000)
+    orbits = read_orbits(NewOrbits(oem(frame, *orbit, as_xml=as_xml)), FLEET, 1000).elements
     off_km = Propagator(FLEET, orbits).positions_km(TIMES_S)[:, 0] - states("ITRF2014", *orbit)[:, :3]
     assert [one.name for one in orbits] == ["s-003"]
     assert np.linalg.norm(off_km, axis=1).max() < 0.3
+
+
+def oem_with_burns(*burns: str) -> str:
+    """Each burn is a time of day, and adds a degree to the inclination."""
+    text = oem("TEME", 0.001, 97)
+    for count, burn in enumerate(burns, 1):
+        after, time = oem("TEME", 0.001, 97 + count), f"2027-01-04T{burn}:00"
+        head = after[after.index("META_START") : after.index("2027")]
+        text = text[: text.index(time)] + head + after[after.index(time) :]
+    return text
+
+
+@pytest.mark.parametrize("from_s", [0, 17_900, 18_000, 20_000, 40_000])
+def test_each_segment_of_an_ephemeris_holds_until_the_next(from_s: float) -> None:
+    burns_s = 18_000, 20_400, 72_000
+    first, later = read_orbits(NewOrbits(oem_with_burns("05:00", "05:40", "20:00")), FLEET, from_s)
+    assert [draft.from_s for draft in later] == [burn_s for burn_s in burns_s if burn_s > from_s]
+    almanac = Almanac([replace(draft, number=number) for number, draft in enumerate(later, 2)])
+    km = Propagator(FLEET, first, almanac).positions_km(TIMES_S)[:, 0]
+    true_km = np.array([states("ITRF2014", 0.001, 97 + count)[:, :3] for count in range(4)])
+    off_km = km - true_km[np.searchsorted(burns_s, TIMES_S, "right"), np.arange(len(TIMES_S))]
+    assert np.linalg.norm(off_km[from_s <= TIMES_S], axis=1).max() < 0.3
 
 
 @pytest.mark.parametrize(
@@ -106,13 +130,13 @@ def test_a_fleet_file_may_change_only_orbits(
     fleet: Fleet, tmp_path: Path, old: str, new: str, saying: str
 ) -> None:
     text, elements = texts_of(tmp_path / "version-2.toml")
-    assert len(read_orbits(NewOrbits(elements, text), fleet, 0)) == len(fleet.satellites)
+    assert len(read_orbits(NewOrbits(elements, text), fleet, 0).elements) == len(fleet.satellites)
     with pytest.raises(InputError, match=saying):
         read_orbits(NewOrbits(elements, text.replace(old, new)), fleet, 0)
 
 
 def test_elements_may_leave_satellites_out_but_add_none(fleet: Fleet) -> None:
-    assert len(read_orbits(NewOrbits(omm_text(fleet.satellites[:2])), fleet, 0)) == 2
+    assert len(read_orbits(NewOrbits(omm_text(fleet.satellites[:2])), fleet, 0).elements) == 2
     with pytest.raises(InputError, match="no satellite 8"):
         read_orbits(NewOrbits(omm_text(fleet.satellites * 2)), fleet, 0)
 

@@ -78,7 +78,7 @@ def read_elements(path: Path) -> None:
 
 def take_new_orbits(path: Path) -> None:
     """Orbits that are accepted reach every node for good, so the contact plan must be able to follow them."""
-    orbits = read_orbits(NewOrbits(path.read_text(errors="replace")), NUMBERED, 0)
+    orbits = read_orbits(NewOrbits(path.read_text(errors="replace")), NUMBERED, 0).elements
     NUMBERED_CONTACTS.following(Almanac([FleetVersion.of(2, 0, 0, orbits)])).blocks(0, 1)
 
 

@@ -16,7 +16,7 @@ from overfly.model.fleet_file import load_fleet
 from overfly.model.principal import Principal
 from overfly.workloads.faults import Fault
 from overfly.workloads.workload import Submission, write_workload
-from tests.api.test_orbit_files import oem
+from tests.api.test_orbit_files import oem_with_burns
 from tests.cluster.fleets import PATIENCE_WALL_S, events, eventually, three_site_fleet
 from tests.cluster.hosts import NAMES, command, hosts_in
 from tests.cluster.test_hosts import SPEED
@@ -89,16 +89,16 @@ def test_an_operator_hands_in_orbits_and_they_outlast_a_restart_and_a_restore(tm
 
 
 def test_an_ephemeris_that_is_handed_in_again_does_not_undo_its_manoeuvre(tmp_path: Path) -> None:
-    fleet, burn_s, burn = three_site_fleet(tmp_path), 20 * 3600, "2027-01-04T20:00:00"
-    before, after = oem("TEME", 0.001, 97.4), oem("TEME", 0.001, 98.4)
-    head = after[after.index("META_START") : after.index("2027")]
-    text = before[: before.index(burn)] + head + after[after.index(burn) :]
+    fleet, burn_s, text = three_site_fleet(tmp_path), 20 * 3600, oem_with_burns("20:00")
     (path := tmp_path / "burn.oem").write_text(text.replace("s-003", load_fleet(fleet).satellites[0].name))
     with (
         up(fleet, data := tmp_path / "data", "--speed", "20"),
         Client.from_folder(data, retry_for_s=PATIENCE_WALL_S) as operator,
     ):
-        assert operator.update_orbits(path, burn_s).version == 2
+        (planned,) = operator.update_orbits(path).manoeuvres
+        assert planned.from_s == burn_s and operator.fleet_versions().manoeuvres == (planned,)
+        assert operator.update_orbits(path, burn_s).version == 3
+        assert operator.fleet_versions().manoeuvres == ()
         assert operator.update_orbits(path).satellites == ()
         assert operator.update_orbits(str(path), burn_s).satellites == ()
 

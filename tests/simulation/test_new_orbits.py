@@ -10,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.ground.uplink import Uplinks
-from overfly.model.almanac import FleetVersion, OrbitsChanged
+from overfly.model.almanac import FleetVersion, Manoeuvre, OrbitsChanged
 from overfly.model.fleet_file import load_fleet
 from overfly.model.messages import NewVersions
 from overfly.model.plan import Plan
@@ -125,6 +125,22 @@ def test_a_dry_run_names_the_jobs_and_changes_nothing(tmp_path: Path) -> None:
     assert key in foreseen.jobs
     stage.run(1000)
     assert stage.all("fleet_changed") == stage.all("failure") == []
+
+
+def test_a_later_manoeuvre_outlasts_a_refresh_and_a_leader_and_holds_back_neither(tmp_path: Path) -> None:
+    stage, burn_s = Stage(tmp_path, chain(), shape="dense"), 15_000
+    stage.run(AT_S)
+    old = stage.world.fleet.satellites[4]
+    burn, refreshed = (
+        FleetVersion.of(0, 0, from_s, [replace(old, raan_deg=deg)])
+        for from_s, deg in ((burn_s, 2), (1000, 1))
+    )
+    said = answer(stage, service(stage).change_orbits(FleetVersion.of(0, 0, 0, ()), later=(burn,)))
+    assert msgspec.json.decode(said.body, type=OrbitsChanged).manoeuvres == (Manoeuvre(burn_s, old.name),)
+    answer(stage, service(stage).change_orbits(refreshed))
+    stage.strike("dropout", stage.leader(), for_s=600)
+    stage.run(5000)
+    assert {e["version"]: e["from_s"] for e in stage.all("fleet_changed")} == {2: 1000, 3: burn_s}
 
 
 def test_old_and_decayed_elements_show_in_the_vitals(tmp_path: Path) -> None:

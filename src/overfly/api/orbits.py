@@ -3,8 +3,10 @@
 import asyncio
 from datetime import timedelta
 from pathlib import Path
+from typing import NamedTuple
 
 from fastapi import APIRouter, Request, Response
+from msgspec.structs import replace
 
 from overfly.aio.bridge import awaited
 from overfly.api.access import OBSERVERS_TOO, holder_of
@@ -47,10 +49,16 @@ def orbit_routes(service: OperatorService, fleet: Fleet) -> APIRouter:
                 return respond(earlier)
             # A file may have several orbits for a satellite, and the one that counts is that of their real start.
             begins_s = max(from_s, now_s, *(version.from_s for version in earlier.versions))
-            orbits = await asyncio.to_thread(read_orbits, asked, fleet, begins_s)
-        draft = FleetVersion.of(asked.version or 0, now_s, from_s, orbits, holder_of(request).signature)
+            orbits, later = await asyncio.to_thread(read_orbits, asked, fleet, begins_s)
+        by = holder_of(request).signature
         answer = await awaited(
-            service.change_orbits(draft, waiting_for(request), precondition, is_dry_run=asked.dry_run)
+            service.change_orbits(
+                FleetVersion.of(asked.version or 0, now_s, from_s, orbits, by),
+                waiting_for(request),
+                precondition,
+                is_dry_run=asked.dry_run,
+                later=later and tuple(replace(draft, by=by) for draft in later),
+            )
         )
         return (
             Response(answer.body, answer.code, media_type="application/json")
@@ -61,16 +69,26 @@ def orbit_routes(service: OperatorService, fleet: Fleet) -> APIRouter:
     return routes
 
 
-def read_orbits(asked: NewOrbits, fleet: Fleet, from_s: float) -> tuple[Elements, ...]:
+class Orbits(NamedTuple):
+    elements: tuple[Elements, ...]
+    later: tuple[FleetVersion, ...] | None = None
+    """For an ephemeris, a draft for each later segment."""
+
+
+def read_orbits(asked: NewOrbits, fleet: Fleet, from_s: float) -> Orbits:
     """Return the orbits that are handed in. Raise `InputError` if any part of them is wrong."""
     from overfly.orbits.oem import fit_oem, is_oem  # loads Skyfield, which every node would otherwise carry
 
     if asked.fleet is not None:
-        return orbits_in(parse_fleet_alone(asked.fleet, asked.elements or ""), fleet, "fleet")
+        return Orbits(orbits_in(parse_fleet_alone(asked.fleet, asked.elements or ""), fleet, "fleet"))
     if asked.elements is None:
         raise InputError("body: it has no orbits; give the text of a file as `elements` or as `fleet`")
     if is_oem(asked.elements):
-        return fit_oem(asked.elements, "elements", fleet, from_s)
+        fitted = fit_oem(asked.elements, "elements", fleet, from_s)
+        first = tuple(fitted.pop(from_s, ()))
+        return Orbits(
+            first, tuple(FleetVersion.of(0, 0, s, [one]) for s in sorted(fitted) for one in fitted[s])
+        )
     orbits = parse_elements(asked.elements, Path("elements"), fleet.epoch + timedelta(seconds=from_s))
     require_known(orbits, fleet, "elements")
-    return orbits
+    return Orbits(orbits)

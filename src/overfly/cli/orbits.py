@@ -9,6 +9,7 @@ from overfly.cli.address import FleetAddress
 from overfly.cli.options import AsJson, Start
 from overfly.cli.output import print_json, show
 from overfly.cli.times import start_in
+from overfly.model.almanac import Manoeuvre
 
 _NAMED = 10
 
@@ -25,13 +26,14 @@ def update(
     """Hand in new orbits. Only the jobs that lose a capture or a contact by them are planned again."""
     with address.connect() as client:
         done = client.update_orbits(file, start_in(start, client), dry_run=dry_run)
-    if not done.satellites:
-        return show(done, f"None of these orbits is new. The fleet stays at version {done.version}.", as_json)
     gives, lose = ("would give", "would lose") if dry_run else ("gives", "lose")
-    text = (
-        f"Version {done.version} {gives} new orbits from {done.from_s:.15g} s.\n"
-        f"  Satellites: {_some(done.satellites)}\n  Jobs that {lose} a capture or a contact: {_some(done.jobs)}"
-    )
+    text = f"None of these orbits is new. The fleet stays at version {done.version}."
+    if done.satellites:
+        text = (
+            f"Version {done.version} {gives} new orbits from {done.from_s:.15g} s.\n"
+            f"  Satellites: {_some(done.satellites)}\n  Jobs that {lose} a capture or a contact: {_some(done.jobs)}"
+        )
+    text = "\n".join((text, *map(_manoeuvre, done.manoeuvres)))
     show(done, text, as_json)
 
 
@@ -46,6 +48,12 @@ def list_versions(address: FleetAddress, as_json: AsJson = False) -> None:
         print(
             f"  Version {one.version} holds from {one.from_s:.15g} s. New orbits: {one.satellites}, by {one.by}."
         )
+    for manoeuvre in known.manoeuvres:
+        print(_manoeuvre(manoeuvre))
+
+
+def _manoeuvre(one: Manoeuvre) -> str:
+    return f"  Satellite {one.satellite} changes its orbit at {one.from_s:.15g} s."
 
 
 def _some(names: tuple[str, ...]) -> str:

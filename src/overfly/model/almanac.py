@@ -85,6 +85,13 @@ class FleetVersion(Extensible, frozen=True, dict=True):
         return _hash(self.number, float(self.from_s), self.satellites, self.orbits)
 
 
+class Manoeuvre(Extensible, frozen=True):
+    """A later segment of an ephemeris, which ground control keeps until it is time to make a version of it."""
+
+    from_s: float
+    satellite: str
+
+
 class OrbitsChanged(Extensible, frozen=True):
     """What an operator is told of new orbits. If they change nothing, it has the latest version and no satellites."""
 
@@ -93,6 +100,8 @@ class OrbitsChanged(Extensible, frozen=True):
     satellites: tuple[str, ...]
     jobs: tuple[str, ...]
     """The jobs under way that lose something which they have booked."""
+    manoeuvres: tuple[Manoeuvre, ...] = ()
+    """The file's later segments."""
 
 
 class Almanac:

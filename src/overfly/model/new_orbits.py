@@ -6,6 +6,7 @@ from typing import Annotated
 from msgspec import Meta
 from msgspec.structs import asdict, replace
 
+from overfly.model.almanac import Manoeuvre
 from overfly.model.codec import Extensible
 from overfly.model.errors import InputError
 from overfly.model.fields import Table
@@ -42,6 +43,8 @@ class FleetVersions(Extensible, frozen=True):
     now_s: float
     versions: tuple[ListedVersion, ...]
     """All but the first."""
+    manoeuvres: tuple[Manoeuvre, ...] = ()
+    """Those that are not yet in any version."""
 
 
 def orbits_in(new: Fleet, running: Fleet, place: str) -> tuple[Elements, ...]:

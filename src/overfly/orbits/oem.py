@@ -1,7 +1,8 @@
 """Reads an Orbit Ephemeris Message (CCSDS 502.0-B), in KVN or XML, and fits SGP4 elements to each object in it.
 
 Overfly propagates by SGP4 alone. So it takes the elements that come nearest to the positions, in the least-squares
-sense, over the day from the time at which they are to hold. A manoeuvre begins a new segment, so only one is fitted.
+sense, over the day from the time at which they are to hold. A manoeuvre begins a new segment, so each is fitted by
+itself, and holds until the next one begins.
 """
 
 import math
@@ -46,30 +47,56 @@ def is_oem(text: str) -> bool:
     return "CCSDS_OEM_VERS" in text
 
 
-def fit_oem(text: str, place: str, fleet: Fleet, from_s: float) -> tuple[Elements, ...]:
-    """Return elements for each satellite that `text` has, by its first segment that lasts long enough."""
-    fitted: dict[str, Elements | None] = {}
+def fit_oem(text: str, place: str, fleet: Fleet, from_s: float) -> dict[float, list[Elements]]:
+    """Return elements for each segment that holds at `from_s` or later, by the time from which they hold."""
+    arcs: dict[str, list[_Arc]] = {}
     for number, segment in enumerate(
         _from_xml(text, place) if text.lstrip()[0] == "<" else _from_kvn(text), 1
     ):
         where = f"{place}, segment {number}"
-        name, (times, states) = _satellite(segment, fleet, where), _states(segment, where)
-        times_s = np.array([(time - fleet.epoch).total_seconds() for time in times])
-        rows = np.flatnonzero((from_s <= times_s) & (times_s <= from_s + _FIT_S))
+        arcs.setdefault(_satellite(segment, fleet, where), []).append(_Arc(segment, fleet, where))
+    if not arcs:
+        raise InputError(f"{place}: no segment has any states; copy the file again")
+    fitted: dict[float, list[Elements]] = {}
+    for name, own in arcs.items():
+        own.sort(key=lambda arc: arc.start_s)
+        for arc, until_s in zip(own, (*(later.start_s for later in own[1:]), math.inf), strict=True):
+            begins_s = max(from_s, arc.start_s)
+            if begins_s < until_s and (elements := arc.fit(name, begins_s, until_s)):
+                fitted.setdefault(begins_s, []).append(elements)
+    return fitted
+
+
+class _Arc:
+    """The states of one segment."""
+
+    def __init__(self, segment: _Segment, fleet: Fleet, where: str) -> None:
+        self._segment, self._fleet, self._where = segment, fleet, where
+        self._times, self._states = _states(segment, where)
+        self._times_s = np.array([(time - fleet.epoch).total_seconds() for time in self._times])
+        usable = segment.metadata.get("USEABLE_START_TIME")
+        self.start_s = (
+            (read_epoch(usable, where) if usable else self._times[0]) - fleet.epoch
+        ).total_seconds()
+
+    def fit(self, name: str, from_s: float, until_s: float) -> Elements | None:
+        """Return the elements for a span. A short one with few states, such as a burn, is left to the orbit before it.
+
+        The last segment's elements hold beyond its states, so it needs an hour of them.
+        """
+        times_s, is_last = self._times_s, until_s == math.inf
+        first_s = min(from_s, until_s - _SHORTEST_S)
+        rows = np.flatnonzero((first_s <= times_s) & (times_s <= min(until_s, from_s + _FIT_S)))
         rows = rows[:: len(rows) // _MOST_SAMPLES + 1]
-        if (
-            not fitted.setdefault(name)
-            and len(rows) >= _FEWEST_SAMPLES
-            and np.ptp(times_s[rows]) >= _SHORTEST_S
-        ):
-            teme = _in_teme(segment, [times[row] for row in rows], states[rows], where)
-            fitted[name] = _fit(fleet, name, times[rows[0]], times_s[rows], teme, where)
-    if not fitted or None in fitted.values():
-        whose = next((f" of satellite {name}" for name, elements in fitted.items() if not elements), "")
-        raise InputError(
-            f"{place}: no segment{whose} has an hour of states in the day from {from_s:.0f} s; give a later ephemeris"
-        )
-    return tuple(filter(None, fitted.values()))
+        if len(rows) < _FEWEST_SAMPLES and until_s - from_s < _SHORTEST_S:
+            return None
+        if len(rows) < _FEWEST_SAMPLES or (is_last and np.ptp(times_s[rows]) < _SHORTEST_S):
+            raise InputError(
+                f"{self._where}: satellite {name} needs an hour of states, and at least {_FEWEST_SAMPLES}, in the day "
+                f"from {from_s:.0f} s; give a later ephemeris"
+            )
+        teme = _in_teme(self._segment, [self._times[row] for row in rows], self._states[rows], self._where)
+        return _fit(self._fleet, name, self._times[rows[0]], times_s[rows], teme, self._where)
 
 
 def _from_kvn(text: str) -> Iterator[_Segment]:
@@ -117,7 +144,7 @@ def _states(segment: _Segment, where: str) -> tuple[list[datetime], Floats]:
     times = [read_epoch(row[0], where) for row in segment.rows]
     try:
         states = np.array([row[1:] for row in segment.rows], np.float64).reshape(len(times), 2, 3)
-        if not np.isfinite(states).all() or times != sorted(times):
+        if not (times and np.isfinite(states).all()) or times != sorted(times):
             raise ValueError
     except ValueError:
         raise InputError(
@@ -168,7 +195,7 @@ def _fit(fleet: Fleet, name: str, epoch: datetime, times_s: Floats, teme: Floats
     if (worst_km := np.linalg.norm(off_km, axis=-1).max()) > _WORST_KM:
         raise InputError(
             f"{where}: the best SGP4 elements miss its states by {worst_km:,.0f} km, and {_WORST_KM} are allowed; "
-            "if it has a manoeuvre, begin a new segment there, and hand it in from that time"
+            "if it has a manoeuvre, begin a new segment there"
         )
     return elements_of(values)
 

@@ -418,6 +418,13 @@ class ChangeOrbits(Request, frozen=True):
     ticket: Ticket | None = None
 
 
+class ChangeFleet(ChangeOrbits, frozen=True):
+    """As `ChangeOrbits`, for a change that is more than one orbit for each of some satellites."""
+
+    later: tuple[FleetVersion, ...] | None = None
+    """For an ephemeris, a draft for each later segment. They replace what was planned for the file's satellites."""
+
+
 class NoteBackup(Request, frozen=True):
     """Tells the leader of a verified backup, which shows the fleet at `mission_s`."""
 
@@ -432,7 +439,9 @@ class GiveUpArchive(Request, frozen=True):
     ticket: Ticket | None = None
 
 
-OperatorMessage = AskOverview | AskIncidents | Announce | Withdraw | SetPause | ChangeOrbits | NoteBackup
+OperatorMessage = (
+    AskOverview | AskIncidents | Announce | Withdraw | SetPause | ChangeOrbits | ChangeFleet | NoteBackup
+)
 
 
 class Reply(codec.Message, frozen=True):

@@ -3,7 +3,6 @@
 import math
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
-from functools import partial
 
 from msgspec import json
 
@@ -33,7 +32,6 @@ from overfly.ground.stream.changes import OutageAdded, OutageRemoved
 from overfly.ground.stream.messages import OutageAnnounced
 from overfly.model import codec
 from overfly.model.errors import Outdated
-from overfly.model.future import Future
 from overfly.model.job import Answer
 from overfly.model.outage import PlannedOutage
 from overfly.model.overview import Overview
@@ -81,7 +79,6 @@ class Admin:
         self._made_s = -math.inf
         self._admissions, self._versions = admissions, versions
         self._decisions = Decisions(writer.term)
-        self._last_change: Future[None] | None = None
         self.backed_up_s = 0.0
         """The mission time that the latest backup shows, or 0 if there has been none."""
 
@@ -136,18 +133,12 @@ class Admin:
         Yield the entry of the new version, which must be written in the same commit as the change. Only the leader
         writes it, so the version that was checked here is still the latest at that commit.
         """
-        before, done = self._last_change, Future[None]()
-        self._last_change = done
-        try:
-            if before is not None:
-                await before
+        async with self._versions.mutex.held():
             self._decisions.check(change.ticket, subject)
             if change.precondition is not None:
                 require(change.precondition, version_of(await self._host.records.get(version_key)))
             self._decisions.note(subject)
             yield {version_key: json.encode(self._host.now())}
-        finally:
-            self._host.at(self._host.now(), partial(done.resolve, None))
 
     def _make_overview(self) -> Overview:
         state, now_s, fleet = self._state, self._host.now(), self._state.fleet

@@ -5,18 +5,20 @@ A version is in the records before anything else hears of it, and is never chang
 
 import math
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
+from operator import attrgetter
 
 from msgspec import json
 from msgspec.structs import replace
 
 from overfly.ground.estimation.orbit_losses import OrbitReview
-from overfly.ground.network.messages import ChangeOrbits
+from overfly.ground.network.messages import ChangeFleet, ChangeOrbits
 from overfly.ground.records.schema import VERSION, read_all
 from overfly.ground.records.writer import FencedWriter
+from overfly.ground.sequencer import manoeuvres
 from overfly.ground.sequencer.herald import Herald
 from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.sequencer.live_jobs import SavedJob
+from overfly.ground.sequencer.mutex import Mutex
 from overfly.ground.sequencer.vitals import Vitals
 from overfly.ground.stream.changes import FleetChanged
 from overfly.model import codec
@@ -39,14 +41,21 @@ async def read_versions(records: Records, fleet: Fleet) -> list[FleetVersion]:
     ]
 
 
-@dataclass(eq=False)
 class Versions:
-    _host: SiteHost
-    _state: FleetKeeper
-    _writer: FencedWriter
-    _herald: Herald
-    _jobs: Mapping[str, SavedJob]
-    _doubts: LruCache[tuple[float, int], tuple[float, int]] = field(default_factory=lambda: LruCache(1))
+    def __init__(
+        self,
+        host: SiteHost,
+        state: FleetKeeper,
+        writer: FencedWriter,
+        herald: Herald,
+        jobs: Mapping[str, SavedJob],
+    ) -> None:
+        self._host, self._state, self._writer, self._herald, self._jobs = host, state, writer, herald, jobs
+        self._doubts: LruCache[tuple[float, int], tuple[float, int]] = LruCache(1)
+        self._planned: list[FleetVersion] = []
+        """The drafts that wait: see `manoeuvres.py`."""
+        self.mutex = Mutex(host)
+        """Whoever makes a change holds this."""
 
     def with_doubts(self, vitals: Vitals) -> Vitals:
         """Add the figures on orbits to `vitals`. They are worked out once an hour, and for each new version."""
@@ -66,47 +75,103 @@ class Versions:
         versions = await read_versions(self._host.records, self._state.fleet)
         if versions or self._state.contacts.almanac.versions:
             self._follow(versions)
+        self._planned = await manoeuvres.read_planned(self._host.records, self._state.fleet)
 
     def begin(self) -> None:
         """Ask the satellites what they know, since the leader before may not have reached them all."""
         if (almanac := self._state.contacts.almanac).versions:
             self._herald.announce(almanac.latest)
+        self._await_manoeuvre()
 
     async def change(self, asked: ChangeOrbits, also: dict[str, bytes]) -> Answer:
-        """Answer with an `OrbitsChanged`. A new version is written together with `also`, one at a time."""
-        fleet, almanac, draft = self._state.fleet, self._state.contacts.almanac, asked.draft
+        """Answer with an `OrbitsChanged`. The new versions are written together with `also`."""
+        almanac, draft = self._state.contacts.almanac, asked.draft
         if draft.number > almanac.latest + 1:
             return Answer(
                 409, reason=f"version: the fleet has only version {almanac.latest}; give the next number"
             )
-        before = almanac.up_to(draft.number - 1 if draft.number else almanac.latest)
-        from_s = draft.from_s if draft.number else max(draft.from_s, math.ceil(self._state.now_s))
-        version = before.next_version(fleet, draft.elements(), self._state.now_s, from_s, draft.by)
-        if version.number <= almanac.latest:
-            if version.digest != almanac.after(before.latest)[0].digest:
+        if draft.number and draft.number <= almanac.latest:
+            return self._answer_again(draft)
+        if not draft.number:
+            draft = replace(draft, from_s=max(draft.from_s, math.ceil(self._state.now_s)))
+        drafts, later = self._planned, asked.later if isinstance(asked, ChangeFleet) else None
+        if later is not None:
+            replaced = {name for one in (draft, *later) for name in one.satellites}
+            drafts = [*(one for one in drafts if replaced.isdisjoint(one.satellites)), *later]
+            if len(drafts) > (most := manoeuvres.MOST_PLANNED):
                 return Answer(
-                    409, reason=f"version: {version.number} has other orbits already; give the next number"
+                    409, reason=f"over {most} manoeuvres would be planned; give shorter ephemerides"
                 )
-            return _answer(200, version, ())
-        if not (version.satellites or draft.number):
-            if not asked.is_dry_run:
-                await self._writer.write(also)
-            return Answer(200, body=json.encode(OrbitsChanged(almanac.latest, before.last_from_s, (), ())))
-        if not asked.is_dry_run:
-            await self._writer.write(also | {f"{_prefix(fleet)}{version.number:08}": codec.encode(version)})
+        known, before = almanac.latest, Almanac(almanac.versions)
+        after, planned = self._with_due(sorted((*drafts, draft), key=attrgetter("from_s")), draft.from_s)
         plans = [job.live.plan for job in self._jobs.values() if not job.record.ended]
         if not asked.is_dry_run:
-            self._follow((*before.versions, version))
-            self._herald.announce(before.latest)
-        touched = await self._touched(plans, Almanac((*before.versions, version)))
-        return _answer(200 if asked.is_dry_run else 201, version, touched)
-
-    async def _touched(self, plans: Sequence[Plan], almanac: Almanac) -> list[str]:
-        """Return the jobs whose plans lose something by the latest version in `almanac`."""
-        contacts, touched = self._state.contacts.following(almanac), []
-        old, new = (
-            OrbitReview(self._state.fleet, plan) for plan in (contacts.as_of(almanac.latest - 1), contacts)
+            await self._commit(after, planned, also)
+        made = after.after(known)
+        said = OrbitsChanged(
+            after.latest,
+            made[0].from_s if made else after.last_from_s,
+            tuple(sorted({name for version in made for name in version.satellites})),
+            tuple(await self._touched(plans, before, after)) if made else (),
+            manoeuvres.listed(later or ()),
         )
+        return Answer(201 if made and not asked.is_dry_run else 200, body=json.encode(said))
+
+    def _answer_again(self, draft: FleetVersion) -> Answer:
+        almanac = self._state.contacts.almanac
+        before = almanac.up_to(draft.number - 1)
+        version = before.next_version(self._state.fleet, draft.elements(), draft.at_s, draft.from_s)
+        if version.digest != almanac.after(before.latest)[0].digest:
+            return Answer(
+                409, reason=f"version: {draft.number} has other orbits already; give the next number"
+            )
+        return Answer(
+            200, body=json.encode(OrbitsChanged(draft.number, version.from_s, version.satellites, ()))
+        )
+
+    def _with_due(self, drafts: Sequence[FleetVersion], until_s: float) -> tuple[Almanac, list[FleetVersion]]:
+        """Return the almanac with a version for each draft that is due or begins by `until_s`, and the other drafts."""
+        state = self._state
+        after, due_s = (
+            Almanac(state.contacts.almanac.versions),
+            max(state.now_s, until_s - manoeuvres.NOTICE_S),
+        )
+        due = [draft for draft in drafts if draft.from_s - manoeuvres.NOTICE_S <= due_s]
+        for draft in due:
+            version = after.next_version(state.fleet, draft.elements(), state.now_s, draft.from_s, draft.by)
+            if version.satellites or draft.number:
+                after.hear([version])
+        return after, list(drafts[len(due) :])
+
+    async def _commit(self, after: Almanac, planned: list[FleetVersion], also: dict[str, bytes]) -> None:
+        fleet, known = self._state.fleet, self._state.contacts.almanac.latest
+        put = {f"{_prefix(fleet)}{one.number:08}": codec.encode(one) for one in after.after(known)}
+        if planned != self._planned:
+            put[manoeuvres.key_of_planned(fleet)] = codec.encode(planned)
+        await self._writer.write(also | put)
+        self._planned = planned
+        self._await_manoeuvre()
+        if after.latest > known:
+            self._follow(after.versions)
+            self._herald.announce(known)
+
+    def _await_manoeuvre(self) -> None:
+        term = self._state.term
+        for draft in self._planned[:1]:
+            term.at(self._host, draft.from_s - manoeuvres.NOTICE_S, lambda: term.spawn(self._commit_due))
+
+    async def _commit_due(self) -> None:
+        async with self.mutex.held():
+            now_s = math.ceil(self._state.now_s)
+            drafts = [replace(draft, from_s=max(draft.from_s, now_s)) for draft in self._planned]
+            after, planned = self._with_due(drafts, now_s + manoeuvres.NOTICE_S)
+            if planned != self._planned:
+                await self._commit(after, planned, {})
+
+    async def _touched(self, plans: Sequence[Plan], before: Almanac, after: Almanac) -> list[str]:
+        """Return the jobs whose plans lose something by the versions that `after` has and `before` has not."""
+        state, touched = self._state, list[str]()
+        old, new = (OrbitReview(state.fleet, state.contacts.following(one)) for one in (before, after))
         for count, plan in enumerate(plans, 1):
             touched += [plan.job] if (lost := new.losses(plan)).about and lost != old.losses(plan) else []
             if count % _JOBS_PER_TURN == 0:
@@ -114,7 +179,8 @@ class Versions:
         return touched
 
     def _follow(self, versions: Sequence[FleetVersion]) -> None:
-        for version in versions[-1:]:  # A leader may have died between committing it and logging it.
+        # A leader may have died between committing the latest versions and logging them.
+        for version in (one for one in versions if one.at_s == versions[-1].at_s):
             self._host.log(
                 "fleet_changed", version=version.number, from_s=version.from_s, **version.for_log()
             )
@@ -124,9 +190,3 @@ class Versions:
 
 def _prefix(fleet: Fleet) -> str:
     return f"{VERSION}{basis_of(fleet)}/"
-
-
-def _answer(code: int, version: FleetVersion, jobs: Sequence[str]) -> Answer:
-    return Answer(
-        code, body=json.encode(OrbitsChanged(version.number, version.from_s, version.satellites, tuple(jobs)))
-    )

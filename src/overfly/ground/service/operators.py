@@ -6,6 +6,7 @@ is.
 
 import math
 from dataclasses import dataclass, field
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -15,6 +16,7 @@ from overfly.ground.network.messages import (
     Announce,
     AskIncidents,
     AskOverview,
+    ChangeFleet,
     ChangeOrbits,
     GiveUpArchive,
     NoteBackup,
@@ -24,6 +26,7 @@ from overfly.ground.network.messages import (
 from overfly.ground.network.tickets import IsWaiting, always_waiting
 from overfly.ground.records.schema import PAUSE, pause_of
 from overfly.ground.records.trail import search
+from overfly.ground.sequencer import manoeuvres
 from overfly.ground.sequencer.admin import FRESH_WALL_S
 from overfly.ground.sequencer.versions import read_versions
 from overfly.ground.service.entry_points import answered
@@ -158,7 +161,8 @@ class OperatorService:
     async def fleet_versions(self) -> FleetVersions:
         versions = await read_versions(self._host.records, self._fleet)
         listed = (ListedVersion(v.number, v.at_s, v.from_s, v.by, len(v.satellites)) for v in versions)
-        return FleetVersions(self.now_s, tuple(listed))
+        planned = await manoeuvres.read_planned(self._host.records, self._fleet)
+        return FleetVersions(self.now_s, tuple(listed), manoeuvres.listed(planned))
 
     def change_orbits(
         self,
@@ -167,13 +171,13 @@ class OperatorService:
         precondition: Precondition = None,
         *,
         is_dry_run: bool = False,
+        later: tuple[FleetVersion, ...] | None = None,
     ) -> Future[Answer]:
-        """Have the leader commit new orbits. `draft` is as in `ChangeOrbits`, and the `body` is an `OrbitsChanged`."""
-        return spawn(
-            self._calls.ask_for_change(
-                LEADER_WALL_S, is_waiting, ChangeOrbits, draft, is_dry_run, precondition
-            )
-        )
+        """Have the leader commit a version. The rest is as in `ChangeFleet`, and the `body` is an `OrbitsChanged`."""
+        ask = partial(self._calls.ask_for_change, LEADER_WALL_S, is_waiting)
+        if later is None:
+            return spawn(ask(ChangeOrbits, draft, is_dry_run, precondition))
+        return spawn(ask(ChangeFleet, draft, is_dry_run, precondition, later=later))
 
     def _by_title(self, node: str) -> str:
         """Return the name of the only satellite with the title `node`, or else `node` itself."""

@@ -38,11 +38,11 @@ class Hosts:
         self.fleet = three_site_fleet(folder)
         self._running: dict[str, subprocess.Popen[str]] = {}
 
-    def init(self, speed: float, start_in_s: float = 0) -> None:
+    def init(self, speed: float, start_in_s: float = 0, *options: object) -> None:
         net = f"127.{random.SystemRandom().randrange(1, 255)}.{random.SystemRandom().randrange(256)}"
         hosts = [f"--host={name}={net}.{i + 1}" for i, name in enumerate(NAMES)]
         timing = ("--speed", speed, "--start-in", start_in_s, "--first-port", 9000)
-        command("cluster", "init", self.bundles, "--fleet", self.fleet, *hosts, *timing)
+        command("cluster", "init", self.bundles, "--fleet", self.fleet, *hosts, *timing, *options)
 
     def arguments(self, name: str) -> tuple[object, ...]:
         return ("host", self.bundles / "hosts" / name, "--data", self.folder / name)

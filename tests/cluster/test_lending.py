@@ -1,4 +1,4 @@
-"""A leader with one planner worker, and more jobs than that can plan, while the sites that lend it more fail."""
+"""A leader with one planner worker, and more jobs than that can plan, while the hosts that lend it more fail."""
 
 import itertools
 import os
@@ -12,7 +12,7 @@ from overfly.model.errors import Refused
 from overfly.runtime.cluster.credentials import HostBundle
 from overfly.workloads.generate import make_workload
 from tests.cluster.fleets import events, eventually
-from tests.cluster.hosts import NAMES, Hosts, hosts_in
+from tests.cluster.hosts import NAMES, Hosts, command, hosts_in
 
 CLIENTS, SPEED = 8, 30
 
@@ -41,47 +41,92 @@ def submit_and_cancel(hosts: Hosts, client_number: int, enough: threading.Event)
     return admitted
 
 
+def logged(folder: Path, event: str) -> list[dict[str, str]]:
+    found = (e for record in folder.glob("*/record") for e in events(record, event))
+    return sorted(found, key=lambda e: e["t"])
+
+
+def await_plans(folder: Path, lender: str | None = None) -> str:
+    """Waits for new plans by this lender, or by any, and tells who made the last."""
+
+    def lenders() -> list[str]:
+        return [
+            e["lender"] for e in logged(folder, "planned") if "lender" in e and lender in (None, e["lender"])
+        ]
+
+    before = len(lenders())
+    eventually(lambda: len(lenders()) >= before + 5)
+    return lenders()[-1]
+
+
+@contextmanager
+def under_load(hosts: Hosts) -> Iterator[None]:
+    enough = threading.Event()
+    with ThreadPoolExecutor(CLIENTS) as clients:
+        load = [clients.submit(submit_and_cancel, hosts, number, enough) for number in range(CLIENTS)]
+        try:
+            yield
+        finally:
+            enough.set()
+    admitted = [key for keys in load for key in keys.result()]
+    with hosts.client() as client:
+        assert {client.status(key).status for key in admitted} == {"cancelled"}
+    assert not [e for e in logged(hosts.folder, "failure") if e["kind"] == "crash"]
+    assert not logged(hosts.folder, "planner_died")
+
+
+@contextmanager
+def frozen_until_returned(hosts: Hosts, host: str, lender: str) -> Iterator[None]:
+    before = len(logged(hosts.folder, "planner_returned"))
+    with hosts.frozen(host):
+        eventually(lambda: lender in (e["lender"] for e in logged(hosts.folder, "planner_returned")[before:]))
+        yield
+
+
 def test_lenders_plan_and_may_be_frozen_or_killed_under_load(tmp_path: Path) -> None:
-    def logged(event: str) -> list[dict[str, str]]:
-        found = (e for name in NAMES for e in events(tmp_path / name / "record", event))
-        return sorted(found, key=lambda e: e["t"])
-
-    def await_plans(lender: str | None = None) -> str:
-        """Waits for new plans by this lender, or by any, and tells who made the last."""
-
-        def lenders() -> list[str]:
-            return [e["lender"] for e in logged("planned") if "lender" in e and lender in (None, e["lender"])]
-
-        before = len(lenders())
-        eventually(lambda: len(lenders()) >= before + 5)
-        return lenders()[-1]
-
-    def await_return(lender: str, before: int) -> None:
-        eventually(lambda: lender in (e["lender"] for e in logged("planner_returned")[before:]))
-
-    with hosts_in(tmp_path) as hosts, on_two_cores(), ThreadPoolExecutor(CLIENTS) as clients:
+    with hosts_in(tmp_path) as hosts, on_two_cores():
         hosts.init(SPEED)
         host_of = {
             node: host.name for host in HostBundle.open(hosts.bundles).cluster.hosts for node in host.nodes
         }
         hosts.start(*NAMES)
         hosts.await_serving()
-        enough = threading.Event()
-        load = [clients.submit(submit_and_cancel, hosts, number, enough) for number in range(CLIENTS)]
-        try:
-            lender, before = await_plans(), len(logged("planner_returned"))
-            with hosts.frozen(host_of[lender]):
-                await_return(lender, before)
-                await_plans()
+        with under_load(hosts):
+            lender = await_plans(tmp_path)
+            with frozen_until_returned(hosts, host_of[lender], lender):
+                await_plans(tmp_path)
             hosts.await_serving()
-            lender = await_plans()
+            lender = await_plans(tmp_path)
             hosts.stop(host_of[lender], kill=True)
-            await_plans()
+            await_plans(tmp_path)
             hosts.start(host_of[lender])
-            await_plans(lender)
-        finally:
-            enough.set()
-        admitted = [key for keys in load for key in keys.result()]
-        with hosts.client() as client:
-            assert {client.status(key).status for key in admitted} == {"cancelled"}
-        assert not [e for e in logged("failure") if e["kind"] == "crash"] + logged("planner_died")
+            await_plans(tmp_path, lender)
+
+
+def test_hosts_that_only_plan_come_and_go_while_the_fleet_serves(tmp_path: Path) -> None:
+    def bundles() -> dict[Path, bytes]:
+        files = (path for name in NAMES for path in (hosts.bundles / "hosts" / name).rglob("*"))
+        return {path: path.read_bytes() for path in files if path.is_file()}
+
+    with hosts_in(tmp_path) as hosts, on_two_cores():
+        hosts.init(SPEED, 0, "--planner", "first")
+        hosts.start(*NAMES, "first")
+        hosts.await_serving()
+        with under_load(hosts):
+            await_plans(tmp_path, "first@planner")
+            before = bundles()
+            command("cluster", "add-planner", hosts.bundles, "second")
+            assert bundles() == before
+            hosts.start("second")
+            await_plans(tmp_path, "second@planner")
+            with frozen_until_returned(hosts, "first", "first@planner"):
+                await_plans(tmp_path, "second@planner")
+            hosts.stop("second", kill=True)
+            await_plans(tmp_path, "first@planner")
+            hosts.kill_node(logged(tmp_path, "elected")[-1]["node"])
+            await_plans(tmp_path, "first@planner")
+        assert "a name of its own" in command("cluster", "add-planner", hosts.bundles, "h0", fails=True)
+        secrets = {
+            path.name for path in (hosts.bundles / "hosts" / "second").rglob("*") if path.suffix == ".key"
+        }
+        assert secrets == {"second@planner.key"} and not (hosts.bundles / "hosts/second/token").exists()

@@ -164,6 +164,7 @@ _add_group(
     "Write a cluster file, and each host's keys.",
     cluster.init,
     cluster.update,
+    cluster.add_planner,
     cluster.adopt,
     panel=_SPREADING,
 )

@@ -18,6 +18,7 @@ if TYPE_CHECKING:
 
 ClusterFolder = Annotated[Path, typer.Argument(help="The folder that `overfly cluster init` wrote.")]
 _HOST = "[NAME=]ADDRESS"
+_START = "overfly host BUNDLE --data DIR"
 
 
 def init(
@@ -26,6 +27,9 @@ def init(
     host: Annotated[list[str], typer.Option(metavar=_HOST, help="A host for nodes of any kind. Repeat it.")],
     ground: Annotated[
         list[str] | None, typer.Option(metavar=_HOST, help="A host for stations, which then go to no --host.")
+    ] = None,
+    planner: Annotated[
+        list[str] | None, typer.Option(metavar="NAME", help="A host that has no nodes, and only plans.")
     ] = None,
     first_port: Annotated[
         int, typer.Option(min=1, max=65_535, help="Where each host's ports begin.")
@@ -50,7 +54,20 @@ def init(
     loaded = tell_inputs(fleet)
     starts = loaded.epoch if start_in is None else datetime.now(UTC) + timedelta(seconds=start_in)
     hosts = place(loaded, _hosts(host, first_port), _hosts(ground or [], first_port))
-    _announce(credentials.create(folder, fleet, Cluster(speed, starts, hosts)), as_json)
+    cluster = Cluster(speed, starts, hosts, planners=tuple(planner or ()))
+    _announce(credentials.create(folder, fleet, cluster), as_json)
+
+
+def add_planner(
+    folder: ClusterFolder,
+    name: Annotated[str, typer.Argument(help="A name for the new host.")],
+    as_json: AsJson = False,
+) -> None:
+    """Issue the bundle of one more host that only plans. It can join while the fleet serves."""
+    from overfly.runtime.cluster import credentials
+
+    bundle = credentials.add_planner(folder, name)
+    show({"bundle": str(bundle)}, f"Copy {bundle} to the host, and there run: {_START}", as_json)
 
 
 def update(
@@ -125,7 +142,8 @@ def host(
     from overfly.runtime.cluster.host import host as drive
 
     def announce(status: Status) -> None:
-        show(status, f"{status.nodes} nodes are started, at mission time {status.mission_s:.0f} s.", as_json)
+        started = f"{status.nodes} nodes" if status.nodes else "The planners"
+        show(status, f"{started} are started, at mission time {status.mission_s:.0f} s.", as_json)
 
     drive(bundle, data, HostOptions(node or (), faults, keep_mb, sync_events), announce)
 
@@ -184,6 +202,6 @@ def _announce(bundle: "HostBundle", as_json: bool) -> None:
     for each in bundle.cluster.hosts:
         sites = [node for node in each.nodes if node in bundle.fleet.sites]
         print(f"{each.name}: {len(each.nodes)} nodes" + "".join(f", control site {site}" for site in sites))
-    print(
-        f"Copy {bundle.folder / 'hosts' / 'NAME'} to each host, and there run: overfly host BUNDLE --data DIR"
-    )
+    for name in bundle.cluster.planners:
+        print(f"{name}: only plans")
+    print(f"Copy {bundle.folder / 'hosts' / 'NAME'} to each host, and there run: {_START}")

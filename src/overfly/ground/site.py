@@ -96,6 +96,11 @@ class SiteCore(StationCore):
         return self.leader is not None
 
     @property
+    def claims_term(self) -> bool:
+        """Whether this site leads, or has won a term and is about to."""
+        return self.leads or bool(self._election.recovering_term)
+
+    @property
     def terms_ended(self) -> int:
         return self._election.terms_ended
 

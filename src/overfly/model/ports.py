@@ -310,7 +310,9 @@ class Records(Protocol):
 class Planners(Protocol):
     """The pool of planner workers. Each has its own replica of the ledger, and receives changes to it in order."""
 
-    workers: int
+    @property
+    def workers(self) -> int: ...
+
     """The number of workers. It changes as workers are borrowed from other sites, and given back."""
 
     def reset(self) -> None:

@@ -162,6 +162,8 @@ class Deployment(Struct, frozen=True):
     """Whether each control site has an order desk. A run that plays a workload needs none."""
     changes: tuple[FleetVersion, ...] = ()
     """The versions that the world of a run follows, whatever its nodes hear. They are for the radio and the camera."""
+    planning_name: str | None = None
+    """The name in this host's certificate, if it has no nodes and only plans."""
 
     def __post_init__(self) -> None:
         for node, host in () if self.tls else self.layout.hosts.items():

@@ -7,7 +7,7 @@ service then decides by the name in the certificate, and never by a name that th
 import asyncio
 import socket
 import ssl
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Awaitable, Callable, Container
 from functools import cached_property, partial
 from pathlib import Path
 from urllib.parse import unquote
@@ -68,7 +68,7 @@ class Identity:
         return reader, writer
 
     async def answer(
-        self, service: str, listener: socket.socket, welcome: Collection[str], handle: Handler
+        self, service: str, listener: socket.socket, welcome: Container[str], handle: Handler
     ) -> None:
         """Pass each connection from a node in `welcome` to `handle`, and reject all others, until cancelled."""
         handshakes = ConnectionLimit(within_files(MAX_HANDSHAKES, 1 / 16))
@@ -79,7 +79,7 @@ class Identity:
     async def _admit(
         self,
         service: str,
-        welcome: Collection[str],
+        welcome: Container[str],
         handle: Handler,
         handshakes: ConnectionLimit,
         line: socket.socket,

@@ -7,6 +7,8 @@ NODE.pem    Names the node by its DTN node ID, as RFC 9174 asks. Only a control 
 NODE.key    The node's private key, and then its key for signing control bundles. A satellite has its own,
             a control site has the key that those are derived from, and a plain station has none.
             Last come its keys for signing and verifying outputs.
+
+A host that only plans has the name HOST@planner, which no node can have. Its key file has only its private key.
 """
 
 import base64
@@ -42,6 +44,7 @@ _USES = x509.ExtendedKeyUsage(
 )
 _CONTROL_BUNDLE_KEY, _MAKER_KEYS = "OVERFLY CONTROL BUNDLE KEY", "OVERFLY MAKER KEYS"
 _KEY_BYTES = 32
+_PLANNER = "@planner"
 
 
 def sealing_key(secret: bytes) -> bytes:
@@ -74,6 +77,23 @@ def issue_credentials(fleet: Fleet, hosts: Mapping[str, str], folder: Path, secr
         more = {_CONTROL_BUNDLE_KEY: signing_key, _MAKER_KEYS: maker.seed + maker.ground_key}
         _write_key(folder / f"{node}.key", key, more)
         (folder / f"{node}.pem").write_bytes(authority.certify(key, names))
+
+
+def planning_name(host: str) -> str:
+    """Return the name in the certificate of a host that only plans."""
+    return host + _PLANNER
+
+
+def is_planning_host(name: str) -> bool:
+    return name.endswith(_PLANNER)
+
+
+def issue_planning_credentials(host: str, folder: Path) -> None:
+    """Write a certificate and a key for a host that only plans into `folder`, which has the authority's files."""
+    name, key = planning_name(host), ec.generate_private_key(ec.SECP256R1())
+    certificate = _Authority(folder).certify(key, [x509.OtherName(_BUNDLE_EID, _ia5_string(node_id(name)))])
+    _write_key(folder / f"{name}.key", key, {})
+    (folder / f"{name}.pem").write_bytes(certificate)
 
 
 def certified_node_id(certificate: bytes) -> str | None:

@@ -58,7 +58,7 @@ def test_hosts_that_share_an_address_are_still_a_cluster(
 
 
 def test_a_bundle_has_only_its_own_secrets(bundle: HostBundle) -> None:
-    assert not list(bundle.credentials.glob("*.key"))
+    assert [path.name for path in bundle.credentials.glob("*.key")] == ["ca.key"]
     for host in bundle.cluster.hosts:
         folder = bundle.folder / "hosts" / host.name
         assert HostBundle.open(folder).host == host

@@ -4,12 +4,13 @@
     credentials/ca.pem, world.json, sites.json       in every bundle
     credentials/all-named                            in every bundle, after a restore that has named all it wrote
     token  endpoints.json  hosts/NAME/               in the operator's bundle, which holds those of the hosts
+    credentials/ca.key                               there too: the key that lets a further host join
     earlier/N/                                       there too: the bundles from before each change of the world
     credentials/NODE.pem, NODE.key                   in the bundle of that node's host
     token                                            in the bundle of a control site's host
     SITE.started                                     there too, once the site has been started from it, or may have been
 
-Whenever the bundles are issued, they get a new certificate authority, whose key is not kept. So a host with an old
+Whenever the bundles are issued, they get a new certificate authority. So a host with an old
 bundle cannot talk to hosts with new ones, and a retired node's key is useless.
 
 The credentials hold only for the world and the mission clock that they were issued for, which `world.json` describes.
@@ -21,7 +22,7 @@ import re
 import secrets
 import shutil
 import tempfile
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from datetime import UTC, datetime
 from itertools import count
@@ -44,7 +45,14 @@ from overfly.runtime.etcd.owner import Owner
 from overfly.runtime.migrations.descriptions import founding_fleet, id_of_unnamed_cluster, upgraded_world
 from overfly.runtime.same_world import WorldDescription, describe_world, difference
 from overfly.security.tokens import new_token
-from overfly.security.trust import AUTHORITY, is_nodes_certificate, issue_credentials
+from overfly.security.trust import (
+    AUTHORITY,
+    AUTHORITY_KEY,
+    is_nodes_certificate,
+    issue_credentials,
+    issue_planning_credentials,
+    planning_name,
+)
 
 CLUSTER = "cluster.toml"
 FLEET = "fleet.toml"
@@ -155,6 +163,9 @@ class HostBundle(Struct, frozen=True):
         for host in self.cluster.hosts:
             if host.nodes and all((self.credentials / f"{node}.key").exists() for node in host.nodes):
                 return host
+        for name in self.cluster.planners:
+            if (self.credentials / f"{planning_name(name)}.key").exists():
+                return Host(name, address="")
         raise InputError(f"{self.folder}: has no host's keys; name one of the folders under {HOSTS}/")
 
 
@@ -196,6 +207,24 @@ def update(
         require_idle()
         _keep_earlier(folder)
     return _issue(folder, fleet_path, cluster, token, may_have_run=True, all_named=bundle.has_named_all)
+
+
+def add_planner(folder: Path, name: str) -> Path:
+    """Issue the bundle of one more host that only plans, and return its folder. All other bundles stay valid."""
+    operators, bundle = HostBundle.open(folder), folder / HOSTS / name
+    cluster = replace(operators.cluster, planners=(*operators.cluster.planners, name))
+    check_cluster(cluster, operators.fleet, folder / CLUSTER)
+    if not (operators.credentials / AUTHORITY_KEY).exists():
+        raise InputError(
+            f"{folder}: has no {CREDENTIALS}/{AUTHORITY_KEY}; name the operator's bundle. If this is it, renew all "
+            "bundles once with `overfly cluster update`"
+        )
+    with tempfile.TemporaryDirectory() as temporary:
+        issued = shutil.copytree(operators.credentials, Path(temporary) / CREDENTIALS)
+        issue_planning_credentials(name, issued)
+        _fill(bundle, folder / FLEET, cluster, issued, _key_files([planning_name(name)]))
+    write_durably(folder / CLUSTER, cluster_text(cluster).encode())
+    return bundle
 
 
 def _keep_earlier(folder: Path) -> None:
@@ -255,6 +284,29 @@ def _require_issuable(folder: Path, fleet: Fleet, cluster: Cluster) -> None:
         )
 
 
+def _key_files(names: Iterable[str]) -> list[str]:
+    return [f"{name}.{part}" for name in names for part in ("pem", "key")]
+
+
+def _fill(
+    bundle: Path, fleet_path: Path, cluster: Cluster, issued: Path, keys: Iterable[str], **more: bytes
+) -> None:
+    """Write one bundle: what all of them have, the files `keys` from the folder `issued`, and `more` files by name."""
+    bundle.mkdir(parents=True, exist_ok=True)
+    bundle.chmod(0o700)
+    # The operator's cluster file and fleet file are the originals, and nothing can make them again.
+    with replacing_files(bundle) as draft:
+        (draft / CREDENTIALS).mkdir()
+        copy_fleet(fleet_path, draft)
+        (draft / CLUSTER).write_text(cluster_text(cluster), encoding="utf-8")
+        for name in (AUTHORITY, _WORLD, _SITES, *keys):
+            shutil.copy(issued / name, draft / CREDENTIALS)
+        if (issued / _ALL_NAMED).exists():
+            (draft / CREDENTIALS / _ALL_NAMED).touch()
+        for name, content in more.items():
+            write_durably(draft / name, content)
+
+
 def _issue(
     folder: Path,
     fleet_path: Path,
@@ -271,36 +323,28 @@ def _issue(
         issue_credentials(fleet, cluster.addresses, issued, token.encode())
         (issued / _WORLD).write_bytes(msgspec.json.encode(_world(fleet, cluster)))
         (issued / _SITES).write_bytes(msgspec.json.encode((fleet.epoch, fleet.sites)))
-
-        def fill(bundle: Path, nodes: tuple[str, ...]) -> None:
-            bundle.mkdir(parents=True, exist_ok=True)
-            bundle.chmod(0o700)
-            keys = [f"{node}.{part}" for node in nodes for part in ("pem", "key")]
-            # The operator's cluster file and fleet file are the originals, and nothing can make them again.
-            with replacing_files(bundle) as draft:
-                (draft / CREDENTIALS).mkdir()
-                copy_fleet(fleet_path, draft)
-                (draft / CLUSTER).write_text(cluster_text(cluster), encoding="utf-8")
-                for name in (AUTHORITY, _WORLD, _SITES, *keys):
-                    shutil.copy(issued / name, draft / CREDENTIALS)
-                if all_named:
-                    (draft / CREDENTIALS / _ALL_NAMED).touch()
-                if bundle == folder or set(nodes) & set(fleet.sites):
-                    write_durably(draft / _TOKEN, f"{token}\n".encode())
-                # A host's own note goes when this bundle is installed there.
-                for site in set(nodes) & set(fleet.sites) if may_have_run else ():
-                    write_durably(draft / f"{site}{_STARTED}", b"")
+        for planner in cluster.planners:
+            issue_planning_credentials(planner, issued)
+        if all_named:
+            (issued / _ALL_NAMED).touch()
+        with_token = {_TOKEN: f"{token}\n".encode()}
 
         old = {bundle: _issued_files(bundle, folder) for bundle in folder.glob(f"{HOSTS}/*/")}
-        fill(folder, ())
+        _fill(folder, fleet_path, cluster, issued, [AUTHORITY_KEY], **with_token)
         notes = {note.stem: note for note in folder.glob(f"{HOSTS}/*/*{_STARTED}")}
         for files in old.values():
             for path in files:
                 path.unlink()
         for host in cluster.hosts:
-            fill(bundle := folder / HOSTS / host.name, host.nodes)
+            bundle, more = folder / HOSTS / host.name, {}
+            for site in set(host.nodes) & set(fleet.sites):
+                # A host's own note goes when this bundle is installed there.
+                more = with_token | ({f"{site}{_STARTED}": b""} if may_have_run else {})
+            _fill(bundle, fleet_path, cluster, issued, _key_files(host.nodes), **more)
             for site in notes.keys() & host.nodes:
                 notes[site].replace(bundle / notes[site].name)
+        for planner in cluster.planners:
+            _fill(folder / HOSTS / planner, fleet_path, cluster, issued, _key_files([planning_name(planner)]))
         for bundle, files in old.items():
             for inner in sorted({bundle, *(path.parent for path in files)}, reverse=True):
                 with suppress(OSError):  # Only an empty folder goes.

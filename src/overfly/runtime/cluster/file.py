@@ -2,6 +2,7 @@
 
 - Every node of the fleet is on exactly one host, and no two control sites are on the same one.
 - A host's nodes get consecutive ports in the order listed, starting at `first_port`.
+- A host in `planners` has no nodes, and only plans. It calls the control sites, so it needs no address.
 - Mission time follows from the wall clock alone, so hosts agree on it without exchanging messages.
 """
 
@@ -43,6 +44,7 @@ class _ClusterFile(Table, frozen=True):
     host: Annotated[tuple[Host, ...], Meta(min_length=1, max_length=10_000)]
     restored: ZonedTime | None = None
     id: Text | None = None
+    planners: Annotated[tuple[Text, ...], Meta(max_length=1000, description="a list of host names")] = ()
 
 
 class Cluster(Struct, frozen=True):
@@ -55,6 +57,8 @@ class Cluster(Struct, frozen=True):
     """
     id: str | None = None
     """Tells this cluster's data folders from any other's. Without one, `HostBundle.id` stands in."""
+    planners: tuple[str, ...] = ()
+    """The names of the hosts that only plan."""
 
     def mission_s(self, unix_s: float) -> float:
         """Return the mission time at a Unix time. It is negative before the start."""
@@ -84,7 +88,7 @@ def read_cluster(path: Path) -> Cluster:
     if not path.exists():
         raise InputError(f"{path}: is missing; `overfly cluster init` writes it")
     file = convert(read_toml(path), _ClusterFile, str(path))
-    return Cluster(file.speed, file.starts, file.host, file.restored, file.id)
+    return Cluster(file.speed, file.starts, file.host, file.restored, file.id, file.planners)
 
 
 def cluster_text(cluster: Cluster) -> str:
@@ -98,6 +102,8 @@ def cluster_text(cluster: Cluster) -> str:
         lines.append(f"restored = {cluster.restored.isoformat()}")
     if cluster.id is not None:
         lines.append(f"id = {json.dumps(cluster.id)}")
+    if cluster.planners:
+        lines.append(f"planners = {json.dumps(cluster.planners)}")
     for host in cluster.hosts:
         lines += ["", "[[host]]", f"name = {json.dumps(host.name)}", f"address = {json.dumps(host.address)}"]
         lines += [f"first_port = {host.first_port}", "nodes = ["]
@@ -108,7 +114,7 @@ def cluster_text(cluster: Cluster) -> str:
 
 def check_cluster(cluster: Cluster, fleet: Fleet, place: object) -> None:
     """Raise `InputError` unless names, addresses and ports are valid and every node is on one host that suits it."""
-    for name, count in Counter(host.name for host in cluster.hosts).items():
+    for name, count in Counter([*(host.name for host in cluster.hosts), *cluster.planners]).items():
         if count > 1 or not _NAME.fullmatch(name):
             raise InputError(f"{place}: host {name!r} needs a name of its own, of letters, digits and . _ -")
     placed = Counter(node for host in cluster.hosts for node in host.nodes)

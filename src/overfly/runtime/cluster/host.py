@@ -26,6 +26,7 @@ from overfly.model.errors import InputError
 from overfly.model.fields import suggestion
 from overfly.model.own_files import refuse_taken
 from overfly.model.timeouts import SAMPLE_WALL_S, SILENT_WALL_S
+from overfly.processes.parallel import usable_cores
 from overfly.processes.usage import Usage, live_cpu_s
 from overfly.runs.events import EventLog
 from overfly.runtime.clock import MissionClock
@@ -50,6 +51,7 @@ from overfly.runtime.node.database import DATABASE
 from overfly.runtime.node.site_folder import adopt_site, check_site, name_site
 from overfly.runtime.same_world import WorldDescription, describe_world, difference
 from overfly.runtime.stats import Stat
+from overfly.security.trust import planning_name
 from overfly.workloads.faults import read_faults, read_variation
 
 STATUS = "status.json"
@@ -207,6 +209,9 @@ def _deploy(bundle: HostBundle, folders: Folders, names: Sequence[str]) -> Deplo
     workers = planner_workers(fleet, beside_satellites=not all(map(fleet.is_station, names)))
     layout, several = bundle.cluster.layout(fleet), len(bundle.cluster.hosts) > 1
     deployment = Deployment(fleet, layout, folders, token, etcd, workers, bundle.credentials)
+    if not names:
+        name = planning_name(bundle.host.name)
+        deployment = replace(deployment, planner_workers=usable_cores(), planning_name=name)
     return replace(deployment, is_in_cluster=several, owner=bundle.owner, fleet_id=bundle.id, has_desks=True)
 
 

@@ -9,11 +9,11 @@
 import contextlib
 import gc
 import os
-import select
 import signal
 import socket
 import sys
 from functools import partial
+from multiprocessing.connection import wait
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -30,6 +30,7 @@ from overfly.runtime.host.contact_cache import FIRST_AHEAD_S, maintain_contact_c
 from overfly.runtime.host.first_uses import make_first_uses
 from overfly.runtime.layout import Deployment
 from overfly.runtime.node.disk_errors import ending_for_disk_errors
+from overfly.runtime.node.planning_host import run_planning_host
 from overfly.runtime.node.process import NodeProcess
 from overfly.runtime.overrun import guarded_for
 from overfly.runtime.supervision import CONTACT_CACHE, Exited, Start, Started, signal_group
@@ -62,7 +63,7 @@ class ForkServer:
         """Start children on request and report their exits, until the supervisor disconnects."""
         try:
             while True:
-                ready, _, _ = select.select([self._supervisor.connection, self._wakeup], [], [])
+                ready = wait([self._supervisor.connection, self._wakeup])
                 if self._wakeup in ready:
                     self._wakeup.recv(4096)
                     self._reap()
@@ -107,6 +108,8 @@ class ForkServer:
                 self._contacts.following(Almanac(self._deployment.changes)),
                 MissionClock.open(self._deployment.folders.clock),
             )
+        elif name == self._deployment.planning_name:
+            run_planning_host(self._deployment, name, self._planner)
         else:
             with ending_for_disk_errors(name):
                 NodeProcess(self._deployment, name, self._contacts).run(self._planner, founding=founding)

@@ -76,7 +76,9 @@ class Supervisor:
         self.link_faults = LinkFaults(folders.link_faults, fleet)
         self.stats = NodeStats(folders.stats, fleet)
         self.names = names
-        self._children = {name: _Child() for name in (*names, CONTACT_CACHE)}
+        self._children = {
+            name: _Child() for name in (*names, deployment.planning_name, CONTACT_CACHE) if name
+        }
         self._governor = Governor(speed, len(fleet.names))
         self._crashes = 0
         self._holds = 0

@@ -1,163 +1,140 @@
-"""Lets a leader whose planner workers are all busy borrow more from the other control sites.
+"""Lets a leader plan on other hosts: on those that only plan, and on the other control sites.
 
-- A loan is one connection between the two sites, with one new worker at its far end. The lender only forwards bytes, so
-  a borrowed worker gets the same messages as a local one: all reservations, and then every change, in order.
-- The worker's replica of the ledger therefore cannot miss a change: any failure that would lose one also ends the
-  connection, and the worker with it.
-- The leader checks and commits every proposed plan itself, and asks another worker if one is lost. So a lender that
-  is dead, frozen, slow or cut off can cost only time.
-- Nothing is borrowed from a site on the same host, since that site shares the same cores. Only a leader that can
-  start no worker of its own borrows from any site.
+- A *lender* keeps a connection open to every control site, on which it offers its workers. So a site need not know its
+  lenders in advance, and one can come or go at any time.
+- A *loan* begins when the leader sends a reset on that connection. All reservations follow, and then every change, in
+  order. The leader sends each change once to a lender, which passes it on to its workers.
+- The lender's replicas therefore cannot miss a change: any failure that would lose one also ends the connection.
+- A lender's workers serve whoever reset them last, so they stay warm from one leader to the next.
+- The leader checks and commits every proposed plan itself, and asks again if a loan ends. So a lender that is dead,
+  frozen, slow or cut off can cost only time.
 """
 
 import asyncio
 import contextlib
-import itertools
-import socket
-import time
-from collections import Counter
-from collections.abc import Awaitable, Callable, Collection, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable
 
 from overfly.aio.rpc import Channel, Streams
-from overfly.model.timeouts import CALL_WALL_S, FROZEN_WALL_S, SAMPLE_WALL_S
+from overfly.model.timeouts import (
+    BEAT_WALL_S,
+    CALL_WALL_S,
+    FROZEN_WALL_S,
+    PATIENCE_WALL_S,
+    ROUND_WALL_S,
+    SAMPLE_WALL_S,
+    SILENT_WALL_S,
+)
 from overfly.runtime.layout import Deployment
-from overfly.runtime.node.frozen import until_frozen
-from overfly.runtime.node.planners import PlannerPool, Report, Worker, kill, start_worker
-
-IDLE_WALL_S = 3 * FROZEN_WALL_S
-"""How long a borrowed worker may be idle before it is given back. Even an idle one is sent every ledger change."""
-
-_SAMPLES = 10
-_BUSY_SHARE = 0.5
-"""More workers are borrowed if every worker was busy in at least this share of the last `_SAMPLES` samples."""
-_CHUNK_BYTES = 2**18
+from overfly.runtime.node.planner_messages import AskOffer, Offer, Outcome, Solve, Update
+from overfly.runtime.node.planners import Loan, PlannerPool
+from overfly.security.trust import is_planning_host
 
 
-def lenders(deployment: Deployment, site: str) -> list[str]:
-    """Return the sites that `site` may borrow from: one control site on each other host."""
+def sites_apart(deployment: Deployment, site: str) -> set[str]:
+    """Return one control site on each host other than that of `site`. A site on the same host has the same cores."""
     hosts = deployment.layout.hosts
-    return list(
+    return set(
         {hosts[other]: other for other in deployment.fleet.sites if hosts[other] != hosts[site]}.values()
     )
 
 
 class Borrower:
-    """Adds borrowed workers to a pool while it is busy, and gives them back when they are idle."""
+    """Holds the offers that a site gets, and takes them up while the site leads."""
+
+    def __init__(
+        self, pool: PlannerPool, is_cut_from: Callable[[str], bool], log: Callable[..., None]
+    ) -> None:
+        self._pool, self._is_cut_from, self._log = pool, is_cut_from, log
+        self._offers: dict[str, Loan] = {}
+
+    async def run(self, leads: Callable[[], bool], wanted: int, apart: Collection[str]) -> None:
+        """Borrow from every host that only plans, and from the sites `apart` until there are `wanted` workers.
+
+        Only a leader that can start no worker of its own borrows from any site.
+        """
+        pool, stranded_wall_s = self._pool, 0.0
+        while True:
+            await asyncio.sleep(SAMPLE_WALL_S)
+            stranded_wall_s = stranded_wall_s + SAMPLE_WALL_S if pool.is_stranded else 0
+            if not leads():
+                for loan in pool.loans:
+                    loan.channel.close()
+                continue
+            for name, offer in sorted(self._offers.items(), key=lambda item: not is_planning_host(item[0])):
+                is_needed = (name in apart and pool.workers < wanted) or stranded_wall_s > SILENT_WALL_S
+                if offer.workers and offer not in pool.loans and (is_needed or is_planning_host(name)):
+                    self._log("planner_borrowed", lender=name, workers=offer.workers)
+                    offer.patience_wall_s, stranded_wall_s = PATIENCE_WALL_S, 0
+                    pool.begin_loan(offer)
+
+    async def hear(self, lender: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        """Attend to a lender's connection until it ends."""
+        channel = Channel[Offer | Outcome]((reader, writer), Offer | Outcome)
+        loan = self._offers[lender] = Loan(channel, lender)
+        watching = asyncio.create_task(self._watch(loan))
+        try:
+            while (word := await channel.receive()) and not self._is_cut_from(lender):
+                loan.patience_wall_s = CALL_WALL_S if loan in self._pool.loans else FROZEN_WALL_S
+                if isinstance(word, Offer):
+                    loan.workers = word.workers
+                else:
+                    self._pool.hear_lender(loan, word)
+        finally:
+            watching.cancel()
+        if self._offers.get(lender) is loan:
+            del self._offers[lender]
+        if loan in self._pool.loans:
+            self._pool.end_loan(loan)
+            self._log("planner_returned", lender=lender)
+
+    async def _watch(self, loan: Loan) -> None:
+        """Hang up on a lender that is silent. Beats are counted, so that a pause of this site is held against none."""
+        unasked_wall_s = CALL_WALL_S
+        while loan.patience_wall_s > 0:
+            if loan in self._pool.loans or unasked_wall_s >= CALL_WALL_S:
+                loan.say(AskOffer())
+                unasked_wall_s = 0
+            await asyncio.sleep(BEAT_WALL_S)
+            loan.patience_wall_s -= BEAT_WALL_S
+            unasked_wall_s += BEAT_WALL_S
+        loan.channel.close()
+
+
+class Lender:
+    """Offers a pool's workers to the control sites. `refuses` says whether a site may not have them at present."""
 
     def __init__(
         self,
         pool: PlannerPool,
         call: Callable[[str], Awaitable[Streams]],
-        hears: Callable[[str], bool],
-        log: Callable[..., None],
+        refuses: Callable[[str], bool] = lambda _: False,
     ) -> None:
-        self._pool, self._call, self._hears, self._log = pool, call, hears, log
-        self._loans: Counter[str] = Counter()
+        self._pool, self._call, self._refuses = pool, call, refuses
 
-    async def run(self, sites: Sequence[str], max_workers: int) -> None:
-        """Borrow one more worker from each reachable site whenever the pool stays busy, up to `max_workers` in all."""
-        async with asyncio.TaskGroup() as loans:
-            while sites and max_workers > 0:
-                if await self._busy_share() >= _BUSY_SHARE:
-                    heard = sorted(filter(self._hears, sites), key=self._loans.__getitem__)
-                    for site in heard[: max_workers - self._loans.total()]:
-                        self._loans[site] += 1
-                        loans.create_task(self._borrow(site))
+    async def run(self, sites: Iterable[str]) -> None:
+        await asyncio.gather(*map(self._keep_offering, sites))
 
-    async def stand_by(self, sites: Sequence[str]) -> None:
-        """Borrow a worker from one of `sites` in turn, whenever the pool has been left without any."""
-        stranded = 0
-        for site in itertools.cycle(sites):
-            await asyncio.sleep(SAMPLE_WALL_S)
-            stranded = stranded + 1 if self._pool.is_stranded else 0
-            if stranded >= _SAMPLES and self._hears(site):
-                self._loans[site] += 1
-                await self._borrow(site)
+    async def _keep_offering(self, site: str) -> None:
+        while True:
+            with contextlib.suppress(OSError):
+                streams = await self._call(site)
+                channel = Channel[Update | Solve | AskOffer](streams, Update | Solve | AskOffer)
+                with contextlib.closing(channel):
+                    await self._serve(site, channel)
+            await asyncio.sleep(ROUND_WALL_S)
 
-    async def _busy_share(self) -> float:
-        saturated = 0
-        for _ in range(_SAMPLES):
-            await asyncio.sleep(SAMPLE_WALL_S)
-            saturated += self._pool.saturated
-        return saturated / _SAMPLES
-
-    async def _borrow(self, site: str) -> None:
-        if channel := await self._ask(site):
-            worker = Worker(channel, channel.close, site)
-            self._log("planner_borrowed", lender=site)
-            watching = asyncio.create_task(self._watch(worker, site))
-            await self._pool.use_borrowed(worker)
-            watching.cancel()
-            self._log("planner_returned", lender=site)
-        self._loans[site] -= 1
-
-    async def _ask(self, site: str) -> Channel[Report] | None:
-        """Ask a site for a worker. Return None if it has none to spare, or does not answer."""
-        try:
-            channel = Channel[Report](await self._call(site), Report)
-        except OSError:
-            return None
-        with contextlib.suppress(TimeoutError):
-            if await asyncio.wait_for(channel.receive(), CALL_WALL_S):
-                return channel
-        channel.close()
-        return None
-
-    async def _watch(self, worker: Worker, site: str) -> None:
-        while self._hears(site) and time.monotonic() - worker.asked_wall_s < IDLE_WALL_S:
-            await asyncio.sleep(SAMPLE_WALL_S)
-        worker.end()
-
-
-class Lender:
-    """Starts workers for other control sites, and forwards their traffic."""
-
-    def __init__(
-        self,
-        fork_server: socket.socket,
-        sites: Collection[str],
-        max_workers: int,
-        is_cut_from: Callable[[str], bool],
-        reject: Callable[[str, str, str], None],
-    ) -> None:
-        self._fork_server, self._sites, self._max_workers = fork_server, sites, max_workers
-        self._is_cut_from, self._reject = is_cut_from, reject
-        self._loans: Counter[str] = Counter()
-        """The number of workers lent to each site.
-
-        The limit is per site, so that loans to a leader that has died do not block loans to its successor.
-        """
-
-    async def lend(self, site: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        if site not in self._sites:
-            return self._reject("terrestrial", site, "only a control site may borrow a planner")
-        if self._loans[site] >= self._max_workers:
-            return
-        self._loans[site] += 1
-        worker, ready = await start_worker(self._fork_server)
-        Channel((reader, writer), None).send(ready)
-        from_worker, to_worker = worker.streams
-        watching = asyncio.create_task(_kill_if_frozen(ready.pid))
-        await asyncio.gather(self._relay(site, reader, to_worker), self._relay(site, from_worker, writer))
-        watching.cancel()
-        kill(ready.pid)
-        self._loans[site] -= 1
-
-    async def _relay(self, site: str, source: asyncio.StreamReader, sink: asyncio.StreamWriter) -> None:
-        """Forward bytes from `source` to `sink` until the loan to `site` ends.
-
-        Then close `sink`, to end both directions.
-
-        The read timeout cannot end a healthy loan, because the borrower gives back an idle worker in half that time.
-        """
-        with contextlib.suppress(OSError):
-            while chunk := await asyncio.wait_for(source.read(_CHUNK_BYTES), 2 * IDLE_WALL_S):
-                if sink.is_closing() or self._is_cut_from(site):
-                    break
-                sink.write(chunk)
-        sink.transport.abort()
-
-
-async def _kill_if_frozen(pid: int) -> None:
-    await until_frozen(pid)
-    kill(pid)
+    async def _serve(self, site: str, channel: Channel[Update | Solve | AskOffer]) -> None:
+        """Do what a site asks, until it hangs up or the workers serve another. Raise `TimeoutError` if it is silent."""
+        pool, loop = self._pool, asyncio.get_running_loop()
+        async with asyncio.timeout(FROZEN_WALL_S) as silence:
+            while word := await channel.receive():
+                silence.reschedule(loop.time() + FROZEN_WALL_S)
+                if isinstance(word, AskOffer):
+                    channel.send(Offer(pool.own_workers))
+                elif self._refuses(site):
+                    return
+                elif isinstance(word, Solve):
+                    if not pool.solve(channel, word, channel.send):
+                        return
+                elif not pool.update(channel, word):
+                    return

@@ -1,4 +1,4 @@
-"""A control site's planner workers: processes that each hold a replica of the ledger.
+"""A host's planner workers: processes that each hold a replica of the ledger.
 
 - Changes and requests go down one channel for each worker, so a plan sees every change made before it started.
 - A worker is given one request at a time. The rest wait here: repairs first, then urgent jobs, then the others.
@@ -8,7 +8,7 @@
 - While every worker is held by a slow request, a spare one is started for those that wait.
 - A new job on which the planner raises an exception, or that takes too long, is refused. Reporting a temporary error
   instead would make its client retry for ever.
-- A worker may be borrowed from another site: see `lending.py`. The site's own workers are asked first.
+- A pool may borrow other hosts' workers, or lend its own: see `lending.py`. Its own workers are asked first.
 """
 
 import asyncio
@@ -21,7 +21,7 @@ import socket
 import time
 from collections.abc import Callable, Sequence
 from functools import partial
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from msgspec import Raw
 from msgspec.structs import replace
@@ -37,10 +37,24 @@ from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, FROZEN_WALL_S, HUNG
 from overfly.planning.moves import Proposer
 from overfly.processes.forks import fork
 from overfly.runtime.node.frozen import until_frozen, used_ticks
+from overfly.runtime.node.planner_messages import (
+    Apply,
+    Follow,
+    Outcome,
+    Raised,
+    Ready,
+    Reset,
+    Solve,
+    Solved,
+    Unsolved,
+    Update,
+)
+from overfly.security.trust import is_planning_host
 
 HUNG_REPAIR_WALL_S = 10 * HUNG_WALL_S
 """How long a repair may be planned. Its job has been promised, so only a planner that would never end is stopped."""
 _MAX_SPARES = 4
+_LENT = "the planner workers serve another leader"
 WORKER, SHARD = b"w", b"s"
 """The kinds of process that the fork server can be asked for."""
 
@@ -51,49 +65,16 @@ Waking a worker costs the site time, so changes are sent only with the next requ
 """
 
 
-class _Reset(Message, frozen=True):
-    pass
-
-
-class _Apply(Message, frozen=True):
-    change: Sequence[Reservations]
-
-
-class _Follow(Message, frozen=True):
-    versions: Sequence[FleetVersion]
-
-
-class _Solve(Message, frozen=True):
-    request: Raw
-    """An encoded `PlanRequest`. The worker decodes it as part of planning, so an invalid one fails only its own job."""
-
-
-class Ready(Message, frozen=True):
-    """A worker's first message."""
-
-    pid: int
-
-
-class _Result(Message, frozen=True):
-    proposal: Proposal
-    ms: float
-
-
-class _Raised(Message, frozen=True):
-    """The last message of a worker whose planner raised an exception."""
-
-
-_Command = _Reset | _Apply | _Follow | _Solve
-Report = Ready | _Result | _Raised
+_Report = Ready | Solved | Raised
 
 
 class _Task(NamedTuple):
-    """A request that waits for a worker. Tasks are served by rank, and then in order of arrival."""
+    """A request that waits for a worker, or is with one."""
 
     rank: int
-    serial: int
-    request: PlanRequest
-    outcome: Future[Proposal]
+    arrival: int
+    asked: Solve
+    answer: Callable[[Outcome], None]
     has_stood_still: bool = False
     """Whether a worker has stood still with it. If another does too, the request is the cause."""
 
@@ -127,37 +108,41 @@ def _work(planner: Proposer, connection: socket.socket) -> None:
     # Use batch scheduling. Otherwise Linux tends to wake a worker on the site's own CPU, and preempt the site.
     with contextlib.suppress(OSError):
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
-    site = BlockingChannel[_Command](connection, _Command)
+    site = BlockingChannel[Update | Solve](connection, Update | Solve)
     site.send(Ready(os.getpid()))
     while command := site.receive():
-        if isinstance(command, _Reset):
+        if isinstance(command, Reset):
             planner.ledger.clear()
             planner.almanac.set(())
-        elif isinstance(command, _Follow):
+        elif isinstance(command, Follow):
             planner.almanac.set(command.versions)
-        elif isinstance(command, _Apply):
+        elif isinstance(command, Apply):
             planner.ledger.apply(command.change)
         else:
             began = time.perf_counter()
             try:
                 proposal = planner.propose(codec.decode(command.request, PlanRequest))
             except Exception:
-                site.send(_Raised())
+                site.send(Raised())
                 raise
             ms = (time.perf_counter() - began) * 1000
-            site.send(_Result(proposal, ms))
+            site.send(Solved(command.serial, Raw(codec.encode(proposal)), ms))
 
 
-async def start_worker(fork_server: socket.socket) -> tuple[Channel[Report], Ready]:
+async def _start_worker(fork_server: socket.socket) -> tuple[Channel[_Report], Ready]:
     """Have the fork server start a worker. Return the channel to it, and its first message."""
     while True:
         ours, theirs = socket.socketpair()
         with theirs:
             socket.send_fds(fork_server, [WORKER], [theirs.fileno()])
-        channel = await Channel[Report].open(ours, Report)
+        channel = await Channel[_Report].open(ours, _Report)
         if isinstance(ready := await channel.receive(), Ready):
             return channel, ready
         channel.close()
+
+
+def _refuse(task: _Task, obstacle: Obstacle) -> None:
+    task.answer(Solved(task.asked.serial, Raw(codec.encode(Proposal.of(Refusal(obstacle))))))
 
 
 def kill(pid: int) -> None:
@@ -165,19 +150,11 @@ def kill(pid: int) -> None:
         os.kill(pid, signal.SIGKILL)
 
 
-class Worker:
-    """The pool's handle on one worker. `end` stops the worker, and `lender` is the site that lent it, if any."""
+class _Replica:
+    """The pool's end of a channel to a worker or a lender."""
 
-    def __init__(self, channel: Channel[Report], end: Callable[[], None], lender: str | None = None) -> None:
+    def __init__(self, channel: Channel[Any]) -> None:
         self.channel = channel
-        self.end = end
-        self.lender = lender
-        self.task: _Task | None = None
-        self.asked_wall_s = time.monotonic()
-        self.busy_wall_s = 0.0
-        """For how long it has had its task, without any time for which this site was frozen."""
-        self.is_dismissed = False
-        """Whether the pool has ended it."""
         self._unsent: list[bytes] = []
 
     def send(self, command: bytes, *, flush: bool = False) -> None:
@@ -186,9 +163,31 @@ class Worker:
             self.channel.send_encoded(*self._unsent)
             self._unsent.clear()
 
-    def ask(self, task: _Task) -> None:
-        self.task, self.asked_wall_s = task, time.monotonic()
-        self.send(codec.encode(_Solve(Raw(codec.encode(task.request)))), flush=True)
+    def say(self, message: Message) -> None:
+        """Send a message at once, after the changes that were buffered."""
+        self.send(codec.encode(message), flush=True)
+
+
+class Loan(_Replica):
+    """The workers that `lender` offers, and the tasks that they have, by their serials."""
+
+    def __init__(self, channel: Channel[Any], lender: str) -> None:
+        super().__init__(channel)
+        self.lender, self.workers = lender, 0
+        self.tasks: dict[int, _Task] = {}
+        self.patience_wall_s = FROZEN_WALL_S
+        """For how much longer the lender may be silent."""
+
+
+class _Worker(_Replica):
+    def __init__(self, channel: Channel[_Report], pid: int) -> None:
+        super().__init__(channel)
+        self._pid = pid
+        self.task: _Task | None = None
+        self.busy_wall_s = 0.0
+        """For how long it has had its task, without any time for which this site was frozen."""
+        self.is_dismissed = False
+        """Whether the pool has ended it."""
 
     def take_task(self) -> _Task:
         task, self.task, self.busy_wall_s = self.task, None, 0.0
@@ -198,7 +197,7 @@ class Worker:
     def dismiss(self) -> None:
         if not self.is_dismissed:
             self.is_dismissed = True
-            self.end()
+            kill(self._pid)
             self.channel.close()
 
 
@@ -208,23 +207,25 @@ class PlannerPool:
     def __init__(
         self, fork_server: socket.socket, log: Callable[..., None], on_crash: Callable[[], None]
     ) -> None:
-        self.workers = 0
+        self.own_workers = 0
+        self.loans: list[Loan] = []
+        self._user: object = self
+        """Whose ledger the replicas follow: this site's, or that of whoever has borrowed the workers."""
         self._fork_server = fork_server
         self._log = log
         self._on_crash = on_crash
         self._held: dict[str, Reservations] = {}
         self._versions: Sequence[FleetVersion] = ()
-        self._workers: list[Worker] = []
-        self._spares: list[Worker] = []
+        self._workers: list[_Worker] = []
+        self._spares: list[_Worker] = []
         self._starting = 0
         """How many local workers are being started."""
         self._queue: list[_Task] = []
         self._order = itertools.count()
-        self._latest: PlanRequest | None = None
 
     async def run(self, workers: int) -> None:
         """Keep `workers` local planner workers running, and replace any that dies, until cancelled."""
-        self.workers += workers
+        self.own_workers = workers
         try:
             async with asyncio.TaskGroup() as tasks:
                 for _ in range(workers):
@@ -237,61 +238,93 @@ class PlannerPool:
             raise errors.exceptions[0] from None  # Every worker fails alike once the fork server is gone.
 
     @property
-    def saturated(self) -> bool:
-        return all(worker.task is not None for worker in self._workers)
+    def workers(self) -> int:
+        return self.own_workers + sum(loan.workers for loan in self.loans)
 
     @property
     def is_stranded(self) -> bool:
         """Whether requests wait, and there is no worker at all."""
-        return bool(self._queue) and not self._workers
+        return bool(self._queue) and not self._workers and not self.loans
 
     def reset(self) -> None:
-        self._held.clear()
-        self._versions = ()
-        self._broadcast(_Reset())
+        self.update(self, Reset())
 
     def follow(self, versions: Sequence[FleetVersion]) -> None:
-        self._versions = versions
-        self._broadcast(_Follow(versions))
+        self.update(self, Follow(versions))
 
     def apply(self, change: Sequence[Reservations]) -> None:
-        for new in change:
-            self._held[new.owner] = new
-            if not new.packed:
-                del self._held[new.owner]
-        self._broadcast(_Apply(change))
+        self.update(self, Apply(change))
 
     def plan(self, request: PlanRequest) -> Future[Proposal]:
-        rank = 0 if request.progress is not None else 1 if request.job.priority == "urgent" else 2
+        key, is_repair = request.job.key, request.progress is not None
+        rank = 0 if is_repair else 1 if request.job.priority == "urgent" else 2
         if request.aim == "improve" and (request.moves or request.regroup is not None):
-            rank = 3  # Nobody waits for an exchange. Nor will it do as a warm-up, since it needs its jobs' plans.
+            rank = 3  # Nobody waits for an exchange.
+        proposal: Future[Proposal] = Future()
+
+        def answer(outcome: Outcome) -> None:
+            if isinstance(outcome, Unsolved):
+                return proposal.fail(Unavailable(outcome.reason))
+            if outcome.ms is not None:
+                where = {"lender": outcome.lender} if outcome.lender else {}
+                self._log("planned", job=key, ms=outcome.ms, repair=is_repair, **where)
+            proposal.resolve(codec.decode(outcome.proposal, Proposal))
+
+        asked = Solve(next(self._order), rank, key, is_repair, Raw(codec.encode(request)))
+        if not self.solve(self, asked, answer):
+            proposal.fail(Unavailable(_LENT))
+        return proposal
+
+    def update(self, user: object, update: Update) -> bool:
+        """Change every replica, and return True, if `user` was the last to reset them."""
+        if isinstance(update, Reset):
+            self._user, self._held, self._versions = user, {}, ()
+            unserved, self._queue = self._queue, []
+            for task in unserved:
+                task.answer(Unsolved(task.asked.serial, _LENT))
+        elif user is not self._user:
+            return False
+        elif isinstance(update, Follow):
+            self._versions = update.versions
         else:
-            self._latest = request
-        outcome: Future[Proposal] = Future()
-        heapq.heappush(self._queue, _Task(rank, next(self._order), request, outcome))
+            for new in update.change:
+                self._held[new.owner] = new
+                if not new.packed:
+                    del self._held[new.owner]
+        encoded = codec.encode(update)
+        for replica in (*self._workers, *self.loans):
+            replica.send(encoded)
+        return True
+
+    def solve(self, user: object, asked: Solve, answer: Callable[[Outcome], None]) -> bool:
+        """Queue a request, and return True, if `user` was the last to reset the replicas."""
+
+        def answer_if_still_theirs(outcome: Outcome) -> None:
+            answer(outcome if user is self._user else Unsolved(asked.serial, _LENT))
+
+        if is_theirs := user is self._user:
+            heapq.heappush(self._queue, _Task(asked.rank, next(self._order), asked, answer_if_still_theirs))
+            self._dispatch()
+        return is_theirs
+
+    def begin_loan(self, loan: Loan) -> None:
+        self._fill(loan)
+        self.loans.append(loan)
         self._dispatch()
-        return outcome
 
-    async def use_borrowed(self, worker: Worker) -> None:
-        """Use a borrowed worker until its channel ends, and then give its unfinished task to another worker.
+    def hear_lender(self, loan: Loan, outcome: Outcome) -> None:
+        if task := loan.tasks.pop(outcome.serial, None):
+            task.answer(replace(outcome, lender=loan.lender) if isinstance(outcome, Solved) else outcome)
+            self._dispatch()
 
-        The worker first plans the latest job as a warm-up, and that plan is discarded. A new worker's first plan is
-        slow, and would be out of date by the time it arrived.
-        """
-        self._add(worker)
-        if self._latest is not None:
-            worker.ask(_Task(0, 0, replace(self._latest, progress=None), Future()))
-            is_warm = isinstance(await worker.channel.receive(), _Result)
-            if worker.task is not None:
-                worker.take_task()
-            if not is_warm:
-                return self._remove(worker)
-        self.workers += 1
-        await self._serve(worker)
-        self.workers -= 1
-        self._requeue(worker)
+    def end_loan(self, loan: Loan) -> None:
+        """Give a lender's unfinished tasks to other workers."""
+        self.loans.remove(loan)
+        for task in loan.tasks.values():
+            heapq.heappush(self._queue, task)
+        self._dispatch()
 
-    def _requeue(self, worker: Worker) -> None:
+    def _requeue(self, worker: _Worker) -> None:
         if worker.task is not None:
             heapq.heappush(self._queue, worker.take_task())
             self._dispatch()
@@ -302,15 +335,14 @@ class PlannerPool:
             if (task := worker.task) is None or worker.is_dismissed:
                 continue
             worker.busy_wall_s += BEAT_WALL_S
-            is_repair = task.request.progress is not None
-            if worker.busy_wall_s > (HUNG_REPAIR_WALL_S if is_repair else HUNG_WALL_S):
-                self._log("planner_hung", job=task.request.job.key)
+            if worker.busy_wall_s > (HUNG_REPAIR_WALL_S if task.asked.is_repair else HUNG_WALL_S):
+                self._log("planner_hung", job=task.asked.job)
                 worker.take_task()
                 worker.dismiss()
-                if is_repair:
-                    task.outcome.fail(Unavailable("the planner worker hung"))
+                if task.asked.is_repair:
+                    task.answer(Unsolved(task.asked.serial, "the planner worker hung"))
                 else:
-                    task.outcome.resolve(Proposal.of(Refusal(Obstacle.TOO_SLOW_TO_PLAN)))
+                    _refuse(task, Obstacle.TOO_SLOW_TO_PLAN)
 
     def _adjust_spares(self, tasks: asyncio.TaskGroup) -> None:
         are_slow = [worker.busy_wall_s >= CALL_WALL_S for worker in self._workers]
@@ -320,16 +352,24 @@ class PlannerPool:
             for spare in (spare for spare in self._spares if spare.task is None):
                 spare.dismiss()
 
-    def _broadcast(self, command: _Command) -> None:
-        encoded = codec.encode(command)
-        for worker in self._workers:
-            worker.send(encoded)
-
     def _dispatch(self) -> None:
         # Always prefer the earliest workers in the list, so that a few do most of the work and keep their caches warm.
         for worker in self._workers:
             if self._queue and worker.task is None and not worker.is_dismissed:
-                worker.ask(heapq.heappop(self._queue))
+                worker.task = heapq.heappop(self._queue)
+                worker.say(worker.task.asked)
+        while self._queue and (free := self._free_loans()):
+            # A control site has other work too, so it is asked last.
+            loan = min(
+                free, key=lambda loan: (not is_planning_host(loan.lender), len(loan.tasks) / loan.workers)
+            )
+            task = heapq.heappop(self._queue)
+            loan.tasks[task.asked.serial] = task
+            loan.say(task.asked)
+
+    def _free_loans(self) -> list[Loan]:
+        """Return the loans that have an idle worker. What is borrowed is never lent on."""
+        return [loan for loan in self.loans if len(loan.tasks) < loan.workers and self._user is self]
 
     async def _keep_worker(self) -> None:
         while True:
@@ -338,10 +378,11 @@ class PlannerPool:
     async def _run_worker(self, *, is_spare: bool = False) -> None:
         """Start a local worker and use it until it ends. Then settle the request that it had."""
         self._starting += 1
-        channel, ready = await start_worker(self._fork_server)
+        channel, ready = await _start_worker(self._fork_server)
         self._starting -= 1
-        worker = Worker(channel, partial(kill, ready.pid))
-        self._add(worker)
+        worker = _Worker(channel, ready.pid)
+        self._fill(worker)
+        self._workers.append(worker)
         self._spares += [worker] * is_spare
         watching = [
             asyncio.create_task(watch(worker, ready.pid))
@@ -356,27 +397,27 @@ class PlannerPool:
         if worker.is_dismissed:
             return self._requeue(worker)
         self._on_crash()
-        self._log("planner_died", job=worker.task.request.job.key if worker.task else None)
+        self._log("planner_died", job=worker.task.asked.job if worker.task else None)
         if worker.task is not None:
-            _, _, request, outcome, _ = worker.take_task()
-            if has_raised and request.progress is None:
-                outcome.resolve(Proposal.of(Refusal(Obstacle.PLANNER_FAILED)))
+            task = worker.take_task()
+            if has_raised and not task.asked.is_repair:
+                _refuse(task, Obstacle.PLANNER_FAILED)
             else:
-                outcome.fail(Unavailable("the planner worker died"))
+                task.answer(Unsolved(task.asked.serial, "the planner worker died"))
 
-    async def _dismiss_if_frozen(self, worker: Worker, pid: int) -> None:
+    async def _dismiss_if_frozen(self, worker: _Worker, pid: int) -> None:
         await until_frozen(pid)
         self._log("planner_frozen")
         worker.dismiss()
 
-    async def _dismiss_if_still(self, worker: Worker, pid: int) -> None:
+    async def _dismiss_if_still(self, worker: _Worker, pid: int) -> None:
         last, still_wall_s = None, 0.0
         while True:
             await asyncio.sleep(BEAT_WALL_S)
             if (task := worker.task) is None or task.has_stood_still:
                 last = None
                 continue
-            sample = task.serial, used_ticks(pid)
+            sample = task.arrival, used_ticks(pid)
             last, still_wall_s = sample, still_wall_s + BEAT_WALL_S if sample == last else 0
             # A worker that has a request, and has not run at all for so long, is frozen too, as by its cgroup or its
             # disk.
@@ -385,29 +426,18 @@ class PlannerPool:
                 worker.task = task._replace(has_stood_still=True)
                 return worker.dismiss()
 
-    def _add(self, worker: Worker) -> None:
-        if self._versions:
-            worker.send(codec.encode(_Follow(self._versions)))
-        for reservations in self._held.values():
-            worker.send(codec.encode(_Apply([reservations])))
-        self._workers.append(worker)
-        self._workers.sort(key=lambda worker: worker.lender is not None)
+    def _fill(self, replica: _Replica) -> None:
+        changes = (Apply([reservations]) for reservations in self._held.values())
+        for update in (Reset(), Follow(self._versions), *changes):
+            replica.send(codec.encode(update))
 
-    def _remove(self, worker: Worker) -> None:
-        self._workers.remove(worker)
-        worker.channel.close()
-
-    async def _serve(self, worker: Worker) -> bool:
+    async def _serve(self, worker: _Worker) -> bool:
         """Handle a worker's results until its channel ends. Return whether its planner raised an exception."""
         self._dispatch()
-        where = {"lender": worker.lender} if worker.lender else {}
-        while isinstance(result := await worker.channel.receive(), _Result) and not worker.is_dismissed:
-            _, _, request, outcome, _ = worker.take_task()
-            self._log(
-                "planned", job=request.job.key, ms=result.ms, repair=request.progress is not None, **where
-            )
-            # Resolve first, so that the new reservations reach the replicas before the next request does.
-            outcome.resolve(result.proposal)
+        while isinstance(result := await worker.channel.receive(), Solved) and not worker.is_dismissed:
+            # Answer first, so that the new reservations reach the replicas before the next request does.
+            worker.take_task().answer(result)
             self._dispatch()
-        self._remove(worker)
-        return isinstance(result, _Raised)
+        self._workers.remove(worker)
+        worker.channel.close()
+        return isinstance(result, Raised)

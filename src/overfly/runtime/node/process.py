@@ -41,7 +41,7 @@ from overfly.runtime.etcd.owner import Owner
 from overfly.runtime.layout import Deployment
 from overfly.runtime.migrations.folders import upgrade_files
 from overfly.runtime.node.disk_errors import DISK_ERROR, ending_for_disk_errors
-from overfly.runtime.node.lending import Borrower, Lender, lenders
+from overfly.runtime.node.lending import Borrower, Lender, sites_apart
 from overfly.runtime.node.planners import PlannerPool, start_fork_server
 from overfly.runtime.node.ports import (
     ProcessHost,
@@ -147,9 +147,6 @@ class NodeProcess:
         host.listeners.append(self._note_loss)
         host.planners = pool = PlannerPool(fork_server, host.log, partial(self._count, Stat.WORKER_CRASHES))
         host.shards = self._shards = ForkedShards(host, fork_server, partial(self._count, Stat.LAGS))
-        is_cut_from = partial(host.link_faults.cut, name)
-        lender = Lender(fork_server, self._fleet.sites, deployment.planner_workers, is_cut_from, host.reject)
-        host.network.on_stream = lender.lend
         await _or_crash(
             host,
             self._hear_api_process(proxy, host),
@@ -189,17 +186,27 @@ class NodeProcess:
         core.membership.is_founding = is_new
         metrics = Metrics(core, self._deployment.folders.node(self._name), self._shards.cpu_s)
         host.listeners.append(metrics.note)
+        sites = [site for site in self._fleet.sites if site != self._name]
+
+        def is_cut_from(other: str) -> bool:
+            return other in sites and host.link_faults.cut(self._name, other)
+
+        borrower = Borrower(pool, is_cut_from, host.log)
+        lender = Lender(pool, host.network.offer, lambda site: core.claims_term or is_cut_from(site))
+        host.network.on_offer = borrower.hear
         await self._start(host, core)
-        borrower = Borrower(pool, host.network.open_stream, core.membership.hears, host.log)
-        short = workers_wanted(self._fleet) - self._deployment.planner_workers
         await asyncio.gather(
             self._beat(host, core),
             self._open_api(host, core, metrics, relay),
             self._watch_backlog(core),
             free_ended_terms(lambda: core.terms_ended),
             metrics.watch_lag(),
-            borrower.run(lenders(self._deployment, self._name), short),
-            borrower.stand_by([site for site in self._fleet.sites if site != self._name]),
+            borrower.run(
+                lambda: core.claims_term,
+                workers_wanted(self._fleet),
+                sites_apart(self._deployment, self._name),
+            ),
+            lender.run(sites),
         )
 
     async def _open_api(

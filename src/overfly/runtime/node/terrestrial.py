@@ -7,8 +7,8 @@
 - A plain station may have been taken over. So its messages have a largest size, only one long one is gathered at a
   time, and it has only a few connections. The newest always wins, since an older one may be dead.
 - Both ends drop a connection as soon as they find that a fault has cut them apart.
-- A connection may instead become a two-way stream, which is how a site borrows a planner worker, and how it asks a
-  station how far the job records had got.
+- A connection may instead become a two-way stream, which is how a site is offered planner workers, and how it asks a
+  station how far the job records had got. A host that only plans may call, but only to make its offer.
 """
 
 import asyncio
@@ -24,6 +24,7 @@ from overfly.model.timeouts import CALL_WALL_S, POLL_WALL_S
 from overfly.runtime.etcd.witnesses import Witness
 from overfly.runtime.radio.context import tell
 from overfly.security.identity import Address, Handler, Identity
+from overfly.security.trust import is_planning_host
 
 BACKLOG_BYTES = 64 * 1024 * 1024
 """Messages to a peer are dropped while more than this is waiting for it."""
@@ -42,7 +43,7 @@ _USER_TIMEOUT_WALL_MS = 3000
 Without it, TCP's exponential backoff would keep a connection silent long after a partition has healed.
 """
 _SERVICE = "terrestrial"
-_STREAM = b"stream"
+OFFER = b"planners"
 _WITNESS = b"witness"
 
 
@@ -65,6 +66,21 @@ def _write(writer: asyncio.StreamWriter, message: bytes) -> None:
     for start in range(0, max(len(message), 1), LONG_BYTES):
         if not writer.is_closing():
             writer.write((b"" if start else length) + message[start : start + LONG_BYTES])
+
+
+async def _call(identity: Identity, addresses: Mapping[str, Address], station: str) -> Streams:
+    async with asyncio.timeout(CALL_WALL_S):
+        return await identity.call(_SERVICE, station, addresses[station])
+
+
+async def open_stream(
+    identity: Identity, addresses: Mapping[str, Address], purpose: bytes, station: str
+) -> Streams:
+    """Open a two-way stream to a station. Raises OSError if the station cannot be reached."""
+    reader, writer = await _call(identity, addresses, station)
+    if not writer.is_closing():
+        writer.write(frame(purpose))
+    return reader, writer
 
 
 class Terrestrial:
@@ -90,16 +106,18 @@ class Terrestrial:
         """Each station's connection for short messages, and that for long ones."""
         self.long_bytes = dict.fromkeys(addresses, 0)
         """How many bytes of long messages have come from each station, whether or not their message is whole."""
-        self.on_stream: Handler | None = None
+        self.on_offer: Handler | None = None
         self.witness: Witness | None = None
 
     def start(self, hear: Callable[[str, bytes], None]) -> None:
         """Start listening for other stations. `hear` gets each sender and message, but never before this returns."""
         self._hear = hear
         listener = socket.create_server(self._addresses[self._name])
-        self._server = asyncio.create_task(
-            self._identity.answer(_SERVICE, listener, self._addresses, self._listen)
-        )
+        self._server = asyncio.create_task(self._identity.answer(_SERVICE, listener, self, self._listen))
+
+    def __contains__(self, caller: object) -> bool:
+        """Return whether `caller` may connect."""
+        return caller in self._addresses or (self.on_offer is not None and is_planning_host(str(caller)))
 
     def tell(self, station: str, message: bytes) -> None:
         peer = self._peers[station][len(message) > LONG_BYTES]
@@ -119,27 +137,24 @@ class Terrestrial:
             if peer.task is None:
                 peer.task = asyncio.create_task(self._keep(peer, station))
 
-    async def open_stream(self, station: str) -> Streams:
-        """Open a two-way stream to a station's `on_stream`. Raises OSError if the station cannot be reached."""
-        return await self._open(station, _STREAM)
+    async def offer(self, site: str) -> Streams:
+        """Open a stream to a site's `on_offer`. Raises OSError if the site cannot be reached."""
+        return await self._open(site, OFFER)
 
     async def call_witness(self, station: str) -> Streams:
         """Open a stream to a station's `witness`. Raises OSError if the station cannot be reached."""
-        if self._cut(self._name, station):
-            raise ConnectionRefusedError
         return await self._open(station, _WITNESS)
 
     async def _open(self, station: str, purpose: bytes) -> Streams:
-        reader, writer = await self._call(station)
-        if not writer.is_closing():
-            writer.write(frame(purpose))
-        return reader, writer
+        if self._cut(self._name, station):
+            raise ConnectionRefusedError
+        return await open_stream(self._identity, self._addresses, purpose, station)
 
     async def _keep(self, peer: _Peer, station: str) -> None:
         """Connect to a station, and connect again for as long as messages are waiting for it."""
         while peer.waiting:
             try:
-                reader, peer.writer = await self._call(station)
+                reader, peer.writer = await _call(self._identity, self._addresses, station)
             except OSError:
                 peer.clear()
                 await asyncio.sleep(POLL_WALL_S)
@@ -154,10 +169,6 @@ class Terrestrial:
             peer.writer.transport.abort()
             peer.writer = None
         peer.task = None
-
-    async def _call(self, station: str) -> Streams:
-        async with asyncio.timeout(CALL_WALL_S):
-            return await self._identity.call(_SERVICE, station, self._addresses[station])
 
     async def _next_message(self, sender: str, reader: asyncio.StreamReader) -> bytes | None:
         """Return the next message, or None if the stream has ended or broken. Count a long one's bytes as they come."""
@@ -193,6 +204,12 @@ class Terrestrial:
         return True
 
     async def _listen(self, sender: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        if is_planning_host(sender):
+            if await read_frame(reader, len(OFFER)) != OFFER:
+                return self._identity.reject(
+                    _SERVICE, sender, "a host that only plans may only offer planners"
+                )
+            return await self._hear_offer(sender, reader, writer)
         callers = self._callers[sender]
         callers.append(reader)
         if len(callers) > MAX_CONNECTIONS and sender not in self._sites:
@@ -202,6 +219,14 @@ class Terrestrial:
         finally:
             if reader in callers:
                 callers.remove(reader)
+
+    async def _hear_offer(
+        self, sender: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        if sender not in self._sites and not is_planning_host(sender):
+            self._identity.reject(_SERVICE, sender, "a plain station may not lend planners")
+        elif self.on_offer is not None:
+            await self.on_offer(sender, reader, writer)
 
     async def _take_messages(
         self, sender: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
@@ -216,10 +241,8 @@ class Terrestrial:
                         sender, (reader, writer), partial(self._cut, sender, self._name)
                     )
                 return
-            if message == _STREAM:
-                if self.on_stream is not None:
-                    await self.on_stream(sender, reader, writer)
-                return
+            if message == OFFER:
+                return await self._hear_offer(sender, reader, writer)
             # An exception in the core must crash the node, and not just this task.
             if sender in self._sites:
                 asyncio.get_running_loop().call_soon(self._hear, sender, message)

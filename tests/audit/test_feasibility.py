@@ -362,3 +362,21 @@ def test_room_that_is_taken_excuses_only_if_a_fault_has_kept_another_jobs_data_t
     draft.events[-1] |= flaw
     late = [str(v) for v in check(draft.write()).violations if v.rule == Rule.LATE and "job j" in str(v)]
     assert [objection in message for message in late] == [True] if objection else not late
+
+
+@pytest.mark.parametrize("was_displaced", [True, False])
+def test_a_job_that_has_lost_its_room_to_a_fault_may_take_anothers_for_the_same(
+    draft: Draft, was_displaced: bool
+) -> None:
+    make_late(draft)
+    for key, nodes in (("k", [SPARE, WORKER]), ("first", ["e-005", SPARE])):
+        draft.workload.append({"at": 10, "job": draft.job | {"key": key}})
+        draft.log(11, "alpha", "booked", job=key, nodes=nodes)
+        draft.stored(30, nodes[1], "cap", nodes[0], job=key)
+    draft.fault(20, "blackout", "e-005", 20)
+    taken = {"kind": "room_taken", "about": ["e-005"]}
+    if was_displaced:
+        draft.log(50, SPARE, "failure", jobs=["k"], store=SPARE, by="first", **taken)
+    draft.log(60, WORKER, "failure", jobs=["j"], store=WORKER, by="k", **taken)
+    late = [v for v in check(draft.write()).violations if v.rule == Rule.LATE and "job j" in str(v)]
+    assert bool(late) != was_displaced

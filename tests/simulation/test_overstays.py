@@ -4,9 +4,17 @@ from pathlib import Path
 
 import pytest
 
+from overfly.audit.check import check
+from overfly.audit.context import Audit
+from overfly.audit.feasibility import explained
+from overfly.audit.record import read_record
+from overfly.contacts.plan import ContactPlan
+from overfly.contacts.routes import Router
+from overfly.model.variation import EXACT, Variation
 from tests.simulation.stage import Stage, job
 from tests.simulation.test_capture_terms import asking
 from tests.simulation.test_untouched_jobs import Timed, below
+from tests.swarm.fleets import ALL_SHAPES
 from tests.swarm.jobs import Json
 
 HOUR_S = 3600
@@ -21,19 +29,25 @@ def waiting(key: str) -> Json:
     return waits
 
 
-def in_turn(folder: Path) -> tuple[Stage, str]:
+def in_turn(folder: Path, variation: Variation = EXACT, size_mb: float = 3200) -> tuple[Stage, str]:
     """Job b books nearly all of a store, for hours after three other jobs should have left. Return it too."""
     earlier = [(200 + 20 * i, waiting(f"a{i}")) for i in range(3)]
     rehearsal = Timed(folder / "rehearsal", "tight", earlier)
     rehearsal.run(290)
     store, start_s = rehearsal.plan("a0").tasks[0].node, rehearsal.plan("a2").delivery_s + 2 * HOUR_S
-    later = job("b", ("cap", "capture"), size_mb=3200, not_before_s=start_s - 300, deadline_s=40_000)
-    stage = Timed(
-        folder / "run", "tight", [*earlier, (300, asking(later, **below("tight", store, start_s + 60)))]
-    )
+    later = job("b", ("cap", "capture"), size_mb=size_mb, not_before_s=start_s - 300, deadline_s=40_000)
+    jobs = [*earlier, (300, asking(later, **below("tight", store, start_s + 60)))]
+    stage = Timed(folder / "run", "tight", jobs, variation=variation)
     stage.run(350)
     assert stage.plan("b").tasks[0].node == store
     return stage, store
+
+
+def has_a_true_cause(folder: Path) -> bool:
+    """Whether the check accepts a `room_taken` that names job b for the data of job a0."""
+    audit = Audit(read_record(folder / "run" / "record"))
+    audit.setbacks["b"] = [failure for failure in audit.setbacks["b"] if failure.by == "a0"]
+    return explained(audit, audit.job_logs["b"])
 
 
 def test_without_a_fault_jobs_use_the_same_room_one_after_another(tmp_path: Path) -> None:
@@ -57,3 +71,29 @@ def test_a_late_job_keeps_its_data_and_the_job_that_needs_its_room_is_named_and_
     taken = stage.all("failure", kind="room_taken", jobs=["b"], store=store)
     assert taken and all(far.node in event["about"] for event in taken)
     assert not stage.all("failure", kind="store_full") and stage.all("captured", job="b")[0]["node"] != store
+
+
+def test_room_that_slow_steps_keep_taken_is_blamed_on_their_node(tmp_path: Path) -> None:
+    stage, _ = in_turn(tmp_path, Variation(1, step_time=(1000, 1000)))
+    stage.judge()  # The swarm's bound on repairs is not made for steps that take hours longer than planned.
+    assert not check(tmp_path / "run" / "record").violations
+    assert has_a_true_cause(tmp_path) and stage.all("delivered", job="b")
+    assert not stage.all("failure", kind="store_full")
+
+
+def test_room_that_stays_taken_since_word_of_an_end_is_lost_is_blamed_on_its_carriers(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    at_once = ALL_SHAPES["tight"]._replace(tables="\n[policy.transfers]\nfar_ahead_s = 100_000\n")
+    monkeypatch.setitem(ALL_SHAPES, "tight", at_once)
+    stage, store = in_turn(tmp_path, size_mb=3580)
+    ended_s = stage.until("delivered", job="a0")["t"]
+    while len({event["job"] for event in stage.all("delivered")}) < 2:
+        stage.until("delivered")
+    others = (name for name in stage.world.fleet.names if name != store)
+    stage.strike("blackout", *others, for_s=stage.plan("b").tasks[0].end_s + 60 - stage.now_s)
+    stage.keeps_every_promise()
+    assert stage.all("failure", kind="store_full", node=store) and has_a_true_cause(tmp_path)
+    (taken,) = stage.all("failure", kind="room_taken", node=store, by="a0")
+    word = Router(stage.world.fleet, ContactPlan(stage.world.fleet)).to_satellite(store, ended_s)
+    assert {word.station, *(hop.to for hop in word.route)} <= set(taken["about"])

@@ -19,7 +19,8 @@ it says it has held up: see `variation.py`.
 
 A new orbit excuses a job that had booked that satellite: see `orbit_changes.py`.
 
-A `room_taken` excuses a job that had booked its `store`, if the job `by` had data there and was hit by the fault.
+A `room_taken` excuses a job that had booked its `store`, if the job `by` had data there, and a node that it names
+had set `by` back in any of these ways. Once `by` has ended, that may be a node which could have brought word of that.
 
 In a run without faults, no failure event may name a job, unless an overrun, variation, cloud or the job's own
 plug-in is behind it. No run may have an `internal_error`.
@@ -35,7 +36,7 @@ from overfly.audit.dependencies import Dependencies
 from overfly.audit.events import Booked, Failure, Ordered, Stored
 from overfly.audit.job_log import JobLog
 from overfly.audit.orbit_changes import ORBIT_CHANGED, orbit_objection
-from overfly.audit.outages import ONE_SHOT, STOPS, Outage
+from overfly.audit.outages import NO_CONTACT, ONE_SHOT, STOPS, Outage
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.variation import KINDS, variation_objection
 from overfly.audit.verdict import Rule
@@ -49,6 +50,8 @@ A node does not log every lag.
 """
 
 _NEED_NO_FAULT = frozenset({"overrun", "cloudy"})
+_ROOM_TAKEN = "room_taken"
+_NO_FAULT = "names no node that had had a fault"
 _TOO_LATE = "was logged only once the job was late"
 
 
@@ -61,22 +64,29 @@ def check_feasibility(audit: Audit, log: JobLog) -> None:
         audit.outages.all
         or plug_in_failed(audit, log)
         or cloudy_looks(audit, log)
-        or _lost_to_a_new_orbit(audit, log)
-        or _was_held_up_by_variation(audit, log)
+        or _had_another_cause(audit, log)
     ):
         _check_never_set_back(audit, log)
 
 
-def _lost_to_a_new_orbit(audit: Audit, log: JobLog) -> bool:
-    failures = (failure for failure in audit.setbacks[log.key] if failure.kind == ORBIT_CHANGED)
-    return any(orbit_objection(audit, log, failure) is None for failure in failures)
+def _had_another_cause(audit: Audit, log: JobLog, blaming: Failure | None = None) -> bool:
+    """Return whether variation, a new orbit or taken room has truly set the job back.
 
-
-def _was_held_up_by_variation(audit: Audit, log: JobLog) -> bool:
-    if not (failures := [failure for failure in audit.setbacks[log.key] if failure.kind in KINDS]):
+    With `blaming`, that must have been logged before that event, about a node which it names.
+    """
+    failures = [f for f in audit.setbacks[log.key] if f.kind in KINDS | {ORBIT_CHANGED, _ROOM_TAKEN}]
+    if blaming:
+        failures = [f for f in failures if f.t < blaming.t and not set(f.about).isdisjoint(blaming.about)]
+    if not failures:
         return False
     dependencies = Dependencies(audit, log)
-    return any(variation_objection(audit, dependencies, failure) is None for failure in failures)
+
+    def objection(failure: Failure) -> str | None:
+        if failure.kind in KINDS:
+            return variation_objection(audit, dependencies, failure)
+        return (orbit_objection if failure.kind == ORBIT_CHANGED else _room_objection)(audit, log, failure)
+
+    return any(objection(failure) is None for failure in failures)
 
 
 def _check_never_set_back(audit: Audit, log: JobLog) -> None:
@@ -173,10 +183,10 @@ def _objection(audit: Audit, log: JobLog, dependencies: Dependencies, failure: F
     if failure.kind == ORBIT_CHANGED:
         is_in_time = failure.t <= log.due_s + SKEW_S or _ground_was_recovering(audit, failure.t, [])
         return orbit_objection(audit, log, failure) if is_in_time else _TOO_LATE
+    if failure.kind == _ROOM_TAKEN:
+        return _room_objection(audit, log, failure) or (_TOO_LATE if failure.t > log.due_s + SKEW_S else None)
     if not (faults := list(_faults(audit, failure))):
-        return "names no node that had had a fault"
-    if failure.kind == "room_taken":
-        return _room_objection(audit, log, failure, faults)
+        return _NO_FAULT
     nodes = relied_on(log) | set(audit.fleet.sites)
     if not (faults := [(node, outage) for node, outage in faults if node in nodes]):
         return "names no faulty node that the job relied on"
@@ -193,10 +203,8 @@ def _objection(audit: Audit, log: JobLog, dependencies: Dependencies, failure: F
     return objection(later, end_s) and objection(faults, min(planned_s, end_s))
 
 
-def _room_objection(
-    audit: Audit, log: JobLog, failure: Failure, faults: list[tuple[str, Outage]]
-) -> str | None:
-    """Return why none of the `faults` has kept another job's data in room that this job had booked, or None."""
+def _room_objection(audit: Audit, log: JobLog, failure: Failure) -> str | None:
+    """Return why nothing that `failure` names has kept another job's data in room that this job had booked, or None."""
     store, other = failure.store or "", audit.job_logs.get(failure.by or "")
     plans = [plan for plan in log.all(Booked) if plan.t <= failure.t]
     if not plans or store not in plans[-1].nodes:
@@ -207,9 +215,33 @@ def _room_objection(
         or not (theirs := Dependencies(audit, other)).held(store, failure.t)
     ):
         return "names no other job that had data in that store"
-    if not any(theirs.hit(node, outage, failure.t) for node, outage in faults):
-        return "names no fault that had set the other job back"
-    return None if failure.t <= log.due_s + SKEW_S else _TOO_LATE
+    faults = list(_faults(audit, failure))
+    for node, outage in faults:
+        if theirs.hit(node, outage, failure.t) or _lost_word(audit, node, outage, other.ended_s, failure):
+            return None
+    if _had_another_cause(audit, other, failure):
+        return None
+    return "names no fault that had set the other job back" if faults else _NO_FAULT
+
+
+def _lost_word(audit: Audit, node: str, outage: Outage, ended_s: float, failure: Failure) -> bool:
+    """Return whether `outage` kept `node` from bringing the store word of a job that ended at `ended_s`.
+
+    Contacts must lead from that node, while it was out, to the store by the time of the event.
+    """
+    if outage.kind not in NO_CONTACT | {"isolate"} or outage.end_s <= ended_s:
+        return False
+    reached_s = {node: max(ended_s, outage.begin_s)}
+    contacts = [c for c in audit.record.contacts if c.end_s > reached_s[node] and c.start_s < failure.t]
+    before: dict[str, float] = {}
+    while reached_s != before and failure.store not in reached_s:
+        before = reached_s.copy()
+        for contact in contacts:
+            for sender, receiver in ((contact.a, contact.b), (contact.b, contact.a)):
+                sent_s = max(contact.start_s, reached_s.get(sender, math.inf))
+                if sent_s < min(contact.end_s, outage.end_s if sender == node else math.inf):
+                    reached_s[receiver] = min(sent_s, reached_s.get(receiver, math.inf))
+    return reached_s.get(failure.store or "", math.inf) < failure.t
 
 
 def _untimely(

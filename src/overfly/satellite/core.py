@@ -69,7 +69,7 @@ class SatelliteCore(Worker):
             self._is_look,
             lambda: self._borrowing.is_unanswered,
         )
-        self._taken_room = TakenRoom(host, fleet, self.store, self._assignments)
+        self._taken_room = TakenRoom(host, fleet, self.store, self.router, self._assignments)
         self._borrowing: Borrowing = Borrowing(
             host,
             fleet.capabilities[host.name].storage_mb,

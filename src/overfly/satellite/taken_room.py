@@ -5,11 +5,13 @@ this satellite is the only witness. It knows of no bookings, so it goes by what 
 
 - Lone pieces have come without a loan. The fault is at their sender, or at a node that the sender suspected.
 - The job has been repaired, a piece has missed a contact, or this satellite has restarted.
-- Word of the job's end is overdue, so either the sites or this satellite have been out of touch.
+- The job is off its plan, so this satellite, or a node that shares its data, may have been slow.
+- Word of the job's end is overdue. The same may have held it up, or else a site or a carrier of that word is at fault.
 """
 
 from collections.abc import Mapping
 
+from overfly.contacts.routes import Router
 from overfly.dtn.store import Store
 from overfly.model.bundles import SourceRoute
 from overfly.model.fleet import Fleet
@@ -20,7 +22,10 @@ _SUSPECTS = "suspects"
 
 
 class TakenRoom:
-    def __init__(self, host: Host, fleet: Fleet, store: Store, assignments: Mapping[str, Assignment]) -> None:
+    def __init__(
+        self, host: Host, fleet: Fleet, store: Store, router: Router, assignments: Mapping[str, Assignment]
+    ) -> None:
+        self._router = router
         self._host, self._fleet, self._store, self._assignments = host, fleet, store, assignments
         self._suspects = {job: set(label.decode().split()) for job, label in host.disk.labels(_SUSPECTS)}
         """For each job whose lone pieces have come without a loan, the nodes that may have left them alone."""
@@ -61,6 +66,22 @@ class TakenRoom:
         about.update([host.name] if job in self._store.found_mb() else ())
         about.update(assignment.command.blamed if assignment.command else ())
         due_s = assignment.command.delivery_s if assignment.command else assignment.since_s
-        if host.now() > due_s + self._fleet.policy.transfers.vacate_s and not about:
-            about.update(self._fleet.sites, [host.name])
+        overdue_s = due_s + self._fleet.policy.transfers.vacate_s
+        if assignment.is_off_plan or assignment.detours or host.now() > overdue_s:
+            about.update([host.name], self._partners(job, assignment))
+        if host.now() > overdue_s:
+            about.update(self._fleet.sites, self._carriers(due_s), self._carriers(overdue_s))
         return about
+
+    def _partners(self, job: str, assignment: Assignment) -> set[str]:
+        """Return the nodes from which the job's data here has come, or to which it goes."""
+        transfers = assignment.command.transfers if assignment.command else ()
+        nodes = {hop.to for transfer in transfers for hop in transfer.route}
+        for held in self._store.of_job(job):
+            nodes.update([held.other_holder], (way.origin for way in held.source_routes))
+        return nodes & self._fleet.index.keys()
+
+    def _carriers(self, sent_s: float) -> list[str]:
+        """Return the nodes that bring this satellite word which leaves the ground at `sent_s`."""
+        way = self._router.to_satellite(self._host.name, sent_s)
+        return [way.station, *(hop.to for hop in way.route)] if way else []

@@ -21,6 +21,7 @@ from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.stores import RoomTaken
 from overfly.ground.sequencer.live_jobs import SavedJob
 from overfly.ground.sequencer.shards import Shards
+from overfly.model.history import REPAIRS
 from overfly.model.plan import Reservations
 from overfly.resources import timelines as tl
 from overfly.resources.kinds import STORE
@@ -94,12 +95,16 @@ class Overstays:
         """Return the nodes that the job's repairs have blamed, and those of its plans that have had trouble since.
 
         Until its delivery is overdue, only a satellite that was out can have left data where no repair has booked it.
+        Ground control blames nobody for mere lateness, so for that any node of the job's may have been the slow one.
         """
         live, state = self._jobs[key].live, self._state
         troubled = state.troubled_since(live.relied_on, since_s := live.revisions[-1].at_s)
         if state.now_s < live.plan.delivery_s:
             in_orbit = (node for node in troubled if not state.fleet.is_station(node))
             troubled = {node for node in in_orbit if state.detector.was_out(node, since_s, state.now_s)}
+        is_overdue = state.now_s > live.plan.delivery_s + state.fleet.policy.repair.overdue_s
+        if is_overdue or any(r.cause in REPAIRS and not r.about for r in live.revisions):
+            troubled |= live.relied_on
         return troubled.union(*(r.about for r in live.revisions if r.cause != "outage"))
 
     def _displace(self, node: str, unbooked_mb: dict[str, float], until_s: float) -> None:

@@ -5,7 +5,7 @@ import json
 import pytest
 
 from overfly.audit.verdict import Rule
-from tests.audit.records import CAMERA, SPARE, Draft
+from tests.audit.records import CAMERA, SPARE, WORKER, Draft, Line
 from tests.audit.test_feasibility import blame, make_late
 
 
@@ -67,7 +67,7 @@ def test_a_new_orbit_excuses_only_if_real_booked_and_in_time(
     draft: Draft, blamed: str, noticed_s: float, objection: str | None
 ) -> None:
     make_late(draft)
-    change(draft, 50, 50, 0.1)
+    change(draft, 50, 50, 2)
     blame(draft, noticed_s, blamed, "orbit_changed")
     if objection:
         draft.breaks(Rule.LATE, objection)
@@ -80,3 +80,34 @@ def test_an_orbit_that_begins_after_the_plan_sets_nothing_back(draft: Draft) -> 
     draft.event("booked")["spans"] = {node: [10, 330] for node in draft.event("booked")["nodes"]}
     blame(draft, 60, CAMERA, "orbit_changed")
     draft.breaks(Rule.SET_BACK, "orbit_changed about e-001")
+
+
+def capture_at(start_s: float) -> Line:
+    return {"nodes": [CAMERA], "step": "cap", "start_s": start_s, "end_s": start_s + 15}
+
+
+@pytest.mark.parametrize(
+    ("ahead_s", "lost", "is_cause"),
+    [
+        (20, capture_at(195), True),
+        (20, capture_at(145), False),  # It is still in view.
+        (20, capture_at(300), False),  # It never was.
+        (0.001, capture_at(195), False),
+        (20, {"nodes": [CAMERA, "alpha"], "start_s": 100, "end_s": 290}, True),
+        (20, {"nodes": [CAMERA, "beta"], "start_s": 100, "end_s": 290}, False),  # The plan has no such node.
+        (20, {"nodes": [CAMERA, "alpha"], "start_s": 100, "end_s": 200}, False),
+        (20, {"nodes": [CAMERA, WORKER], "start_s": 50, "end_s": 500, "needed_s": 210, "mbps": 200}, False),
+        (0.001, None, False),
+    ],
+)
+def test_a_new_orbit_excuses_only_if_it_took_something_away(
+    draft: Draft, ahead_s: float, lost: Line | None, is_cause: bool
+) -> None:
+    make_late(draft)
+    change(draft, 50, 50, ahead_s)
+    blame(draft, 60, CAMERA, "orbit_changed")
+    draft.event("failure")["lost"] = [lost] if lost else []
+    if is_cause:
+        draft.passes()
+    else:
+        draft.breaks(Rule.LATE, "no new orbit that took away anything")

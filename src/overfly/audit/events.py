@@ -49,6 +49,18 @@ class FleetChanged(Logged, tag="fleet_changed"):
     """These are the version itself. Only a record that was merged from a cluster's hosts needs them."""
 
 
+class Lost(Struct, frozen=True):
+    """A capture `step` at one node, or a contact of two, that a new orbit has taken from a plan."""
+
+    nodes: tuple[str, ...]
+    start_s: float
+    end_s: float
+    step: str = ""
+    needed_s: float = 0.0
+    mbps: float = 0.0
+    """Until when the plan needed a standing contact, and at what rate."""
+
+
 class Failure(Logged):
     kind: str
     about: tuple[str, ...] = ()
@@ -70,6 +82,7 @@ class Failure(Logged):
     revision: int | None = None
     commanded: str | None = None
     """If a slow contact has held up a command, these name its plan and the node that it was for."""
+    lost: tuple[Lost, ...] = ()
 
 
 class Incident(Logged):

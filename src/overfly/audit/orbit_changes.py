@@ -1,8 +1,11 @@
 """Checks what a record says of new orbits: when each version began, and which jobs it has set back."""
 
+from itertools import product
+
 from overfly.audit.context import Audit
 from overfly.audit.events import Booked, Failure
 from overfly.audit.job_log import JobLog
+from overfly.audit.orbit_losses import OrbitLosses
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Rule
 
@@ -32,15 +35,15 @@ def check_versions(audit: Audit) -> None:
 def orbit_objection(audit: Audit, log: JobLog, failure: Failure) -> str | None:
     """Return why an `orbit_changed` is no cause for a job's setback, or None if it is.
 
-    It must name a satellite whose new orbit had been handed in, and which an earlier plan used once that held. A
-    contact that is open by then may be lost as a whole.
+    It must name a satellite whose new orbit had been handed in, and has taken something from an earlier plan.
     """
-    open_s = audit.fleet.crosslink.max_window_s + SKEW_S
+    objection = "names no satellite that the job had booked while it had a new orbit"
     plans = [plan for plan in log.all(Booked) if plan.t <= failure.t + SKEW_S]
-    for version in (version for version in audit.record.versions if version.at_s <= failure.t + SKEW_S):
-        for plan in plans:
-            for satellite in set(failure.about).intersection(plan.nodes, version.satellites):
-                span = plan.spans and plan.spans.get(satellite)
-                if not span or span[1] + open_s >= version.from_s:
-                    return None
-    return "names no satellite that the job had booked while it had a new orbit"
+    versions = [version for version in audit.record.versions if version.at_s <= failure.t + SKEW_S]
+    for version, plan in product(reversed(versions), reversed(plans)):
+        for satellite in set(failure.about).intersection(plan.nodes, version.satellites):
+            losses = OrbitLosses(audit, log, plan, satellite, version)
+            if any(map(losses.confirm, failure.lost)) if failure.lost else losses.find_any():
+                return None
+            objection = "names no new orbit that took away anything that the job had booked"
+    return objection

@@ -17,17 +17,29 @@ _REMEMBERED = 100_000
 """How many verdicts are kept, since every estimate of a job asks for those of its plan again."""
 
 
-class OrbitLosses(NamedTuple):
-    """The parts of a plan that cannot take place, each with the satellites whose new orbits are the cause."""
+class Loss(NamedTuple):
+    """A capture or a contact as it was booked, which cannot take place."""
 
-    captures: dict[Task, frozenset[str]]
-    transfers: dict[Transfer, frozenset[str]]
-    commands: dict[str, frozenset[str]]
+    about: frozenset[str]
+    """The satellites whose new orbits are the cause."""
+    fields: dict[str, object]
+    """Describes it in the event log, so that the claim can be checked."""
+
+
+class OrbitLosses(NamedTuple):
+    """The parts of a plan that cannot take place."""
+
+    captures: dict[Task, Loss]
+    transfers: dict[Transfer, Loss]
+    commands: dict[str, Loss]
     """These are listed by the satellite that the command is for."""
 
     @property
     def about(self) -> frozenset[str]:
-        return frozenset(satellite for part in self for causes in part.values() for satellite in causes)
+        return frozenset(satellite for part in self for loss in part.values() for satellite in loss.about)
+
+    def for_log(self) -> list[dict[str, object]]:
+        return [loss.fields for part in self for loss in part.values()]
 
 
 _NONE = OrbitLosses({}, {}, {})
@@ -39,7 +51,7 @@ class OrbitReview:
     def __init__(self, fleet: Fleet, contacts: ContactPlan) -> None:
         self._fleet, self._contacts, self._almanac = fleet, contacts, contacts.almanac
         self.sky = Sky(fleet, contacts.almanac)
-        self._causes = lru_cache(_REMEMBERED)(self._find_causes)
+        self._loss = lru_cache(_REMEMBERED)(self._find_loss)
 
     @property
     def version(self) -> int:
@@ -53,13 +65,9 @@ class OrbitReview:
         ways = {t: (t.source, t.route, sizes_mb.get(t.output, 0) * len(t.pieces)) for t in plan.transfers}
         uplinks = {satellite: (way.station, way.route, 0.0) for satellite, way in plan.command_routes.items()}
         return OrbitLosses(
-            {task: causes for task in plan.tasks if task.target and (causes := self._causes(versions, task))},
-            {transfer: causes for transfer, way in ways.items() if (causes := self._causes(versions, way))},
-            {
-                satellite: causes
-                for satellite, way in uplinks.items()
-                if (causes := self._causes(versions, way))
-            },
+            {task: loss for task in plan.tasks if task.target and (loss := self._loss(versions, task))},
+            {transfer: loss for transfer, way in ways.items() if (loss := self._loss(versions, way))},
+            {satellite: loss for satellite, way in uplinks.items() if (loss := self._loss(versions, way))},
         )
 
     def unaware(self, plans: Iterable[Plan], behind: Mapping[str, int]) -> set[str]:
@@ -75,41 +83,45 @@ class OrbitReview:
             > behind[end]
         }
 
-    def _find_causes(
-        self, versions: tuple[int, int], part: Task | tuple[str, Route, float]
-    ) -> frozenset[str]:
-        """Return the satellites that have spoiled a capture, or a route with its source and the size of its load."""
+    def _find_loss(self, versions: tuple[int, int], part: Task | tuple[str, Route, float]) -> Loss | None:
+        """Return what is lost of a capture, or of a route with its source and the size of its load."""
         planned_in, _ = versions
 
         def moved(*nodes: str) -> frozenset[str]:
             return frozenset(node for node in nodes if self._almanac.has_moved(node, planned_in))
 
         if isinstance(part, Task):
-            return causes if (causes := moved(part.node)) and not self._is_in_view(part) else frozenset()
-        (source, route, size_mb), before = part, self._contacts.as_of(planned_in)
+            if not (causes := moved(part.node)) or self._is_in_view(part):
+                return None
+            span = {"start_s": part.start_s, "end_s": part.end_s}
+            return Loss(causes, {"nodes": [part.node], **span, "step": part.output.step})
+        source, route, size_mb = part
         for sender, hop in hops_of(source, route):
-            if (causes := moved(sender, hop.to)) and not self._still_fits(before, sender, hop, size_mb):
-                return causes
-        return frozenset()
+            if (causes := moved(sender, hop.to)) and (need := self._unmet(planned_in, sender, hop, size_mb)):
+                return Loss(causes, {"nodes": [sender, hop.to], "start_s": hop.opens_s, **need})
+        return None
 
     def _is_in_view(self, task: Task) -> bool:
         assert task.target is not None
         starts_s = task.start_s, task.start_s + self._fleet.settings.hop_guard_s
         return any(self.sky.sees(task.node, task.target, start_s) for start_s in starts_s)
 
-    def _still_fits(self, before: ContactPlan, sender: str, hop: Hop, size_mb: float) -> bool:
+    def _unmet(self, planned_in: int, sender: str, hop: Hop, size_mb: float) -> dict[str, float] | None:
+        """If a hop no longer fits, return the end of its contact as it was booked, and what the hop needs of it."""
         if hop.booked_until_s:
-            return self._contacts.allows_pass(sender, hop.to, hop.opens_s, hop.booked_until_s)
-        old, new = (plan.around(sender, hop.to, hop.opens_s, hop.end_s) for plan in (before, self._contacts))
-        if new is None or new.start_s != hop.opens_s:
-            return False
-        settings, slot_s, old = self._fleet.settings, hop.end_s - hop.start_s, old or new
-        if new.end_s < min(
+            is_allowed = self._contacts.allows_pass(sender, hop.to, hop.opens_s, hop.booked_until_s)
+            return None if is_allowed else {"end_s": hop.booked_until_s}
+        plans = self._contacts.as_of(planned_in), self._contacts
+        old, new = (plan.around(sender, hop.to, hop.opens_s, hop.end_s) for plan in plans)
+        if (old := old or new) is None:
+            return {"end_s": hop.end_s}
+        settings, slot_s, left = self._fleet.settings, hop.end_s - hop.start_s, new or old
+        needed_s = min(
             old.end_s, hop.end_s + (settings.close_guard_s if size_mb else settings.command_guard_s)
-        ):
-            return False
+        )
         megabits = min(size_mb * 8 / (1 - settings.control_share), slot_s * old.out_mbps)
         # Each slot may overrun by its share of one guard time, so that a whole row of them overruns by no more.
-        return (
-            megabits / new.out_mbps <= slot_s * (1 + settings.hop_guard_s / (new.end_s - new.start_s)) + 1e-9
-        )
+        mbps = megabits / (slot_s * (1 + settings.hop_guard_s / (left.end_s - left.start_s)) + 1e-9)
+        if new and new.start_s == hop.opens_s and new.end_s >= needed_s and new.out_mbps >= mbps:
+            return None
+        return {"end_s": old.end_s, "needed_s": needed_s, "mbps": mbps}

@@ -375,7 +375,7 @@ class Timetable:
         A satellite whose new orbit has spoiled the route comes before all others.
         """
         if self._lost.transfers and transfer in self._lost.transfers:
-            return min(self._lost.transfers[transfer])
+            return min(self._lost.transfers[transfer].about)
         holder, since_s = transfer.source, transfer.issued_s
         for hop in transfer.route:
             if self.detector.was_out(holder, since_s, hop.end_s, as_relay=holder != transfer.source):

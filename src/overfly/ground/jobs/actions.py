@@ -39,7 +39,7 @@ class LogFailure(Struct):
 
     kind: SetbackKind
     about: list[str]
-    fields: dict[str, str] = {}
+    fields: dict[str, object] = {}
 
 
 class SendToSatellite(Struct):

@@ -303,7 +303,7 @@ class JobController:
         """Log what new orbits have taken from the plan, and see to it. Return whether they have taken anything."""
         losses = self._fleet_state.orbits.losses(self.live.plan)
         if losses.about:
-            self._setbacks.log("orbit_changed", losses.about, self.live)
+            self._setbacks.log("orbit_changed", losses.about, self.live, lost=losses.for_log())
             self._commands.reroute(losses.commands)
             self._reviews.is_wanted = self._reviews.has_lost_for_good = True
         return bool(losses.about)

@@ -42,12 +42,12 @@ class Setbacks:
         self._frozen_s, self._woke_s = self._state.frozen_s, 0.0
         self._down_since_s: float | None = None
 
-    def log(self, kind: SetbackKind, about: Collection[str], live: LiveJob, **fields: str) -> None:
+    def log(self, kind: SetbackKind, about: Collection[str], live: LiveJob, **fields: object) -> None:
         """Log that the nodes in `about` have set the job back.
 
         An identical entry is logged only once per plan revision.
         """
-        entry = live.plan.revision, kind, frozenset(fields.values() or about)
+        entry = live.plan.revision, kind, frozenset(map(str, fields.values() or about))
         if entry not in self._logged:
             self._logged.add(entry)
             self._actions.append(LogFailure(kind, sorted(about), fields))

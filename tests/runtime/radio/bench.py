@@ -47,11 +47,11 @@ class Windows:
     """Contacts between A and B, at 80 Mbps."""
 
     def __init__(self, *spans: tuple[float, float]) -> None:
-        self._spans = spans
+        self.spans = spans
 
     def of(self, node: str, start_s: float, end_s: float) -> list[Contact]:
         peer = B if node == A else A
-        return [Contact(peer, *span, 80) for span in self._spans if span[1] >= start_s and span[0] <= end_s]
+        return [Contact(peer, *span, 80) for span in self.spans if span[1] >= start_s and span[0] <= end_s]
 
     def closes_s(self, sender: str, hop: object) -> float:
         return math.inf
@@ -130,7 +130,7 @@ class Bench:
         )
         self.errors: list[object] = []
         issue_credentials(FLEET, dict.fromkeys((A, B), "127.0.0.1"), folder / "credentials", b"secret")
-        self._windows = windows
+        self.windows = windows
         self._radios: list[Radio] = []
         # Bound but never listening: this keeps the ports from other tests, even while a radio is off.
         self._held = {name: socket.socket() for name in (A, B)}
@@ -153,7 +153,7 @@ class Bench:
         core.radio = Radio(
             FLEET,
             name,
-            self._windows,
+            self.windows,
             self.clock,
             self.link_faults,
             where,

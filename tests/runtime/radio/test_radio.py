@@ -364,3 +364,15 @@ async def test_a_cores_error_reaches_the_loops_handler(bench: Bench) -> None:
     a.radio.transmit(B, control_bundle())
     await bench.run_to(21)
     assert "keep quiet" in str(bench.errors.pop())
+
+
+@on_bench((10, 100), (110, 150), (160, 200), (210, 250))
+async def test_new_orbits_trim_the_contacts_that_were_pointed_for(bench: Bench) -> None:
+    a, b = await bench.node(A), await bench.node(B)
+    await bench.run_to(50)
+    bench.windows.spans = (10, 100), (120, 150), (210, 240)
+    a.radio.follow_new_orbits()
+    b.radio.follow_new_orbits()
+    await bench.run_to(400)
+    expected = [(10, "up"), (102, "down"), (120, "up"), (152, "down"), (210, "up"), (242, "down")]
+    assert a.transcript == b.transcript == expected

@@ -134,10 +134,8 @@ class Radio:
         bisect.insort(self._links, link, key=lambda link: link.contact.start_s)
         if (contact.peer, contact.start_s) in self._cancelled:
             self.cancel(contact)
-        if contact.is_booked and not self._contacts.allows_pass(
-            *self._ends(link), contact.start_s, contact.end_s
-        ):
-            link.cancel()
+        if contact.is_booked:
+            self._cancel_if_out_of_sight(link)
         if link.dials:
             clock.at(contact.start_s - self._context.timeouts.dial_ahead_s, link.dial)
         clock.at(contact.start_s, partial(self._open, link))
@@ -150,6 +148,27 @@ class Radio:
             if (link.contact.peer, link.contact.start_s) == key:
                 self._cancelled.discard(key)
                 link.cancel()
+
+    def follow_new_orbits(self) -> None:
+        """Trim or drop each contact that has been pointed for and has not begun, as the plan now has it."""
+        for link in [link for link in self._links if link.contact.start_s > self._clock.now()]:
+            contact = link.contact
+            if contact.is_booked:
+                self._cancel_if_out_of_sight(link)
+            elif (left := self._left_of(contact)) != contact:
+                self._links.remove(link)
+                link.close()
+                if left:
+                    self.point(left)
+
+    def _left_of(self, contact: Contact) -> Contact | None:
+        """Return what the plan now has of a standing contact, unless that is yet to be read."""
+        now = self._contacts.of(self._name, contact.start_s, min(contact.end_s, self._read_to_s))
+        return next((left for left in now if left.peer == contact.peer), None)
+
+    def _cancel_if_out_of_sight(self, link: Link) -> None:
+        if not self._contacts.allows_pass(*self._ends(link), link.contact.start_s, link.contact.end_s):
+            link.cancel()
 
     def transmit(self, peer: str, bundle: Bundle) -> None:
         if self._server is not None:
@@ -227,14 +246,16 @@ class Radio:
                     )
 
     def _point_if_heard(self, contact: Contact, added_in: int) -> None:
-        if self._context.core.would_point(added_in, contact.start_s):
-            self.point(contact)
+        if self._context.core.would_point(added_in, contact.start_s) and (left := self._left_of(contact)):
+            self.point(left)
 
     def _ends(self, link: Link) -> tuple[str, str]:
         """Return the link's two nodes in the fleet's order, which has the satellite of a pass first."""
         return (self._name, link.contact.peer) if link.dials else (link.contact.peer, self._name)
 
     def _open(self, link: Link) -> None:
+        if link not in self._links:
+            return
         # The core identifies a link by its peer, so the previous contact with this peer must end first.
         if (last := self._current.get(link.contact.peer)) is not None:
             self._end(last)

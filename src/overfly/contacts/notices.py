@@ -1,0 +1,51 @@
+"""The files by which the leader tells hosts of the fleet's versions. They lie beside the contact tables.
+
+A notice is for what a host does on its own account: it has tables made, and its radios and cameras stand in for the
+world. No core reads one, so a satellite still hears of a version only through contacts.
+"""
+
+import os
+import zlib
+from contextlib import suppress
+from pathlib import Path
+
+from overfly.model import codec
+from overfly.model.almanac import FleetVersion
+from overfly.model.codec import Extensible
+
+COMMITTED = "committed.notice"
+"""Has the versions that are in the records."""
+
+
+class Notice(Extensible, frozen=True):
+    order: tuple[float, float] = (-1.0, -1.0)
+    """When its writer began to lead, and when it wrote this. Of two notices, the later one holds."""
+    versions: tuple[FleetVersion, ...] = ()
+
+
+class NoticeFile:
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._seen: tuple[int, int] | None = None
+
+    def read(self) -> Notice:
+        """Return the notice, which is empty if the file is missing or damaged."""
+        with suppress(OSError, zlib.error):
+            return codec.decode(zlib.decompress(self._path.read_bytes()), Notice)
+        return Notice()
+
+    def poll(self) -> bool:
+        """Return whether the file has been written since the last call."""
+        seen = self._seen
+        with suppress(OSError):
+            status = self._path.stat()
+            self._seen = status.st_ino, status.st_mtime_ns
+        return seen != self._seen
+
+    def write(self, notice: Notice) -> None:
+        """Replace the notice. If the disk refuses, each node is left with what it hears itself."""
+        draft = self._path.with_suffix(f".{os.getpid()}")
+        with suppress(OSError):
+            draft.parent.mkdir(parents=True, exist_ok=True)
+            draft.write_bytes(zlib.compress(codec.encode(notice), 0))  # This only adds a checksum.
+            draft.replace(self._path)

@@ -1,0 +1,29 @@
+"""The orbits that a node's radio and camera follow. They stand in for the world, which waits for no word.
+
+Plans are made for the latest version at once. If each radio went by what its own node had heard, the two ends of a
+contact and the plan could name three different contacts, and a job would be set back with no cause.
+"""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+from overfly.contacts.notices import COMMITTED, NoticeFile
+from overfly.model.almanac import FIRST_DIGEST, Almanac, FleetVersion
+
+
+class TrueOrbits:
+    def __init__(self, heard: Almanac, tables: Path | None, scripted: Sequence[FleetVersion]) -> None:
+        """Follow the `scripted` versions of a run, or else the notice in the host's folder of `tables`."""
+        self.almanac, self._heard = Almanac(scripted), heard
+        self._notice = NoticeFile(tables / COMMITTED) if tables and not scripted else None
+        self._heard_digest = FIRST_DIGEST
+        self.catch_up()
+
+    def catch_up(self) -> bool:
+        """Take up the latest versions, and return whether they differ. A host that is cut off may lag its node."""
+        if self._notice is None or not (self._notice.poll() or self._heard.digest != self._heard_digest):
+            return False
+        before, self._heard_digest = self.almanac.digest, self._heard.digest
+        told = Almanac(self._notice.read().versions)
+        self.almanac.set((self._heard if told.digest in self._heard.digests else told).versions)
+        return self.almanac.digest != before

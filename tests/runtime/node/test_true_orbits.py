@@ -1,0 +1,36 @@
+"""Radios and cameras follow the latest version, whether or not their node has heard of it."""
+
+import math
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from overfly.contacts.notices import COMMITTED, Notice, NoticeFile
+from overfly.model.almanac import Almanac, FleetVersion
+from overfly.model.bundles import ControlBundle
+from overfly.model.plan import Hop
+from overfly.runtime.node.true_orbits import TrueOrbits
+from tests.dtn.samples import A, B, C
+from tests.fleets import small
+from tests.satellite.bench import Bench
+
+SECOND, THIRD = (FleetVersion.of(n, 0, 0, [replace(small().satellites[0], raan_deg=n)]) for n in (2, 3))
+
+
+def test_the_world_does_not_wait_for_the_node_to_hear(tmp_path: Path) -> None:
+    world = TrueOrbits(heard := Almanac(), tmp_path, ())
+    NoticeFile(tmp_path / COMMITTED).write(Notice((0, 0), (SECOND,)))
+    assert [world.catch_up(), world.catch_up()] == [True, False]
+    assert (world.almanac.latest, heard.latest) == (2, 1)
+
+
+def test_a_host_that_is_behind_goes_by_what_its_node_has_heard(tmp_path: Path) -> None:
+    NoticeFile(tmp_path / COMMITTED).write(Notice((0, 0), (SECOND,)))
+    world = TrueOrbits(heard := Almanac(), tmp_path, ())
+    heard.hear([SECOND, THIRD])
+    assert world.catch_up() and world.almanac.latest == 3
+
+
+def test_a_contact_whose_start_was_trimmed_after_it_had_opened_still_carries() -> None:
+    route = Hop(B, 0, 0, 0), Hop(C, 3, 10, 10)
+    assert Bench().receives(A, ControlBundle(A, C, math.inf, b"", route)) == [f"asked {C}"]

@@ -35,8 +35,28 @@ answered within six hours, against 23 without any gate. A shard that is never a 
 To note trouble for each lost try was a mistake. That changed the news of the stations each time, and cost the shard as
 much as it saved. It is now noted once for each heartbeat.
 
-## What is left
+## The stations' repeats
 
-The stations' repeated reports still pass without a limit, other than each station's own twenty a second. The inbox
-merges them only while the site itself is behind. A shard that cannot bear that rate catches up slowly or never, and
-surplus copies stay meanwhile. The cure is to keep reports in the inbox while their shard is behind.
+That left the stations' repeated reports, which had no limit but each station's own twenty a second. To show it, 100 products
+wait on the ground while a shard is slowed to 8 ms for each message or timer, which is fifty times its usual cost.
+
+| design | result |
+|---|---|
+| no flow control | 1,677 s behind after five hours, and growing; nothing delivered |
+| repeats are timed by a clock that stands still while the shard is behind | 57 to 109 s behind for good; nothing delivered |
+| and that clock then starts slowly, and also spaces the shard's own requests | all delivered within 40 min, and within five hours at 20 ms; chosen |
+
+The second row was a wrong guess. The repeats had stopped, but the jobs' own timers, a hundred a second, kept the shard
+just too far behind for any confirmation to be fresh.
+
+The shard itself counts the time, and the leader's heartbeat brings the count to the stations. So it does not matter where on
+the way the reports wait, and the stations save the work of making them. Two designs were dropped on paper. Holding reports in the
+leader's inbox covers only one queue. Repeating a report as soon as the last has been read keeps a slow shard's queue full for good.
+
+A command or a poll is likewise not sent again until the telemetry of the time at which its answer was due has been read. A command's one
+second copy still leaves on time, since it would otherwise be too late for its capture.
+
+The cost is that a report which was really lost is repeated later under overload, and so is a command. The report of a station that is
+silent or has restarted expires as before. A shard that is never a heartbeat behind behaves as it did.
+
+On real processes, each report also went over all the sums of products at its site, to drop old ones. That is now done only when their number has doubled.

@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 
+from overfly.ground.jobs.confirmations import Confirmations
 from overfly.ground.network.messages import StationReport
 from overfly.ground.network.stations import StationNews, Unread
 from overfly.simulation.costs import Costs
@@ -41,3 +42,30 @@ def test_clients_that_try_again_do_not_keep_a_shard_behind_for_good(tmp_path: Pa
         stage.run(600)
         assert stage.now_s < 6 * 3600
     stage.keeps_every_promise()
+
+
+class Overloadable(Stage):
+    def prepare(self) -> None:
+        self.world.costs, self.world.stream_delay_wall_s = Costs(), lambda: 0
+
+    def slow_down_shard(self, to_ms: float) -> None:
+        self.world.machines[self.leader()].costs = Costs(in_shard_ms=to_ms)
+
+
+def test_the_stations_repeats_do_not_keep_a_shard_behind_for_good(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    jobs = [chain(f"j{i}", lon=i * 7 % 360 - 180, size_mb=50, deadline_s=40000) for i in range(100)]
+    stage = Overloadable(tmp_path, *jobs, gap_s=5, shape="dense")
+    with monkeypatch.context() as patch:
+        patch.setattr(Confirmations, "fresh", lambda _: None)
+        stage.run(1200)
+        stage.run(max(stage.plan(job["key"]).delivery_s for job in jobs) + 300 - stage.now_s)
+        stage.slow_down_shard(to_ms=8)
+        stage.run(900)
+    assert stage.shard.state.repeat_clock.stood_s > 0
+    for _ in range(36):
+        if len(stage.all("delivered")) < len(jobs):
+            stage.run(600)
+    assert len(stage.all("delivered")) == len(jobs)
+    assert stage.all("failure", kind="plan_broken") == []

@@ -8,7 +8,7 @@ import pytest
 
 from overfly.ground.jobs.copies import Copies
 from overfly.ground.jobs.events import NodeChanged
-from overfly.ground.sequencer.shards import slot_of
+from overfly.ground.key_slots import slot_of
 from overfly.ground.stream import messages as said
 from overfly.ground.uplink import Uplinks
 from overfly.model.codec import Message

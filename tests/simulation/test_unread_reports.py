@@ -4,8 +4,11 @@ from pathlib import Path
 
 import pytest
 
+from overfly.ground.jobs.commands import Commands
 from overfly.ground.network import messages as msg
 from overfly.ground.network.membership import Unread
+from overfly.ground.uplink import Uplinks
+from overfly.model.messages import Execute
 from overfly.model.timeouts import CALL_WALL_S
 from tests.simulation.stage import Stage, chain
 
@@ -40,15 +43,48 @@ def test_a_product_whose_reports_wait_to_be_read_is_not_taken_for_lost(
     stage.until("delivered")
 
 
-def test_no_confirmations_are_asked_for_while_they_would_be_read_too_late(
+@pytest.mark.parametrize("by_s", [70, 900])
+def test_no_reports_are_repeated_or_asked_for_while_they_would_be_read_too_late(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, by_s: float
+) -> None:
+    stage = Stage(tmp_path, chain())
+    stage.until("booked")
+    reports = fall_behind(stage, by_s, monkeypatch)
+    stage.run(stage.plan("a").delivery_s + 300 - stage.now_s)
+    assert reports
+    reports.clear()
+    stage.run(10 * CALL_WALL_S * stage.world.timeline.speed)
+    assert reports == []
+    monkeypatch.undo()
+    stage.until("delivered")
+
+
+def test_the_report_of_a_silent_station_expires_though_the_leader_is_behind(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     stage = Stage(tmp_path, chain())
     stage.until("booked")
-    reports = fall_behind(stage, 70, monkeypatch)
-    stage.run(stage.plan("a").delivery_s + 300 - stage.now_s)
-    reports.clear()
-    stage.run(10 * CALL_WALL_S * stage.world.timeline.speed)
-    assert 0 < len(reports) <= 11 * len({report.station for report in reports})
-    monkeypatch.undo()
-    stage.until("delivered")
+    fall_behind(stage, 200, monkeypatch)
+    stage.run(stage.plan("a").delivery_s + 1800 - stage.now_s)
+    holders = stage.shard.jobs.controllers["a"].telemetry.holders
+    assert holders.is_product_on_ground
+    monkeypatch.setattr(stage.shard.state.membership, "hears", lambda _: False)
+    assert not holders.is_product_on_ground
+
+
+def test_no_command_is_sent_again_while_its_answer_may_lie_unread(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=5000))
+    stage.until("admitted")
+    site, sent = stage.world.machines[stage.leader()].core, list[object]()
+    handle = site.handle
+    monkeypatch.setattr(site, "handle", lambda word: isinstance(word, msg.Downlinked) or handle(word))
+    monkeypatch.setattr(site.membership, "unread", lambda: Unread(telemetry_s=2000))
+    stage.run(60)
+    monkeypatch.setattr(Commands, "_send_second", lambda *_: None)
+    monkeypatch.setattr(Uplinks, "send", lambda _, satellite, word, *way: sent.append(word))
+    stage.run(1900)
+    assert not any(isinstance(word, Execute) for word in sent)
+    stage.run(2500)
+    assert any(isinstance(word, Execute) for word in sent)

@@ -164,6 +164,7 @@ class SiteCore(StationCore):
             beat,
             jobs=len(self.leader.sequencer.jobs.saved),
             undecided_s=self.leader.sequencer.shards.undecided_s,
+            stood_s=tuple(owner.stood_s for owner in self.leader.sequencer.shards),
         )
         return replace(beat, term=term, down=detector.down, claim=term, suspicions=detector.suspicions())
 

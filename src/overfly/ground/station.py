@@ -14,6 +14,7 @@ from overfly.ground.network import messages as msg
 from overfly.ground.network.border import vetted
 from overfly.ground.network.calls import Calls
 from overfly.ground.network.membership import Membership, Places
+from overfly.ground.network.repeat_clock import ToldClocks
 from overfly.ground.products.parts import output_of
 from overfly.ground.products.store import ProductStore
 from overfly.ground.products.transfer import PieceTransfer
@@ -60,6 +61,7 @@ class StationCore(Agent):
         self._is_asking_for_budgets = False
         self._repeat_s: dict[str, float] = {}
         """When to report on each job again."""
+        self._clocks = ToldClocks()
         self._places: Places | None = None
         self._forwarded_s = host.now()
         self._frozen_s, self._thawed_s = host.frozen_s, -math.inf
@@ -119,6 +121,8 @@ class StationCore(Agent):
                 self.membership.hear(message)
                 if message is self.membership.lead and message.term != before:
                     self.leader_changed()
+                if message is self.membership.lead:
+                    self._put_off_repeats(message)
             case msg.BookedPasses() if message.version > self._schedule.version:
                 known, self._schedule = set(self._schedule.passes), message
                 for booked in (booked for booked in message.passes if booked not in known):
@@ -295,6 +299,10 @@ class StationCore(Agent):
         self.tell(
             leader, msg.StationReport(name, job, now_s, tuple(arrivals), spares, self._repeat_wall_s, seal)
         )
+
+    def _put_off_repeats(self, lead: msg.Heartbeat) -> None:
+        for job, by_s in self._clocks.delays_s(lead.term, lead.sent_s, lead.stood_s, self._repeat_s).items():
+            self._repeat_s[job] += by_s
 
     def _products_of(self, job: str) -> dict[Output, dict[int, Held]]:
         """Return the job's pieces that are of its product, by attempt."""

@@ -17,6 +17,7 @@ from overfly.ground.estimation.orbit_losses import OrbitReview
 from overfly.ground.estimation.outages import Outages
 from overfly.ground.estimation.slips import Slips
 from overfly.ground.estimation.stores import StoreReports
+from overfly.ground.network.repeat_clock import RepeatClock
 from overfly.ground.network.stations import Stations
 from overfly.ground.term import Term
 from overfly.model.fleet import Fleet
@@ -46,6 +47,7 @@ class FleetState:
         self.slips = Slips()
         self.charges = Charges()
         self.planners_are_behind = False
+        self.repeat_clock = RepeatClock(host.now())
         self.notes = JobNotes(host)
         """What the jobs of one shard note for each other. It is the only part that they write."""
 
@@ -58,6 +60,18 @@ class FleetState:
         """Up to when the stations' reports have been read. That one is missing means something only until then."""
         unread = self.membership.unread()
         return self.now_s - (max(unread) if self.fleet.working_stations else unread.reports_s)
+
+    @property
+    def is_behind(self) -> bool:
+        """Whether the stations' reports wait for more than a heartbeat to be read."""
+        return self.membership.unread().reports_s > self.wall(BEAT_WALL_S)
+
+    def overdue_s(self, due_s: float) -> float:
+        """Return when an answer that is due at `due_s` counts as missing. It never does while it may be unread."""
+        unread_s, beat_s = self.membership.unread().telemetry_s, self.wall(BEAT_WALL_S)
+        if unread_s <= beat_s or due_s + unread_s <= self.now_s:
+            return due_s
+        return max(due_s + unread_s, self.now_s + beat_s)
 
     @property
     def frozen_s(self) -> float:
@@ -100,7 +114,8 @@ class FleetState:
         listen_s, last_s = self.wall(policy.listen_wall_s), since_s + policy.absent_station_s
         booted_s = max(self.detector.boot_s(station.name) for station in self.fleet.stations)
         stations_s = last_s if self.unreachable_stations() else min(booted_s + listen_s, last_s)
-        return max(since_s + listen_s, stations_s)
+        repeated_s = self.repeat_clock.started_s + self.repeat_clock.stood_s + listen_s
+        return max(since_s + listen_s, stations_s, repeated_s)
 
     def wall(self, seconds: float) -> float:
         """Convert wall time to mission seconds."""

@@ -44,6 +44,8 @@ class Holders:
         self._words: dict[str, _Word] = {}
         self.stations: dict[str, StationReport] = {}
         """The latest report of each station that has received pieces of the product, or spare copies of others."""
+        self._stood_s: dict[str, float] = {}
+        """For how long the clock of the repeats had stood still when each of those was sent, at least."""
         self.stranded: set[str] = set()
         """The stations from which the product has got no further. It is still asked for, but no plan counts on them."""
         self.last_listed_s: dict[str, dict[Output, float]] = {}
@@ -81,7 +83,8 @@ class Holders:
         known = self.stations.get(report.station)
         if known is not None and known.at_s > report.at_s:
             return False
-        self.stations[report.station] = report
+        state, self.stations[report.station] = self._state, report
+        self._stood_s[report.station] = state.repeat_clock.stood_s - state.membership.unread().reports_s
         return True
 
     def free(self, node: str, holdings: Iterable[Holding], by_s: float) -> None:
@@ -214,8 +217,16 @@ class Holders:
         state = self._state
         read_s = state.read_s if self.stations else state.now_s
         for report in self.stations.values():
-            if report.at_s >= read_s - state.wall(_REPEATS_MISSED * report.repeat_wall_s):
+            past_s = read_s - state.wall(_REPEATS_MISSED * report.repeat_wall_s) - report.at_s
+            if past_s <= 0 or past_s <= self._put_off_s(report):
                 yield report
+
+    def _put_off_s(self, report: StationReport) -> float:
+        """Return for how long a station has held its repeat back. One that is silent or has restarted has no excuse."""
+        state, station = self._state, report.station
+        if not state.membership.hears(station) or state.detector.boot_s(station) > report.at_s:
+            return 0
+        return state.repeat_clock.stood_s - self._stood_s.get(station, math.inf)
 
 
 def _pieces_in(reports: Iterable[StationReport]) -> dict[Output, set[int]]:

@@ -24,10 +24,11 @@ class JobNotes:
         """Return when a node was last blamed for the setback of any job."""
         return self.blamed.get(node, 0)
 
-    def book_resend(self, from_s: float) -> float:
+    def book_resend(self, from_s: float, pace: float) -> float:
         """Return the first time from `from_s` at which a job may ask the stations to confirm its product again.
 
         A confirmation counts only while it is fresh. If a backlog of products all asked at once, each would be stale.
+        `pace` is that of `network/repeat_clock.py`.
         """
-        self._resent_s = max(from_s, self._resent_s + RESEND_GAP_WALL_S * self._clock.speed)
+        self._resent_s = max(from_s, self._resent_s + RESEND_GAP_WALL_S * self._clock.speed / pace)
         return self._resent_s

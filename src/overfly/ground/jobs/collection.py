@@ -15,7 +15,7 @@ from overfly.ground.network.messages import Resend, StationReport
 from overfly.model.job import Delivery, Job
 from overfly.model.messages import ON_TIME_S
 from overfly.model.plan import Plan
-from overfly.model.timeouts import BEAT_WALL_S, PATIENCE_WALL_S, ROUND_WALL_S, STUCK_WALL_S
+from overfly.model.timeouts import PATIENCE_WALL_S, ROUND_WALL_S, STUCK_WALL_S
 
 SLOT_WAIT_S = 600
 """A piece that has a slot on the lines may wait so long for it and take so long there, and nothing be wrong."""
@@ -90,7 +90,7 @@ class Collection:
         Nothing is asked while the answers would be stale by the time that they are read. They would only keep it so.
         """
         state = self._state
-        now_s, is_behind = state.now_s, state.membership.unread().reports_s > state.wall(BEAT_WALL_S)
+        now_s, is_behind = state.now_s, state.is_behind
         self._advance(plan, is_behind=is_behind)
         is_due = now_s >= self.resend_s
         if is_due and not is_behind:
@@ -99,7 +99,7 @@ class Collection:
         elif not is_behind:
             self._confirmations.hurry_if_doubted()
         if is_due or self.resend_s == math.inf:
-            self.resend_s = state.notes.book_resend(now_s + state.wall(ROUND_WALL_S))
+            self.resend_s = state.notes.book_resend(now_s + state.wall(ROUND_WALL_S), state.repeat_clock.pace)
 
     def _undergo(self, change: Change) -> None:
         self.phase = TRANSITIONS[self.phase][change]

@@ -1,7 +1,7 @@
 """Sends each satellite its part of a job's plan, and sends it again until the satellite has confirmed it.
 
 A command is a whole state and not a change, so sending it twice does no harm. A missing answer therefore causes
-nothing but another copy of the command.
+nothing but another copy of the command. No answer counts as missing while it may be waiting to be read.
 
 The commands of a plan that begins hours ahead are held back until its `uplink_s`.
 
@@ -24,6 +24,9 @@ from overfly.model.messages import (
     Telecommand,
 )
 from overfly.model.plan import CommandRoute, Plan
+
+_LOST = Awaited(-math.inf)
+"""Stands for a command that is to be sent again at once."""
 
 
 class Commands:
@@ -83,7 +86,7 @@ class Commands:
         """Mark for immediate resending the unconfirmed commands that are for `node`, or that were routed through it."""
         for satellite, awaited in self._awaited.items():
             if satellite == node or node in awaited.via:
-                self._awaited[satellite] = Awaited(self._state.now_s)
+                self._awaited[satellite] = _LOST
 
     def reroute(self, satellites: Iterable[str]) -> None:
         """Send these satellites' unconfirmed commands by the quickest routes, since those of the plan are gone."""
@@ -91,11 +94,11 @@ class Commands:
             if satellite in self._held:
                 self._held[satellite] = None
             elif satellite in self._awaited:
-                self._awaited[satellite] = Awaited(self._state.now_s)
+                self._awaited[satellite] = _LOST
 
     def next_due_s(self) -> float:
         due_s = min((awaited.answer_due_s for awaited in self._awaited.values()), default=math.inf)
-        due_s = min([due_s, *(copy_s for copy_s, _ in self._to_copy.values())])
+        due_s = min([self._state.overdue_s(due_s), *(copy_s for copy_s, _ in self._to_copy.values())])
         return min(due_s, self._uplink_s) if self._held else due_s
 
     def send_due(self) -> None:
@@ -113,7 +116,7 @@ class Commands:
                 del self._to_copy[satellite]
                 self._send_second(satellite, first)
         for satellite, awaited in self._awaited.items():
-            if awaited.answer_due_s <= self._state.now_s:
+            if self._state.overdue_s(awaited.answer_due_s) <= self._state.now_s:
                 self._send_command(satellite, None)
 
     def send(

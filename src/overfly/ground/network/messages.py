@@ -96,6 +96,8 @@ class Heartbeat(codec.Message, frozen=True):
     """Whether it comes from the sender's stand-in, since the sender has been busy since `sent_s`."""
     almanac: int = FIRST_DIGEST
     """The digest of the versions of the fleet that the sender has."""
+    stood_s: tuple[float, ...] = ()
+    """How much time each shard's clock of repeats has lost: see `repeat_clock.py`."""
 
 
 class Versions(codec.Message, frozen=True):

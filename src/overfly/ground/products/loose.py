@@ -36,6 +36,7 @@ class LoosePieces:
     """Called with the job's key when a sum that was not there at once has been made."""
     _sums: dict[Held, _Sum] = field(default_factory=dict)
     """The latest sum of each output, under its first piece."""
+    _sums_in_use: int = 0
 
     def whole(self, output: Output) -> Delivery | None:
         """Return the product that all the pieces of `output` make, or None if any is missing or still being read.
@@ -48,7 +49,7 @@ class LoosePieces:
         if self._store.label(output) is None:
             return None
         pieces = self._store.pieces(output)
-        self._sums = {first: other for first, other in self._sums.items() if self._store.holds(first)}
+        self._forget_old_sums()
         self._sums[pieces[0]] = begun = _Sum(set(pieces.values()))
         spawn(self._add_up(pieces[0], begun))
         return begun.delivery
@@ -77,6 +78,12 @@ class LoosePieces:
         if piece is None:
             return self._store.read_whole(output)
         return self._store.read(held) if (held := self._store.pieces(output).get(piece)) else None
+
+    def _forget_old_sums(self) -> None:
+        """Drop the sums of pieces that have gone, but only each time that the number of sums has doubled."""
+        if len(self._sums) > 2 * self._sums_in_use:
+            self._sums = {first: other for first, other in self._sums.items() if self._store.holds(first)}
+            self._sums_in_use = len(self._sums)
 
     def _sum_of(self, output: Output) -> _Sum | None:
         pieces = self._store.pieces(output)

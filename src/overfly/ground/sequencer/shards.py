@@ -6,24 +6,19 @@ of the present term and epoch. So no job has two controllers that can both act, 
 """
 
 import math
-import zlib
 from collections.abc import Callable, Iterable, Iterator
 from itertools import count
 from typing import TypeVar
 
+from overfly.ground.key_slots import shard_of
 from overfly.ground.stream.link import Handlers, Link
 from overfly.ground.stream.messages import Undecided
 from overfly.ground.term import Term
 from overfly.model.codec import Message
-from overfly.model.policy import KEY_SLOTS
 from overfly.model.ports import SiteHost
 from overfly.model.timeouts import SILENT_WALL_S
 
 _Item = TypeVar("_Item")
-
-
-def slot_of(key: str) -> int:
-    return zlib.crc32(key.encode()) % KEY_SLOTS
 
 
 class Owner(Link):
@@ -36,6 +31,8 @@ class Owner(Link):
         self.started_s = self.heard_s = host.now()
         self.undecided_s = math.inf
         """When its earliest submission began whose client may still be trying, as of the last heartbeat."""
+        self.stood_s = 0.0
+        """How much time its clock of repeats has lost: see `network/repeat_clock.py`."""
         self._tries, self._most_tries = 0, math.inf
         """How many tries at submitting a job have come since then, and how many of them it may be given."""
         self._held_back: list[Message] | None = []
@@ -47,7 +44,7 @@ class Owner(Link):
             if self._tries > self._most_tries:
                 self._shards.on_lost_tries(self)
             self._tries, self._most_tries = 0, 0 if is_behind else self._most_tries + 1
-            self.undecided_s, self.heard_s = message.since_s, self._host.now()
+            self.undecided_s, self.stood_s, self.heard_s = message.since_s, message.stood_s, self._host.now()
         else:
             super().receive(message)
 
@@ -100,7 +97,7 @@ class Shards(Handlers):
 
     def of(self, key: str) -> Owner:
         """Return a key's owner. As a request about that key arrives, this is the shard that has sent it."""
-        return self._owners[slot_of(key) % self.wanted]
+        return self._owners[shard_of(key, self.wanted)]
 
     def divide(self, items: Iterable[_Item], key_of: Callable[[_Item], str]) -> dict[Owner, list[_Item]]:
         """Return `items` by the owners of their keys."""

@@ -179,7 +179,7 @@ class FleetWatch:
             satellites = [node for node in avoided if not state.fleet.is_station(node)]
             probe_due_s = {node: probe_due_s.get(node, -math.inf) for node in satellites}
             for node, due_s in probe_due_s.items():
-                if due_s <= now_s:
+                if state.overdue_s(due_s) <= now_s:
                     awaited = self._uplinks.router.awaited(node, self._uplinks.send(node, Poll()))
                     probe_due_s[node] = max(
                         awaited.answer_due_s, now_s + state.fleet.policy.detection.probe_gap_s

@@ -60,7 +60,9 @@ class Shard:
         if isinstance(change, FleetChanged):
             self.jobs.tell_in_turns(self.jobs.controllers, events.OrbitsChanged())
         if isinstance(change, TermChanged):  # That comes with every heartbeat.
-            self.link.send(said.Undecided(self.submissions.undecided_s, self._host.behind_s))
+            clock = self.state.repeat_clock
+            clock.count(self._host.now(), is_behind=self.state.is_behind)
+            self.link.send(said.Undecided(self.submissions.undecided_s, self._host.behind_s, clock.stood_s))
 
     async def _answer(self, asked: said.Call) -> said.Answered:
         match call := asked.call:

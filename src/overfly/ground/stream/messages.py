@@ -124,6 +124,8 @@ class Undecided(Message, frozen=True):
     since_s: float
     behind_s: float = 0.0
     """How long the sequencer's messages wait for the shard."""
+    stood_s: float = 0.0
+    """How much time the shard's clock of repeats has lost: see `network/repeat_clock.py`."""
 
 
 # From a shard, about a live job

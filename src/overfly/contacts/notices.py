@@ -10,8 +10,9 @@ from contextlib import suppress
 from pathlib import Path
 
 from overfly.model import codec
-from overfly.model.almanac import FleetVersion
+from overfly.model.almanac import FleetVersion, basis_of
 from overfly.model.codec import Extensible
+from overfly.model.fleet import Fleet
 
 COMMITTED = "committed.notice"
 """Has the versions that are in the records."""
@@ -21,17 +22,20 @@ class Notice(Extensible, frozen=True):
     order: tuple[float, float] = (-1.0, -1.0)
     """When its writer began to lead, and when it wrote this. Of two notices, the later one holds."""
     versions: tuple[FleetVersion, ...] = ()
+    basis: str = ""
 
 
 class NoticeFile:
-    def __init__(self, path: Path) -> None:
-        self._path = path
+    def __init__(self, path: Path, fleet: Fleet) -> None:
+        self._path, self._fleet = path, fleet
         self._seen: tuple[int, int] | None = None
 
     def read(self) -> Notice:
-        """Return the notice, which is empty if the file is missing or damaged."""
+        """Return the notice, which is empty if the file is missing, damaged or left from another fleet file."""
         with suppress(OSError, zlib.error):
-            return codec.decode(zlib.decompress(self._path.read_bytes()), Notice)
+            notice = codec.decode(zlib.decompress(self._path.read_bytes()), Notice)
+            if notice.basis == basis_of(self._fleet):
+                return notice
         return Notice()
 
     def poll(self) -> bool:

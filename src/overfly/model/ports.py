@@ -508,7 +508,17 @@ class ShardProcesses(Protocol):
         """Start a shard, whose messages go to `hear`. Messages can be sent to it at once."""
 
 
+class Publisher(Protocol):
+    """Brings the contact plan to the fleet's hosts. `led_s` is when the caller began to lead."""
+
+    def follow(self, versions: Sequence[FleetVersion], led_s: float) -> None:
+        """Tell every host that these are the versions in the records."""
+
+
 class SiteHost(StationHost, Protocol):
+    @property
+    def publisher(self) -> Publisher: ...
+
     @property
     def shards(self) -> ShardProcesses: ...
 

@@ -20,6 +20,7 @@ from overfly.model.timeouts import BEAT_WALL_S, ROUND_WALL_S
 from overfly.runs.overruns import OverrunReports, log_overrun, tolerance_s
 from overfly.simulation.costs import Costs
 from overfly.simulation.disk import MemoryDisk
+from overfly.simulation.publisher import SimulatedPublisher
 from overfly.simulation.timeline import Timeline
 
 
@@ -62,6 +63,7 @@ class Machine:
     computer: Computer
     gauge: Gauge
     true_orbits: Almanac
+    publisher = SimulatedPublisher()
     _take: Callable[[str, bytes], None]
     costs: Costs | None = None
     signing_key: bytes | None = None

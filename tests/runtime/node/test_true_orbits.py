@@ -6,7 +6,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from overfly.contacts.notices import COMMITTED, Notice, NoticeFile
-from overfly.model.almanac import Almanac, FleetVersion
+from overfly.model.almanac import Almanac, FleetVersion, basis_of
 from overfly.model.bundles import ControlBundle
 from overfly.model.plan import Hop
 from overfly.runtime.node.true_orbits import TrueOrbits
@@ -18,15 +18,15 @@ SECOND, THIRD = (FleetVersion.of(n, 0, 0, [replace(small().satellites[0], raan_d
 
 
 def test_the_world_does_not_wait_for_the_node_to_hear(tmp_path: Path) -> None:
-    world = TrueOrbits(heard := Almanac(), tmp_path, ())
-    NoticeFile(tmp_path / COMMITTED).write(Notice((0, 0), (SECOND,)))
+    world = TrueOrbits(heard := Almanac(), NoticeFile(tmp_path / COMMITTED, small()), ())
+    NoticeFile(tmp_path / COMMITTED, small()).write(Notice((0, 0), (SECOND,), basis_of(small())))
     assert [world.catch_up(), world.catch_up()] == [True, False]
     assert (world.almanac.latest, heard.latest) == (2, 1)
 
 
 def test_a_host_that_is_behind_goes_by_what_its_node_has_heard(tmp_path: Path) -> None:
-    NoticeFile(tmp_path / COMMITTED).write(Notice((0, 0), (SECOND,)))
-    world = TrueOrbits(heard := Almanac(), tmp_path, ())
+    NoticeFile(tmp_path / COMMITTED, small()).write(Notice((0, 0), (SECOND,), basis_of(small())))
+    world = TrueOrbits(heard := Almanac(), NoticeFile(tmp_path / COMMITTED, small()), ())
     heard.hear([SECOND, THIRD])
     assert world.catch_up() and world.almanac.latest == 3
 

@@ -14,9 +14,9 @@ from typing import Any, NoReturn
 
 import psutil
 
+from overfly.contacts.notices import COMMITTED, NoticeFile
 from overfly.contacts.plan import ContactPlan
 from overfly.imaging.computer import OnBoardComputer
-from overfly.model.almanac import Almanac
 from overfly.model.bundles import Bundle
 from overfly.model.contact import Contact
 from overfly.model.inventory import Damaged
@@ -32,7 +32,9 @@ from overfly.runtime.node.disk_errors import end_if_disk_error, ending_for_disk_
 from overfly.runtime.node.gauge import FileGauge
 from overfly.runtime.node.operator_log import OPERATOR_LOG, OperatorLog
 from overfly.runtime.node.plug_ins import ForkedPlugIns
+from overfly.runtime.node.publisher import NoticePublisher
 from overfly.runtime.node.terrestrial import Terrestrial
+from overfly.runtime.node.true_orbits import TrueOrbits
 from overfly.runtime.radio.link_faults import LinkFaults
 from overfly.runtime.radio.radio import Radio
 from overfly.security.identity import Identity
@@ -84,13 +86,14 @@ class ProcessHost:
         self.signing_key = self.identity.signing_key
         self.maker_keys = maker_keys(deployment, name)
         addresses = deployment.layout.addresses("radio")
-        if deployment.changes:
-            contacts = contacts.following(Almanac(deployment.changes))
-        self.true_orbits = contacts.almanac
+        self._world = TrueOrbits(
+            contacts.almanac, NoticeFile(folders.contacts / COMMITTED, fleet), deployment.changes
+        )
+        self.true_orbits = self._world.almanac
         self.radio = Radio(
             fleet,
             name,
-            contacts,
+            contacts.following(self.true_orbits),
             self.clock,
             self.link_faults,
             addresses,
@@ -152,6 +155,10 @@ class ProcessHost:
 
     def store_deadline_s(self, closes_s: float) -> float:
         return store_deadline_s(self, closes_s)
+
+    def follow_world(self) -> None:
+        if self._world.catch_up():
+            self.radio.follow_new_orbits()
 
     def point(self, contact: Contact) -> None:
         self.radio.point(contact)
@@ -236,6 +243,7 @@ class SiteProcessHost(StationProcessHost):
     def __init__(self, deployment: Deployment, name: str, contacts: ContactPlan, steps: PlugIns) -> None:
         super().__init__(deployment, name, contacts, steps)
         self.sealing_key = sealing_key(deployment.secret)
+        self.publisher = NoticePublisher(self, deployment.folders.contacts, contacts)
 
 
 def crash_on_loop_errors(crash: Callable[[BaseException], NoReturn]) -> None:

@@ -238,6 +238,7 @@ class NodeProcess:
             start_stand_in(core.membership.stand_in, host.spare_network)
         core.is_first_start = not self._stats[name, Stat.BEFORE_S]
         core.start()
+        host.follow_world()
         await host.radio.start(core)
 
     async def _beat(self, host: ProcessHost, core: SatelliteCore | StationCore) -> None:
@@ -249,6 +250,7 @@ class NodeProcess:
             await asyncio.sleep(ROUND_WALL_S)
             if name in self._fleet.sites:
                 host.clock.extend(self._fleet.sites.index(name))
+            host.follow_world()
             host.disk.sync()
             if beat % round(scrub_wall_s / ROUND_WALL_S) == 0:
                 host.disk.scrub()

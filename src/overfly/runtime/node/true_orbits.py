@@ -5,17 +5,16 @@ contact and the plan could name three different contacts, and a job would be set
 """
 
 from collections.abc import Sequence
-from pathlib import Path
 
-from overfly.contacts.notices import COMMITTED, NoticeFile
+from overfly.contacts.notices import NoticeFile
 from overfly.model.almanac import FIRST_DIGEST, Almanac, FleetVersion
 
 
 class TrueOrbits:
-    def __init__(self, heard: Almanac, tables: Path | None, scripted: Sequence[FleetVersion]) -> None:
-        """Follow the `scripted` versions of a run, or else the notice in the host's folder of `tables`."""
+    def __init__(self, heard: Almanac, notice: NoticeFile, scripted: Sequence[FleetVersion]) -> None:
+        """Follow the `scripted` versions of a run, or else the host's `notice`."""
         self.almanac, self._heard = Almanac(scripted), heard
-        self._notice = NoticeFile(tables / COMMITTED) if tables and not scripted else None
+        self._notice = None if scripted else notice
         self._heard_digest = FIRST_DIGEST
         self.catch_up()
 

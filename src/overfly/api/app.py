@@ -7,7 +7,7 @@ Authentication, rate limits and status reads run in a site's API process. The ro
 - Routes match the path as it was sent, before percent-decoding, so a key may hold any character.
 """
 
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 from fastapi import APIRouter, FastAPI, Request, Response
 from fastapi.exceptions import RequestValidationError
@@ -15,6 +15,7 @@ from starlette.exceptions import HTTPException
 from starlette.types import ASGIApp, Receive, Scope, Send
 
 from overfly.api.access import guard, guard_again, no_valid_token, token_routes
+from overfly.api.batches import Batches, batch_routes
 from overfly.api.changes import change_routes
 from overfly.api.confirmations import with_confirmations
 from overfly.api.cursors import Cursors
@@ -23,7 +24,7 @@ from overfly.api.jobs import job_routes
 from overfly.api.limits import replaying, with_limits
 from overfly.api.links import link_routes, with_links
 from overfly.api.lists import list_routes
-from overfly.api.loss import ACCEPT_LOSS
+from overfly.api.loss import ACCEPT_LOSS, witnessed
 from overfly.api.pacing import with_pacing
 from overfly.api.products import product_routes
 from overfly.api.public import public_pages
@@ -44,11 +45,12 @@ def make_front(
     archived: Callable[[str], JobRecord | None],
     tokens: Tokens,
     reject: Rejections,
+    tell_witness: Callable[[], Awaitable[None]] | None = None,
 ) -> ASGIApp:
     """Return the application that the API process serves. `site` relays a request to the application of `make_api`."""
-    limited = with_confirmations(
-        with_limits(with_pacing(guard_again(_without_stray_input(site), tokens, reject)))
-    )
+    changes = witnessed(site, tell_witness) if tell_witness else site
+    paced = with_pacing(guard_again(_without_stray_input(changes), tokens, reject))
+    limited = Batches(with_confirmations(with_limits(paced)), paced)
     public = with_links(public_pages(site), with_limits(site), tokens)
     return guard(with_statuses(limited, records, archived), public, tokens, reject)
 
@@ -82,6 +84,7 @@ def make_api(service: JobService, tokens: Tokens, *more: APIRouter) -> ASGIApp:
     app, cursors = described_app(), Cursors(tokens.derived_key("cursors"))
     for routes in (
         job_routes(service),
+        batch_routes(),
         product_routes(service),
         link_routes(service, tokens),
         list_routes(service, cursors),

@@ -16,6 +16,7 @@ from fastapi_offline import FastAPIOffline
 from overfly.api.desk import CATALOGUE
 from overfly.model.almanac import OrbitsChanged
 from overfly.model.backup import BackupTaken, SavedJob, Snapshot
+from overfly.model.batch import JSON_LINES
 from overfly.model.history import JobHistory
 from overfly.model.incident import Incidents
 from overfly.model.job import ErrorBody, Job, JobRecord, Quote
@@ -45,6 +46,8 @@ class Call(NamedTuple):
 _ABOUT_A_PRODUCT = (200, 403, 404, 409)
 _CALLS = {
     "post /v1/jobs": Call(JobRecord, (200, 201, 403, 409, 413, 422), Job),
+    "post /v1/batches": Call(JSON_LINES, (200, 403, 413, 422), JSON_LINES),
+    "post /v1/batches/confirmations/{question}": Call("application/json", (200, 403, 404)),
     "post /v1/quotes": Call(Quote, (200, 403, 409, 413, 422), Job),
     "get /v1/jobs": Call(Page, (200, 403, 422)),
     "get /v1/jobs/{key}": Call(JobRecord, (200, 403, 404)),

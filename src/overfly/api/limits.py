@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
-from overfly.api.replies import BODY_BYTES, TOO_LARGE, as_json
+from overfly.api.replies import BODY_BYTES, as_json, too_large
 from overfly.api.waiting import IS_WAITING
 from overfly.model.principal import Principal
 from overfly.model.timeouts import SAMPLE_WALL_S, STUCK_WALL_S
@@ -160,16 +160,18 @@ def replaying(body: bytes, receive: Receive) -> Receive:
     return again
 
 
-async def whole_body(scope: Scope, receive: Receive, send: Send) -> bytes | None:
+async def whole_body(
+    scope: Scope, receive: Receive, send: Send, most_bytes: int = BODY_BYTES
+) -> bytes | None:
     """Read the whole body. Returns None if the client has gone, or has been told that the body is too large."""
     body = bytearray()
     announced_bytes = float(dict(scope["headers"]).get(b"content-length", 0))
-    while max(announced_bytes, len(body)) <= BODY_BYTES:
+    while max(announced_bytes, len(body)) <= most_bytes:
         message = await receive()
         if message["type"] != "http.request":
             return None
         body += message["body"]
-        if not message["more_body"] and len(body) <= BODY_BYTES:
+        if not message["more_body"] and len(body) <= most_bytes:
             return bytes(body)
-    await as_json(413, {"reason": TOO_LARGE})(scope, receive, send)
+    await as_json(413, {"reason": too_large(most_bytes)})(scope, receive, send)
     return None

@@ -3,6 +3,7 @@
 Each costs the site's event loop, and the leader's, time that grows with its size. So they are relayed at a steady rate,
 of which no one token gets all. One that would wait too long for its turn is answered with 503 at once. Cancellations
 have a rate of their own, and an operator's other changes have none, so a flood of orders holds up neither.
+Urgent jobs go ahead of the other orders, with up to a third of the rate.
 """
 
 import asyncio
@@ -16,11 +17,12 @@ from overfly.api.limits import LeakyBucket, replaying, whole_body
 from overfly.api.replies import respond
 from overfly.api.tries import CROWDED_KEY
 from overfly.ground.network.calls import BUSY
+from overfly.model.batch import JobHead
 from overfly.model.timeouts import PATIENCE_WALL_S, SAMPLE_WALL_S, SILENT_WALL_S
 
 REQUESTS_PER_S, BYTES_PER_S = 150, 2e6
 """What a site takes of orders, and again of cancellations. Both limits draw on one budget."""
-TOKEN_SHARE = 2 / 3
+TOKEN_SHARE, URGENT_SHARE = 2 / 3, 1 / 3
 _PACED = "/v1/jobs", "/v1/quotes", "/v1/stapi/"
 
 
@@ -28,18 +30,23 @@ class _Lane:
     """The turns of one kind of request."""
 
     def __init__(self) -> None:
-        self._site = LeakyBucket(SAMPLE_WALL_S)
+        self._site, self._urgent = LeakyBucket(SAMPLE_WALL_S), LeakyBucket(SAMPLE_WALL_S)
         self._tokens = defaultdict[str, LeakyBucket](lambda: LeakyBucket(SAMPLE_WALL_S))
         self._crowded_wall_s = -math.inf, -math.inf
         """When the first and the last request of the latest crowd were turned away."""
 
-    async def take_turn(self, name: str, body_bytes: int) -> bool:
+    async def take_turn(self, name: str, body_bytes: int, *, is_urgent: bool) -> bool:
         """Wait for the token's turn and then for the site's. Return False if either is too far off."""
         cost_wall_s, now_wall_s = 1 / REQUESTS_PER_S + body_bytes / BYTES_PER_S, time.monotonic()
-        if self._tokens[name].wait_wall_s() + self._site.wait_wall_s() > SILENT_WALL_S:
+        own = self._tokens[name]
+        if is_urgent and not own.wait_wall_s() and not self._urgent.wait_wall_s():
+            for pace, share in ((own, TOKEN_SHARE), (self._urgent, URGENT_SHARE), (self._site, 1)):
+                pace.charge(cost_wall_s / share)
+            return True
+        if own.wait_wall_s() + self._site.wait_wall_s() > SILENT_WALL_S:
             self._crowded_wall_s = now_wall_s - self.crowded_wall_s(), now_wall_s
             return False
-        for pace, share in ((self._tokens[name], TOKEN_SHARE), (self._site, 1)):
+        for pace, share in ((own, TOKEN_SHARE), (self._site, 1)):
             wait_wall_s = pace.wait_wall_s()
             pace.charge(cost_wall_s / share)
             if wait_wall_s:
@@ -61,7 +68,7 @@ def with_pacing(site: ASGIApp) -> ASGIApp:
             return await site(scope, receive, send)
         if (body := await whole_body(scope, receive, send)) is None:
             return
-        if not await lane.take_turn(scope["holder"].name, len(body)):
+        if not await lane.take_turn(scope["holder"].name, len(body), is_urgent=JobHead.of(body).is_urgent):
             return await respond(BUSY)(scope, receive, send)
         await site({**scope, CROWDED_KEY: lane.crowded_wall_s()}, replaying(body, receive), send)
 

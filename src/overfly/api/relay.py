@@ -20,7 +20,7 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 from overfly.aio.rpc import Channel
 from overfly.api.replies import respond
 from overfly.api.tries import LEFT
-from overfly.api.waiting import HAS_LEFT, IS_WAITING
+from overfly.api.waiting import HAS_LEFT, HEARS, IS_WAITING
 from overfly.ground.network.calls import UNSURE
 from overfly.model.future import Future
 from overfly.model.principal import Principal
@@ -59,6 +59,7 @@ class _Relayed(TypedDict, total=False):
     is_waiting: bool
     relayed_wall_s: float
     crowded_wall_s: float
+    queued_wall_s: float
 
 
 def relay_to(path: Path) -> ASGIApp:
@@ -72,7 +73,7 @@ def relay_to(path: Path) -> ASGIApp:
             return await respond(UNSURE)(scope, receive, send)
 
         async def pass_request() -> None:
-            message: Message = {key: scope[key] for key in scope.keys() - {IS_WAITING, HAS_LEFT}}
+            message: Message = {key: scope[key] for key in scope.keys() - {IS_WAITING, HAS_LEFT, HEARS}}
             while await site.send_and_drain(message) and message["type"] != _DISCONNECT:
                 message = await receive()
 

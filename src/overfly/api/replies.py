@@ -19,7 +19,6 @@ from overfly.model.job_format import product_type
 
 BODY_BYTES = 1024 * 1024
 """The largest body. A job of a thousand steps takes a tenth of this."""
-TOO_LARGE = f"the body may take {BODY_BYTES} bytes at most; send less at a time, such as a simpler area"
 MAX_VALUES = 20_000
 """The most JSON values in a request body. The cost of validation depends more on this count than on the size."""
 MAX_NESTING = 32
@@ -28,6 +27,10 @@ PART_BYTES = 1 << 16
 _DOTS = {"\x7f.": ".", "\x7f..": ".."}
 """Browsers tidy the path segments "." and ".." away, even if escaped. So they may follow a DEL, which no key has."""
 _NOT_STRUCTURE = bytes(set(range(256)) - set(b"[]{},"))
+
+
+def too_large(most_bytes: int) -> str:
+    return f"the body may take {most_bytes} bytes at most; send less at a time, such as a simpler area"
 
 
 def key_in(segment: str) -> str:

@@ -21,9 +21,10 @@ from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol, RequestResp
 from uvicorn.server import ServerState
 
 from overfly.api.access import ON_TOKEN
-from overfly.api.replies import BODY_BYTES, PART_BYTES, TOO_LARGE, in_parts
+from overfly.api.replies import BODY_BYTES, PART_BYTES, in_parts, too_large
 from overfly.api.stapi import PREFIX as STAPI_PREFIX
-from overfly.api.waiting import HAS_LEFT, IS_WAITING, Line
+from overfly.api.waiting import HAS_LEFT, HEARS, IS_WAITING, Line
+from overfly.model.batch import BATCH_BYTES, BATCHES
 from overfly.model.timeouts import FROZEN_WALL_S, HUNG_WALL_S, ROUND_WALL_S, STUCK_WALL_S
 from overfly.security.connections import ConnectionLimit, accept_for_ever, within_files
 from overfly.security.identity import Identity
@@ -81,7 +82,12 @@ async def serve(
         async def answer(scope: Scope, receive: Receive, send: Send) -> None:
             try:
                 line = connection.line_of(sock, scope)
-                more = {ON_TOKEN: on_token, IS_WAITING: line.is_waiting, HAS_LEFT: line.has_left}
+                more = {
+                    ON_TOKEN: on_token,
+                    IS_WAITING: line.is_waiting,
+                    HAS_LEFT: line.has_left,
+                    HEARS: line.hears,
+                }
                 await api({**scope, **more}, receive, partial(connection.send_in_parts, send))
             except Exception as error:
                 on_bug(error)
@@ -131,11 +137,15 @@ class _Connection(HttpToolsProtocol):
         self._unread = (0, 0.0)
         """The size of the write buffer, and for how long it has had that size."""
 
+    @property
+    def _body_bytes(self) -> int:
+        return BATCH_BYTES if self.url == BATCHES.encode() else BODY_BYTES
+
     def line_of(self, sock: socket.socket, scope: Scope) -> Line:
         """Return the `Line` of the request that is being answered, and have uvicorn write that answer through it."""
         assert self._answering is not None
-        is_stapi = scope["path"].startswith(STAPI_PREFIX)
-        line = Line(sock, self.transport, version=scope["http_version"], may_take_long=is_stapi)
+        may_take_long = scope["path"].startswith((STAPI_PREFIX, BATCHES))
+        line = Line(sock, self.transport, version=scope["http_version"], may_take_long=may_take_long)
         self._answering.transport = cast(asyncio.Transport, line)
         return line
 
@@ -155,7 +165,7 @@ class _Connection(HttpToolsProtocol):
             part = data[start : start + _SLICE_BYTES]
             self._room_bytes -= len(part)
             if self._room_bytes < 0 and self._in_body:
-                self._reject(413, TOO_LARGE)
+                self._reject(413, too_large(self._body_bytes))
             elif self._room_bytes < 0:
                 self._reject(431, f"the URL and the headers may take {HEAD_BYTES} bytes at most")
             elif len(self.pipeline) > MAX_PIPELINED:
@@ -196,7 +206,7 @@ class _Connection(HttpToolsProtocol):
                 raise ValueError("there is no tunnel")  # This stops the parser.
             return
         # The exact limit on a body is in `limits.py`. This one also covers a body that nobody reads, and framing.
-        self._in_body, self._room_bytes = True, 8 * BODY_BYTES
+        self._in_body, self._room_bytes = True, self._body_bytes + 7 * BODY_BYTES
         super().on_headers_complete()
 
     def on_message_complete(self) -> None:

@@ -9,6 +9,8 @@ from overfly.model.confirming import WAITED
 
 CROWDED_KEY = "crowded_wall_s"
 """The ASGI scope key of how long this site has been turning orders away, if it has lately."""
+QUEUED_KEY = "queued_wall_s"
+"""The ASGI scope key of how long a job has waited in its batch."""
 LEFT = "left"
 """The ASGI scope key of a future that is resolved once the client has hung up."""
 
@@ -22,4 +24,5 @@ def try_of(request: Request) -> ThisTry:
             waited_wall_s = math.nan
         if not 0 <= waited_wall_s < math.inf:
             raise HTTPException(422, f"{WAITED}: give the seconds since the first try, such as 0 or 2.5")
-    return ThisTry(waited_wall_s, request.scope.get(CROWDED_KEY, 0), request.scope.get(LEFT))
+    scope = request.scope
+    return ThisTry(waited_wall_s, scope.get(CROWDED_KEY, 0), scope.get(LEFT), scope.get(QUEUED_KEY, 0))

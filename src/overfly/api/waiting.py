@@ -15,6 +15,7 @@ import select
 import socket
 import struct
 import termios
+from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
 from fastapi import Request
@@ -27,6 +28,8 @@ IS_WAITING = "is waiting"
 """The ASGI scope key of the request's `IsWaiting`."""
 HAS_LEFT = "has left"
 """The ASGI scope key of `Line.has_left`, which costs nothing and is no proof that the client is still there."""
+HEARS = "hears"
+"""The ASGI scope key of `Line.hears`, for an answer that has begun."""
 WORD_WALL_S = LEADER_WALL_S
 """How long a sign of life is waited for. Without one, the answer is 503."""
 QUIET_WALL_S = 2 * LEADER_WALL_S
@@ -89,12 +92,16 @@ class Line:
         return bool(hang_up.poll(0)) or is_old
 
     async def is_waiting(self) -> bool:
+        return await self.hears(self._send_ahead)
+
+    async def hears(self, send_bytes: Callable[[], Awaitable[bool]]) -> bool:
+        """Return whether the client acknowledges new bytes. `send_bytes` sends some, or returns False if it cannot."""
         if self.has_left():
             return False
         [in_flight_bytes] = struct.unpack("i", fcntl.ioctl(self._connection, termios.TIOCOUTQ, bytes(4)))
         before = self._info()
         # A kernel that does not count bytes cannot show that they have come.
-        if not before.received_bytes or not await self._send_ahead():
+        if not before.received_bytes or not await send_bytes():
             return not self.has_left()
         waited_wall_s, poll_wall_s = 0.0, TICK_WALL_S
         while self._info().acknowledged_bytes <= before.acknowledged_bytes + in_flight_bytes:

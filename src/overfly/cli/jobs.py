@@ -3,9 +3,11 @@
 import math
 import shlex
 import sys
+from collections.abc import Callable
 from contextlib import nullcontext
 from enum import StrEnum
 from itertools import islice
+from json import JSONDecodeError
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, get_args
 
@@ -16,7 +18,7 @@ from overfly.cli.address import FleetAddress
 from overfly.cli.exits import Exit
 from overfly.cli.options import AsJson
 from overfly.cli.output import show
-from overfly.model.decoding import decode_json
+from overfly.model.decoding import decode_json, decode_text
 from overfly.model.errors import InputError
 from overfly.model.fields import is_name
 from overfly.model.job import JobRecord, Status
@@ -39,17 +41,51 @@ StatusName = StrEnum("StatusName", get_args(Status))  # type: ignore[misc]
 
 def submit(
     address: FleetAddress,
-    file: Annotated[Path, typer.Argument(help="The job as JSON, or - for standard input.", allow_dash=True)],
+    file: Annotated[
+        Path,
+        typer.Argument(
+            help="A job as JSON, or many as a list or JSON Lines; - is standard input.", allow_dash=True
+        ),
+    ],
     then_wait: ThenWait = False,
     download: Download = None,
     dry_run: DryRun = False,
     timeout: Timeout = None,
     as_json: AsJson = False,
 ) -> None:
-    """Submit a job. Submitting the same one again does no harm."""
-    job = read_json(file, "examples/job.json")
+    """Submit a job, or many. Submitting the same one again does no harm."""
+    from overfly.cli.batches import submit_all
+
+    jobs = read_json(file, "examples/job.json", decode=_one_or_many)
+    if isinstance(jobs, list) and (dry_run or then_wait or download or timeout is not None):
+        raise InputError(f"{file} has many jobs; leave out --dry-run, --wait, --download and --timeout")
     with address.connect() as client:
-        place(client, job, dry_run, then_wait, download, timeout, as_json)
+        if isinstance(jobs, list):
+            submit_all(client, jobs, as_json)
+        else:
+            place(client, jobs, dry_run, then_wait, download, timeout, as_json)
+
+
+def _one_or_many(data: bytes) -> object:
+    """Decode JSON. Several values, one to a line, make a list."""
+    try:
+        jobs = decode_json(text := decode_text(data))
+    except JSONDecodeError as error:
+        if error.msg != "Extra data":
+            raise
+        jobs = [_on_line(line, number) for number, line in enumerate(text.split("\n"), 1) if line.strip()]
+    if jobs == []:
+        raise InputError("the list of jobs is empty; examples/job.json shows the form of one")
+    return jobs
+
+
+def _on_line(line: str, number: int) -> object:
+    try:
+        return decode_json(line)
+    except JSONDecodeError as error:
+        raise ValueError(
+            f"{error.msg}: line {number} column {error.colno}; put each job on one line"
+        ) from None
 
 
 def list_jobs(
@@ -111,9 +147,9 @@ def cancel(address: FleetAddress, key: Key, as_json: AsJson = False) -> None:
         _show(client.cancel(key), as_json)
 
 
-def read_json(file: Path, example: str) -> object:
+def read_json(file: Path, example: str, decode: Callable[[bytes], object] = decode_json) -> object:
     try:
-        return decode_json(sys.stdin.buffer.read() if str(file) == "-" else file.read_bytes())
+        return decode(sys.stdin.buffer.read() if str(file) == "-" else file.read_bytes())
     except ValueError as error:
         raise InputError(f"{file}: not JSON ({error}); {example} shows the form") from None
 

@@ -10,11 +10,13 @@ product that a site must first fetch from another. A try that it has given up un
 confirms that it is still waiting for a change to a job, and names the version that an operator's change is for.
 """
 
+from overfly.client.batches import BatchCalls
 from overfly.client.catalogue import CatalogueCalls
 from overfly.client.jobs import Update
 from overfly.client.operators import OperatorCalls
 from overfly.client.orders import OrderCalls
 from overfly.client.products import Files, files_for
+from overfly.model.batch import BatchAnswer
 from overfly.model.errors import InputError, NoAnswer, NotFound, OverflyError, Refused
 from overfly.model.listing import Query
 from overfly.model.outage import PlannedOutage
@@ -23,6 +25,7 @@ from overfly.model.trail import TrailQuery
 from overfly.orders.recipes import Terms
 
 __all__ = [
+    "BatchAnswer",
     "Client",
     "Files",
     "InputError",
@@ -41,5 +44,5 @@ __all__ = [
 ]
 
 
-class Client(OrderCalls, CatalogueCalls, OperatorCalls):
+class Client(BatchCalls, OrderCalls, CatalogueCalls, OperatorCalls):
     """A connection to a fleet's control sites, which fails over between them."""

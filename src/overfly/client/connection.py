@@ -4,7 +4,7 @@ import math
 import random
 import ssl
 import time
-from collections.abc import Callable, Generator, Mapping, Sequence
+from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
 from os import PathLike
 from pathlib import Path
 from typing import NamedTuple, NoReturn, Self, TypeVar
@@ -189,16 +189,17 @@ class Connection:
         read_s: float | None = None,
         confirms: Confirming | None = None,
         until_s: float = math.inf,
+        tried_s: float | None = None,
     ) -> httpx.Response:
         """Send a request to one site after another until one answers, and return the response.
 
         A 4xx response that finds fault with the request, other than 416, raises the matching error. `NoAnswer` is
         raised if no site answers within `retry_for_s`, or by the monotonic time `until_s`. A site that has taken the
         request may be silent for `read_s`, or else for `timeout_s`. While the sites say that their queue is full, the
-        client goes on asking for `_QUEUE_PATIENCE` times as long.
+        client goes on asking for `_QUEUE_PATIENCE` times as long. `tried_s` is a submission's first try.
         """
         give_up_s = (first_s := time.monotonic()) + self._retry_for_s
-        headers = {**(headers or {}), **({"Content-Type": "application/json"} if body else {})}
+        headers = {**({"Content-Type": "application/json"} if body else {}), **(headers or {})}
         confirms = None if method == "GET" or "If-Match" in headers else confirms or Confirming()
         pause_s = _FIRST_PAUSE_S
         while True:
@@ -206,8 +207,8 @@ class Connection:
             for _ in self._urls:
                 try_s = min(self._timeout_s, max(until_s - time.monotonic(), _LAST_TRY_S))
                 timeout = httpx.Timeout(try_s, read=read_s or try_s)
-                if (method, path) == ("POST", "/v1/jobs"):
-                    headers[WAITED] = f"{time.monotonic() - first_s:.3f}"
+                if tried_s is not None:
+                    headers[WAITED] = f"{time.monotonic() - tried_s:.3f}"
                 try:
                     self._require_held(self._urls[0])
                     request = self._http.build_request(
@@ -269,6 +270,14 @@ def decoded(kind: type[T], response: httpx.Response) -> T:
         raise OverflyError(
             f"{response.url} did not answer as Overfly does ({error}); check the URL"
         ) from None
+
+
+def whole_parts(chunks: Iterator[bytes], end: bytes) -> Iterator[bytes]:
+    """Yield each part of a stream that is followed by `end`. A site may stop within one, which is then left out."""
+    rest = b""
+    for chunk in chunks:
+        *parts, rest = (rest + chunk).split(end)
+        yield from parts
 
 
 def query_string(**parameters: object) -> str:

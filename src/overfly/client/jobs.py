@@ -13,7 +13,7 @@ import httpx
 import msgspec
 from msgspec.structs import asdict, replace
 
-from overfly.client.connection import Connection, query_string, segment_of
+from overfly.client.connection import Connection, decoded, query_string, segment_of, whole_parts
 from overfly.model.codec import decode_json
 from overfly.model.errors import (
     InputError,
@@ -54,7 +54,8 @@ class JobCalls(Connection):
 
     def submit(self, job: object) -> JobRecord:
         """Submit a job, given as decoded JSON. Submitting the same job again returns the same record."""
-        return self._ask(JobRecord, "POST", "/v1/jobs", json.dumps(job).encode())
+        body = json.dumps(job).encode()
+        return decoded(JobRecord, self._call("POST", "/v1/jobs", body, tried_s=time.monotonic()))
 
     def order(self, recipe: str, area: object, terms: Terms = DEFAULT_TERMS) -> JobRecord:
         """Order a "mosaic" or a "change" of an area: decoded GeoJSON, a Shapely geometry or a file's path."""
@@ -119,7 +120,8 @@ class JobCalls(Connection):
             path = f"/v1/changes?{query_string(after=cursor, key=key)}"
             with closing(self._call("GET", path, stream=True)) as response:
                 try:
-                    for event in _whole_events(response.iter_bytes()):
+                    for lines in whole_parts(response.iter_bytes(), b"\n\n"):
+                        event = dict(line.partition(b": ")[::2] for line in lines.split(b"\n"))
                         if said := event.get(b"id"):
                             cursor = int(said) if said.isdigit() else said.decode()
                         if b"data" in event:
@@ -177,12 +179,3 @@ def job_path(key: str) -> str:
     if not key:
         raise InputError("the key is empty; `overfly list` shows the jobs and their keys")
     return f"/v1/jobs/{segment_of(key)}"
-
-
-def _whole_events(chunks: Iterator[bytes]) -> Iterator[dict[bytes, bytes]]:
-    """Yield the fields of each server-sent event. A site may end its stream within one, which is then left out."""
-    rest = b""
-    for chunk in chunks:
-        *events, rest = (rest + chunk).split(b"\n\n")
-        for event in events:
-            yield dict(line.partition(b": ")[::2] for line in event.split(b"\n"))

@@ -1,12 +1,13 @@
 """The calls that a desk makes on its own site. They are those of any client, in the name of an order's owner."""
 
-import asyncio
 from datetime import datetime, timedelta
 from typing import Any, TypeVar
 
 import msgspec
-from starlette.types import ASGIApp, Message
+from starlette.types import ASGIApp
 
+from overfly.api.on_behalf import Persistence, call
+from overfly.api.pacing import with_pacing
 from overfly.api.replies import segment_of
 from overfly.api.waiting import HAS_LEFT, IS_WAITING
 from overfly.ground.network.tickets import IsWaiting, always_waiting
@@ -17,7 +18,6 @@ from overfly.model.job import ErrorBody, Job, JobRecord, Quote
 from overfly.model.job_format import job_to_json
 from overfly.model.listing import Changes
 from overfly.model.principal import FIRST_OPERATOR, Principal
-from overfly.model.timeouts import HUNG_WALL_S
 
 T = TypeVar("T")
 
@@ -37,7 +37,7 @@ class GroundControl:
     fleet: FleetFacts
 
     def __init__(self, site: ASGIApp) -> None:
-        self._site = site
+        self._site, self._paced = site, with_pacing(site)
 
     async def connect(self) -> None:
         self.fleet = await self._read(FleetFacts, "/v1/fleet")
@@ -100,23 +100,14 @@ class GroundControl:
             IS_WAITING: is_waiting,
             HAS_LEFT: lambda: False,
         }
-        request: asyncio.Queue[Message] = asyncio.Queue()
-        request.put_nowait(
-            {"type": "http.request", "body": msgspec.json.encode(body) if body else b"", "more_body": False}
-        )
-        answer: list[Message] = []
-
-        async def note(message: Message) -> None:
-            answer.append(message)
-
-        try:
-            await asyncio.wait_for(self._site(scope, request.get, note), HUNG_WALL_S)
-        except TimeoutError:
-            answer.clear()
-        if len(answer) < 2 or answer[-1].get("more_body") or answer[0]["status"] >= 500:
+        content = msgspec.json.encode(body) if body else b""
+        if (method, path) == ("POST", "/v1/jobs"):
+            reply = await Persistence().reply_to(lambda: call(self._paced, scope, content))
+        else:
+            reply = await call(self._site, scope, content)
+        if reply.code >= 500:
             raise Unavailable("this site cannot be sure just now; ask again, here or at another site")
-        content = b"".join(message.get("body", b"") for message in answer)
-        return decode_json(content, kind) if answer[0]["status"] < 300 else decode_json(content, ErrorBody)
+        return reply.error or decode_json(reply.body, kind)
 
 
 def _path(key: str) -> str:

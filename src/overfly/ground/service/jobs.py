@@ -82,7 +82,7 @@ class JobService:
         # If this site was just paused, the request may be hours old, and the job's time must not count from now.
         if self._membership.leader is not None and not self._membership.has_just_woken:
             wall_s = DATED_WALL_S if dates_s else LEADER_WALL_S
-            (waited_wall_s, crowded_wall_s, left), speed = this_try, self._host.speed
+            crowded_wall_s, speed = this_try.crowded_wall_s, self._host.speed
             return await self._calls.ask_for_change(
                 wall_s,
                 is_waiting,
@@ -90,9 +90,9 @@ class JobService:
                 job,
                 received_s,
                 who.as_owner,
-                left=left,
+                left=this_try.left,
                 until_s=received_s + wall_s * speed,
-                tried_s=None if waited_wall_s is None else max(0.0, received_s - waited_wall_s * speed),
+                tried_s=self._membership.first_tries.tried_s(this_try, received_s),
                 crowded_since_s=received_s - crowded_wall_s * speed if crowded_wall_s else None,
             )
         record = await self._registry.shown(job.key)

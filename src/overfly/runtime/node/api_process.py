@@ -20,7 +20,7 @@ from typing import NoReturn
 
 from overfly.api import make_front, relay_to, serve
 from overfly.api.desk import with_desk
-from overfly.api.loss import explaining_loss, naming_awaited, with_acceptance, witnessed
+from overfly.api.loss import explaining_loss, naming_awaited, with_acceptance
 from overfly.ground.records.archive import record_in
 from overfly.ground.records.loss import Remains, records_after_loss, records_without_witness, remains_in
 from overfly.ground.records.schema import HEAD, Head, digest_key
@@ -94,8 +94,10 @@ async def run_api_process(
     desk = DeskProcess(deployment, name, relay) if deployment.has_desks else None
     behind = with_desk(relay_to(relay), desk.app if desk else None)
     behind = with_acceptance(behind, member.loss, member.accept_loss, member.refusal)
-    front = make_front(behind, records, archived, Tokens(records, deployment.token), reject)
-    front = naming_awaited(witnessed(front, member.tell_witness), member.awaited_sites)
+    front = make_front(
+        behind, records, archived, Tokens(records, deployment.token), reject, member.tell_witness
+    )
+    front = naming_awaited(front, member.awaited_sites)
     api = serve(
         explaining_loss(front, member.why_lost), listener, crash, identity if deployment.tls else None
     )

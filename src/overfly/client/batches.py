@@ -1,0 +1,85 @@
+"""The call that submits many jobs at once."""
+
+import json
+import time
+from collections.abc import Iterable, Iterator
+from contextlib import closing
+
+import httpx
+from msgspec.structs import replace
+
+from overfly.client.connection import Connection, whole_parts
+from overfly.model.batch import (
+    BATCHES,
+    CONFIRMATIONS,
+    JSON_LINES,
+    MAX_LINES,
+    BatchAnswer,
+    BatchQuestion,
+    JobHead,
+)
+from overfly.model.codec import decode_json
+from overfly.model.confirming import MAX_QUESTIONS
+from overfly.model.errors import NoAnswer
+
+_CALL_BYTES = 2 << 20
+"""One call takes about so much, which is over a thousand jobs, and which even a slow link sends in time."""
+_PAUSE_S = 0.2
+
+
+class BatchCalls(Connection):
+    def submit_all(self, jobs: Iterable[object]) -> Iterator[BatchAnswer]:
+        """Submit any number of jobs, each given as decoded JSON, and yield one answer for each as it comes.
+
+        Urgent jobs go first. A job that is refused or invalid raises nothing, and its answer has an `error`. If a site
+        fails, the jobs that have no answer go to the next. Jobs are submitted only while the answers are being taken.
+        """
+        lines = ((number, json.dumps(job).encode()) for number, job in enumerate(jobs, 1))
+        unanswered = dict(sorted(lines, key=lambda line: not JobHead.of(line[1]).is_urgent))
+        answered_s = first_s = time.monotonic()
+        while unanswered:
+            numbers, trouble = _for_one_call(unanswered), "the answer was cut short"
+            try:
+                for answer in self._answers([unanswered[number] for number in numbers], first_s):
+                    if answer.code == 503 and answer.error:
+                        trouble = answer.error.reason
+                    else:
+                        del unanswered[number := numbers[answer.line - 1]]
+                        yield replace(answer, line=number)
+                        answered_s = time.monotonic()
+            except httpx.RequestError as error:
+                trouble = str(error) or type(error).__name__
+            if not unanswered.keys().isdisjoint(numbers):
+                if time.monotonic() > answered_s + self._retry_for_s:
+                    raise NoAnswer(
+                        f"{len(unanswered):,} jobs have no answer ({trouble}); it is safe to submit all again"
+                    )
+                self._move_on()
+                time.sleep(_PAUSE_S)
+
+    def _answers(self, lines: list[bytes], first_s: float) -> Iterator[BatchAnswer]:
+        body, headers = b"\n".join(lines), {"Content-Type": JSON_LINES}
+        with closing(
+            self._call("POST", BATCHES, body, stream=True, headers=headers, tried_s=first_s)
+        ) as response:
+            for line in whole_parts(response.iter_bytes(), b"\n"):
+                if "confirm" in json.loads(line):
+                    self._confirm(decode_json(line, BatchQuestion))
+                else:
+                    yield decode_json(line, BatchAnswer)
+
+    def _confirm(self, question: BatchQuestion) -> None:
+        """Behind a load balancer, it can take several tries to reach the site that has asked."""
+        for _ in range(MAX_QUESTIONS):
+            self._require_held(self._urls[0])
+            if self._http.post(self._urls[0] + CONFIRMATIONS + question.confirm).status_code != 404:
+                return
+
+
+def _for_one_call(lines: dict[int, bytes]) -> list[int]:
+    numbers, size_bytes = list[int](), 0
+    for number, line in lines.items():
+        if (size_bytes := size_bytes + len(line)) > _CALL_BYTES and numbers:
+            break
+        numbers.append(number)
+    return numbers[:MAX_LINES]

@@ -13,7 +13,7 @@ from skyfield.framelib import ICRS, itrs
 from skyfield.sgp4lib import TEME
 
 from overfly.api.orbits import read_orbits
-from overfly.model.almanac import Almanac
+from overfly.model.almanac import Almanac, FleetVersion
 from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet, texts_of
@@ -85,7 +85,7 @@ def oem_with_burns(*burns: str) -> str:
 @pytest.mark.parametrize("from_s", [0, 17_900, 18_000, 20_000, 40_000])
 def test_each_segment_of_an_ephemeris_holds_until_the_next(from_s: float) -> None:
     burns_s = 18_000, 20_400, 72_000
-    first, later = read_orbits(NewOrbits(oem_with_burns("05:00", "05:40", "20:00")), FLEET, from_s)
+    first, later, _ = read_orbits(NewOrbits(oem_with_burns("05:00", "05:40", "20:00")), FLEET, from_s)
     assert [draft.from_s for draft in later] == [burn_s for burn_s in burns_s if burn_s > from_s]
     almanac = Almanac([replace(draft, number=number) for number, draft in enumerate(later, 2)])
     km = Propagator(FLEET, first, almanac).positions_km(TIMES_S)[:, 0]
@@ -111,6 +111,11 @@ def test_a_bad_ephemeris_is_refused(old: str, new: str, saying: str) -> None:
         read_orbits(NewOrbits(oem().replace(old, new)), FLEET, 0)
 
 
+def version_of(asked: NewOrbits, fleet: Fleet) -> FleetVersion:
+    orbits, _, nodes = read_orbits(asked, fleet, 0)
+    return Almanac().next_version(fleet, FleetVersion.of(0, 0, 0, orbits, nodes=nodes), 0)
+
+
 @pytest.fixture
 def fleet(tmp_path: Path) -> Fleet:
     return load_fleet(write_changing_fleet(tmp_path, text_of("sparse"), [Shift(10, 20, {"3": 60})])[0])
@@ -119,26 +124,26 @@ def fleet(tmp_path: Path) -> Fleet:
 @pytest.mark.parametrize(
     ("old", "new", "saying"),
     [
-        ("capture_s = 15", "capture_s = 16", "`satellite` differs, but only orbits"),
-        ("lat = 78.23", "lat = 78", "`station` differs"),
-        ("oregon", "utah", "oregon is missing"),
+        ("capture_s = 15", "capture_s = 15\nsettle_s = 1", "`settle_s` of 0 cannot change"),
+        ("lat = 78.23", "lat = 78", "`lat` of svalbard cannot change"),
+        ("oregon", "utah", "oregon is a control site"),
         ("2027-01-04", "2027-01-05", "`epoch` differs"),
         ("[overfly]", '[overfly]\nimagery = "/etc"', "`overfly` differs"),
     ],
 )
-def test_a_fleet_file_may_change_only_orbits(
+def test_a_fleet_file_may_not_change_everything(
     fleet: Fleet, tmp_path: Path, old: str, new: str, saying: str
 ) -> None:
     text, elements = texts_of(tmp_path / "version-2.toml")
     assert len(read_orbits(NewOrbits(elements, text), fleet, 0).elements) == len(fleet.satellites)
     with pytest.raises(InputError, match=saying):
-        read_orbits(NewOrbits(elements, text.replace(old, new)), fleet, 0)
+        version_of(NewOrbits(elements, text.replace(old, new)), fleet)
 
 
 def test_elements_may_leave_satellites_out_but_add_none(fleet: Fleet) -> None:
     assert len(read_orbits(NewOrbits(omm_text(fleet.satellites[:2])), fleet, 0).elements) == 2
-    with pytest.raises(InputError, match="no satellite 8"):
-        read_orbits(NewOrbits(omm_text(fleet.satellites * 2)), fleet, 0)
+    with pytest.raises(InputError, match="no satellite 10"):
+        version_of(NewOrbits(omm_text(fleet.satellites * 2)), fleet)
 
 
 def test_a_change_may_not_hold_before_it_is_handed_in(fleet: Fleet, tmp_path: Path) -> None:

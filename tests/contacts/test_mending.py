@@ -25,7 +25,7 @@ def mended(shape: str, *changes: dict[str, float]) -> ContactPlan:
     for ahead_s in changes:
         moved = (s for s in fleet.satellites if s.name in ahead_s)
         orbits = [replace(s, epoch=s.epoch - timedelta(seconds=ahead_s[s.name])) for s in moved]
-        almanac.hear([almanac.next_version(fleet, orbits, 0, FROM_S)])
+        almanac.hear([almanac.next_version(fleet, FleetVersion.of(0, 0, FROM_S, orbits), 0)])
     return contacts_of(shape).following(almanac)
 
 

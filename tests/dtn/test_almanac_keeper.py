@@ -18,7 +18,8 @@ NOW_S = 1000
 
 def start(disk: MemoryDisk, *words: NewVersions, fleet: Fleet = FLEET) -> tuple[FleetVersion, ...]:
     """Start a node on `disk`, have it hear `words`, and return the versions that it then has."""
-    host, almanac = SimpleNamespace(disk=disk, now=lambda: NOW_S, log=lambda *_, **__: None), Almanac()
+    almanac = Almanac()
+    host = SimpleNamespace(name=FLEET.names[0], disk=disk, now=lambda: NOW_S, log=lambda *_, **__: None)
     (keeper := AlmanacKeeper(host, fleet, almanac)).load()
     for word in words:
         keeper.hear(word)

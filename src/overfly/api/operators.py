@@ -21,7 +21,7 @@ def operator_routes(site: SiteCore, contacts: ContactPlan, metrics: Metrics) -> 
     return [
         fleet,
         outages,
-        orbit_routes(site.operators, contacts.fleet),
+        orbit_routes(site.operators, contacts),
         incident_routes(site.operators),
         admission_routes(site.operators),
         loss_routes(site.operators),

@@ -13,6 +13,7 @@ from overfly.api.access import OBSERVERS_TOO, holder_of
 from overfly.api.preconditions import precondition_of, with_version
 from overfly.api.replies import as_http_errors, json_body, respond
 from overfly.api.waiting import waiting_for
+from overfly.contacts.plan import ContactPlan
 from overfly.ground.service.operators import OperatorService
 from overfly.model.almanac import FleetVersion
 from overfly.model.element_file import parse_elements
@@ -21,12 +22,13 @@ from overfly.model.fields import convert
 from overfly.model.fleet import Elements, Fleet
 from overfly.model.fleet_file import parse_fleet_alone
 from overfly.model.job import Answer
-from overfly.model.new_orbits import MOST_AHEAD_S, NewOrbits, orbits_in, require_known
+from overfly.model.new_orbits import MOST_AHEAD_S, NewOrbits, require_same_rules
 from overfly.model.preconditions import ORBITS_VERSION
+from overfly.model.roster import RosterChange
 
 
-def orbit_routes(service: OperatorService, fleet: Fleet) -> APIRouter:
-    """`fleet` is as its file has it, before any guard time is fitted to the clock's speed."""
+def orbit_routes(service: OperatorService, contacts: ContactPlan) -> APIRouter:
+    """The fleet of `contacts` is as its file has it, before any guard time is fitted to the clock's speed."""
     routes = APIRouter(prefix="/v1/orbits", tags=["operators"], dependencies=[OBSERVERS_TOO])
 
     @routes.get("")
@@ -49,11 +51,11 @@ def orbit_routes(service: OperatorService, fleet: Fleet) -> APIRouter:
                 return respond(earlier)
             # A file may have several orbits for a satellite, and the one that counts is that of their real start.
             begins_s = max(from_s, now_s, *(version.from_s for version in earlier.versions))
-            orbits, later = await asyncio.to_thread(read_orbits, asked, fleet, begins_s)
+            orbits, later, nodes = await asyncio.to_thread(read_orbits, asked, contacts.fleet, begins_s)
         by = holder_of(request).signature
         answer = await awaited(
             service.change_orbits(
-                FleetVersion.of(asked.version or 0, now_s, from_s, orbits, by),
+                FleetVersion.of(asked.version or 0, now_s, from_s, orbits, by, nodes),
                 waiting_for(request),
                 precondition,
                 is_dry_run=asked.dry_run,
@@ -73,6 +75,8 @@ class Orbits(NamedTuple):
     elements: tuple[Elements, ...]
     later: tuple[FleetVersion, ...] | None = None
     """For an ephemeris, a draft for each later segment."""
+    nodes: RosterChange | None = None
+    """For a whole fleet file, all its nodes."""
 
 
 def read_orbits(asked: NewOrbits, fleet: Fleet, from_s: float) -> Orbits:
@@ -80,7 +84,9 @@ def read_orbits(asked: NewOrbits, fleet: Fleet, from_s: float) -> Orbits:
     from overfly.orbits.oem import fit_oem, is_oem  # loads Skyfield, which every node would otherwise carry
 
     if asked.fleet is not None:
-        return Orbits(orbits_in(parse_fleet_alone(asked.fleet, asked.elements or ""), fleet, "fleet"))
+        new = parse_fleet_alone(asked.fleet, asked.elements or "")
+        require_same_rules(new, fleet, "fleet")
+        return Orbits(new.satellites, nodes=RosterChange.listing(new, asked.places))
     if asked.elements is None:
         raise InputError("body: it has no orbits; give the text of a file as `elements` or as `fleet`")
     if is_oem(asked.elements):
@@ -90,5 +96,4 @@ def read_orbits(asked: NewOrbits, fleet: Fleet, from_s: float) -> Orbits:
             first, tuple(FleetVersion.of(0, 0, s, [one]) for s in sorted(fitted) for one in fitted[s])
         )
     orbits = parse_elements(asked.elements, Path("elements"), fleet.epoch + timedelta(seconds=from_s))
-    require_known(orbits, fleet, "elements")
     return Orbits(orbits)

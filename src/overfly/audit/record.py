@@ -32,7 +32,7 @@ from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
-from overfly.model.new_orbits import require_known
+from overfly.model.roster import RosterChange
 from overfly.model.variation import EXACT, Variation
 from overfly.workloads import faults
 from overfly.workloads.changes import read_changes, versions_of
@@ -173,9 +173,9 @@ def _read_versions(folder: Path, record: Record) -> tuple[FleetVersion, ...]:
         if event.orbits:
             version = FleetVersion.from_log(msgspec.structs.asdict(event))
         else:
-            orbits = load_fleet(_required(folder, f"fleets/{number}/fleet.toml")).satellites
-            require_known(orbits, record.fleet, f"{folder}, version {number}")
-            version = almanac.next_version(record.fleet, orbits, event.at_s, event.from_s)
+            fleet = load_fleet(_required(folder, f"fleets/{number}/fleet.toml"))
+            draft = FleetVersion.of(0, 0, event.from_s, fleet.satellites, nodes=RosterChange.listing(fleet))
+            version = almanac.next_version(record.fleet, draft, event.at_s)
         almanac.hear([version])
     return almanac.versions
 

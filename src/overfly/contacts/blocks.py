@@ -17,7 +17,7 @@ from overfly.contacts.encounters import stretches
 from overfly.contacts.table import ContactTable, tabulate
 from overfly.contacts.terminals import ABSENT, COLUMNS, END, FREE, KBPS, LANE_A, LANE_B, START, A, B, mark
 from overfly.contacts.tuning import Tuning
-from overfly.model.fleet import Fleet
+from overfly.model.fleet import Fleet, Station
 from overfly.orbits.earth import ground_point
 from overfly.orbits.ephemeris import Ephemeris, Propagator, tracks_km
 from overfly.orbits.kernel import Floats, Ints
@@ -121,7 +121,7 @@ class BlockPlanner:
         sight, end_s = Sight(fleet.ground_link.min_elevation_deg), start_s + ticks * self._tick_s
         found = []
         for node, station in enumerate(fleet.stations, len(fleet.satellites)):
-            busy[node, station.antennas - self.bookable_antennas[station.name] :] = ABSENT
+            busy[node, [*self._bookable_lanes(station), *range(station.antennas, busy.shape[1])]] = ABSENT
             point = ground_point(station.lat, station.lon)
             screened = screen(ephemeris, point, 0, sight, start_s, end_s)
             seen = windows(ephemeris, screened, point, sight, start_s, end_s)
@@ -140,7 +140,7 @@ class BlockPlanner:
         fleet, found = self._fleet, [_NONE.openings]
         for node, station in enumerate(fleet.stations, len(fleet.satellites)):
             here = openings[openings[:, passes.STATION] == node]
-            for antenna in range(station.antennas - self.bookable_antennas[station.name], station.antennas):
+            for antenna in self._bookable_lanes(station):
                 rows = np.zeros((len(here), COLUMNS), np.int32)
                 rows[:, [A, B, START, END]], rows[:, LANE_B] = here, antenna
                 found.append(rows)
@@ -209,9 +209,11 @@ class BlockPlanner:
         """
         return max(1, math.ceil(at_least_s / self._tick_s))
 
-    @cached_property
-    def bookable_antennas(self) -> dict[str, int]:
-        """For each station, how many antennas are left out of the standing plan.
+    def _bookable_lanes(self, station: Station) -> range:
+        return range(station.antennas - self.bookable_antennas(station), station.antennas)
+
+    def bookable_antennas(self, station: Station) -> int:
+        """Return how many of a station's antennas are left out of the standing plan.
 
         Unless the fleet file says, that is half of them where satellites compete for antennas and can relay commands
         for each other. Elsewhere the standing plan gives a satellite most of the passes that it could have anyway.
@@ -228,14 +230,9 @@ class BlockPlanner:
         elevation = math.radians(self._fleet.ground_link.min_elevation_deg)
         reach = math.acos(_GRAZING_SPHERE_KM / _SHELL_KM * math.cos(elevation)) - elevation
         in_sight = len(self._fleet.satellites) * (1 - math.cos(reach)) / 2
-
-        def chosen(antennas: int) -> int:
-            is_crowded = self._is_dense and in_sight >= self._tuning.crowded * antennas
-            return antennas // 2 if is_crowded and not is_busy else 0
-
-        return {
-            s.name: chosen(s.antennas) if s.bookable is None else s.bookable for s in self._fleet.stations
-        }
+        is_crowded = self._is_dense and in_sight >= self._tuning.crowded * station.antennas
+        chosen = station.antennas // 2 if is_crowded and not is_busy else 0
+        return chosen if station.bookable is None else station.bookable
 
     @cached_property
     def _is_dense(self) -> bool:

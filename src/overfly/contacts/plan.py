@@ -28,8 +28,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from overfly.contacts.blocks import BlockPlanner
-from overfly.contacts.mending import BlockMender
-from overfly.contacts.table import ContactTable, is_intact, join, map_table, senders, write_table
+from overfly.contacts.mending import PUBLISHED_S, BlockMender
+from overfly.contacts.table import ContactTable, is_intact, join, map_table, senders, widened, write_table
 from overfly.contacts.thinning import REACH_S, thinned
 from overfly.contacts.tuning import Tuning
 from overfly.model import codec
@@ -46,7 +46,6 @@ __all__ = ["MAX_LOOKAHEAD_S", "ContactPlan", "ContactTable", "SearchTable"]
 MAX_LOOKAHEAD_S = 86400
 """A route search looks at most this far ahead."""
 
-PUBLISHED_S = 10 * 86400
 _VERSIONS = "versions"
 
 _Span = tuple[int, int, int]
@@ -67,11 +66,9 @@ class SearchTable(NamedTuple):
 class ContactPlan:
     def __init__(self, fleet: Fleet, cache: Path | None = None, tuning: Tuning | None = None) -> None:
         tuning = tuning or Tuning()
-        self.fleet, self._tuning = fleet, tuning
+        self._first, self._tuning = fleet, tuning
         self._planner = BlockPlanner(fleet, tuning)
         self._block_s = self._planner.block_s
-        self.bookable_antennas = self._planner.bookable_antennas
-        """For each station, how many antennas the standing plan leaves free to be booked on demand."""
         self._folder = None if cache is None else cache / _fingerprint(fleet, tuning)
         self._blocks: LruCache[_Span, ContactTable] = LruCache(48)
         self._mended_blocks: LruCache[_Span, ContactTable] = LruCache(192)
@@ -84,6 +81,24 @@ class ContactPlan:
         self._whole, self._broken = self, frozenset[BrokenContact]()
         self.almanac = Almanac()
         """The versions of the fleet that this plan follows."""
+
+    @property
+    def fleet(self) -> Fleet:
+        """The roster by which all of this plan's tables are indexed."""
+        return self.almanac.roster(self._first)
+
+    @property
+    def bookable_antennas(self) -> dict[str, int]:
+        """For each station, how many antennas the standing plan leaves free to be booked on demand."""
+        return {station: len(lanes) for station, lanes in self._bookable_lanes().items()}
+
+    def _bookable_lanes(self) -> dict[str, range]:
+        """Return which antennas those are. They are chosen when a station joins, as if it had been there at first."""
+        lanes = {}
+        for place, name in enumerate(station.name for station in self.fleet.stations):
+            station = self.almanac.roster(self._first, -math.inf).stations[place]
+            lanes[name] = range(station.antennas - self._planner.bookable_antennas(station), station.antennas)
+        return lanes
 
     def following(self, almanac: Almanac) -> "ContactPlan":
         """Return the plan by whatever versions `almanac` has, now or later. The two share their tables."""
@@ -140,8 +155,10 @@ class ContactPlan:
 
     def of(self, node: str, start_s: float, end_s: float) -> list[Contact]:
         """Return the node's contacts that overlap the span, sorted by start."""
-        names, index = self.fleet.names, self.fleet.index[node]
-        contacts = []
+        fleet, contacts = self.fleet, list[Contact]()
+        names, index = fleet.names, fleet.index.get(node)
+        if index is None:  # It joins in a later version.
+            return contacts
         for table in self.blocks(start_s, end_s):
             own = slice(table.first[index], table.first[index + 1])
             for peer, opens_s, closes_s, mbps in zip(*(c[own].tolist() for c in table[1:5]), strict=True):
@@ -241,7 +258,7 @@ class ContactPlan:
         return self._span_of(first, max(first, -int(-end_s // self._block_s) - 1))
 
     def _span_of(self, first: int, last: int) -> _Span:
-        return first, last, self.almanac.digest_at((last + 1) * self._block_s + self.longest_s)
+        return first, last, self.almanac.plan_digest_at((last + 1) * self._block_s + self.longest_s)
 
     def _block(self, block: int) -> ContactTable:
         span = self._span_of(block, block)
@@ -282,7 +299,7 @@ class ContactPlan:
         if first == last and (unlimited := self._unlimited):
             from_s, until_s = first * self._block_s, (first + 1) * self._block_s + self.longest_s
             around = unlimited.blocks(from_s - REACH_S, until_s + REACH_S)
-            return thinned(self.fleet, unlimited._block(first), around, self._tuning.work_share)
+            return thinned(self._first, unlimited._block(first), around, self._tuning.work_share)
         if first == last:
             return self._planner.plan(first)
         return join([self._block(block) for block in range(first, last + 1)])
@@ -292,8 +309,12 @@ class ContactPlan:
         basis = almanac.latest - 1 if is_published else FIRST_VERSION
         first, start_s = self.as_of(FIRST_VERSION), block * self._block_s
         before = first.blocks(start_s - REACH_S, start_s) if block else [self._planner.plan(-1)]
-        mender = BlockMender(self.fleet, almanac, self._tuning, block)
-        return mender.mend(self.as_of(basis)._block(block), basis, before)
+        view, earlier = self.following(almanac), self.as_of(basis)
+        table = widened(earlier._block(block), earlier.fleet, view.fleet)
+        if start_s + self._block_s + self.longest_s < almanac.last_from_s:
+            return table
+        mender = BlockMender(self._first, almanac, self._tuning, block, view._bookable_lanes())
+        return mender.mend(table, basis, [widened(one, self._first, view.fleet) for one in before])
 
 
 @contextmanager

@@ -81,13 +81,15 @@ class Router:
     def __init__(self, fleet: Fleet, plan: ContactPlan, hop_charge_s: float = HOP_CHARGE_S) -> None:
         settings = fleet.settings
         self._fleet, self._plan = fleet, plan
-        self._index, self._satellites = fleet.index, len(fleet.satellites)
         self._megabits_per_mb = 8 / (1 - settings.control_share)
         guards = (settings.open_guard_s, settings.close_guard_s, settings.hop_guard_s, hop_charge_s)
         self._guards, self._command_guards = np.array(guards, np.float64), np.array(guards, np.float64)
         self._command_guards[CLOSE_GUARD_S] = max(settings.close_guard_s, settings.command_guard_s)
-        self._labels = _shared_labels(len(fleet.names))
         self._near: SearchTable | None = None
+
+    @property
+    def _labels(self) -> _Labels:
+        return _shared_labels(len(self._fleet.names))
 
     def route(
         self, source: str, destination: str, at_s: float, size_mb: float = 0.0, avoid: Collection[str] = ()
@@ -98,15 +100,17 @@ class Router:
         """
         if destination in avoid and destination != source:
             return None
-        goal = ANY_STATION if destination == GROUND else self._index[destination]
-        node = self._search(self._index[source], goal, at_s, math.inf, size_mb, self._numbers(avoid))
+        goal = ANY_STATION if destination == GROUND else self._fleet.index.get(destination)
+        if goal is None:  # It has joined in a version that this node has yet to hear of.
+            return None
+        node = self._search(self._fleet.index[source], goal, at_s, math.inf, size_mb, self._numbers(avoid))
         return None if node == UNREACHED else self._trace(node)[1]
 
     def to_satellite(self, name: str, at_s: float, avoid: Collection[str] = ()) -> CommandRoute | None:
         """Return the route that gets a command from any station to satellite `name` first, or None if there is none."""
         if name in avoid:
             return None
-        node, avoided = self._index[name], self._numbers(avoid)
+        node, avoided = self._fleet.index[name], self._numbers(avoid)
         if self._search_cone(node, at_s, avoided) or node == self._search(
             ANY_STATION, node, at_s, math.inf, 0, avoided
         ):
@@ -126,7 +130,7 @@ class Router:
         return Reach(self._fleet, arrival_s, labels.numbers.copy(), labels.times.copy(), size_mb)
 
     def _numbers(self, names: Collection[str]) -> NDArray[np.int64]:
-        index = self._index
+        index = self._fleet.index
         return np.array([index[name] for name in names if name in index], np.int64) if names else _NOBODY
 
     def _trace(self, node: int) -> tuple[str, Route]:
@@ -151,8 +155,8 @@ class Router:
             by_s = at_s + span_s
             grounded = mark_cone(
                 first, peer, start_s, end_s, longest_s,
-                self._command_guards, self._satellites, avoided, labels.numbers, labels.times, labels.searches,
-                goal, float(at_s), float(by_s),
+                self._command_guards, len(self._fleet.satellites), avoided, labels.numbers, labels.times,
+                labels.searches, goal, float(at_s), float(by_s),
             )  # fmt: skip
             if not grounded or goal != self._search(
                 ANY_STATION, goal, at_s, by_s, 0, avoided, labels.searches
@@ -183,7 +187,7 @@ class Router:
             limit_s, megabits = float(min(until_s, table.until_s)), size_mb * self._megabits_per_mb
             node = search(
                 first, peer, start_s, end_s, mbps, longest_s,
-                guards, self._satellites, avoided, labels.numbers, labels.times, labels.frontier,
+                guards, len(self._fleet.satellites), avoided, labels.numbers, labels.times, labels.frontier,
                 labels.searches, source, goal, float(at_s), limit_s, megabits, cone,
             )  # fmt: skip
             if node != UNREACHED or until_s <= table.until_s:

@@ -10,6 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from overfly.model.fleet import Fleet
 from overfly.orbits.kernel import Floats, Ints, kernel
 
 
@@ -78,6 +79,17 @@ def join(tables: Sequence[ContactTable]) -> ContactTable:
     sender = np.concatenate([senders(table) for table in tables])
     columns = [np.concatenate(parts) for parts in zip(*(table[1:6] for table in tables), strict=True)]
     return tabulate(len(tables[0].first) - 1, sender, columns, tables[0].longest_s)
+
+
+def widened(table: ContactTable, old: Fleet, new: Fleet) -> ContactTable:
+    """Return a table of the roster `old` as it is indexed in `new`, which has more nodes."""
+    if len(old.names) == len(new.names):
+        return table
+    nodes = np.array([new.index[name] for name in old.names], np.int32)
+    sender = np.append(nodes, len(new.names) + nodes[: len(old.satellites)])[senders(table)]
+    return tabulate(
+        len(new.names) + len(new.satellites), sender, [nodes[table.peer], *table[2:6]], table.longest_s
+    )
 
 
 def write_table(table: ContactTable, path: Path) -> None:

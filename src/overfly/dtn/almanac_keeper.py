@@ -39,29 +39,39 @@ class AlmanacKeeper:
                     self._note(int(key), heard_s)
                     continue
             disk.delete(_VERSIONS, key)
-        self._almanac.set(self._kept.versions)
+        self._take(self._kept)
+        self.keep()
+
+    def _take(self, almanac: Almanac) -> None:
+        """A node that has joined is launched with the version that has it, and never goes back before that."""
+        if self._host.name not in self._fleet.joined or self._host.name in almanac.roster(self._fleet).index:
+            self._almanac.set(almanac.versions)
 
     def hear(self, word: NewVersions) -> None:
-        self._almanac.hear(word.versions)
-        if (
-            self.heard_s(word.latest + 1) < word.since_s
-        ):  # The records have been restored from before that version.
-            self._almanac.set(self._almanac.up_to(word.latest).versions)
+        heard = Almanac(self._almanac.versions)
+        heard.hear(word.versions)
+        if self.heard_s(word.latest + 1) < word.since_s:
+            heard = heard.up_to(word.latest)  # The records have been restored from before that version.
+        heard.settle(word.settled_s)
+        self._take(heard)
         self.keep()
 
     def keep(self) -> None:
         """Write down whatever has changed in the almanac."""
         almanac, disk, now_s = self._almanac, self._host.disk, self._host.now()
-        if almanac.digest == self._kept.digest:
+        if almanac.stamp == self._kept.stamp:
             return
         shared = max(map(almanac.number_of, self._kept.digests), default=FIRST_VERSION)
         for version in self._kept.after(shared):
             disk.delete(_VERSIONS, _key(version))
             del self._heard_s[version.number]
         for version in almanac.after(shared):
-            data = codec.encode(version)
-            disk.put(_VERSIONS, _key(version), codec.encode((now_s, self._checksum(data))), data)
             self._note(version.number, now_s)
+        for version in almanac.versions:
+            if version.number > shared or version.settled_s != self._kept.settled_s.get(version.number):
+                data = codec.encode(version)
+                label = codec.encode((self._heard_s[version.number], self._checksum(data)))
+                disk.put(_VERSIONS, _key(version), label, data)
         disk.sync()
         self._kept.set(almanac.versions)
 

@@ -1,8 +1,8 @@
 """The versions of a fleet, and what one node knows of them.
 
 Version 1 is the fleet file that the fleet was started with. Each later version names the satellites that have new
-orbits, and the time from which they do. A version names nodes and never numbers them, and it leaves every node its
-place in `Fleet.names`. So the numbers in contact tables and in reservations stay valid from one version to the next.
+orbits, the nodes that join, leave or have other hardware, and the time from which they do. `roster.py` has the rules
+for nodes.
 """
 
 import hashlib
@@ -15,15 +15,19 @@ from functools import cache, cached_property
 from itertools import accumulate, pairwise
 from typing import Any
 
+from msgspec import convert, to_builtins
 from msgspec.structs import replace
 
 from overfly.model.codec import Extensible, encode_sorted
+from overfly.model.errors import InputError
 from overfly.model.fleet import Elements, Fleet
+from overfly.model.roster import RosterChange, RosterStep, change_to, grown
 
 FIRST_VERSION = 1
 FIRST_DIGEST = 0
 """The digest of an almanac that has only the first version."""
 
+_ROSTERS_KEPT = 32
 _NUMBERS = (
     "inclination_deg",
     "raan_deg",
@@ -49,13 +53,22 @@ class FleetVersion(Extensible, frozen=True, dict=True):
     """Their elements, packed, since every node keeps every version."""
     by: str = ""
     """Who handed it in."""
+    nodes: RosterChange | None = None
+    settled_s: float | None = None
+    """When the nodes that it takes away really retire. This alone is filled in later, and is no part of the digest."""
 
     @classmethod
     def of(
-        cls, number: int, at_s: float, from_s: float, orbits: Iterable[Elements], by: str = ""
+        cls,
+        number: int,
+        at_s: float,
+        from_s: float,
+        orbits: Iterable[Elements],
+        by: str = "",
+        nodes: RosterChange | None = None,
     ) -> "FleetVersion":
         packed = dict(sorted((elements.name, _pack(elements)) for elements in orbits))
-        return cls(number, float(at_s), float(from_s), tuple(packed), b"".join(packed.values()), by)
+        return cls(number, float(at_s), float(from_s), tuple(packed), b"".join(packed.values()), by, nodes)
 
     def elements_of(self, satellite: str) -> Elements | None:
         """Return a satellite's new elements, or None if this version leaves its orbit as it was."""
@@ -71,18 +84,41 @@ class FleetVersion(Extensible, frozen=True, dict=True):
         return filter(None, map(self.elements_of, self.satellites))
 
     def for_log(self) -> dict[str, object]:
-        """Return what a `fleet_changed` event has besides the version's number and start."""
-        return {"at_s": self.at_s, "by": self.by, "satellites": self.satellites, "orbits": self.orbits.hex()}
+        """Return the fields of a `fleet_changed` event. Its `from_s` is that of a removal which has been put off."""
+        said = {"at_s": self.at_s, "by": self.by, "satellites": self.satellites, "orbits": self.orbits.hex()}
+        said = {"version": self.number, "from_s": self.from_s} | said
+        if self.nodes:
+            said |= {
+                "nodes": to_builtins(self.nodes),
+                "asked_from_s": self.from_s,
+                "settled_s": self.settled_s,
+            }
+            said["from_s"] = (self.nodes.leaving and self.settled_s) or self.from_s
+        return said
 
     @classmethod
     def from_log(cls, event: Mapping[str, Any]) -> "FleetVersion":
         orbits = tuple(event["satellites"]), bytes.fromhex(event["orbits"])
-        return cls(event["version"], event["at_s"], event["from_s"], *orbits, event["by"])
+        nodes = convert(event.get("nodes"), RosterChange | None)
+        from_s = event["asked_from_s" if nodes else "from_s"]
+        return cls(
+            event["version"], event["at_s"], from_s, *orbits, event["by"], nodes, event.get("settled_s")
+        )
+
+    @cached_property
+    def touched(self) -> frozenset[str]:
+        """The nodes that join, leave or have other hardware."""
+        return frozenset((*self.nodes.hardware, *self.nodes.leaving) if self.nodes else ())
+
+    @property
+    def is_unsettled(self) -> bool:
+        return self.settled_s is None and bool(self.nodes and (self.nodes.leaving or self.nodes.refitted))
 
     @cached_property
     def digest(self) -> int:
         """A hash of all that the contact plan depends on."""
-        return _hash(self.number, float(self.from_s), self.satellites, self.orbits)
+        nodes = [(self.nodes.joining, self.nodes.leaving, self.nodes.hardware)] if self.nodes else []
+        return _hash(self.number, float(self.from_s), self.satellites, self.orbits, *nodes)
 
 
 class Manoeuvre(Extensible, frozen=True):
@@ -93,7 +129,7 @@ class Manoeuvre(Extensible, frozen=True):
 
 
 class OrbitsChanged(Extensible, frozen=True):
-    """What an operator is told of new orbits. If they change nothing, it has the latest version and no satellites."""
+    """What an operator is told of a change. If it changes nothing, this has the latest version and no nodes."""
 
     version: int
     from_s: float
@@ -102,12 +138,17 @@ class OrbitsChanged(Extensible, frozen=True):
     """The jobs under way that lose something which they have booked."""
     manoeuvres: tuple[Manoeuvre, ...] = ()
     """The file's later segments."""
+    joining: tuple[str, ...] = ()
+    leaving: tuple[str, ...] = ()
+    refitted: tuple[str, ...] = ()
+    """The nodes that have other hardware."""
 
 
 class Almanac:
     """The versions that one node has heard of. All of that node's parts share it, and see each new version at once."""
 
     def __init__(self, versions: Sequence[FleetVersion] = ()) -> None:
+        self._living: Fleet | None = None
         self.set(versions)
 
     def set(self, versions: Sequence[FleetVersion]) -> None:
@@ -116,6 +157,47 @@ class Almanac:
         self.digests = tuple(accumulate((v.digest for v in versions), _chained, initial=FIRST_DIGEST))
         """For each version from the first on, a hash of that one and all before it."""
         self.digest, self.latest = self.digests[-1], len(self.digests)
+        self.with_nodes = tuple(version for version in versions if version.nodes)
+        self.settled_s = {v.number: v.settled_s for v in self.with_nodes if v.settled_s is not None}
+        self.stamp = self.digest + len(self.settled_s)
+        """What a node tells ground control of its almanac."""
+        self.roster_number = self.with_nodes[-1].number if self.with_nodes else FIRST_VERSION
+        """The latest version that has changed the roster."""
+        self._roster_key = self.digests[self.roster_number - FIRST_VERSION], *self.settled_s.items()
+        if self._living:
+            self._living.become(self.roster(self._living))
+
+    def living(self, fleet: Fleet) -> Fleet:
+        """Return a fleet that always is this almanac's roster. All of a node's parts share that too."""
+        self._living = self._living or replace(fleet)
+        self._living.become(self.roster(fleet))
+        return self._living
+
+    def roster(self, fleet: Fleet, at_s: float | None = None) -> Fleet:
+        """Return the fleet with the nodes of all versions: see `roster.grown`. Any version will do for `fleet`."""
+        first = fleet.first
+        if not self.with_nodes:
+            return first
+        key = self._roster_key, None if at_s is None else sum(v.from_s <= at_s for v in self.with_nodes)
+        if key not in first.rosters:
+            if len(first.rosters) >= _ROSTERS_KEPT:
+                del first.rosters[next(iter(first.rosters))]
+            first.rosters[key] = grown(first, map(_step_of, self.with_nodes), at_s)
+        return first.rosters[key]
+
+    def settle(self, settled_s: Mapping[int, float]) -> None:
+        """Note when some versions, which are given by number, were settled."""
+        if not settled_s.items() <= self.settled_s.items():
+            self.set(
+                [
+                    replace(v, settled_s=settled_s[v.number]) if v.number in settled_s else v
+                    for v in self.versions
+                ]
+            )
+
+    def joined_in(self, node: str) -> int:
+        """Return the first version that has a node."""
+        return next((v.number for v in self.with_nodes if v.nodes and node in v.nodes.joining), FIRST_VERSION)
 
     def hear(self, versions: Sequence[FleetVersion]) -> None:
         """Take in some versions that follow each other. Word may be repeated, overtaken or come with a gap.
@@ -141,6 +223,10 @@ class Almanac:
         """Return up to which version an almanac with this digest is known to agree with this one."""
         return FIRST_VERSION + (self.digests.index(digest) if digest in self.digests else 0)
 
+    def number_by(self, stamp: int) -> int:
+        """As `number_of`, for a `stamp`."""
+        return max(self.number_of(stamp - settled) for settled in range(len(self.with_nodes) + 1))
+
     def number_at(self, time_s: float) -> int:
         """Return the number of the version that holds at a time."""
         return next((v.number for v in reversed(self.versions) if v.from_s <= time_s), FIRST_VERSION)
@@ -148,6 +234,12 @@ class Almanac:
     def digest_at(self, time_s: float) -> int:
         """Return the digest of the versions that have begun by a time."""
         return self.digests[self.number_at(time_s) - FIRST_VERSION] if self.versions else FIRST_DIGEST
+
+    def plan_digest_at(self, time_s: float) -> int:
+        """As `digest_at`, with each version that has changed the roster, by which all contact tables are numbered."""
+        if not self.versions:
+            return FIRST_DIGEST
+        return self.digests[max(self.number_at(time_s), self.roster_number) - FIRST_VERSION]
 
     def spans(self, start_s: float, end_s: float) -> Iterator[tuple[float, float]]:
         """Cut a span of time into parts, in each of which one version holds."""
@@ -159,31 +251,47 @@ class Almanac:
         found = (v.elements_of(first.name) for v in reversed(self.versions) if v.from_s <= time_s)
         return next((replace(elements, title=first.title) for elements in found if elements), first)
 
-    def fleet_at(self, first: Fleet, time_s: float) -> Fleet:
-        """Return the fleet as it is at a time."""
+    def fleet_at(self, fleet: Fleet, time_s: float) -> Fleet:
+        """Return the roster with the orbits and the hardware of a time."""
+        roster = self.roster(fleet, time_s)
         if self.number_at(time_s) == FIRST_VERSION:
-            return first
-        return replace(first, satellites=tuple(self.elements_at(one, time_s) for one in first.satellites))
+            return roster
+        return replace(roster, satellites=tuple(self.elements_at(one, time_s) for one in roster.satellites))
 
     def has_moved(self, node: str, since: int) -> bool:
-        """Return whether a node has a new orbit in any version after `since`."""
-        return any(version.elements_of(node) for version in self.after(since))
+        """Return whether any version after `since` has changed a node's orbit, its hardware or its service."""
+        return any(node in version.touched or version.elements_of(node) for version in self.after(since))
 
     @property
     def last_from_s(self) -> float:
         return self.versions[-1].from_s if self.versions else 0.0
 
-    def next_version(
-        self, first: Fleet, orbits: Iterable[Elements], at_s: float, from_s: float, by: str = ""
-    ) -> FleetVersion:
-        """Return the version that would follow the latest, with those of `orbits` that are new."""
-        old = {elements.name: _pack(elements) for elements in self.fleet_at(first, math.inf).satellites}
-        new = (elements for elements in orbits if _pack(elements) != old[elements.name])
-        return FleetVersion.of(self.latest + 1, at_s, max(from_s, self.last_from_s), new, by)
+    def next_version(self, fleet: Fleet, draft: FleetVersion, at_s: float) -> FleetVersion:
+        """Return the version that would follow the latest, with what is new in `draft`. This may raise `InputError`."""
+        latest = self.fleet_at(fleet, math.inf)
+        nodes = draft.nodes and change_to(draft.nodes, latest)
+        if nodes:
+            raise InputError("only orbits can change while a fleet runs; leave its nodes as they were")
+        old = {elements.name: _pack(elements) for elements in latest.satellites}
+        for name in sorted(set(draft.satellites).difference(old, nodes.satellites if nodes else ())):
+            raise InputError(
+                f"the fleet has no satellite {name}; leave it out, or hand in a whole fleet file"
+            )
+        new = (e for e in draft.elements() if _pack(e) != old.get(e.name) and e.name not in latest.leaving)
+        return FleetVersion.of(
+            self.latest + 1, at_s, max(draft.from_s, self.last_from_s), new, draft.by, nodes
+        )
 
 
-def basis_of(first: Fleet) -> str:
+def _step_of(version: FleetVersion) -> RosterStep:
+    assert version.nodes is not None
+    orbits = filter(None, map(version.elements_of, sorted(version.nodes.satellites)))
+    return RosterStep(version.nodes, orbits, version.from_s, version.settled_s)
+
+
+def basis_of(fleet: Fleet) -> str:
     """Return a hash of the first version's nodes and orbits. Versions that were made on another basis do not count."""
+    first = fleet.first
     # The last digits of a computed number, such as a mean motion, may differ between machines.
     numbers = [f"{number:.12g}" for one in first.satellites for number in _PACKED.unpack(_pack(one))]
     return f"{_hash(first.names, numbers):x}"

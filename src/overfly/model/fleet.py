@@ -11,7 +11,7 @@ from functools import cached_property
 from typing import Annotated, Any, Literal, TypeVar
 
 from msgspec import Meta, Struct
-from msgspec.structs import asdict, replace
+from msgspec.structs import asdict, force_setattr, replace
 
 from overfly.model.artifact import Artifact
 from overfly.model.fields import LARGEST, Latitude, Longitude, NonNegative, Positive, Table, Text
@@ -28,6 +28,8 @@ NodeName = Annotated[
     ),
 ]
 """A node's name also names its folder, and is part of its address."""
+Place = tuple[str, int]
+"""The address of a node's host, and the first of the node's ports."""
 _Seconds = Annotated[float, Meta(ge=0, le=86_400)]
 TILE_KM = 20.7
 _Frame = Annotated[float, Meta(ge=TILE_KM, le=500)]
@@ -378,6 +380,41 @@ class Fleet(Struct, frozen=True, dict=True):
     """Without this, no battery limits anything."""
     variants: tuple[Variant, ...] = ()
     """Where several name one satellite, the later overrides the earlier."""
+    origin: "Fleet | None" = None
+    """The first version, if this is a roster: see `roster.py`. Only a roster has the fields that follow."""
+    joined: dict[str, float] = {}
+    """From when each node serves that the first version lacks, in the order of their numbers."""
+    leaving: dict[str, float] = {}
+    """From when each node is to be gone that a version has taken away, whether or not it has gone."""
+    retired: dict[str, float] = {}
+    """From when each of those really is gone, once it has been drained."""
+    places: dict[str, Place] = {}
+    """Where the nodes that have joined a cluster listen."""
+
+    @property
+    def first(self) -> "Fleet":
+        return self.origin or self
+
+    @cached_property
+    def rosters(self) -> dict[object, "Fleet"]:
+        """The rosters that have lately been grown from this fleet, which all nodes of a simulation share."""
+        return {}
+
+    def become(self, roster: "Fleet") -> None:
+        """Take on another roster in place. Only an `Almanac` does so, to a copy of its own."""
+        for field in self.__struct_fields__:
+            force_setattr(self, field, getattr(roster, field))
+        force_setattr(self, "origin", roster.first)
+        vars(self).clear()
+        vars(self).update(names=roster.names, index=roster.index, capabilities=roster.capabilities)
+
+    def serves(self, node: str, time_s: float) -> bool:
+        """Return whether a node of the roster has joined by a time, and has not retired before it."""
+        return self.joined.get(node, -math.inf) <= time_s <= self.retired.get(node, math.inf)
+
+    def off_duty(self, time_s: float) -> set[str]:
+        """Return the nodes that take no new work, since they have yet to join or have been told to leave."""
+        return {*self.leaving, *(node for node, from_s in self.joined.items() if time_s < from_s)}
 
     @cached_property
     def capabilities(self) -> dict[str, Capabilities]:
@@ -486,6 +523,15 @@ class Fleet(Struct, frozen=True, dict=True):
     @cached_property
     def index(self) -> dict[str, int]:
         return {name: i for i, name in enumerate(self.names)}
+
+    @cached_property
+    def numbers(self) -> dict[str, int]:
+        """Each node's lasting number. A station's `index` is only its place in arrays, and rises as satellites join."""
+        return (
+            {name: i for i, name in enumerate((*self.first.names, *self.joined))}
+            if self.joined
+            else self.index
+        )
 
     @cached_property
     def sites(self) -> tuple[str, ...]:

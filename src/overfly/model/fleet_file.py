@@ -237,7 +237,7 @@ def _parse(text: str, beside: Path | str, place: str) -> Fleet:
             raise InputError(f"{place}, [weather]: `grib` names {path}, which is not a file; check the path")
         fleet = replace(fleet, weather=replace(fleet.weather, grib=str(path.resolve())))
     if "piece_mb" not in chosen:
-        settings = replace(settings, piece_mb=_fitting_piece_mb(fleet))
+        settings = replace(settings, piece_mb=fitting_piece_mb(fleet))
         if settings.piece_mb < SMALLEST_PIECE_MB:
             raise InputError(
                 f"{place}: data could travel only in pieces of {settings.piece_mb:g} MB, and the smallest is "
@@ -336,7 +336,7 @@ def _check_crosslink(link: Crosslink, settings: Settings, place: str) -> None:
         )
 
 
-def _fitting_piece_mb(fleet: Fleet) -> float:
+def fitting_piece_mb(fleet: Fleet) -> float:
     """Return a piece size in MB that is small enough for a typical contact, and a satellite's storage, to take several.
 
     A piece cannot be split, so one that is too large could never be sent or stored.

@@ -175,6 +175,8 @@ class NewVersions(Message, frozen=True, tag=20):
     latest: int
     since_s: float
     """When the sender began to lead. A node forgets any version after the `latest` that it had before then."""
+    settled_s: dict[int, float] = {}
+    """When each version was settled, by its number."""
 
 
 Telecommand = (

@@ -1,21 +1,20 @@
-"""What an operator hands in to give a running fleet new orbits, and what may not differ in it."""
+"""What an operator hands in to change a running fleet, and what may not differ in it."""
 
-from collections.abc import Iterable
 from typing import Annotated
 
 from msgspec import Meta
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
-from overfly.model.almanac import Manoeuvre
+from overfly.model.almanac import FleetVersion, Manoeuvre
 from overfly.model.codec import Extensible
 from overfly.model.errors import InputError
-from overfly.model.fields import Table
-from overfly.model.fleet import Elements, Fleet
+from overfly.model.fields import Table, Text
+from overfly.model.fleet import Fleet, Settings
+from overfly.model.fleet_file import fitting_piece_mb
+from overfly.model.roster import RosterChange
 
 MOST_AHEAD_S = 86_400
 """New orbits may begin at most this far ahead, since no later version can begin before they do."""
-_KEYS = {"stations": "station", "ops": "op", "settings": "overfly", "variants": "variant"}
-_ONLY_ORBITS = "only orbits can change while a fleet runs"
 
 
 class NewOrbits(Table, frozen=True, omit_defaults=True):
@@ -28,6 +27,8 @@ class NewOrbits(Table, frozen=True, omit_defaults=True):
     dry_run: bool = False
     version: Annotated[int, Meta(ge=2, le=99_999_999)] | None = None
     """The number that the version must get. `from_s` then stands as it is given, even if it has passed."""
+    places: dict[str, tuple[Text, Annotated[int, Meta(ge=1, le=65_534)]]] = {}
+    """In a cluster, the address of each joining node's host, and the node's first port."""
 
 
 class ListedVersion(Extensible, frozen=True):
@@ -37,6 +38,18 @@ class ListedVersion(Extensible, frozen=True):
     by: str
     satellites: int
     """How many have new orbits."""
+    joining: tuple[str, ...] = ()
+    leaving: tuple[str, ...] = ()
+    refitted: int = 0
+    """How many nodes have other hardware."""
+    settled_s: float | None = None
+    """When those that are `leaving` retire. It is None until they have been drained."""
+
+    @classmethod
+    def of(cls, one: FleetVersion) -> "ListedVersion":
+        nodes = one.nodes or RosterChange()
+        more = nodes.joining, nodes.leaving, len(nodes.refitted), one.settled_s
+        return cls(one.number, one.at_s, one.from_s, one.by, len(one.satellites), *more)
 
 
 class FleetVersions(Extensible, frozen=True):
@@ -47,29 +60,25 @@ class FleetVersions(Extensible, frozen=True):
     """Those that are not yet in any version."""
 
 
-def orbits_in(new: Fleet, running: Fleet, place: str) -> tuple[Elements, ...]:
-    """Return the orbits of a whole fleet file. Raise `InputError` if anything else differs from the running fleet's."""
-    if gone := sorted(set(running.names) - set(new.names)):
-        raise InputError(f"{place}: {gone[0]} is missing, but {_ONLY_ORBITS}; put it back")
-    require_known(new.satellites, running, place)
-    ours, theirs = _besides_orbits(running), _besides_orbits(new)
+def require_same_rules(new: Fleet, running: Fleet, place: str) -> None:
+    """Raise `InputError` if a fleet file differs from the running fleet's in more than its nodes."""
+    ours, theirs = _besides_nodes(running.first), _besides_nodes(new)
     if key := next((key for key in ours if ours[key] != theirs[key]), None):
-        raise InputError(f"{place}: `{_KEYS.get(key, key)}` differs, but {_ONLY_ORBITS}; leave it as it was")
-    return new.satellites
+        raise InputError(
+            f"{place}: `{key}` differs, but cannot change while a fleet runs; leave it as it was"
+        )
 
 
-def require_known(orbits: Iterable[Elements], running: Fleet, place: str) -> None:
-    known = {satellite.name for satellite in running.satellites}
-    if name := next((one.name for one in orbits if one.name not in known), None):
-        raise InputError(f"{place}: the fleet has no satellite {name}, and {_ONLY_ORBITS}; leave it out")
-
-
-def _besides_orbits(fleet: Fleet) -> dict[str, object]:
-    """Leave out what depends on where the fleet's files lie, or on the order of its satellites."""
-    return asdict(fleet) | {
-        "satellites": (),
-        "scenes": (),
-        "settings": replace(fleet.settings, imagery=str(bool(fleet.settings.imagery))),
+def _besides_nodes(fleet: Fleet) -> dict[str, object]:
+    """Leave out what depends on where the fleet's files lie, and a piece size that was chosen to suit its nodes."""
+    settings = replace(fleet.settings, imagery=str(bool(fleet.settings.imagery)))
+    unchosen = replace(settings, piece_mb=Settings().piece_mb)
+    same = ("name", "epoch", "crosslink", "ground_link", "ground", "policy")
+    return {key: getattr(fleet, key) for key in same} | {
+        "op": fleet.ops,
+        "power": bool(fleet.power),
+        "overfly": unchosen
+        if settings.piece_mb == fitting_piece_mb(replace(fleet, settings=unchosen))
+        else settings,
         "weather": fleet.weather and replace(fleet.weather, grib=fleet.weather.grib and "given"),
-        "variants": [replace(one, satellites=tuple(sorted(one.satellites))) for one in fleet.variants],
     }

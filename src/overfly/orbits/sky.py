@@ -49,7 +49,7 @@ class Sky:
         self._orbits: LruCache[Elements, Orbit] = LruCache(512)
         self._hours: LruCache[tuple[int, int], Ephemeris] = LruCache(36)
         self._spans: LruCache[tuple[int, int, int], Ephemeris] = LruCache(8)
-        self._versions: LruCache[int, Sky] = LruCache(2)
+        self._versions: LruCache[tuple[int, int], Sky] = LruCache(2)
 
     def position_km(self, satellite: str, time_s: float) -> Floats:
         """Return the satellite's Earth-fixed position, which is NaN if it has decayed."""
@@ -58,8 +58,10 @@ class Sky:
 
     def sees(self, satellite: str, target: Target, start_s: float) -> bool:
         """Return whether `target` is in view throughout a capture that begins at `start_s`."""
-        camera, point = self._fleet.capabilities[satellite].camera, ground_point(target.lat, target.lon)
-        assert camera is not None
+        camera = self._almanac.roster(self._fleet, start_s).capabilities[satellite].camera
+        if camera is None:
+            return False
+        point = ground_point(target.lat, target.lon)
         steepest_deg = min(camera.max_off_nadir_deg, target.max_off_nadir_deg or 90)
 
         def is_in_view(time_s: float) -> bool:
@@ -95,7 +97,8 @@ class Sky:
         """Return a sky that always has the orbits of this time. No position can be interpolated across a jump."""
         almanac = self._almanac
         return self._versions.get(
-            almanac.digest_at(time_s), lambda _: Sky(almanac.fleet_at(self._fleet, time_s))
+            (almanac.digest_at(time_s), almanac.roster_number),
+            lambda _: Sky(almanac.fleet_at(self._fleet, time_s)),
         )
 
     def _access_windows(self, targets: Sequence[Step], start_s: float, end_s: float) -> list[AccessWindows]:

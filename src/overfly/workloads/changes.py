@@ -11,7 +11,8 @@ from overfly.model.errors import InputError
 from overfly.model.fields import Text, convert
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
-from overfly.model.new_orbits import orbits_in
+from overfly.model.new_orbits import require_same_rules
+from overfly.model.roster import RosterChange
 from overfly.workloads.lines import Seconds, read_timed
 
 
@@ -24,6 +25,8 @@ class _Line(Struct):
 class FleetChange(NamedTuple):
     version: FleetVersion
     fleet_path: Path
+    draft: FleetVersion
+    """The whole file, as ground control is given it."""
 
 
 def read_changes(path: Path | None, fleet: Fleet) -> list[FleetChange]:
@@ -36,9 +39,15 @@ def read_changes(path: Path | None, fleet: Fleet) -> list[FleetChange]:
                 f"{place}: `from` is {line.from_s:g}, before `at` or an earlier `from`; give {least_s:g} or more"
             )
         assert path is not None
-        orbits = orbits_in(load_fleet(path.parent / line.fleet), fleet, f"{place}, {line.fleet}")
-        almanac.hear([version := almanac.next_version(fleet, orbits, line.at, line.from_s)])
-        changes.append(FleetChange(version, path.parent / line.fleet))
+        new, place = load_fleet(path.parent / line.fleet), f"{place}, {line.fleet}"
+        require_same_rules(new, fleet, place)
+        nodes = RosterChange.listing(new)
+        draft = FleetVersion.of(almanac.latest + 1, line.at, line.from_s, new.satellites, nodes=nodes)
+        try:
+            almanac.hear([version := almanac.next_version(fleet, draft, line.at)])
+        except InputError as error:
+            raise InputError(f"{place}: {error}") from None
+        changes.append(FleetChange(version, path.parent / line.fleet, draft))
     return changes
 
 

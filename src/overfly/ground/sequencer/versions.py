@@ -23,6 +23,7 @@ from overfly.ground.sequencer.vitals import Vitals
 from overfly.ground.stream.changes import FleetChanged
 from overfly.model import codec
 from overfly.model.almanac import Almanac, FleetVersion, OrbitsChanged, basis_of
+from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
 from overfly.model.job import Answer
 from overfly.model.plan import Plan
@@ -85,6 +86,12 @@ class Versions:
 
     async def change(self, asked: ChangeOrbits, also: dict[str, bytes]) -> Answer:
         """Answer with an `OrbitsChanged`. The new versions are written together with `also`."""
+        try:
+            return await self._change(asked, also)
+        except InputError as error:
+            return Answer(422, reason=str(error))
+
+    async def _change(self, asked: ChangeOrbits, also: dict[str, bytes]) -> Answer:
         almanac, draft = self._state.contacts.almanac, asked.draft
         if draft.number > almanac.latest + 1:
             return Answer(
@@ -120,7 +127,7 @@ class Versions:
     def _answer_again(self, draft: FleetVersion) -> Answer:
         almanac = self._state.contacts.almanac
         before = almanac.up_to(draft.number - 1)
-        version = before.next_version(self._state.fleet, draft.elements(), draft.at_s, draft.from_s)
+        version = before.next_version(self._state.fleet, draft, draft.at_s)
         if version.digest != almanac.after(before.latest)[0].digest:
             return Answer(
                 409, reason=f"version: {draft.number} has other orbits already; give the next number"
@@ -138,7 +145,7 @@ class Versions:
         )
         due = [draft for draft in drafts if draft.from_s - manoeuvres.NOTICE_S <= due_s]
         for draft in due:
-            version = after.next_version(state.fleet, draft.elements(), state.now_s, draft.from_s, draft.by)
+            version = after.next_version(state.fleet, draft, state.now_s)
             if version.satellites or draft.number:
                 after.hear([version])
         return after, list(drafts[len(due) :])
@@ -181,9 +188,7 @@ class Versions:
     def _follow(self, versions: Sequence[FleetVersion]) -> None:
         # A leader may have died between committing the latest versions and logging them.
         for version in (one for one in versions if one.at_s == versions[-1].at_s):
-            self._host.log(
-                "fleet_changed", version=version.number, from_s=version.from_s, **version.for_log()
-            )
+            self._host.log("fleet_changed", **version.for_log())
         self._host.planners.follow(versions)
         self._state.publish(FleetChanged(tuple(versions)))
 

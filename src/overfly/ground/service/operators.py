@@ -160,7 +160,7 @@ class OperatorService:
     @answered
     async def fleet_versions(self) -> FleetVersions:
         versions = await read_versions(self._host.records, self._fleet)
-        listed = (ListedVersion(v.number, v.at_s, v.from_s, v.by, len(v.satellites)) for v in versions)
+        listed = map(ListedVersion.of, versions)
         planned = await manoeuvres.read_planned(self._host.records, self._fleet)
         return FleetVersions(self.now_s, tuple(listed), manoeuvres.listed(planned))
 
@@ -175,7 +175,7 @@ class OperatorService:
     ) -> Future[Answer]:
         """Have the leader commit a version. The rest is as in `ChangeFleet`, and the `body` is an `OrbitsChanged`."""
         ask = partial(self._calls.ask_for_change, LEADER_WALL_S, is_waiting)
-        if later is None:
+        if later is None and draft.nodes is None:
             return spawn(ask(ChangeOrbits, draft, is_dry_run, precondition))
         return spawn(ask(ChangeFleet, draft, is_dry_run, precondition, later=later))
 

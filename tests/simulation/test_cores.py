@@ -154,6 +154,12 @@ def test_a_check_in_several_processes_gives_the_same_verdict(
     monkeypatch.setattr(parallel, "usable_cores", lambda: 3)
     assert check(record) == alone
 
+    monkeypatch.setattr("overfly.audit.record.PORTION_BYTES", 1)
+    monkeypatch.setattr("overfly.audit.job_log.BATCH_JOBS", 3)
+    monkeypatch.setattr("overfly.audit.check.BATCHES_PER_GROUP", 1)
+    divided = check(record)
+    assert (divided.counts, divided.figures) == (alone.counts, pytest.approx(alone.figures))
+
     monkeypatch.setattr("overfly.audit.check.check_injection", die)
     with pytest.raises(OverflyError, match="a worker process was killed"):
         check(record)

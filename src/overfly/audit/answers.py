@@ -96,7 +96,7 @@ def _check_submitted(audit: Audit, log: JobLog) -> None:
         audit.flag(Rule.CLIENTS, f"job {log.key}: in the workload at {at_s:.1f} s, but never submitted")
         return
     sent_s = log.submits[0].sent
-    overran = any(at_s <= t <= sent_s + audit.tolerance.act_s for t in audit.overruns_s)
+    overran = audit.next_overrun_s(at_s) <= sent_s + audit.tolerance.act_s
     if sent_s < at_s - SKEW_S or (sent_s > at_s + audit.tolerance.act_s and not overran):
         audit.flag(
             Rule.CLIENTS, f"job {log.key}: in the workload at {at_s:.1f} s, but sent at {sent_s:.1f} s"

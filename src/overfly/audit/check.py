@@ -1,178 +1,127 @@
 """`overfly check`: checks the record of a run against the contract.
 
-Nearly every rule is about one job, so jobs are checked one at a time. Only the use of cameras, processors, links and
-stores is accumulated across jobs. The rules fall into groups that share nothing but the record, and the groups of a
-large record run side by side.
+Nearly every rule is about one job, so jobs are checked first, in batches (see `batch.py`). The use of cameras,
+processors, links and stores is then checked across jobs, from what the batches have found. In a large record the
+batches run side by side, and so do the rules that follow them.
 """
 
-from collections.abc import Callable, Iterator, Sequence
-from copy import copy
+from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
-from overfly.audit.answers import check_answers
-from overfly.audit.cloud import check_cloud
+from overfly.audit.batch import Findings, check_batch, joined_stores
 from overfly.audit.commands import check_added_contacts, check_commands
 from overfly.audit.contacts import check_contacts
 from overfly.audit.context import Audit
-from overfly.audit.crossings import Crossings
-from overfly.audit.custody import Custody
-from overfly.audit.events import OutputEvent, PieceEvent
-from overfly.audit.executions import Executions
-from overfly.audit.feasibility import check_feasibility
-from overfly.audit.figures import Figures, check_summary, job_figures, percentiles, repair_figures
+from overfly.audit.crossings import Crossings, LinkGroups
+from overfly.audit.executions import check_runs
+from overfly.audit.figures import (
+    Figures,
+    Repairs,
+    admission_figures,
+    check_summary,
+    job_figures,
+    percentiles,
+)
 from overfly.audit.flight import check_flight
-from overfly.audit.geometry import Orbits
-from overfly.audit.holdings import Traces, trace_outputs
-from overfly.audit.injection import check_inactive_nodes, check_injection
-from overfly.audit.job_log import JobLog, gather_job_logs
+from overfly.audit.injection import check_injection
 from overfly.audit.orbit_changes import check_versions
-from overfly.audit.products import Products
 from overfly.audit.record import gc_paused, read_record
-from overfly.audit.status import check_status
-from overfly.audit.stores import Stores
-from overfly.audit.tolerance import SIZE_MB
 from overfly.audit.variation import check_variation
-from overfly.audit.verdict import Rule, Verdict
-from overfly.model.job import DOWNLINK, Job
+from overfly.audit.verdict import Verdict
 from overfly.processes.parallel import side_by_side
 from overfly.weather.truth import cloud_cover
 
 FORK_FROM_CONTACTS = 20_000
 """A smaller record is checked sooner than processes can be forked for it."""
+BATCHES_PER_GROUP = 15
+"""The links, and the cameras and processors, are checked in one group for every so many batches of jobs."""
 
-_Group = Callable[[Audit, Sequence[JobLog]], Figures]
-"""A group of rules. It flags violations in the audit, and returns its figures."""
+T = TypeVar("T")
 
 
 @gc_paused()
 def check(folder: Path) -> Verdict:
     """Check the record in `folder`. Raises `InputError` if it is not the readable record of a run."""
-    audit = Audit(read_record(folder))
+    audit, verdict = Audit(read_record(folder)), Verdict()
     cloud_cover(audit.fleet)  # A GRIB file that cannot be read spoils the record, and is no breach.
-    logs = gather_job_logs(audit.record)
-    groups = (
-        _check_jobs,
-        _check_contacts,
-        _check_executions,
-        _check_custody,
-        _check_crossings,
-        _check_products,
-        check_flight,
-    )
-    tasks = [partial(_verdict_of, group, audit, logs) for group in groups]
-    is_large = len(audit.record.contacts) >= FORK_FROM_CONTACTS
-    verdict = Verdict()
-    for part in side_by_side(tasks) if is_large else [task() for task in tasks]:
-        verdict.add(part)
+    batches, repairs = audit.job_logs.batches(), Repairs(audit)
+    groups = LinkGroups(audit, 1 + len(batches) // BATCHES_PER_GROUP)
+    found = _run(audit, verdict, [partial(check_batch, audit, groups, repairs, logs) for logs in batches])
+    rules: list[Callable[[], Figures | None]] = [
+        lambda: check_commands(audit, [command for batch in found for command in batch.commands]),
+        partial(check_added_contacts, audit),
+        partial(check_variation, audit),
+        partial(_check_outcomes, audit, repairs, found),
+        partial(_check_contacts, audit),
+        partial(_check_stores, audit, found),
+        partial(_custody_figures, found),
+        lambda: check_flight(audit, [work for batch in found for work in batch.flight]),
+        *(partial(_check_group, audit, groups, group, found) for group in range(groups.count)),
+    ]
+    for figures in _run(audit, verdict, rules):
+        for name, figure in (figures or {}).items():
+            so_far = verdict.figures.get(name)  # Only the groups give figures of one name, and those add up.
+            verdict.figures[name] = figure if so_far is None else so_far + (figure or 0)
     return verdict
 
 
-def _verdict_of(group: _Group, audit: Audit, logs: Sequence[JobLog]) -> Verdict:
-    audit.verdict = Verdict()
-    audit.verdict.figures |= group(audit, logs)
-    return audit.verdict
+def _run(audit: Audit, verdict: Verdict, rules: Sequence[Callable[[], T]]) -> list[T]:
+    """Return the results of `rules`, and add what they flag in the audit to `verdict`."""
+
+    def judged(rule: Callable[[], T]) -> tuple[T, Verdict]:
+        audit.verdict = Verdict()
+        return rule(), audit.verdict
+
+    tasks = [partial(judged, rule) for rule in rules]
+    is_large = len(audit.record.contacts) >= FORK_FROM_CONTACTS
+    results = side_by_side(tasks) if is_large else [task() for task in tasks]
+    for _, part in results:
+        verdict.add(part)
+    return [result for result, _ in results]
 
 
-def _check_jobs(audit: Audit, logs: Sequence[JobLog]) -> Figures:
-    for log in logs:
-        check_inactive_nodes(audit, log.events)
-        check_answers(audit, log)
-        check_status(audit, log)
-        check_feasibility(audit, log)
-    check_variation(audit)
-    check_commands(audit, logs)
-    check_added_contacts(audit)
-    audit.verdict.figures |= job_figures(audit, logs)
-    check_summary(audit, logs)
-    return repair_figures(audit, logs)
+def _check_outcomes(audit: Audit, repairs: Repairs, found: list[Findings]) -> Figures:
+    outcomes = [outcome for batch in found for outcome in batch.outcomes]
+    check_summary(audit, outcomes, figures := job_figures(outcomes))
+    figures |= admission_figures(audit, [wait for batch in found for wait in batch.admissions])
+    return figures | repairs.figures([misses for batch in found for misses in batch.replanned])
 
 
-def _check_contacts(audit: Audit, _: Sequence[JobLog]) -> Figures:
-    check_contacts(audit, Orbits(audit.fleet, audit.record.versions))
+def _check_contacts(audit: Audit) -> Figures:
+    check_contacts(audit, audit.orbits)
     check_injection(audit)
     check_versions(audit)
     return {"control_tb": sum(contact.control_mb for contact in audit.record.contacts) / 1e6}
 
 
-def _check_executions(audit: Audit, logs: Sequence[JobLog]) -> Figures:
-    executions, stores = Executions(audit), Stores(audit)
-    for log, job, sizes_mb, traces in _traced(audit, logs, flag=True):
-        executions.add(log, job, sizes_mb, traces)
-        stores.add(log, traces)
-    executions.finish(Orbits(audit.fleet, audit.record.versions))
+def _check_stores(audit: Audit, found: list[Findings]) -> Figures:
+    stores = joined_stores(audit, (batch.held for batch in found))
     stores.finish()
-    return {"peak_storage_mb": stores.peak_mb, "left_in_orbit_mb": stores.left_mb}
+    return {"peak_storage_mb": stores.peak_mb, "left_in_orbit_mb": sum(batch.left_mb for batch in found)}
 
 
-def _check_custody(audit: Audit, logs: Sequence[JobLog]) -> Figures:
-    custody = Custody(audit)
-    for log, job, _, traces in _traced(audit, logs):
-        custody.add(log, job, traces)
+def _custody_figures(found: list[Findings]) -> Figures:
+    copies_s = [time_s for batch in found for time_s in batch.second_copies_s]
+    products_s = [time_s for batch in found for time_s in batch.product_copies_s]
     return {
-        **percentiles("exposure_p{}_s", custody.exposures_s, (50, 95)),
-        "saved_outputs_lost": custody.saved_outputs_lost,
-        "second_copies_remade": len(custody.remakes_s),
-        **percentiles("second_copy_p{}_s", custody.remakes_s, (50, 95, 100)),
+        **percentiles(
+            "exposure_p{}_s", (time_s for batch in found for time_s in batch.exposures_s), (50, 95)
+        ),
+        "saved_outputs_lost": sum(batch.saved_outputs_lost for batch in found),
+        "second_copies_remade": len(copies_s),
+        **percentiles("second_copy_p{}_s", copies_s, (50, 95, 100)),
+        "product_copies_remade": len(products_s),
+        **percentiles("product_copy_p{}_s", products_s, (50, 100)),
     }
 
 
-def _check_crossings(audit: Audit, logs: Sequence[JobLog]) -> Figures:
-    crossings = Crossings(audit)
-    for *_, traces in _traced(audit, logs):
-        crossings.add(traces)
-    crossings.finish()
+def _check_group(audit: Audit, groups: LinkGroups, group: int, found: list[Findings]) -> Figures:
+    check_runs(audit, (run for batch in found for run in batch.runs[group]))
+    crossings = Crossings(audit, groups, group)
+    crossings.check(arrival for batch in found for arrival in batch.arrivals[group])
     return {
         "moved_tb": (crossings.moved_mb["crosslinks"] + crossings.moved_mb["passes"]) / 1e6,
         **{f"moved_{way}_tb": size_mb / 1e6 for way, size_mb in crossings.moved_mb.items()},
     }
-
-
-def _check_products(audit: Audit, logs: Sequence[JobLog]) -> Figures:
-    products = Products(audit)
-    for log, job, sizes_mb, traces in _traced(audit, logs):
-        products.add(log, job, sizes_mb, traces)
-    products.finish()
-    check_cloud(audit, logs)
-    return {
-        "product_copies_remade": len(products.remakes_s),
-        **percentiles("product_copy_p{}_s", products.remakes_s, (50, 100)),
-    }
-
-
-def _traced(
-    audit: Audit, logs: Sequence[JobLog], *, flag: bool = False
-) -> Iterator[tuple[JobLog, Job, dict[str, float], Traces]]:
-    """Yield each job whose events make sense, with the sizes of its outputs and their paths from node to node.
-
-    Several groups do this, so only the one that asks with `flag` keeps the violations that tracing finds.
-    """
-    tracer = audit if flag else copy(audit)
-    tracer.verdict = audit.verdict if flag else Verdict()
-    for log in logs:
-        if (job := log.job) is not None and log.events:
-            sizes_mb = audit.sizes_mb(job)
-            if _makes_sense(tracer, log, job, sizes_mb):
-                yield log, job, sizes_mb, trace_outputs(tracer, log, sizes_mb)
-
-
-def _makes_sense(audit: Audit, log: JobLog, job: Job, sizes_mb: dict[str, float]) -> bool:
-    """Return whether the job's events name only nodes, steps and byte ranges that exist, and flag one that does not.
-
-    The other rules assume that they do.
-    """
-    limits_mb = {step.id: sizes_mb[step.id] + SIZE_MB for step in job.steps if step.op != DOWNLINK}
-    for event in log.events:
-        if event.node not in audit.fleet.index:
-            wrong = "is from no node of the fleet"
-        elif isinstance(event, OutputEvent) and event.step not in limits_mb:
-            wrong = "names no step of the job that has an output"
-        elif isinstance(event, PieceEvent) and not (
-            event.size_mb > 0 and -SIZE_MB <= event.offset_mb <= limits_mb[event.step] - event.size_mb
-        ):
-            wrong = f"lies outside the output's {sizes_mb[event.step]:.2f} MB"
-        else:
-            continue
-        audit.flag(Rule.EVENTS, f"job {log.key}: {event!r} {wrong}")
-        return False
-    return True

@@ -7,7 +7,8 @@ The check is lenient: it assumes that a command crosses an open contact instantl
 
 import math
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
 
 from overfly.audit.context import Audit
 from overfly.audit.events import Booked, Ordered
@@ -19,16 +20,25 @@ from overfly.audit.verdict import Rule
 _OPEN, _ASK, _CLOSE = range(3)
 
 
-def check_commands(audit: Audit, logs: Sequence[JobLog]) -> None:
-    commands: list[tuple[Ordered, float]] = []
-    for log in logs:
-        first = {command.node: command for command in reversed(log.all(Ordered))}
-        for command in first.values():
-            issued_s = _issued_s(audit, log, command)
-            if issued_s is None:
-                audit.flag(Rule.ORDER, f"{_named(command)}, before any `booked`")
-            elif command.node not in audit.stations:
-                commands.append((command, issued_s))
+class Issued(NamedTuple):
+    """A job's first command at one satellite, and the earliest time at which it can have left the ground."""
+
+    command: Ordered
+    at_s: float
+
+
+def first_commands(audit: Audit, log: JobLog) -> Iterator[Issued]:
+    """Yield the job's commands for `check_commands`, and flag those that came before any plan."""
+    first = {command.node: command for command in reversed(log.all(Ordered))}
+    for command in first.values():
+        issued_s = _issued_s(audit, log, command)
+        if issued_s is None:
+            audit.flag(Rule.ORDER, f"{_named(command)}, before any `booked`")
+        elif command.node not in audit.stations:
+            yield Issued(command, issued_s)
+
+
+def check_commands(audit: Audit, commands: Sequence[Issued]) -> None:
     departures_s = _latest_departures_s(audit, [(command.node, command.t) for command, _ in commands])
     for (command, issued_s), latest_s in zip(commands, departures_s, strict=True):
         if latest_s < issued_s - SKEW_S:

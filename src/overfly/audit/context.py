@@ -1,13 +1,16 @@
 """The context that every rule of the check is given."""
 
+import math
+from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Sequence
 from functools import cached_property
 from itertools import dropwhile
 from typing import NamedTuple
 
-from overfly.audit.events import Computed, Delivered, Failure, JobEvent, Ordered, Replanned, Stored
-from overfly.audit.job_log import JobLog, gather_job_logs
+from overfly.audit.events import Delivered, Failure, JobEvent, Ordered, Replanned, Stored
+from overfly.audit.geometry import Orbits
+from overfly.audit.job_log import JobLogs
 from overfly.audit.outages import Outages
 from overfly.audit.record import Contact, Record
 from overfly.audit.tolerance import Tolerance
@@ -43,17 +46,29 @@ class Audit:
                 self.noticed[failure.node, other].append(Notice(failure.t, failure.t))
             for key in failure.jobs:
                 self.setbacks[key].append(failure)
-        for events in record.job_events.values():
+        for events in record.job_events.naming("replanned"):
             self._follow_repairs(events)
-        self.overruns = [failure for failure in record.failures if failure.kind == "overrun"]
-        self.overruns_s = [overrun.t for overrun in self.overruns]
+        self.job_logs = JobLogs(record)
+        self._jobs: dict[str, Job | None] = {}
+        self.overruns_s: list[float] = []
+        self.overruns_of: defaultdict[str, list[Failure]] = defaultdict(list)
+        for overrun in (failure for failure in record.failures if failure.kind == "overrun"):
+            self.overruns_s.append(overrun.t)
+            for node in overrun.about or (overrun.node,):
+                self.overruns_of[node].append(overrun)
         self.ran_out = record.end_s >= run_limit_s(record.workload, record.fleet) - self.tolerance.act_s
         self.ends_without_control = self.outages.control_is_out(record.end_s, self.tolerance.act_s)
 
-    @cached_property
-    def job_logs(self) -> dict[str, JobLog]:
-        """Every job's log by its key, for the rare rule that looks from one job to another."""
-        return {log.key: log for log in gather_job_logs(self.record)}
+    def job(self, key: str | None) -> Job | None:
+        """Return the valid job with this key, if there is one."""
+        if key is not None and key not in self._jobs:
+            self._jobs[key] = log.job if (log := self.job_logs.get(key)) else None
+        return None if key is None else self._jobs[key]
+
+    def next_overrun_s(self, from_s: float) -> float:
+        """Return when any node first logged an overrun from `from_s` on, or infinity."""
+        first = bisect_left(self.overruns_s, from_s)
+        return self.overruns_s[first] if first < len(self.overruns_s) else math.inf
 
     def flag(self, rule: Rule, message: str) -> None:
         self.verdict.flag(rule, message)
@@ -75,20 +90,17 @@ class Audit:
         return self.fleet.capabilities[node].processors
 
     @cached_property
-    def jobs(self) -> dict[str | None, Job]:
-        """The valid jobs, by key."""
-        return {log.key: log.job for log in gather_job_logs(self.record) if log.job}
+    def orbits(self) -> Orbits:
+        return Orbits(self.fleet, self.record.versions)
 
     @cached_property
-    def steps_at(self) -> defaultdict[str, list[tuple[float, float]]]:
-        """The start and end of each processing step that each node has run, in order."""
-        steps: defaultdict[str, list[tuple[float, float]]] = defaultdict(list)
-        computed = (
-            e for events in self.record.job_events.values() for e in events if isinstance(e, Computed)
-        )
-        for event in sorted(computed, key=lambda event: event.start):
-            steps[event.node].append((event.start, event.t))
-        return steps
+    def contacts_of(self) -> defaultdict[str, list[Contact]]:
+        """Each node's contacts, in order of start."""
+        contacts: defaultdict[str, list[Contact]] = defaultdict(list)
+        for contact in self.record.contacts:
+            for node in {contact.a, contact.b}:
+                contacts[node].append(contact)
+        return contacts
 
     @cached_property
     def contact_from(self) -> dict[tuple[str, str | None, float | None], Contact]:

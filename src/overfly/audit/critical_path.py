@@ -108,10 +108,12 @@ class _Walk:
     def queue(self, step: str, node: str, since_s: float) -> None:
         """Add the legs for the wait for a processor as `wait` does, but with no repair while none was free."""
         self.back("queue", step, node, self._resumed_s("queue", step, node, since_s))
-        runs = (
-            run for run in self._log.steps_at.get(node, ()) if run.t > since_s and run.start < self._now_s
-        )
-        changes = [change for run in runs for change in ((run.t, 1), (run.start, -1))]
+        changes = [
+            change
+            for start_s, end_s in self._log.steps_at.get(node, ())
+            if end_s > since_s and start_s < self._now_s
+            for change in ((end_s, 1), (start_s, -1))
+        ]
         busy, processors = 0, self._fleet.capabilities[node].processors
         for time_s, change in (*sorted(changes, reverse=True), (since_s, 0)):
             self.back("queue" if busy >= processors else "repair", step, node, max(time_s, since_s))

@@ -7,6 +7,8 @@ partition, and `lines.py` checks the rates.
 import math
 from bisect import bisect_right
 from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
 
 from overfly.audit.context import Audit
 from overfly.audit.events import Stored
@@ -18,13 +20,58 @@ from overfly.audit.tolerance import SIZE_MB, SKEW_S
 from overfly.audit.verdict import Rule
 
 
-class Crossings:
-    """Checks the transfers of pieces. `add` collects each job's arrivals, and `finish` matches them to contacts."""
+class Arrival(NamedTuple):
+    """A piece that has come from another node, with the span in which that node held it."""
 
-    def __init__(self, audit: Audit) -> None:
-        self._audit = audit
-        self._arrivals: defaultdict[tuple[str, str], list[tuple[Stored, float, float]]] = defaultdict(list)
-        """Each piece that arrived, with the span in which its sender held it, keyed by sender and receiver."""
+    event: Stored
+    since_s: float
+    until_s: float
+
+
+def arrivals_in(audit: Audit, traces: Traces) -> Iterator[Arrival]:
+    """Yield one job's arrivals, and flag those from a node that had not held the piece."""
+    for trace in traces.values():
+        for event in trace.events:
+            if type(event) is not Stored or event.source is None:
+                continue
+            since_s, until_s = math.inf, math.inf
+            for part in trace.parts_of(event):
+                held = [h for h in part.holdings if h.node == event.source and h.from_s <= event.t + SKEW_S]
+                if not held:
+                    _flag(audit, Rule.CROSSING, event, "which had not held it")
+                    break
+                since_s, until_s = min(since_s, held[0].from_s), min(until_s, held[-1].until_s)
+            else:
+                yield Arrival(event, since_s, until_s)
+
+
+class LinkGroups:
+    """Divides the pairs of nodes into groups whose crossings can be checked apart.
+
+    A station's line serves all other stations, and a `miss` may have struck any contact of its node. So all such pairs
+    are in the first group.
+    """
+
+    def __init__(self, audit: Audit, count: int) -> None:
+        self.count, self._index, self._stations = count, audit.fleet.index, audit.stations
+        self._missing = {outage.nodes[0] for outage in audit.outages.all if outage.kind == "miss"}
+
+    def of(self, a: str, b: str) -> int:
+        if (a in self._stations and b in self._stations) or a in self._missing or b in self._missing:
+            return 0
+        return (self._index[a] + self._index[b]) % self.count
+
+
+def _flag(audit: Audit, rule: Rule, event: Stored, wrong: str) -> None:
+    audit.flag(rule, f"{piece_named(event)} came from {event.source}, {wrong}")
+
+
+class Crossings:
+    """Matches the arrivals of all jobs, between the nodes of one of the `LinkGroups`, to their contacts."""
+
+    def __init__(self, audit: Audit, groups: LinkGroups, group: int) -> None:
+        self._audit, self._is_first = audit, group == 0
+        self._contacts = [c for c in audit.record.contacts if groups.of(c.a, c.b) == group]
         self._carried_mb: defaultdict[tuple[Contact, str], float] = defaultdict(float)
         self._around_pause: defaultdict[tuple[Contact, str], list[tuple[float, float]]] = defaultdict(list)
         """The pieces that crossed each contact during which the sender was paused.
@@ -37,30 +84,16 @@ class Crossings:
         self.lines = Lines(audit)
         self.moved_mb = {"crosslinks": 0.0, "passes": 0.0, "ground": 0.0}
 
-    def add(self, traces: Traces) -> None:
-        for trace in traces.values():
-            for event in trace.events:
-                if type(event) is not Stored or event.source is None:
-                    continue
-                since_s, until_s = math.inf, math.inf
-                for part in trace.parts_of(event):
-                    held = [
-                        h for h in part.holdings if h.node == event.source and h.from_s <= event.t + SKEW_S
-                    ]
-                    if not held:
-                        self._flag(Rule.CROSSING, event, "which had not held it")
-                        break
-                    since_s, until_s = min(since_s, held[0].from_s), min(until_s, held[-1].until_s)
-                else:
-                    self._arrivals[event.source, event.node].append((event, since_s, until_s))
-
-    def finish(self) -> None:
+    def check(self, all_arrivals: Iterable[Arrival]) -> None:
         audit = self._audit
+        by_ends: defaultdict[tuple[str, str], list[Arrival]] = defaultdict(list)
+        for arrival in all_arrivals:
+            by_ends[str(arrival.event.source), arrival.event.node].append(arrival)
         between: defaultdict[tuple[str, str], list[Contact]] = defaultdict(list)
-        for contact in audit.record.contacts:
+        for contact in self._contacts:
             between[contact.a, contact.b].append(contact)
             between[contact.b, contact.a].append(contact)
-        for ends, arrivals in self._arrivals.items():
+        for ends, arrivals in by_ends.items():
             on_ground = sum(end in audit.stations for end in ends)
             self.moved_mb[("crosslinks", "passes", "ground")[on_ground]] += sum(
                 a[0].size_mb for a in arrivals
@@ -72,9 +105,9 @@ class Crossings:
                 else:
                     self._fit(event, ends, between[ends], since_s, until_s)
         self.lines.finish()
-        for contact in audit.record.contacts:
+        for contact in self._contacts:
             self._check_volume(contact)
-        for miss in audit.outages.all:
+        for miss in audit.outages.all if self._is_first else ():
             if miss.kind == "miss":
                 self._check_miss(miss)
 
@@ -96,11 +129,11 @@ class Crossings:
         if not self._audit.outages.during(event.node, woke_s, event.t, ("pause",)):
             earliest_s = event.t - self._audit.tolerance.act_s
         if until_s < earliest_s:
-            self._flag(Rule.CROSSING, event, f"which had not held it since {until_s:.1f} s")
+            _flag(self._audit, Rule.CROSSING, event, f"which had not held it since {until_s:.1f} s")
         for end in ends:
             cut = self._audit.outages.throughout(end, earliest_s, event.t, ("isolate",))
             if cut and not set(ends) <= set(cut.nodes):
-                self._flag(Rule.OUTAGE, event, f"across {cut}")
+                _flag(self._audit, Rule.OUTAGE, event, f"across {cut}")
 
     def _fit(
         self, event: Stored, ends: tuple[str, str], contacts: list[Contact], since_s: float, until_s: float
@@ -112,11 +145,11 @@ class Crossings:
         # A piece logged just after one contact ends may belong to it, or to the next.
         candidates = [contact for contact in contacts[:opened] if contact.end_s >= earliest_s]
         if not candidates:
-            self._flag(Rule.CROSSING, event, "with no contact between them")
+            _flag(self._audit, Rule.CROSSING, event, "with no contact between them")
             return
         for end in ends:
             if outage := self._audit.outages.throughout(end, earliest_s, event.t, NO_CONTACT):
-                self._flag(Rule.OUTAGE, event, f"during {outage}")
+                _flag(self._audit, Rule.OUTAGE, event, f"during {outage}")
         for contact in candidates:
             mb_per_s, by_s = self._mbps(contact, sender) / 8, min(event.t, contact.end_s) + SKEW_S
             carried_mb = self._carried_mb[contact, sender] + event.size_mb
@@ -143,7 +176,7 @@ class Crossings:
                 if len(candidates) == 1:
                     self._arrived_s[contact].append(event.t)
                 return
-        self._flag(wrong[0], event, wrong[1])
+        _flag(self._audit, wrong[0], event, wrong[1])
 
     def _excess_mb(
         self, contact: Contact, sender: str, pieces: list[tuple[float, float]], by_s: float
@@ -189,7 +222,7 @@ class Crossings:
         """Check that a `miss` fault stopped one of the node's contacts. The record does not say which one it was."""
         tolerance = self._audit.tolerance
         struck_s = min(miss.end_s, self._audit.record.end_s) - tolerance.act_s
-        contacts = [c for c in self._audit.record.contacts if miss.nodes[0] in (c.a, c.b)]
+        contacts = self._audit.contacts_of[miss.nodes[0]]
         for contact in contacts:
             arrived_s = self._arrived_s.get(contact)
             if arrived_s and contact.start_s > miss.begin_s + SKEW_S and min(arrived_s) < struck_s:
@@ -202,6 +235,3 @@ class Crossings:
     def _mbps(self, contact: Contact, sender: str) -> float:
         mbps = self._audit.fleet.ground_link.up_mbps if sender in self._audit.stations else contact.mbps
         return mbps * self._audit.record.variation.rate_factor(contact.a, contact.b, contact.start_s)
-
-    def _flag(self, rule: Rule, event: Stored, wrong: str) -> None:
-        self._audit.flag(rule, f"{piece_named(event)} came from {event.source}, {wrong}")

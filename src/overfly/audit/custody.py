@@ -199,8 +199,8 @@ def _working_contacts(audit: Audit, gap: Gap) -> list[Contact]:
     """Return the surviving holder's contacts during `gap` at which both ends worked."""
     return [
         c
-        for c in audit.record.contacts
-        if gap.survivor in (c.a, c.b) and gap.lost.until_s < c.start_s < gap.until_s
+        for c in audit.contacts_of[gap.survivor]
+        if gap.lost.until_s < c.start_s < gap.until_s
         if not any(audit.outages.during(end, c.start_s, c.end_s, NO_CONTACT) for end in (c.a, c.b))
     ]
 
@@ -210,7 +210,7 @@ def _with_room(audit: Audit, gap: Gap, contacts: list[Contact]) -> list[Contact]
 
     Promise 5 forbids taking room from other jobs.
     """
-    events = (event for events in audit.record.job_events.values() for event in events)
+    events = (event for events in audit.record.job_events.naming(gap.survivor) for event in events)
     sent = [event for event in events if type(event) is Stored and event.source == gap.survivor]
     chances = []
     for contact in contacts:

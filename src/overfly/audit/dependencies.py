@@ -69,6 +69,11 @@ class Dependencies:
         from_s, _ = (plans[-1].spans or {}).get(node, (math.inf, -math.inf))
         return max(made_s, outage.begin_s) <= at_s <= from_s < min(outage.end_s, log.due_s, log.ended_s)
 
+    @property
+    def nodes(self) -> set[str]:
+        """All that the job may have `touched`."""
+        return {*self._booked, *self._held, *self._served}
+
     def touched(self, node: str, from_s: float, until_s: float) -> bool:
         """Return whether the job depended on the node at some time in this span."""
         return self._overlap(self._booked[node] + self._held[node] + self._served[node], from_s, until_s)

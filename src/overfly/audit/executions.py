@@ -3,6 +3,7 @@ camera or a processor that was free.
 """
 
 from collections import defaultdict
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -27,27 +28,31 @@ _LAST_LIGHT_S = 2 * 3600 + 600
 """A job may wait for the next morning if it has two hours of daylight left. The rest allows for the Sun's model."""
 
 
-class _Run(NamedTuple):
+class Run(NamedTuple):
+    """One use of a camera or a processor."""
+
     start_s: float
     end_s: float
     event: Captured | Computed
+    capture: Step | None = None
+
+
+class _Capture(NamedTuple):
+    event: Captured
+    step: Step
+    camera: Camera
 
 
 class Executions:
-    """Checks captures and processing steps. `add` checks one job, and `finish` checks overlaps and view geometry."""
+    """Checks the captures and processing steps of one job at a time, and collects their `runs` for `check_runs`."""
 
     def __init__(self, audit: Audit) -> None:
         self._audit = audit
-        self._captures: list[tuple[Captured, Step, Camera]] = []
-        self._exposures: defaultdict[tuple[str, float], list[Captured]] = defaultdict(list)
-        """The captures that have an aim, by their satellite and start."""
-        self._waited: list[tuple[JobLog, Job]] = []
-        """The jobs whose start was put off until their captures would be possible."""
-        self._runs: defaultdict[tuple[str, Rule], list[_Run]] = defaultdict(list)
+        self.runs: list[Run] = []
 
     def add(self, log: JobLog, job: Job, sizes_mb: dict[str, float], traces: Traces) -> None:
         if log.start_s > log.earliest_start_s + self._audit.tolerance.act_s:
-            self._waited.append((log, job))
+            self._check_start(log, job, self._audit.orbits)
         commanded_s = {command.node: command.t for command in reversed(log.all(Ordered))}
         for event in log.all(Captured) + log.all(Computed):
             step = job.step[event.step]
@@ -74,21 +79,6 @@ class Executions:
         for kept in log.all(Kept):
             if kept.output not in log.made:
                 self._audit.flag(Rule.STEP, f"{piece_named(kept)} is of an output that nothing made")
-
-    def finish(self, orbits: Orbits) -> None:
-        for (node, rule), runs in self._runs.items():
-            most = self._audit.processors(node) if rule is Rule.STEP else 1
-            running: list[_Run] = []
-            for run in sorted(runs, key=lambda run: run.start_s):
-                running = [earlier for earlier in running if run.start_s < earlier.end_s - SKEW_S]
-                if len(running) >= most:
-                    others = " and ".join(_named(earlier.event) for earlier in running[-most:])
-                    self._audit.flag(rule, f"{_named(run.event)} overlaps {others}")
-                running.append(run)
-        if self._captures:
-            self._check_geometry(orbits)
-        for log, job in self._waited:
-            self._check_start(log, job, orbits)
 
     def _check_start(self, log: JobLog, job: Job, orbits: Orbits) -> None:
         """Flag a job whose start, and so its deadline, was put off past a time that allowed one of its captures.
@@ -120,15 +110,7 @@ class Executions:
         if (camera := self._audit.fleet.capabilities[event.node].camera) is None:
             return "is on a satellite without a camera"
         end_s = event.start + camera.capture_s
-        self._captures.append((event, step, camera))
-        others = self._exposures[event.node, event.start] if event.aim else []
-        others.append(event)
-        if len(others) == 1:
-            self._runs[event.node, Rule.CAPTURE].append(_Run(event.start, end_s, event))
-        if others[0].aim != event.aim:
-            return f"is of one exposure with {_named(others[0])}, but has another aim"
-        if any(other.job == event.job for other in others[:-1]):
-            return "is its job's second capture of one exposure"
+        self.runs.append(Run(event.start, end_s, event, step))
         if event.t < end_s - SKEW_S:
             return f"is shorter than {end_s - event.start:g} s"
         if commanded_s is None or event.start < commanded_s - SKEW_S:
@@ -150,7 +132,7 @@ class Executions:
         end_s = event.start + takes_s
         if audit.outages.during(event.node, event.start, end_s - SKEW_S, ("pause",)):
             end_s = min(end_s + paused_s, event.t)
-        self._runs[event.node, Rule.STEP].append(_Run(event.start, end_s, event))
+        self.runs.append(Run(event.start, end_s, event))
         if event.t - event.start - paused_s < takes_s - SKEW_S * (2 if paused_s else 1):
             return f"takes {takes_s:.1f} s, but ran for {event.t - event.start - paused_s:.1f}"
         for outage in audit.outages.during(event.node, event.start + SKEW_S, event.t - SKEW_S, KILLS):
@@ -169,36 +151,71 @@ class Executions:
                     return f"reads {source}, but {part} is not in its store throughout"
         return None
 
-    def _check_geometry(self, orbits: Orbits) -> None:
-        fleet = self._audit.fleet
-        satellite = np.array([fleet.index[event.node] for event, *_ in self._captures])
-        start_s, lat, lon = np.array(
-            [(event.start, step.lat, step.lon) for event, step, _ in self._captures]
-        ).T
-        capture_s = np.array([camera.capture_s for *_, camera in self._captures])
-        slack_s = np.minimum(SKEW_S, capture_s / 2)
-        capture, time_s, first = samples(start_s + slack_s, start_s + capture_s - slack_s, _SAMPLE_S)
-        target, up = ground_points(lat[capture], lon[capture])
-        position = orbits.positions(satellite[capture], time_s)
-        off_nadir_deg = np.maximum.reduceat(angle_deg(target - position, -position), first)
-        zenith_deg = np.maximum.reduceat(angle_deg(position - target, up), first)
-        sun_deg = np.minimum.reduceat(90 - angle_deg(orbits.sun(time_s), up), first)
-        aims = np.array([event.aim or (step.lat, step.lon) for event, step, _ in self._captures])
-        beside_km = np.linalg.norm(ground_points(*aims.T)[0] - ground_points(lat, lon)[0], axis=1)
-        for i, (event, step, camera) in enumerate(self._captures):
-            if not beside_km[i] <= (camera.frame_km - _TILE_KM) / 2 + _AIM_KM:
-                wrong = f"lies {beside_km[i]:.2f} km from its aim, outside a frame of {camera.frame_km:g} km"
-            elif not zenith_deg[i] < 90:
-                wrong = "has its target on the far side of the Earth"
-            elif off_nadir_deg[i] > camera.max_off_nadir_deg:
-                wrong = f"looks {off_nadir_deg[i]:.2f}° off nadir, over {camera.max_off_nadir_deg:g}"
-            elif off_nadir_deg[i] > (step.max_off_nadir_deg or 90):
-                wrong = f"looks {off_nadir_deg[i]:.2f}° off nadir, over its own {step.max_off_nadir_deg:g}"
-            elif (least := step.min_sun_elevation_deg) is not None and sun_deg[i] < least - _SUN_MODEL_DEG:
-                wrong = f"has the Sun at {sun_deg[i]:.2f}°, under {least:g}"
-            else:
-                continue
-            self._audit.flag(Rule.CAPTURE, f"{_named(event)} {wrong}")
+
+def check_runs(audit: Audit, runs: Iterable[Run]) -> None:
+    """Check, across jobs, that no camera or processor did too much at once, and that each capture saw its target."""
+    captures: list[_Capture] = []
+    exposures: defaultdict[tuple[str, float], list[Captured]] = defaultdict(list)
+    by_unit: defaultdict[tuple[str, Rule], list[Run]] = defaultdict(list)
+    for run in runs:
+        if isinstance(event := run.event, Computed):
+            by_unit[event.node, Rule.STEP].append(run)
+            continue
+        camera = audit.fleet.capabilities[event.node].camera
+        assert run.capture and camera
+        captures.append(_Capture(event, run.capture, camera))
+        if not (others := exposures[event.node, event.start] if event.aim else []):
+            by_unit[event.node, Rule.CAPTURE].append(run)
+        elif others[0].aim != event.aim:
+            wrong = f"is of one exposure with {_named(others[0])}, but has another aim"
+            audit.flag(Rule.CAPTURE, f"{_named(event)} {wrong}")
+        elif any(other.job == event.job for other in others):
+            audit.flag(Rule.CAPTURE, f"{_named(event)} is its job's second capture of one exposure")
+        others.append(event)
+    for (node, rule), own in by_unit.items():
+        _check_overlaps(audit, rule, own, audit.processors(node) if rule is Rule.STEP else 1)
+    if captures:
+        _check_geometry(audit, captures)
+
+
+def _check_overlaps(audit: Audit, rule: Rule, runs: list[Run], most: int) -> None:
+    running: list[Run] = []
+    for run in sorted(runs, key=lambda run: run.start_s):
+        running = [earlier for earlier in running if run.start_s < earlier.end_s - SKEW_S]
+        if len(running) >= most:
+            others = " and ".join(_named(earlier.event) for earlier in running[-most:])
+            audit.flag(rule, f"{_named(run.event)} overlaps {others}")
+        running.append(run)
+
+
+def _check_geometry(audit: Audit, captures: list[_Capture]) -> None:
+    fleet, orbits = audit.fleet, audit.orbits
+    satellite = np.array([fleet.index[event.node] for event, *_ in captures])
+    start_s, lat, lon = np.array([(event.start, step.lat, step.lon) for event, step, _ in captures]).T
+    capture_s = np.array([camera.capture_s for *_, camera in captures])
+    slack_s = np.minimum(SKEW_S, capture_s / 2)
+    capture, time_s, first = samples(start_s + slack_s, start_s + capture_s - slack_s, _SAMPLE_S)
+    target, up = ground_points(lat[capture], lon[capture])
+    position = orbits.positions(satellite[capture], time_s)
+    off_nadir_deg = np.maximum.reduceat(angle_deg(target - position, -position), first)
+    zenith_deg = np.maximum.reduceat(angle_deg(position - target, up), first)
+    sun_deg = np.minimum.reduceat(90 - angle_deg(orbits.sun(time_s), up), first)
+    aims = np.array([event.aim or (step.lat, step.lon) for event, step, _ in captures])
+    beside_km = np.linalg.norm(ground_points(*aims.T)[0] - ground_points(lat, lon)[0], axis=1)
+    for i, (event, step, camera) in enumerate(captures):
+        if not beside_km[i] <= (camera.frame_km - _TILE_KM) / 2 + _AIM_KM:
+            wrong = f"lies {beside_km[i]:.2f} km from its aim, outside a frame of {camera.frame_km:g} km"
+        elif not zenith_deg[i] < 90:
+            wrong = "has its target on the far side of the Earth"
+        elif off_nadir_deg[i] > camera.max_off_nadir_deg:
+            wrong = f"looks {off_nadir_deg[i]:.2f}° off nadir, over {camera.max_off_nadir_deg:g}"
+        elif off_nadir_deg[i] > (step.max_off_nadir_deg or 90):
+            wrong = f"looks {off_nadir_deg[i]:.2f}° off nadir, over its own {step.max_off_nadir_deg:g}"
+        elif (least := step.min_sun_elevation_deg) is not None and sun_deg[i] < least - _SUN_MODEL_DEG:
+            wrong = f"has the Sun at {sun_deg[i]:.2f}°, under {least:g}"
+        else:
+            continue
+        audit.flag(Rule.CAPTURE, f"{_named(event)} {wrong}")
 
 
 def _named(event: Captured | Computed) -> str:

@@ -94,7 +94,7 @@ def _check_never_set_back(audit: Audit, log: JobLog) -> None:
 
     The nodes of a host share its processors, so an overrun of any node counts here.
     """
-    lagged_s = min((t for t in audit.overruns_s if t >= log.submitted_s - OVERRUN_REACH_S), default=math.inf)
+    lagged_s = audit.next_overrun_s(log.submitted_s - OVERRUN_REACH_S)
     for failure in audit.setbacks[log.key]:
         if failure.kind in KINDS and failure.t > log.ended_s:
             continue  # A satellite passes a job's pieces on until it hears that the job has ended.
@@ -150,12 +150,13 @@ def overran(audit: Audit, log: JobLog) -> bool:
     """Return whether a node fell behind the clock while the job depended on it."""
     dependencies = Dependencies(audit, log)
     blamed = {node for failure in audit.setbacks[log.key] for node in failure.about}
-    for overrun in audit.overruns:
-        if overrun.t <= log.ended_s + audit.tolerance.act_s:
-            for node in overrun.about or (overrun.node,):
-                reach_s = OVERRUN_REACH_S if node in blamed else 0
-                if dependencies.touched(node, overrun.t - overrun.lag_s - reach_s, overrun.t + reach_s):
-                    return True
+    for node in dependencies.nodes:
+        reach_s = OVERRUN_REACH_S if node in blamed else 0
+        for overrun in audit.overruns_of[node]:
+            if overrun.t > log.ended_s + audit.tolerance.act_s:
+                break
+            if dependencies.touched(node, overrun.t - overrun.lag_s - reach_s, overrun.t + reach_s):
+                return True
     return False
 
 

@@ -3,15 +3,17 @@
 import math
 from bisect import bisect_right
 from collections.abc import Iterable, Sequence
+from typing import NamedTuple
 
 from overfly.audit.context import Audit
+from overfly.audit.dependencies import Span
 from overfly.audit.events import Booked, Delivered, Replanned
 from overfly.audit.feasibility import explained, overran, relied_on
 from overfly.audit.job_log import ANSWERED, JobLog
 from overfly.audit.outages import Outage
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Figure, Rule
-from overfly.model.job import CAPTURE
+from overfly.model.job import CAPTURE, Job
 
 Figures = dict[str, Figure]
 
@@ -30,99 +32,141 @@ def percentiles(name: str, values: Iterable[float], ranks: Sequence[int] = (50, 
     return {key: value if value < math.inf else None for key, value in picked.items()}
 
 
-def job_figures(audit: Audit, logs: Sequence[JobLog]) -> Figures:
-    jobs = [(log, log.job) for log in logs if log.job]
-    late = [log for log, _ in jobs if log.late()]
+class Outcome(NamedTuple):
+    """All that the statistics need to know of one valid job."""
+
+    priority: str
+    captures: int
+    is_admitted: bool
+    is_refused: bool
+    ending: str | None
+    wait_s: float
+    logged_wait_s: float
+    """The time until the delivery was logged. Clients can learn of it sooner, if a site dies just then."""
+    deadline_s: float
+    is_late: bool
+    is_surely_late: bool
+    is_late_through_overrun: bool
+    steps: int
+    executions: int
+    met_likely_by: bool | None
+    """Whether it was delivered by the nine-in-ten time given at admission, if it had one and was not cancelled."""
+
+
+def outcome_of(audit: Audit, log: JobLog, job: Job) -> Outcome:
+    likely_by_s = next((plan.likely_by_s for plan in log.all(Booked) if log.ending != "cancelled"), None)
+    return Outcome(
+        priority=job.priority,
+        captures=sum(step.op == CAPTURE for step in job.steps),
+        is_admitted=log.admission is not None,
+        is_refused=log.refused,
+        ending=log.ending,
+        wait_s=log.wait_s,
+        logged_wait_s=min((event.t for event in log.all(Delivered)), default=math.inf) - log.start_s,
+        deadline_s=job.deadline_s,
+        is_late=log.late(),
+        is_surely_late=log.late(by_s=SKEW_S),
+        is_late_through_overrun=log.late() and overran(audit, log) and not explained(audit, log),
+        steps=len({output.step for output in log.made}),
+        executions=len(log.made),
+        met_likely_by=None
+        if likely_by_s is None
+        else log.ending == "delivered" and log.ended_s <= likely_by_s,
+    )
+
+
+def job_figures(jobs: Sequence[Outcome]) -> Figures:
     figures: Figures = {
         "jobs": len(jobs),
-        "admitted": sum(log.admission is not None for log, _ in jobs),
-        "refused": sum(log.refused for log, _ in jobs),
-        **{end: sum(log.ending == end for log, _ in jobs) for end in ("delivered", "failed", "cancelled")},
-        "late": len(late),
-        "late_through_overrun": sum(overran(audit, log) and not explained(audit, log) for log in late),
-        **percentiles("wait_p{}_s", (log.wait_s for log, _ in jobs)),
+        "admitted": sum(job.is_admitted for job in jobs),
+        "refused": sum(job.is_refused for job in jobs),
+        **{end: sum(job.ending == end for job in jobs) for end in ("delivered", "failed", "cancelled")},
+        "late": sum(job.is_late for job in jobs),
+        "late_through_overrun": sum(job.is_late_through_overrun for job in jobs),
+        **percentiles("wait_p{}_s", (job.wait_s for job in jobs)),
     }
     for priority in ("urgent", "routine"):
-        waits_s = (log.wait_s for log, job in jobs if job.priority == priority)
+        waits_s = (job.wait_s for job in jobs if job.priority == priority)
         figures |= percentiles(f"{priority}_wait_p{{}}_s", waits_s)
-    captures = [(log, sum(step.op == CAPTURE for step in job.steps)) for log, job in jobs]
     for label, counts in _SIZES.items():
-        waits_s = (log.wait_s for log, count in captures if count in counts)
+        waits_s = (job.wait_s for job in jobs if job.captures in counts)
         figures |= percentiles(f"captures_{label}_wait_p{{}}_s", waits_s)
-    if steps := sum(len({output.step for output in log.made}) for log, _ in jobs):
-        figures["executions_per_step"] = sum(len(log.made) for log, _ in jobs) / steps
-    if (met := likely_by_met(logs)) is not None:
-        figures["likely_by_met_share"] = met
-    gap_s = _longest_admission_gap_s(logs)
-    figures["longest_admission_gap_s"] = gap_s
+    if steps := sum(job.steps for job in jobs):
+        figures["executions_per_step"] = sum(job.executions for job in jobs) / steps
+    if met := [job.met_likely_by for job in jobs if job.met_likely_by is not None]:
+        figures["likely_by_met_share"] = sum(met) / len(met)
+    return figures
+
+
+def admission_waits(log: JobLog) -> list[Span]:
+    """Return the time from the job's first submission until its answer, unless it had none or was called invalid."""
+    answer = next((call for call in log.submits if call.code in ANSWERED), None)
+    return [Span(log.submits[0].sent, answer.returned)] if answer and answer.code != 422 else []
+
+
+def admission_figures(audit: Audit, waits: Sequence[Span]) -> Figures:
+    figures: Figures = {"longest_admission_gap_s": (gap_s := _longest_admission_gap_s(waits))}
     if not audit.record.summary.simulated:
         figures["longest_admission_gap_wall_s"] = gap_s / audit.record.summary.speed
     return figures
 
 
-def likely_by_met(logs: Iterable[JobLog]) -> float | None:
-    """Return the share of the jobs that were delivered by the nine-in-ten time that they were given at admission.
-
-    Cancelled jobs do not count. Return None if no job was given such a time.
-    """
-    firsts = ((log, min(log.all(Booked), key=lambda e: e.t, default=None)) for log in logs)
-    met = [
-        log.ending == "delivered" and log.ended_s <= first.likely_by_s
-        for log, first in firsts
-        if first and first.likely_by_s is not None and log.ending != "cancelled"
-    ]
-    return sum(met) / len(met) if met else None
-
-
-def repair_figures(audit: Audit, logs: Sequence[JobLog]) -> Figures:
-    """Return the run's statistics about faults and replanned jobs.
+class Repairs:
+    """Computes the statistics about faults and replanned jobs.
 
     A `replanned` event names the nodes that it blames, but not the fault. So the statistics per `miss` fault are
     valid only for a run that has no other kind of fault.
     """
-    figures: Figures = {
-        "faults": len(audit.outages.all),
-        "overruns": len(audit.overruns_s),
-        "jobs_replanned": sum(bool(log.all(Replanned)) for log in logs),
-    }
-    misses = [o for o in audit.outages.all if o.kind == "miss" and o.end_s < math.inf]
-    if not misses:
-        return figures
-    peers = [_peers(audit, miss) for miss in misses]
-    depended: dict[tuple[int, str], bool] = {}
-    for log in logs:
+
+    def __init__(self, audit: Audit) -> None:
+        self._audit = audit
+        self._misses = [o for o in audit.outages.all if o.kind == "miss" and o.end_s < math.inf]
+        self._peers = [_peers(audit, miss) for miss in self._misses]
+
+    def misses_behind(self, log: JobLog) -> list[bool]:
+        """Return, for each miss after which the job was planned again, whether it had relied on that node."""
+        depended: dict[int, bool] = {}
         for event in log.all(Replanned):
             # A new plan may blame either end of the failed contact. Prefer a miss whose own node is blamed.
             causes = [
                 (miss.nodes[0] in event.about, miss.end_s, i)
-                for i, miss in enumerate(misses)
-                if -audit.tolerance.act_s < event.t - miss.end_s < _MISS_ECHO_S
-                and not peers[i].isdisjoint(event.about)
+                for i, miss in enumerate(self._misses)
+                if -self._audit.tolerance.act_s < event.t - miss.end_s < _MISS_ECHO_S
+                and not self._peers[i].isdisjoint(event.about)
             ]
             if causes:
                 i = max(causes)[2]
-                depended.setdefault((i, log.key), misses[i].nodes[0] in relied_on(log, event.t - 1e-6))
-    return figures | {
-        "misses_struck": len(misses),
-        "jobs_replanned_per_miss": len(depended) / len(misses),
-        "jobs_replanned_not_depending_on_miss": sum(not depends for depends in depended.values()),
-    }
+                depended.setdefault(i, self._misses[i].nodes[0] in relied_on(log, event.t - 1e-6))
+        return list(depended.values())
+
+    def figures(self, replanned: Sequence[list[bool]]) -> Figures:
+        """`replanned` has the `misses_behind` each job that was planned again."""
+        figures: Figures = {
+            "faults": len(self._audit.outages.all),
+            "overruns": len(self._audit.overruns_s),
+            "jobs_replanned": len(replanned),
+        }
+        if not self._misses:
+            return figures
+        return figures | {
+            "misses_struck": len(self._misses),
+            "jobs_replanned_per_miss": sum(map(len, replanned)) / len(self._misses),
+            "jobs_replanned_not_depending_on_miss": sum(misses.count(False) for misses in replanned),
+        }
 
 
-def check_summary(audit: Audit, logs: Sequence[JobLog]) -> None:
-    summary, figures = audit.record.summary, audit.verdict.figures
+def check_summary(audit: Audit, jobs: Sequence[Outcome], figures: Figures) -> None:
+    summary = audit.record.summary
     for name in ("jobs", "admitted", "refused", "delivered", "failed"):
         if getattr(summary, name) != figures[name]:
             audit.flag(
                 Rule.SUMMARY, f"{name} is {getattr(summary, name)}, but the record shows {figures[name]}"
             )
     # Clients can learn of a delivery before it is logged, if a site dies just then. Either time will do.
-    jobs = [(log, log.job) for log in logs if log.job]
     act_s = audit.tolerance.act_s
-    min_s = [log.wait_s - SKEW_S for log, _ in jobs]
-    max_s = [min((e.t for e in log.all(Delivered)), default=math.inf) - log.start_s for log, _ in jobs]
-    max_late = sum(job.deadline_s - act_s < s < math.inf for (_, job), s in zip(jobs, max_s, strict=True))
-    if not sum(log.late(by_s=SKEW_S) for log, _ in jobs) <= summary.late <= max_late:
+    min_s, max_s = [job.wait_s - SKEW_S for job in jobs], [job.logged_wait_s for job in jobs]
+    max_late = sum(job.deadline_s - act_s < job.logged_wait_s < math.inf for job in jobs)
+    if not sum(job.is_surely_late for job in jobs) <= summary.late <= max_late:
         audit.flag(Rule.SUMMARY, f"late is {summary.late}, but the record shows {figures['late']}")
     least, most = percentiles("wait_p{}_s", min_s), percentiles("wait_p{}_s", max_s)
     for name in least:
@@ -137,19 +181,14 @@ def _number(figure: Figure) -> float:
 
 def _peers(audit: Audit, miss: Outage) -> set[str]:
     """Return the node of a `miss` fault, and every node that it was in contact with when the fault struck."""
-    contacts = audit.record.contacts
+    contacts = audit.contacts_of[miss.nodes[0]]
     opened = bisect_right(contacts, miss.end_s + SKEW_S, key=lambda contact: contact.start_s)
     node, since_s = miss.nodes[0], miss.end_s - audit.tolerance.act_s
-    return {node}.union(*((c.a, c.b) for c in contacts[:opened] if c.end_s >= since_s and node in (c.a, c.b)))
+    return {node}.union(*((c.a, c.b) for c in contacts[:opened] if c.end_s >= since_s))
 
 
-def _longest_admission_gap_s(logs: Sequence[JobLog]) -> float:
+def _longest_admission_gap_s(waits: Sequence[Span]) -> float:
     """Return the longest time for which a submission was waiting and no valid submission was answered."""
-    waits = []
-    for log in logs:
-        answer = next((call for call in log.submits if call.code in ANSWERED), None)
-        if answer and answer.code != 422:
-            waits.append((log.submits[0].sent, answer.returned))
     answers_s = sorted(answered_s for _, answered_s in waits)
     longest_s, since_s = 0.0, math.inf
     waiting_since = {}

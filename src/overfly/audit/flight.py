@@ -39,19 +39,28 @@ class _Load(NamedTuple):
     watts: float
 
 
-def check_flight(audit: Audit, logs: Sequence[JobLog]) -> Figures:
-    fleet, orbits, figures = audit.fleet, Orbits(audit.fleet, audit.record.versions), Figures()
+FlightWork = _Capture | Computed
+
+
+def flight_work(audit: Audit, log: JobLog) -> list[FlightWork]:
+    """Return the job's captures and steps for `check_flight`, if the fleet has any limits."""
+    if not (audit.fleet.longest_turn_s or audit.fleet.power):
+        return []
+    steps = log.job.step if log.job else {}
+    return [*(_Capture(e, steps[e.step]) for e in log.all(Captured) if e.step in steps), *log.all(Computed)]
+
+
+def check_flight(audit: Audit, work: Sequence[FlightWork]) -> Figures:
+    fleet, orbits, figures = audit.fleet, audit.orbits, Figures()
     captures: defaultdict[str, list[_Capture]] = defaultdict(list)
     steps: defaultdict[str, list[Computed]] = defaultdict(list)
     shared: set[tuple[str, float]] = set()
-    for log in logs if fleet.longest_turn_s or fleet.power else ():
-        for event in log.all(Captured):
-            is_counted = event.aim is not None and (event.node, event.start) in shared
-            if log.job and event.step in log.job.step and not is_counted:
-                shared.update([(event.node, event.start)] if event.aim else ())
-                captures[event.node].append(_Capture(event, log.job.step[event.step]))
-        for step in log.all(Computed):
-            steps[step.node].append(step)
+    for done in work:
+        if isinstance(done, Computed):
+            steps[done.node].append(done)
+        elif (event := done.event).aim is None or (event.node, event.start) not in shared:
+            shared.update([(event.node, event.start)] if event.aim else ())
+            captures[event.node].append(done)
     if fleet.longest_turn_s:
         spare_s = [_check_turns(audit, orbits, s.name, captures[s.name]) for s in fleet.satellites]
         figures["turn_least_spare_s"] = _least(spare_s)

@@ -62,6 +62,4 @@ def _check_schedule(audit: Audit) -> None:
 def _overdue(audit: Audit, due_s: float, time_s: float) -> bool:
     """Return whether `time_s` is later than `due_s` by more than the tolerance, with no host overrun to excuse it."""
     act_s = audit.tolerance.act_s
-    return time_s > due_s + act_s and not any(
-        due_s <= t <= min(time_s, due_s + act_s) + act_s for t in audit.overruns_s
-    )
+    return time_s > due_s + act_s and audit.next_overrun_s(due_s) > due_s + 2 * act_s

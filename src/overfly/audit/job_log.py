@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 from typing import NamedTuple, TypeVar
@@ -29,6 +29,7 @@ E = TypeVar("E", bound=JobEvent)
 ENDINGS = ("delivered", "failed", "cancelled")
 ANSWERED = (200, 201, 409, 422)
 """The HTTP codes after which a client does not repeat a submission."""
+BATCH_JOBS = 200
 
 
 class Line(NamedTuple):
@@ -55,8 +56,8 @@ class JobLog:
     lines: list[Line] = field(default_factory=list)
     calls: list[Call] = field(default_factory=list)
     events: list[JobEvent] = field(default_factory=list)
-    steps_at: Mapping[str, Sequence[Computed]] = field(default_factory=dict, repr=False)
-    """The steps that each node has run, for this job or any other."""
+    steps_at: Mapping[str, Sequence[tuple[float, float]]] = field(default_factory=dict, repr=False)
+    """The start and end of each step that each node has run, for this job or any other."""
 
     def all(self, kind: type[E]) -> list[E]:
         return self._by_kind.get(kind, [])  # type: ignore[return-value]
@@ -174,25 +175,45 @@ class JobLog:
                 )
 
 
+class JobLogs(Mapping[str, JobLog]):
+    """Every job's log by its key. Each is made anew when it is asked for, so that only those in use take memory."""
+
+    def __init__(self, record: Record) -> None:
+        self._record = record
+        self._lines: dict[str, list[int]] = {}
+        self._calls: dict[str, list[Call]] = {}
+        for number, line in enumerate(record.workload):
+            key = line.job.get("key") if isinstance(line.job, dict) else None
+            if isinstance(key, str):
+                self._lines.setdefault(key, []).append(number)
+        for call in record.calls:
+            self._calls.setdefault(call.key or "", []).append(call)
+        self._keys = dict.fromkeys((*self._lines, *self._calls, *record.job_events))
+
+    def __getitem__(self, key: str) -> JobLog:
+        if key not in self._keys:
+            raise KeyError(key)
+        record, lines = self._record, [self._line(number) for number in self._lines.get(key, ())]
+        return JobLog(key, lines, self._calls.get(key, []), record.job_events.get(key, []), record.steps_at)
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._keys)
+
+    def __len__(self) -> int:
+        return len(self._keys)
+
+    def batches(self) -> list[Iterator[JobLog]]:
+        """Divide the logs, in their order, into batches that are each worth a process. There is at least one."""
+        keys = list(self)
+        return [map(self.__getitem__, keys[i : i + BATCH_JOBS]) for i in range(0, len(keys) or 1, BATCH_JOBS)]
+
+    def _line(self, number: int) -> Line:
+        line = self._record.workload[number]
+        try:
+            return Line(number, line.at_s, parse_job(line.job, self._record.fleet))
+        except InputError:
+            return Line(number, line.at_s, None)
+
+
 def gather_job_logs(record: Record) -> list[JobLog]:
-    logs: dict[str, JobLog] = {}
-    steps_at: dict[str, list[Computed]] = {}
-
-    def log(key: str) -> JobLog:
-        return logs.get(key) or logs.setdefault(key, JobLog(key, steps_at=steps_at))
-
-    for number, line in enumerate(record.workload):
-        key = line.job.get("key") if isinstance(line.job, dict) else None
-        if isinstance(key, str):
-            try:
-                job = parse_job(line.job, record.fleet)
-            except InputError:
-                job = None
-            log(key).lines.append(Line(number, line.at_s, job))
-    for call in record.calls:
-        log(call.key or "").calls.append(call)
-    for key, events in record.job_events.items():
-        log(key).events = events
-        for step in (event for event in events if isinstance(event, Computed)):
-            steps_at.setdefault(step.node, []).append(step)
-    return list(logs.values())
+    return list(JobLogs(record).values())

@@ -5,7 +5,6 @@ Each product is recomputed from the captures that were accepted, so a wrong inpu
 
 import hashlib
 import math
-from functools import partial
 from typing import NamedTuple
 
 from overfly.audit.context import Audit
@@ -20,10 +19,6 @@ from overfly.imaging.raster import Shot
 from overfly.model.errors import OverflyError
 from overfly.model.fleet import Fleet
 from overfly.model.job import Job, Step
-from overfly.processes.parallel import side_by_side
-
-_BATCH = 100
-"""The number of products that a worker process recomputes at a time. A single batch is done in this process."""
 
 
 class _Recipe(NamedTuple):
@@ -85,10 +80,9 @@ class Products:
             audit.flag(Rule.VANISHED, f"job {log.key}: delivered at {accepted.t:.1f} s, but never fetched")
 
     def finish(self) -> None:
-        batches = [self._recipes[i : i + _BATCH] for i in range(0, len(self._recipes), _BATCH)]
         fleet, stand_ins = self._audit.fleet, self._audit.record.summary.stand_ins
-        digests = side_by_side([partial(_digests, fleet, stand_ins, batch) for batch in batches])
-        for recipe, sha256 in zip(self._recipes, (one for batch in digests for one in batch), strict=True):
+        digests = _digests(fleet, stand_ins, self._recipes) if self._recipes else []
+        for recipe, sha256 in zip(self._recipes, digests, strict=True):
             if sha256 != recipe.sha256:
                 self._audit.flag(
                     Rule.PRODUCT_BYTES,

@@ -4,9 +4,11 @@ import csv
 import gc
 import math
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
+from functools import partial
+from itertools import islice
 from operator import attrgetter
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -16,6 +18,7 @@ from msgspec import Struct
 
 from overfly.audit.events import (
     Call,
+    Computed,
     Event,
     Failure,
     Fault,
@@ -27,6 +30,7 @@ from overfly.audit.events import (
     read_events,
     read_lines,
 )
+from overfly.audit.job_events import JobEvents
 from overfly.model.almanac import Almanac, FleetVersion
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError
@@ -34,9 +38,13 @@ from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
 from overfly.model.roster import RosterChange
 from overfly.model.variation import EXACT, Variation
+from overfly.processes.parallel import side_by_side
 from overfly.workloads import faults
 from overfly.workloads.changes import read_changes, versions_of
 from overfly.workloads.workload import Submission, read_workload
+
+PORTION_BYTES = 40_000_000
+_EVENTS_AT_ONCE = 400_000
 
 
 class Contact(NamedTuple):
@@ -76,8 +84,61 @@ class Summary(Struct, frozen=True):
     """The operations that had no plug-in installed during the run, and were replaced by a built-in one."""
 
 
+@dataclass(kw_only=True)
+class Events:
+    """The events of some files, by kind."""
+
+    job_events: JobEvents = field(default_factory=JobEvents)
+    starts: list[Started] = field(default_factory=list)
+    failures: list[Failure] = field(default_factory=list)
+    incidents: list[Incident] = field(default_factory=list)
+    faults: list[Fault] = field(default_factory=list)
+    commits: list[FleetChanged] = field(default_factory=list)
+    steps_at: dict[str, list[tuple[float, float]]] = field(default_factory=dict)
+    """The start and end of each processing step that each node has run."""
+    end_s: float = 0.0
+    """The time of the last event or call."""
+
+    def add(self, events: Sequence[Event]) -> None:
+        of_jobs = []
+        for event in events:
+            if isinstance(event, JobEvent):
+                of_jobs.append(event)
+                if type(event) is Computed:
+                    self.steps_at.setdefault(event.node, []).append((event.start, event.t))
+            elif isinstance(event, Started):
+                self.starts.append(event)
+            elif isinstance(event, FleetChanged):
+                self.commits.append(event)
+            elif isinstance(event, Failure):
+                self.failures.append(event)
+            elif isinstance(event, Incident):
+                self.incidents.append(event)
+            else:
+                self.faults.append(event)
+        self.job_events.add(of_jobs)
+        self.end_s = max(self.end_s, *map(attrgetter("t"), events))
+
+    def extend(self, later: "Events") -> None:
+        self.job_events.extend(later.job_events)
+        for ours, theirs in zip(self._of_the_fleet(), later._of_the_fleet(), strict=True):
+            ours.extend(theirs)
+        for node, steps in later.steps_at.items():
+            self.steps_at.setdefault(node, []).extend(steps)
+        self.end_s = max(self.end_s, later.end_s)
+
+    def sort(self) -> None:
+        for events in self._of_the_fleet():
+            events.sort(key=attrgetter("t"))
+        for steps in self.steps_at.values():
+            steps.sort()
+
+    def _of_the_fleet(self) -> list[list[Any]]:
+        return [self.starts, self.failures, self.incidents, self.faults, self.commits]
+
+
 @dataclass
-class Record:
+class Record(Events):
     fleet: Fleet
     summary: Summary
     workload: list[Submission]
@@ -87,32 +148,8 @@ class Record:
     variation: Variation = EXACT
     unanswered: list[Contact] = field(default_factory=list)
     """The contacts for which only the satellite `a` pointed."""
-    job_events: defaultdict[str, list[JobEvent]] = field(default_factory=lambda: defaultdict(list))
-    starts: list[Started] = field(default_factory=list)
-    failures: list[Failure] = field(default_factory=list)
-    incidents: list[Incident] = field(default_factory=list)
-    faults: list[Fault] = field(default_factory=list)
-    commits: list[FleetChanged] = field(default_factory=list)
     versions: tuple[FleetVersion, ...] = ()
     """Every version of the fleet but the first. The world follows them, whether or not they were committed."""
-    end_s: float = 0.0
-    """The time of the last event or call."""
-
-    def add(self, event: Event) -> None:
-        if isinstance(event, JobEvent):
-            self.job_events[event.job].append(event)
-        elif isinstance(event, Started):
-            self.starts.append(event)
-        elif isinstance(event, FleetChanged):
-            self.commits.append(event)
-        elif isinstance(event, Failure):
-            self.failures.append(event)
-        elif isinstance(event, Incident):
-            self.incidents.append(event)
-        else:
-            self.faults.append(event)
-        if event.t > self.end_s:
-            self.end_s = event.t
 
 
 @contextmanager
@@ -148,20 +185,29 @@ def read_record(folder: Path, only: str | None = None) -> Record:
     if only is None and (unanswered_path := _find(folder, "unanswered.csv")):
         record.unanswered = _read_contacts(unanswered_path, fleet)
     record.end_s = max((call.returned for call in record.calls), default=0.0)
-    for path in sorted([*folder.glob("events/*.jsonl"), *folder.glob("events/*.jsonl.gz")]):
-        for event in read_events(path, only):
-            record.add(event)
-    logs: list[list[Any]] = [
-        *record.job_events.values(),
-        record.starts,
-        record.failures,
-        record.incidents,
-        record.faults,
-    ]
-    for events in logs:
-        events.sort(key=attrgetter("t"))
+    paths = sorted([*folder.glob("events/*.jsonl"), *folder.glob("events/*.jsonl.gz")])
+    for events in side_by_side([partial(_read_events, some, only) for some in _in_portions(paths)]):
+        record.extend(events)
+    record.sort()
     record.versions = _read_versions(folder, record)
     return record
+
+
+def _in_portions(paths: list[Path]) -> list[list[Path]]:
+    """Divide files, in their order, into portions that are each worth a process."""
+    portions: defaultdict[int, list[Path]] = defaultdict(list)
+    before_bytes = 0
+    for path in paths:
+        portions[before_bytes // PORTION_BYTES].append(path)
+        before_bytes += path.lstat().st_size
+    return list(portions.values())
+
+
+def _read_events(paths: list[Path], only: str | None) -> Events:
+    events, unread = Events(), (event for path in paths for event in read_events(path, only))
+    while some := list(islice(unread, _EVENTS_AT_ONCE)):
+        events.add(some)
+    return events
 
 
 def _read_versions(folder: Path, record: Record) -> tuple[FleetVersion, ...]:

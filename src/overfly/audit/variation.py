@@ -55,7 +55,7 @@ def _untruth(audit: Audit, failure: Failure) -> str | None:
             return "names no contact of that node"
         is_slow = audit.record.variation.rate_factor(contact.a, contact.b, contact.start_s) < 1
         return None if is_slow else f"names the {contact}, which kept to its rate"
-    job = audit.jobs.get(failure.job)
+    job = audit.job(failure.job)
     step = job.step.get(failure.step) if job and isinstance(failure.step, str) else None
     if job is None or step is None or step.op == CAPTURE or step.id == job.steps[-1].id:
         return "names no processing step"
@@ -79,7 +79,7 @@ def _span_s(audit: Audit, failure: Failure) -> tuple[float, float]:
     if failure.kind == "slow_contact":
         contact = audit.contact_from[node, failure.peer, failure.start]
         return contact.start_s, contact.end_s
-    job = audit.jobs.get(failure.job)
+    job = audit.job(failure.job)
     assert job is not None
     events = [
         e for e in audit.record.job_events.get(job.key, ()) if e.node == node and e.t <= failure.t + SKEW_S
@@ -91,7 +91,7 @@ def _span_s(audit: Audit, failure: Failure) -> tuple[float, float]:
         ):
             return never
         until_s = failure.start + _takes_s(audit, job, str(failure.step), node)
-        for start_s, end_s in audit.steps_at[node]:
+        for start_s, end_s in audit.record.steps_at.get(node, ()):
             if start_s <= until_s + SKEW_S:
                 until_s = max(until_s, end_s)
         return failure.start, until_s

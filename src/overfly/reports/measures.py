@@ -2,23 +2,27 @@
 
 import math
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+from functools import partial
+from itertools import chain
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from overfly.audit.batch import Held, Packed, joined_stores
 from overfly.audit.context import Audit
 from overfly.audit.critical_path import PARTS, critical_path, time_spent_s
-from overfly.audit.events import Computed, Replanned, Stored
+from overfly.audit.events import Replanned, Stored
 from overfly.audit.holdings import trace_outputs
-from overfly.audit.job_log import JobLog, gather_job_logs
+from overfly.audit.job_log import JobLog
 from overfly.audit.outages import ONE_SHOT
-from overfly.audit.record import Record, Summary, gc_paused, read_record
+from overfly.audit.record import Summary, gc_paused, read_record
 from overfly.audit.stores import Stores
 from overfly.model.fleet import Fleet
 from overfly.model.job import CAPTURE
+from overfly.processes.parallel import side_by_side
 from overfly.reports.incidents import Comparison, compare
 
 Floats = NDArray[np.float64]
@@ -65,33 +69,65 @@ class Measures(NamedTuple):
     refusals: Counter[str]
 
 
+class _Batch(NamedTuple):
+    """What some of the jobs add to the measures."""
+
+    jobs: Jobs
+    moved_mb: Floats
+    """The job data that crossed in each time bin, with a row for crosslinks and one for passes."""
+    held: Held
+    replans_s: list[float]
+    refusals: list[str]
+
+
 @gc_paused()
 def measure(folder: Path, name: str) -> Measures:
     audit = Audit(record := read_record(folder))
-    logs, outages = [log for log in gather_job_logs(record) if log.job], audit.outages
-    for log in logs:
-        log.require_known_steps()
+    fleet, outages = record.fleet, audit.outages
     step_s = next((s for s in _STEPS_S if record.end_s <= s * _MAX_STEPS), _STEPS_S[-1])
     edges_s = np.arange(0, max(1, record.end_s) + step_s, step_s, dtype=np.float64)
+    batches = side_by_side([partial(_batch, audit, edges_s, logs) for logs in audit.job_logs.batches()])
+    keys, *columns = zip(*(batch.jobs for batch in batches), strict=True)
     down = [(o.begin_s, o.end_s, len(o.nodes)) for o in outages.all if o.kind not in ONE_SHOT]
-    replans_s = [event.t for log in logs for event in log.all(Replanned)]
-    refusals = (call for log in logs if log.refused for call in log.submits[-1:])
+    busy = [(*step, 1) for steps in record.steps_at.values() for step in steps]
     return Measures(
         name,
-        record.fleet,
+        fleet,
         record.summary,
-        _jobs(logs, record.fleet),
+        Jobs(list(chain(*keys)), *map(np.concatenate, columns)),
         edges_s,
         Use(
-            *_link_use(record, logs, edges_s),
-            _processor_use(record.fleet, logs, edges_s),
-            *_store_use(audit, logs, edges_s),
+            *_link_use(audit, np.sum([batch.moved_mb for batch in batches], axis=0), edges_s),
+            _mean_level(busy, edges_s) / len(fleet.satellites),
+            *_store_use(audit, batches, edges_s),
         ),
         _mean_level(down, edges_s),
-        np.histogram(replans_s, edges_s)[0] * 3600 / step_s,
+        np.histogram([t for batch in batches for t in batch.replans_s], edges_s)[0] * 3600 / step_s,
         Counter(outage.kind for outage in outages.all),
         compare(record, outages),
-        Counter((call.reason or "no reason given").removeprefix("refused: ") for call in refusals),
+        Counter(reason for batch in batches for reason in batch.refusals),
+    )
+
+
+def _batch(audit: Audit, edges_s: Floats, batch: Iterable[JobLog]) -> _Batch:
+    logs, stores = [], Stores(audit)
+    for log in batch:
+        if log.job:
+            log.require_known_steps()
+            stores.add(log, trace_outputs(audit, log, audit.sizes_mb(log.job)))
+            logs.append(log)
+    pieces = [p for log in logs for p in log.all(Stored) if p.source and p.source not in audit.stations]
+    ways = ([piece for piece in pieces if (piece.node in audit.stations) == down] for down in (False, True))
+    moved_mb = [
+        np.histogram([p.t for p in way], edges_s, weights=[p.size_mb for p in way])[0] for way in ways
+    ]
+    refusals = (call for log in logs if log.refused for call in log.submits[-1:])
+    return _Batch(
+        _jobs(logs, audit.fleet),
+        np.array(moved_mb),
+        Packed(stores.held.items()),
+        [event.t for log in logs for event in log.all(Replanned)],
+        [(call.reason or "no reason given").removeprefix("refused: ") for call in refusals],
     )
 
 
@@ -107,33 +143,19 @@ def _jobs(logs: Sequence[JobLog], fleet: Fleet) -> Jobs:
     )
 
 
-def _link_use(record: Record, logs: Sequence[JobLog], edges_s: Floats) -> tuple[Floats, Floats]:
+def _link_use(audit: Audit, moved_mb: Floats, edges_s: Floats) -> tuple[Floats, Floats]:
     """Return the share of crosslink capacity, and of downlink capacity, that job data used in each time bin."""
-    stations = {station.name for station in record.fleet.stations}
-    pieces = [p for log in logs for p in log.all(Stored) if p.source and p.source not in stations]
-    shares = []
+    shares, contacts = [], audit.record.contacts
     for down, ways in ((False, 2), (True, 1)):
-        crossed = [piece for piece in pieces if (piece.node in stations) == down]
-        moved_mb = np.histogram([p.t for p in crossed], edges_s, weights=[p.size_mb for p in crossed])[0]
-        rates = [
-            (c.start_s, c.end_s, ways * c.mbps / 8) for c in record.contacts if (c.b in stations) == down
-        ]
+        rates = [(c.start_s, c.end_s, ways * c.mbps / 8) for c in contacts if (c.b in audit.stations) == down]
         room_mb = _mean_level(rates, edges_s) * np.diff(edges_s)
-        shares.append(np.divide(moved_mb, room_mb, out=np.zeros(len(room_mb)), where=room_mb > 1))
+        shares.append(np.divide(moved_mb[int(down)], room_mb, out=np.zeros(len(room_mb)), where=room_mb > 1))
     return shares[0], shares[1]
 
 
-def _processor_use(fleet: Fleet, logs: Sequence[JobLog], edges_s: Floats) -> Floats:
-    busy = [(step.start, step.t, 1) for log in logs for step in log.all(Computed)]
-    return _mean_level(busy, edges_s) / len(fleet.satellites)
-
-
-def _store_use(audit: Audit, logs: Sequence[JobLog], edges_s: Floats) -> tuple[Floats, Floats]:
+def _store_use(audit: Audit, batches: Sequence[_Batch], edges_s: Floats) -> tuple[Floats, Floats]:
     """Return the share of storage in use in each time bin: the mean over all satellites, and the maximum."""
-    fleet, stores = audit.fleet, Stores(audit)
-    for log in logs:
-        if log.job:
-            stores.add(log, trace_outputs(audit, log, audit.sizes_mb(log.job)))
+    fleet, stores = audit.fleet, joined_stores(audit, (batch.held for batch in batches))
     levels = [
         np.zeros(len(edges_s) - 1),
         *(

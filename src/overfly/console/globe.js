@@ -24,6 +24,7 @@ export class Globe {
     this.fleet = fleet;
     this.sky = sky;
     this.names = [...fleet.satellites, ...fleet.stations.map((station) => station.name)];
+    this.numbers = new Map(this.names.map((name, i) => [name, i]));
     this.stationsKm = fleet.stations.flatMap(({ lat, lon }) =>
       [Math.cos(lat * RAD) * Math.cos(lon * RAD), Math.cos(lat * RAD) * Math.sin(lon * RAD), Math.sin(lat * RAD)]
         .map((part) => part * EARTH_KM));
@@ -102,10 +103,9 @@ export class Globe {
   #drawContacts(context, nodes, contacts, overview, nowS) {
     const pair = (a, b) => Math.min(a, b) * nodes.length + Math.max(a, b);
     const reserved = (overview?.load.carrying ?? []).filter(([, , startS, endS]) => startS <= nowS && nowS < endS);
-    const number = (name) => nodes.findIndex((node) => node.name === name);
     const booked = (overview?.booked_passes ?? [])
       .filter((pass) => pass.start_s <= nowS && nowS < pass.end_s)
-      .map((pass) => [number(pass.satellite), number(pass.station)]);
+      .map((pass) => [this.numbers.get(pass.satellite), this.numbers.get(pass.station)]);
     const carrying = new Set([...reserved, ...booked].map(([a, b]) => pair(a, b)));
     const live = [...contacts, ...booked].filter(([a, b]) => [a, b].every((i) => overview?.down[nodes[i].name] === undefined));
     const passes = live.filter(([, b]) => nodes[b].isStation).length;
@@ -131,8 +131,9 @@ export class Globe {
       ...Object.keys(overview?.down ?? {}).map((name) => [name, "bad"]),
       ...(overview?.outages ?? []).filter((outage) => outage.from_s <= nowS).map(({ node }) => [node, "planned"]),
     ]);
-    const size = this.fleet.satellites.length > 150 ? 1.7 : 2.6;
-    for (const { name, isStation, x, y } of nodes.filter((node) => node.seen)) {
+    const size = Math.max(0.8, Math.min(2.6, 37 / Math.sqrt(this.fleet.satellites.length)));
+    const seen = Object.groupBy(nodes.filter((node) => node.seen), ({ name }) => (tones.has(name) ? "marked" : "plain"));
+    for (const { name, isStation, x, y } of [...(seen.plain ?? []), ...(seen.marked ?? [])]) {
       const tone = tones.get(name);
       context.fillStyle = colour(tone ?? (isStation ? "station" : "satellite"));
       context.beginPath();

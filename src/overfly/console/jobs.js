@@ -25,6 +25,11 @@ export class Jobs {
   /** Of the jobs that were delivered or failed, sorted. */
   latencies = new Float64Array();
 
+  /** Whether there are too many to keep, so that the oldest are left out. */
+  get areCut() {
+    return this.all.length >= MAX;
+  }
+
   follow() {
     repeat(1, async () => {
       this.#cursor ??= await this.#list();

@@ -84,7 +84,8 @@ function jobFigures() {
       : figure("p95 latency", "–", `target ${span(targetS())}`),
     figure("Under way", count(expected.length),
       `${number((job) => !hasEnded(job) && job.setback)} set back${expected.length ? ` · p95 expected ${span(percentile(expected, 0.95))}` : ""}`),
-    figure("Delivered", number((job) => job.status === "delivered"), `${number(isLate)} late · ${number((job) => job.status === "failed")} failed`),
+    figure(jobs.areCut ? `Delivered, of the newest ${count(all.length)}` : "Delivered",
+      number((job) => job.status === "delivered"), `${number(isLate)} late · ${number((job) => job.status === "failed")} failed`),
   ];
 }
 

@@ -16,6 +16,9 @@ from overfly.model.fleet import Fleet
 
 COMMITTED = "committed.notice"
 """Has the versions that are in the records."""
+COMING = "coming.notice"
+"""Has the versions that the leader is about to commit or to try."""
+NOTICES = COMING, COMMITTED
 
 
 class Notice(Extensible, frozen=True):
@@ -23,33 +26,44 @@ class Notice(Extensible, frozen=True):
     """When its writer began to lead, and when it wrote this. Of two notices, the later one holds."""
     versions: tuple[FleetVersion, ...] = ()
     basis: str = ""
+    blocks: tuple[int, ...] = ()
+    """The blocks in which orders for later have booked something."""
 
 
 class NoticeFile:
     def __init__(self, path: Path, fleet: Fleet) -> None:
-        self._path, self._fleet = path, fleet
-        self._seen: tuple[int, int] | None = None
+        self.path, self._fleet, self._seen = path, fleet, 0
 
     def read(self) -> Notice:
-        """Return the notice, which is empty if the file is missing, damaged or left from another fleet file."""
-        with suppress(OSError, zlib.error):
-            notice = codec.decode(zlib.decompress(self._path.read_bytes()), Notice)
+        with suppress(OSError):
+            return self.parse(self.path.read_bytes())
+        return Notice()
+
+    def parse(self, data: bytes) -> Notice:
+        """Return the notice in a file's bytes. It is empty if they are damaged, or left from another fleet file."""
+        with suppress(zlib.error):
+            notice = codec.decode(zlib.decompress(data), Notice)
             if notice.basis == basis_of(self._fleet):
                 return notice
         return Notice()
 
+    @property
+    def stamp(self) -> int:
+        """A number that changes whenever the file is written, or 0 if there is none."""
+        with suppress(OSError):
+            status = self.path.stat()
+            return hash((status.st_ino, status.st_mtime_ns))
+        return 0
+
     def poll(self) -> bool:
         """Return whether the file has been written since the last call."""
-        seen = self._seen
-        with suppress(OSError):
-            status = self._path.stat()
-            self._seen = status.st_ino, status.st_mtime_ns
+        seen, self._seen = self._seen, self.stamp or self._seen
         return seen != self._seen
 
     def write(self, notice: Notice) -> None:
         """Replace the notice. If the disk refuses, each node is left with what it hears itself."""
-        draft = self._path.with_suffix(f".{os.getpid()}")
+        draft = self.path.with_suffix(f".{os.getpid()}")
         with suppress(OSError):
             draft.parent.mkdir(parents=True, exist_ok=True)
             draft.write_bytes(zlib.compress(codec.encode(notice), 0))  # This only adds a checksum.
-            draft.replace(self._path)
+            draft.replace(self.path)

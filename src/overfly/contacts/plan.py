@@ -4,8 +4,8 @@ The first version's plan follows from the fleet file alone. A version's plan is 
 next version keeps all of it that is still legal (see `mending.py`). For later times each version mends the first
 version's plan instead, so that the work for a block does not grow with the fleet's age.
 
-Every process computes the same plan, in blocks of time. Given a cache folder, the first process that needs a block or
-a table writes it there, and all of them map that one file into memory.
+The plan comes in blocks of time. Given a cache folder, each block or table is written there once, and all processes map
+that one file into memory. A running fleet has them made ahead of need: see `runtime/shipping`.
 """
 
 import copy
@@ -13,12 +13,10 @@ import fcntl
 import hashlib
 import json
 import math
-import os
 import time
-import zlib
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
-from functools import lru_cache
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
+from functools import lru_cache, partial
 from itertools import count, permutations
 from pathlib import Path
 from typing import NamedTuple
@@ -29,27 +27,32 @@ from msgspec.structs import replace
 
 from overfly.contacts.blocks import BlockPlanner
 from overfly.contacts.mending import PUBLISHED_S, BlockMender
+from overfly.contacts.parcels import stem_of
 from overfly.contacts.table import ContactTable, is_intact, join, map_table, senders, widened, write_table
 from overfly.contacts.thinning import REACH_S, thinned
 from overfly.contacts.tuning import Tuning
 from overfly.model import codec
-from overfly.model.almanac import FIRST_DIGEST, FIRST_VERSION, Almanac, FleetVersion
+from overfly.model.almanac import FIRST_DIGEST, FIRST_VERSION, Almanac
 from overfly.model.contact import BrokenContact, Contact
 from overfly.model.fleet import Fleet
 from overfly.model.plan import Hop
 from overfly.model.policy import Policy
 from overfly.model.timeouts import POLL_WALL_S, SILENT_WALL_S
 from overfly.orbits.lru import LruCache
+from overfly.processes.parallel import side_by_side
 
-__all__ = ["MAX_LOOKAHEAD_S", "ContactPlan", "ContactTable", "SearchTable"]
+__all__ = ["MAX_LOOKAHEAD_S", "ContactPlan", "ContactTable", "SearchTable", "Span"]
 
 MAX_LOOKAHEAD_S = 86400
 """A route search looks at most this far ahead."""
 
-_VERSIONS = "versions"
 
-_Span = tuple[int, int, int]
-"""The numbers of the first and the last of some time blocks, and the digest of the versions that bear on them."""
+class Span(NamedTuple):
+    """Names a table, by the numbers of its first and last block and the digest of the versions that bear on them."""
+
+    first: int
+    last: int
+    versions: int = FIRST_DIGEST
 
 
 class SearchTable(NamedTuple):
@@ -64,16 +67,21 @@ class SearchTable(NamedTuple):
 
 
 class ContactPlan:
-    def __init__(self, fleet: Fleet, cache: Path | None = None, tuning: Tuning | None = None) -> None:
+    def __init__(
+        self, fleet: Fleet, cache: Path | None = None, tuning: Tuning | None = None, published_as: str = ""
+    ) -> None:
+        """Unless tables are `published_as` some name, they are used only by the code that made them."""
         tuning = tuning or Tuning()
         self._first, self._tuning = fleet, tuning
         self._planner = BlockPlanner(fleet, tuning)
         self._block_s = self._planner.block_s
-        self._folder = None if cache is None else cache / _fingerprint(fleet, tuning)
-        self._blocks: LruCache[_Span, ContactTable] = LruCache(48)
-        self._mended_blocks: LruCache[_Span, ContactTable] = LruCache(192)
+        self._near_s, self._far_s = (self._block_s, self._block_s), (2 * self._block_s, MAX_LOOKAHEAD_S)
+        """How often each kind of table for route searches is renewed, and how far it then reaches."""
+        self.folder = None if cache is None else cache / (published_as or _fingerprint(fleet, tuning))
+        self._blocks: LruCache[Span, ContactTable] = LruCache(48)
+        self._mended_blocks: LruCache[Span, ContactTable] = LruCache(192)
         """Each is made from that of the version before, so there are many for one time."""
-        self._tables: LruCache[_Span, ContactTable] = LruCache(12)
+        self._tables: LruCache[Span, ContactTable] = LruCache(12)
         self.longest_s = self._planner.longest_s
         """No contact lasts longer than this."""
         self._unlimited = ContactPlan(fleet.without_batteries(), cache, tuning) if fleet.power else None
@@ -117,25 +125,52 @@ class ContactPlan:
         view._tables, view._broken = LruCache(4), broken
         return view
 
-    def prepare(self, start_s: float, end_s: float) -> None:
-        """Precompute the contact tables for lookups and route searches that start between `start_s` and `end_s`.
+    def spans_for(self, start_s: float, end_s: float) -> list[Span]:
+        """Return the tables for the route searches that start between `start_s` and `end_s`, which reach a day on."""
+        times_s = (
+            block * self._block_s
+            for block in range(int(start_s // self._block_s), int(end_s // self._block_s) + 1)
+        )
+        reaches = (self._reach_s(at_s, *kind) for at_s in times_s for kind in (self._near_s, self._far_s))
+        return list(dict.fromkeys(self._span(*reach) for reach in reaches))
 
-        The tables extend a day beyond `end_s`, because a route search may look that far ahead.
+    def missing(self, start_s: float, end_s: float, more: Iterable[int] = ()) -> list[Span]:
+        """Return the tables to make next, until the cache has `spans_for` this time and `more` blocks besides.
+
+        They can be made side by side. The first version's blocks come first, since mending one takes its neighbours.
         """
-        for block in range(int(start_s // self._block_s), int(end_s // self._block_s) + 1):
-            self.near(block * self._block_s)
-            self.far(block * self._block_s)
+        tables = self.spans_for(start_s, end_s)
+        numbers = sorted({*more, *(number for span in tables for number in range(span.first, span.last + 1))})
+        for spans in ([Span(n, n) for n in numbers], [self._span_of(n, n) for n in numbers], tables):
+            if missing := [span for span in spans if not self._path(span).exists()]:
+                return missing
+        return []
+
+    def make(self, span: Span) -> None:
+        self._load(span)
+
+    def make_side_by_side(self, start_s: float, end_s: float) -> None:
+        """Put all that is `missing` in the cache, on all cores."""
+        while spans := self.missing(start_s, end_s):
+            side_by_side([partial(self.make, span) for span in spans])
+
+    def prepare(self, start_s: float, end_s: float) -> None:
+        """Make the tables of `spans_for`, and keep them at hand."""
+        for span in self.spans_for(start_s, end_s):
+            self._tables.get(span, self._load)
 
     def forget(self, before_s: float) -> None:
         """Drop the contacts that end before `before_s` from memory and disk. They are recomputed if needed."""
         if self._unlimited:
             self._unlimited.forget(before_s)
-        kept = self._span(before_s, before_s)[0]
-        self._drop(lambda span: span[1] < kept)
-        if self._folder is not None:
-            for path in self._folder.glob("*_*"):
-                if int(path.stem.split("_")[1]) < kept:
-                    path.unlink(missing_ok=True)
+        kept = self._span(before_s, before_s).first
+        self.discard(lambda span: span.last < kept)
+
+    def discard(self, is_unwanted: Callable[[Span], bool]) -> None:
+        self._drop(is_unwanted)
+        for path in self.folder.glob("*_*") if self.folder else ():
+            if is_unwanted(Span(*map(int, path.name.partition(".")[0].split("_")))):
+                path.unlink(missing_ok=True)
 
     def discard_damaged(self) -> None:
         """Delete the cached contact tables that fail their checksums, and let go of all that are mapped.
@@ -145,11 +180,11 @@ class ContactPlan:
         if self._unlimited:
             self._unlimited.discard_damaged()
         self._drop(lambda _: True)
-        for path in self._folder.glob("*.table") if self._folder else ():
+        for path in self.folder.glob("*.table") if self.folder else ():
             if not is_intact(path):
                 path.unlink(missing_ok=True)
 
-    def _drop(self, unwanted: Callable[[_Span], bool]) -> None:
+    def _drop(self, unwanted: Callable[[Span], bool]) -> None:
         for tables in (self._blocks, self._mended_blocks, self._tables):
             tables.drop(unwanted)
 
@@ -203,8 +238,11 @@ class ContactPlan:
 
     def blocks(self, start_s: float, end_s: float) -> list[ContactTable]:
         """Return tables that between them have every contact that overlaps the span, each once."""
-        first, last, _ = self._span(start_s, end_s)
-        return [self._block(block) for block in range(first, last + 1)]
+        return [self._block(block) for block in self.block_numbers(start_s, end_s)]
+
+    def block_numbers(self, start_s: float, end_s: float) -> range:
+        first = max(0, int((start_s - self.longest_s) // self._block_s))
+        return range(first, max(first + 1, -int(-end_s // self._block_s)))
 
     def rows(self, start_s: float, end_s: float) -> Iterator[tuple[str, str, float, float, float]]:
         """Yield (node, peer, start_s, end_s, mbps) once for each contact that starts in the span, in order of start.
@@ -229,7 +267,7 @@ class ContactPlan:
             self._span(start_s, end_s), self._load_unbroken if self._broken else self._load
         )
 
-    def _load_unbroken(self, span: _Span) -> ContactTable:
+    def _load_unbroken(self, span: Span) -> ContactTable:
         table, index = self._whole._tables.get(span, self._load), self.fleet.index
         end_s = table.end_s.copy()
         for contact in self._broken:
@@ -242,57 +280,50 @@ class ContactPlan:
 
     def near(self, at_s: float) -> SearchTable:
         """Return a table of the contacts from `at_s` to at least two hours later, which suffices for most routes."""
-        return self._search_table(at_s, self._block_s, self._block_s)
+        return self._search_table(at_s, *self._near_s)
 
     def far(self, at_s: float) -> SearchTable:
         """Return a table of the contacts from `at_s` to at least `MAX_LOOKAHEAD_S` later."""
-        return self._search_table(at_s, 2 * self._block_s, MAX_LOOKAHEAD_S)
+        return self._search_table(at_s, *self._far_s)
 
     def _search_table(self, at_s: float, period_s: float, ahead_s: float) -> SearchTable:
-        from_s = float(at_s // period_s * period_s)
-        until_s = from_s + period_s + ahead_s
+        from_s, until_s = self._reach_s(at_s, period_s, ahead_s)
         return SearchTable(self.table(from_s, until_s), from_s, from_s + period_s, until_s)
 
-    def _span(self, start_s: float, end_s: float) -> _Span:
-        first = max(0, int((start_s - self._planner.longest_s) // self._block_s))
-        return self._span_of(first, max(first, -int(-end_s // self._block_s) - 1))
+    @staticmethod
+    def _reach_s(at_s: float, period_s: float, ahead_s: float) -> tuple[float, float]:
+        from_s = float(at_s // period_s * period_s)
+        return from_s, from_s + period_s + ahead_s
 
-    def _span_of(self, first: int, last: int) -> _Span:
-        return first, last, self.almanac.plan_digest_at((last + 1) * self._block_s + self.longest_s)
+    def _span(self, start_s: float, end_s: float) -> Span:
+        numbers = self.block_numbers(start_s, end_s)
+        return self._span_of(numbers[0], numbers[-1])
+
+    def _span_of(self, first: int, last: int) -> Span:
+        return Span(first, last, self.almanac.plan_digest_at((last + 1) * self._block_s + self.longest_s))
 
     def _block(self, block: int) -> ContactTable:
         span = self._span_of(block, block)
-        return (self._blocks if span[2] == FIRST_DIGEST else self._mended_blocks).get(span, self._load)
+        return (self._blocks if span.versions == FIRST_DIGEST else self._mended_blocks).get(span, self._load)
 
-    def _load(self, span: _Span) -> ContactTable:
-        if self._folder is None:
+    def _load(self, span: Span) -> ContactTable:
+        if self.folder is None:
             return self._make(span)
-        path = self._folder / f"{'_'.join(map(str, span if span[2] else span[:2]))}.table"
+        path = self._path(span)
         while True:
             try:
                 return map_table(path)
             except FileNotFoundError:
-                self._folder.mkdir(parents=True, exist_ok=True)
+                self.folder.mkdir(parents=True, exist_ok=True)
                 with _turn_to_write(path):
                     if not path.exists():
                         write_table(self._make(span), path)
-                        self._leave_versions()
 
-    def _leave_versions(self) -> None:
-        """Say by which versions a table was missing, for `follow_others`."""
-        if self._folder is not None and self.almanac.versions:
-            draft = self._folder / f"{_VERSIONS}.{os.getpid()}"
-            draft.write_bytes(zlib.compress(codec.encode(self.almanac.versions), 1))
-            draft.replace(self._folder / _VERSIONS)
+    def _path(self, span: Span) -> Path:
+        assert self.folder is not None
+        return self.folder / f"{stem_of(*span)}.table"
 
-    def follow_others(self) -> None:
-        """Follow the versions of the process that last had to make a table, so that `prepare` spares it the next."""
-        if self._folder is not None:
-            with suppress(OSError, zlib.error):
-                data = zlib.decompress((self._folder / _VERSIONS).read_bytes())
-                self.almanac.set(codec.decode(data, list[FleetVersion]))
-
-    def _make(self, span: _Span) -> ContactTable:
+    def _make(self, span: Span) -> ContactTable:
         first, last, digest = span
         if first == last and digest != FIRST_DIGEST:
             return self._mended(first, self.almanac.up_to(self.almanac.number_of(digest)))

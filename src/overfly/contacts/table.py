@@ -4,6 +4,7 @@ import mmap
 import os
 import zlib
 from collections.abc import Sequence
+from functools import reduce
 from pathlib import Path
 from typing import NamedTuple
 
@@ -94,17 +95,25 @@ def widened(table: ContactTable, old: Fleet, new: Fleet) -> ContactTable:
 
 def write_table(table: ContactTable, path: Path) -> None:
     """Write the table to a file, atomically. Wider columns go first, so that each is aligned."""
-    draft = path.with_suffix(f".{os.getpid()}")
     head = np.array([len(table.first), len(table.peer), table.longest_s], np.float64)
-    with draft.open("wb") as file:
-        crc = 0
-        for column in (head, table.start_s, table.end_s, table.mbps, table.first, table.peer, table.lane):
-            file.write(column.data)
-            crc = zlib.crc32(column.data, crc)
-        file.write(crc.to_bytes(4))
-        file.flush()
-        os.fsync(file.fileno())
-    draft.replace(path)
+    parts = [
+        column.data
+        for column in (head, table.start_s, table.end_s, table.mbps, table.first, table.peer, table.lane)
+    ]
+    write_whole(path, *parts, reduce(lambda crc, part: zlib.crc32(part, crc), parts, 0).to_bytes(4))
+
+
+def write_whole(path: Path, *parts: bytes | memoryview) -> None:
+    """Replace a file in one step, though other processes may be doing the same."""
+    draft = path.with_suffix(f".{os.getpid()}")
+    try:
+        with draft.open("wb") as file:
+            file.writelines(parts)
+            file.flush()
+            os.fsync(file.fileno())
+        draft.replace(path)
+    finally:
+        draft.unlink(missing_ok=True)
 
 
 def is_intact(path: Path) -> bool:

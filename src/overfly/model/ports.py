@@ -514,6 +514,16 @@ class Publisher(Protocol):
     def follow(self, versions: Sequence[FleetVersion], led_s: float) -> None:
         """Tell every host that these are the versions in the records."""
 
+    def prepare(self, versions: Sequence[FleetVersion], led_s: float, blocks: Sequence[int]) -> None:
+        """Have the tables for these versions made: those that are needed now, and `blocks` besides."""
+
+    def is_preparing(self, versions: Sequence[FleetVersion], blocks: Sequence[int]) -> bool:
+        """Return whether some of those have yet to come. Whoever needs one that never does makes it."""
+
+    @property
+    def notice_s(self) -> float:
+        """About how long it takes until all hosts follow a version."""
+
 
 class SiteHost(StationHost, Protocol):
     @property

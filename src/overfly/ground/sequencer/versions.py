@@ -19,6 +19,7 @@ from overfly.ground.sequencer.herald import Herald
 from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.sequencer.live_jobs import SavedJob
 from overfly.ground.sequencer.mutex import Mutex
+from overfly.ground.sequencer.preparation import STILL_MENDING, Preparation
 from overfly.ground.sequencer.vitals import Vitals
 from overfly.ground.stream.changes import FleetChanged
 from overfly.model import codec
@@ -55,6 +56,7 @@ class Versions:
         self._doubts: LruCache[tuple[float, int], tuple[float, int]] = LruCache(1)
         self._planned: list[FleetVersion] = []
         """The drafts that wait: see `manoeuvres.py`."""
+        self._preparation = Preparation(host, state, jobs)
         self.mutex = Mutex(host)
         """Whoever makes a change holds this."""
 
@@ -100,7 +102,7 @@ class Versions:
         if draft.number and draft.number <= almanac.latest:
             return self._answer_again(draft)
         if not draft.number:
-            draft = replace(draft, from_s=max(draft.from_s, math.ceil(self._state.now_s)))
+            draft = replace(draft, from_s=self._preparation.start_of(draft))
         drafts, later = self._planned, asked.later if isinstance(asked, ChangeFleet) else None
         if later is not None:
             replaced = {name for one in (draft, *later) for name in one.satellites}
@@ -111,6 +113,8 @@ class Versions:
                 )
         known, before = almanac.latest, Almanac(almanac.versions)
         after, planned = self._with_due(sorted((*drafts, draft), key=attrgetter("from_s")), draft.from_s)
+        if not await self._preparation.is_done_soon(after):
+            return STILL_MENDING
         plans = [job.live.plan for job in self._jobs.values() if not job.record.ended]
         if not asked.is_dry_run:
             await self._commit(after, planned, also)
@@ -172,6 +176,8 @@ class Versions:
             now_s = math.ceil(self._state.now_s)
             drafts = [replace(draft, from_s=max(draft.from_s, now_s)) for draft in self._planned]
             after, planned = self._with_due(drafts, now_s + manoeuvres.NOTICE_S)
+            while self._state.term.is_open and not await self._preparation.is_done_soon(after):
+                pass
             if planned != self._planned:
                 await self._commit(after, planned, {})
 
@@ -189,6 +195,7 @@ class Versions:
         # A leader may have died between committing the latest versions and logging them.
         for version in (one for one in versions if one.at_s == versions[-1].at_s):
             self._host.log("fleet_changed", **version.for_log())
+        self._host.publisher.follow(versions, self._state.term.since_s)
         self._host.planners.follow(versions)
         self._state.publish(FleetChanged(tuple(versions)))
 

@@ -15,12 +15,9 @@ STRIDE_S = 3600
 
 
 def maintain_contact_cache(contacts: ContactPlan, clock: MissionClock) -> None:
-    """Extend and trim the cache for ever, at low priority. Unless it is given versions, it follows the nodes'."""
+    """Extend and trim the cache for ever, at low priority."""
     os.nice(5)
-    has_versions = bool(contacts.almanac.versions)
     while True:
-        if not has_versions:
-            contacts.follow_others()
         now_s = clock.now()
         contacts.prepare(now_s, now_s + AHEAD_S)
         contacts.forget(now_s - KEEP_S)

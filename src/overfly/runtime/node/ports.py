@@ -32,11 +32,13 @@ from overfly.runtime.node.disk_errors import end_if_disk_error, ending_for_disk_
 from overfly.runtime.node.gauge import FileGauge
 from overfly.runtime.node.operator_log import OPERATOR_LOG, OperatorLog
 from overfly.runtime.node.plug_ins import ForkedPlugIns
-from overfly.runtime.node.publisher import NoticePublisher
 from overfly.runtime.node.terrestrial import Terrestrial
 from overfly.runtime.node.true_orbits import TrueOrbits
 from overfly.runtime.radio.link_faults import LinkFaults
 from overfly.runtime.radio.radio import Radio
+from overfly.runtime.shipping.depot import Depot
+from overfly.runtime.shipping.publisher import NoticePublisher
+from overfly.runtime.shipping.stock import Stock
 from overfly.security.identity import Identity
 from overfly.security.rejections import Rejections
 from overfly.security.seals import CertifiedSeals
@@ -243,7 +245,8 @@ class SiteProcessHost(StationProcessHost):
     def __init__(self, deployment: Deployment, name: str, contacts: ContactPlan, steps: PlugIns) -> None:
         super().__init__(deployment, name, contacts, steps)
         self.sealing_key = sealing_key(deployment.secret)
-        self.publisher = NoticePublisher(self, deployment.folders.contacts, contacts)
+        self.publisher = NoticePublisher(self, contacts)
+        self.network.on_contacts = Depot(Stock(contacts)).serve
 
 
 def crash_on_loop_errors(crash: Callable[[BaseException], NoReturn]) -> None:

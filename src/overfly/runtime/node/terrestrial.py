@@ -8,7 +8,8 @@
   time, and it has only a few connections. The newest always wins, since an older one may be dead.
 - Both ends drop a connection as soon as they find that a fault has cut them apart.
 - A connection may instead become a two-way stream, which is how a site is offered planner workers, and how it asks a
-  station how far the job records had got. A host that only plans may call, but only to make its offer.
+  station how far the job records had got. A host that only plans may call to make its offer, and any host
+  to fetch the contact plan.
 """
 
 import asyncio
@@ -16,6 +17,7 @@ import socket
 import time
 from collections import deque
 from collections.abc import Callable, Collection, Mapping
+from contextlib import suppress
 from functools import partial
 
 from overfly.aio.frames import LENGTH_BYTES, frame, read_frame
@@ -44,6 +46,7 @@ Without it, TCP's exponential backoff would keep a connection silent long after 
 """
 _SERVICE = "terrestrial"
 OFFER = b"planners"
+CONTACTS = b"contacts"
 _WITNESS = b"witness"
 
 
@@ -107,6 +110,7 @@ class Terrestrial:
         self.long_bytes = dict.fromkeys(addresses, 0)
         """How many bytes of long messages have come from each station, whether or not their message is whole."""
         self.on_offer: Handler | None = None
+        self.on_contacts: Handler | None = None
         self.witness: Witness | None = None
 
     def start(self, hear: Callable[[str, bytes], None]) -> None:
@@ -117,7 +121,11 @@ class Terrestrial:
 
     def __contains__(self, caller: object) -> bool:
         """Return whether `caller` may connect."""
-        return caller in self._addresses or (self.on_offer is not None and is_planning_host(str(caller)))
+        return (
+            caller in self._addresses
+            or self.on_contacts is not None
+            or (self.on_offer is not None and is_planning_host(str(caller)))
+        )
 
     def tell(self, station: str, message: bytes) -> None:
         peer = self._peers[station][len(message) > LONG_BYTES]
@@ -204,8 +212,17 @@ class Terrestrial:
         return True
 
     async def _listen(self, sender: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        if is_planning_host(sender):
-            if await read_frame(reader, len(OFFER)) != OFFER:
+        if sender not in self._addresses:
+            purpose = None
+            with suppress(TimeoutError):
+                purpose = await asyncio.wait_for(
+                    read_frame(reader, max(len(OFFER), len(CONTACTS))), CALL_WALL_S
+                )
+            if purpose == CONTACTS and self.on_contacts:
+                return await self.on_contacts(sender, reader, writer)
+            if not is_planning_host(sender):
+                return self._identity.reject(_SERVICE, sender, f"{sender} has no business here")
+            if purpose != OFFER:
                 return self._identity.reject(
                     _SERVICE, sender, "a host that only plans may only offer planners"
                 )
@@ -241,6 +258,8 @@ class Terrestrial:
                         sender, (reader, writer), partial(self._cut, sender, self._name)
                     )
                 return
+            if message == CONTACTS:
+                return await self.on_contacts(sender, reader, writer) if self.on_contacts else None
             if message == OFFER:
                 return await self._hear_offer(sender, reader, writer)
             # An exception in the core must crash the node, and not just this task.

@@ -15,14 +15,14 @@ class TrueOrbits:
         """Follow the `scripted` versions of a run, or else the host's `notice`."""
         self.almanac, self._heard = Almanac(scripted), heard
         self._notice = None if scripted else notice
-        self._heard_digest = FIRST_DIGEST
+        self._heard_stamp = FIRST_DIGEST
         self.catch_up()
 
     def catch_up(self) -> bool:
         """Take up the latest versions, and return whether they differ. A host that is cut off may lag its node."""
-        if self._notice is None or not (self._notice.poll() or self._heard.digest != self._heard_digest):
+        if self._notice is None or not (self._notice.poll() or self._heard.stamp != self._heard_stamp):
             return False
-        before, self._heard_digest = self.almanac.digest, self._heard.digest
+        before, self._heard_stamp = self.almanac.stamp, self._heard.stamp
         told = Almanac(self._notice.read().versions)
         self.almanac.set((self._heard if told.digest in self._heard.digests else told).versions)
-        return self.almanac.digest != before
+        return self.almanac.stamp != before

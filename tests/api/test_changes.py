@@ -98,3 +98,25 @@ def test_a_cursor_from_before_a_new_first_token_stands_for_the_start_and_another
     for wrong, who in ((cursor, eve), (cursor[:-4], ada), (cursor, FIRST_OPERATOR)):
         with pytest.raises(HTTPException, match="422"):
             old.read(wrong, who)
+
+
+def test_a_watcher_is_not_woken_by_other_peoples_changes(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(changes, "BEAT_WALL_S", 0.001)
+    monkeypatch.setattr(changes, "KEEP_ALIVE_WALL_S", 3600)
+    asked, may_see = list[str](), Principal.may_see
+    monkeypatch.setattr(Principal, "may_see", lambda who, job: asked.append(job.owner) or may_see(who, job))
+
+    async def scenario() -> None:
+        service = Service()
+        stream = _Feed(service, Cursors(bytes(32))).watch(
+            _Batch(0, 0, False, []), Principal("ada", "analyst"), None
+        )
+        hers = asyncio.create_task(cursors_in(stream, 1))
+        for owner in ["bob"] * 20 + ["ada"]:
+            reads = service.reads
+            while service.reads < reads + 2:
+                await asyncio.sleep(0)
+            service.write(owner)
+        assert await hers == [21] and asked == ["ada"]
+
+    asyncio.run(scenario())

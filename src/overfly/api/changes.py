@@ -8,15 +8,17 @@
   latest state. An id with no event only moves the cursor, and shows that the stream is alive.
 - Changes that were written in one commit share a cursor, and only the last of them has it as its id. The others have
   the cursor before it, so a watcher that is cut off among them gets them all again.
-- However many clients watch, the site reads and encodes each change once. A watcher that falls behind makes its own
-  reads until it has caught up, so nothing is queued for it.
+- However many clients watch, the site reads and encodes each change once, and wakes only those who may see it. A
+  watcher that falls behind makes its own reads until it has caught up, so nothing is queued for it.
 - A stream ends when the site cannot read the records, and in any case after a few minutes. `access.guard` ends it if
   its token is revoked.
 """
 
 import asyncio
 import time
+from collections import defaultdict
 from collections.abc import AsyncIterator
+from dataclasses import dataclass
 from itertools import pairwise
 from typing import Annotated, NamedTuple
 
@@ -54,13 +56,24 @@ class _Batch(NamedTuple):
         return cls(changes.cursor if after is None else after, changes.cursor, changes.more, events)
 
 
+@dataclass
+class _Audience:
+    """The watchers who wait for the same news."""
+
+    news: asyncio.Future[_Batch | None]
+    until_s: float
+    after: int | None = None
+    """The cursor since which the polls have had nothing for them."""
+
+
 class _Feed:
     """Polls the job service for changes while anyone is watching, and shares each batch among all watchers."""
 
     def __init__(self, service: JobService, cursors: Cursors) -> None:
         self._service, self._cursors = service, cursors
         self._catching_up = asyncio.Semaphore(_MAX_CATCHING_UP)
-        self._next: asyncio.Future[_Batch | None] | None = None
+        self._waiting: dict[str | None, _Audience] = {}
+        """By the owner whose jobs they may see, or None for those who see all."""
         self._polling: asyncio.Task[None] | None = None
 
     async def watch(self, first: _Batch, who: Principal, key: str | None) -> AsyncIterator[bytes]:
@@ -83,7 +96,7 @@ class _Feed:
             if events or now_s > said_s + KEEP_ALIVE_WALL_S:
                 said_s = now_s
                 yield events or id_of(cursor) + b"\n"
-            batch = None if batch.more else await self._next_poll()
+            batch = None if batch.more else await self._news_for(who)
             if batch is None or batch.after > cursor:
                 async with self._catching_up:
                     batch = await self._read(cursor, who)
@@ -94,20 +107,36 @@ class _Feed:
             return None
         return _Batch.of(after, changes)
 
-    async def _next_poll(self) -> _Batch | None:
-        self._next = self._next or asyncio.get_running_loop().create_future()
+    async def _news_for(self, who: Principal) -> _Batch | None:
+        """Wait for a change that `who` may see, or until it is time to show that the stream is alive."""
+        if (owner := None if who.sees_all else who.owner) not in self._waiting:
+            self._waiting[owner] = _Audience(asyncio.Future(), time.monotonic() + KEEP_ALIVE_WALL_S)
         if self._polling is None or self._polling.done():
             self._polling = asyncio.create_task(self._poll())
-        return await asyncio.shield(self._next)
+        return await asyncio.shield(self._waiting[owner].news)
 
     async def _poll(self) -> None:
         cursor = None
-        while self._next is not None:
+        while self._waiting:
             batch = await self._read(cursor, FIRST_OPERATOR)
             cursor = batch.cursor if batch else None
-            waiting, self._next = self._next, None
-            waiting.set_result(batch)
+            self._hand_out(batch)
             await asyncio.sleep(BEAT_WALL_S)
+
+    def _hand_out(self, batch: _Batch | None) -> None:
+        events, now_s = defaultdict[str | None, list[tuple[Change, bytes]]](list), time.monotonic()
+        for event in batch.events if batch else ():
+            events[None].append(event)
+            events[event[0].job.owner].append(event)
+        for owner, audience in list(self._waiting.items()):
+            if batch is None:
+                self._waiting.pop(owner).news.set_result(None)
+                continue
+            audience.after = batch.after if audience.after is None else audience.after
+            if owner in events or batch.more or now_s > audience.until_s:
+                self._waiting.pop(owner).news.set_result(
+                    batch._replace(after=audience.after, events=events[owner])
+                )
 
 
 def change_routes(service: JobService, cursors: Cursors) -> APIRouter:

@@ -45,7 +45,7 @@ def test_a_greedy_analyst_is_held_to_a_quota_and_a_modest_one_gets_in(tmp_path: 
     ):
         eventually((data / "endpoints.json").exists, launcher)
         urls = json.loads((data / "endpoints.json").read_text())["urls"]
-        eve, ada = (token("add", name).stdout.strip() for name in ("eve", "ada"))
+        eve, ada = (token("add", *more).stdout.strip() for more in (["eve", "--capture-gb", 1000], ["ada"]))
         greedy, modest = submit(eve, 1, 400), submit(ada, 2, 20)
         assert modest == {"admitted": 20}
         assert greedy["admitted"] > 20 and greedy["capture_gb"] > 200
@@ -63,5 +63,5 @@ def test_a_greedy_analyst_is_held_to_a_quota_and_a_modest_one_gets_in(tmp_path: 
         assert token("add", "root", "--operator", "--jobs", 1).returncode == 2
         listed = json.loads(token("list", "--json").stdout)
         assert listed["bo"]["quota"] == {"jobs": 1, "capture_gb": 50}
-        assert listed["ada"]["quota"] == {"jobs": 100, "capture_gb": 1000}
+        assert listed["ada"]["quota"] == {"jobs": 10_000, "capture_gb": 10**9}
     assert [log.read_text() for log in (data / "logs").iterdir() if log.stat().st_size] == []

@@ -1,5 +1,6 @@
 import asyncio
 from itertools import count
+from unittest.mock import Mock
 
 import pytest
 
@@ -7,8 +8,9 @@ from overfly.aio.bridge import awaited
 from overfly.ground.records.trail import search
 from overfly.model.errors import InputError, NotFound, Refused, Unavailable
 from overfly.model.future import spawn
-from overfly.model.principal import FIRST_OPERATOR, Principal, QuotaChange
+from overfly.model.principal import FIRST_OPERATOR, Principal, Quota, QuotaChange
 from overfly.model.trail import TrailQuery, entry_key
+from overfly.security import tokens
 from overfly.security.rejections import LINES_A_MINUTE, Rejections
 from overfly.security.tokens import FRESH_WALL_S, KEY, Tokens
 from tests.runtime.memory_records import MemoryRecords
@@ -65,9 +67,40 @@ def test_each_change_at_any_site_has_one_entry_in_the_audit_trail_and_a_refused_
             (2, "(first token)", "token_added", "bo"),
             (1, "(first token)", "token_added", "ada"),
         ]
-        assert entries[1].detail == "from 100 jobs and 1,000 GB to 5 jobs and 1,000 GB"
+        assert (
+            entries[1].detail
+            == "from 10,000 jobs and a fair share of storage to 5 jobs and a fair share of storage"
+        )
         assert records.entries[entry_key("tokens", 4)].revision == records.entries[KEY].revision
         assert not any(token in repr(entries) for token in made)
+
+    asyncio.run(scenario())
+
+
+def test_many_tokens_are_made_together_or_not_at_all_and_decoded_once(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    async def scenario() -> None:
+        records = MemoryRecords()
+        here, there = Tokens(records, "root"), Tokens(records, "root")
+        await here.add(Principal("first", "analyst", Quota(jobs=7), "t0"))
+        holders = [Principal(f"a{number}", "analyst", team=f"t{number % 9}") for number in range(1000)]
+        for error, last in (
+            (Refused, [Principal("first", "analyst")]),
+            (InputError, holders[:1]),
+            (InputError, [ADA, BO]),
+        ):
+            with pytest.raises(error):
+                await here.add_all([*holders[:-1], *last])
+        made = await here.add_all(holders)
+        monkeypatch.setattr(tokens, "_decode", decode := Mock(wraps=tokens._decode))
+        found = [await there.holder(token.encode(), 0) for token in made]
+        assert [holder.name for holder in found] == [
+            holder.name for holder in holders
+        ] and decode.call_count == 1
+        assert {holder.quota.jobs for holder in found if holder.team == "t0"} == {7}
+        [entry] = (await awaited(spawn(search(records, TrailQuery(subject="a999"))))).entries
+        assert entry.number == 1001
 
     asyncio.run(scenario())
 

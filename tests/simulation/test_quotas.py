@@ -6,6 +6,7 @@ from typing import Any
 
 import pytest
 
+from overfly.ground.sequencer.admission.usage import Usage
 from overfly.model.future import Future
 from overfly.model.job import Answer, Quote
 from overfly.model.principal import FIRST_OPERATOR, Principal, Quota
@@ -20,8 +21,8 @@ EVE = Principal("eve", "analyst", Quota(jobs=10**6, capture_gb=10**6))
 
 
 class Services(Stage):
-    def __init__(self, folder: Path, shape: str = "five-sites") -> None:
-        super().__init__(folder, chain("first"), shape=shape)
+    def __init__(self, folder: Path, shape: str = "five-sites", policy: str = "") -> None:
+        super().__init__(folder, chain("first"), shape=shape, policy=policy)
         self.until("booked")
 
     def send(self, who: Principal, jobs: list[Json], call: str = "submit") -> list[Future[Any]]:
@@ -194,3 +195,34 @@ def test_the_daylight_of_many_captures_is_worked_out_in_turns_and_within_the_lim
     stage.run(60)
     assert outcomes([future.result() for future in asked]) == {"jobs": 2, "queue": 6}
     assert at_once.total() == 2 * len(tiles) and max(at_once.values()) <= 32
+
+
+def test_no_default_quota_keeps_an_analyst_from_an_idle_fleet(tmp_path: Path) -> None:
+    jobs = [chain(f"a{i}", lon=i * 7 % 360 - 180, size_mb=10, not_before_s=20_000) for i in range(150)]
+    assert outcomes(Services(tmp_path, "dense").submit(ADA, jobs)) == {201: 150}
+
+
+def test_the_default_quota_leaves_other_analysts_half_of_the_storage(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage = Services(tmp_path)
+    fleet, bo = stage.world.fleet, Principal("bo", "analyst")
+    storage_mb = sum(fleet.capabilities[satellite.name].storage_mb for satellite in fleet.satellites)
+    monkeypatch.setattr(Usage, "data_of", lambda *_: round(0.11 * storage_mb))
+    assert outcomes(stage.submit(ADA, later("a", 8))) == {201: 5, "fair_share": 3}
+    assert outcomes(stage.submit(bo, later("b", 2))) == {201: 2}
+    assert outcomes(stage.submit(EVE, later("e", 8))) == {201: 8}
+
+
+def test_analysts_share_the_planners_and_an_urgent_job_passes_its_own_analysts_queue(tmp_path: Path) -> None:
+    stage, busy = Services(tmp_path, policy="queue.min_workers = 14"), Counter[str]()
+    stage.world.machines[stage.leader()].planners._delay_s = lambda asked: busy.update(asked.job.key[0]) or 60
+    stage.send(EVE, [later(f"e{i}-", 1, lon=9 * i - 180)[0] for i in range(40)])
+    stage.run(30)
+    assert busy == {"e": 12}
+    urgent = stage.send(EVE, later("urgent", 1, priority="urgent", lon=90))
+    stage.send(ADA, later("a", 12, lon=20))
+    stage.run(20)
+    assert busy == {"e": 12, "a": 2}
+    assert outcomes(stage.hear(urgent)) == {201: 1}
+    assert busy["e"] < 40

@@ -6,6 +6,7 @@ from typing import cast
 from urllib.parse import unquote
 
 from fastapi import APIRouter, Depends, Request, Response
+from msgspec.structs import replace
 from starlette.exceptions import HTTPException
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
@@ -18,7 +19,7 @@ from overfly.model.errors import Unavailable
 from overfly.model.fields import convert
 from overfly.model.future import spawn
 from overfly.model.preconditions import Precondition
-from overfly.model.principal import Principal, QuotaChange
+from overfly.model.principal import DEFAULT_QUOTA, Principal, QuotaChange
 from overfly.security.rejections import Rejections
 from overfly.security.tokens import FRESH_WALL_S, Tokens
 
@@ -175,6 +176,14 @@ def _terms_of(request: Request) -> tuple[Principal, Callable[[], Awaitable[bool]
     )
 
 
+def _new_holder(asked: object, place: str) -> Principal:
+    """Return the holder of a token that is asked for. A limit that is left out is that of the default quota."""
+    holder = convert(asked, Principal, place)
+    if isinstance(asked, dict) and (given := asked.get("quota")) is not None:
+        return replace(holder, quota=convert(given, QuotaChange, "quota").applied_to(DEFAULT_QUOTA))
+    return holder
+
+
 def token_routes(tokens: Tokens) -> APIRouter:
     routes = APIRouter(prefix="/v1/tokens", tags=["operators"], dependencies=[OPERATORS_ONLY])
 
@@ -182,9 +191,19 @@ def token_routes(tokens: Tokens) -> APIRouter:
     async def add(request: Request) -> dict[str, str]:
         """Make a token. It is shown only this once."""
         with as_http_errors(_UNSURE):
-            holder = convert(await json_body(request), Principal, "token")
+            holder = _new_holder(await json_body(request), "token")
             token = await tokens.add(holder, *_terms_of(request))
             return {"name": holder.name, "role": holder.role, "token": token}
+
+    @routes.post("/batch", status_code=201)
+    async def add_all(request: Request) -> dict[str, str]:
+        """Make many tokens. Either all are made or none, and the answer gives each under its holder's name."""
+        with as_http_errors(_UNSURE):
+            if not isinstance(asked := await json_body(request), list):
+                raise HTTPException(422, "tokens: give a list, with an object for each token")
+            new = [_new_holder(one, f"tokens[{number}]") for number, one in enumerate(asked)]
+            made = await tokens.add_all(new, *_terms_of(request))
+            return {holder.name: token for holder, token in zip(new, made, strict=True)}
 
     @routes.get("")
     async def holders() -> Response:

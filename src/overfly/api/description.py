@@ -60,6 +60,7 @@ _CALLS = {
     "get /v1/changes": Call("text/event-stream", (200, 422)),
     "get /v1/changes/batch": Call(Changes, (200, 403, 422)),
     "post /v1/tokens": Call(dict[str, str], (201, 403, 409, 422), Principal, "/v1/tokens"),
+    "post /v1/tokens/batch": Call(dict[str, str], (201, 403, 409, 422), list[Principal], "/v1/tokens"),
     "get /v1/tokens": Call(list[Principal], (200, 403)),
     "patch /v1/tokens/{name}/quota": Call(
         Principal, (200, 403, 404, 409, 413, 422), QuotaChange, "/v1/tokens"

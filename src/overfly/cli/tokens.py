@@ -9,18 +9,18 @@ from overfly.cli.address import FleetAddress
 from overfly.cli.options import AsJson
 from overfly.cli.output import show
 from overfly.model.errors import InputError
-from overfly.model.principal import Principal, Quota, QuotaChange, Role
+from overfly.model.principal import DEFAULT_QUOTA, Principal, QuotaChange, Role
 
 Name = Annotated[str, typer.Argument(help="Whose token it is. Jobs belong to this name.")]
 Jobs = Annotated[
     int | None,
-    typer.Option(min=0, help=f"The most jobs that may be under way. A new token gets {Quota().jobs}."),
+    typer.Option(min=0, help=f"The most jobs that may be under way. A new token gets {DEFAULT_QUOTA.jobs}."),
 ]
 CaptureGb = Annotated[
     int | None,
     typer.Option(
         min=0,
-        help=f"The most GB that those jobs may capture, or make of that. A new token gets {Quota().capture_gb}.",
+        help="The most GB that those jobs may capture, or make of that. A new token gets a fair share.",
     ),
 ]
 
@@ -53,7 +53,7 @@ def add(
         raise InputError(f"an {role}'s token has no quota; leave out --{role}, or --jobs and --capture-gb")
     if role != "analyst" and team is not None:
         raise InputError(f"an {role} is in no team; leave out --{role} or --team")
-    its_quota = change.applied_to(Quota()) if role == "analyst" else None
+    its_quota = change.applied_to(DEFAULT_QUOTA) if role == "analyst" else None
     holder = Principal(name, role, its_quota, msgspec.UNSET if team is None else team)
     with address.connect() as client:
         made = client.add_token(holder)

@@ -2,7 +2,7 @@
 
 import json
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import msgspec
@@ -30,6 +30,12 @@ class OperatorCalls(Connection):
     def add_token(self, holder: Principal) -> str:
         """Make a token and return it. Only an operator may manage tokens."""
         return str(self._change("POST", "/v1/tokens", body=msgspec.json.encode(holder)).json()["token"])
+
+    def add_tokens(self, holders: Sequence[Principal]) -> dict[str, str]:
+        """Make up to a thousand tokens, all or none, and return them by their holders' names."""
+        return decoded(
+            dict[str, str], self._change("POST", "/v1/tokens", "/batch", msgspec.json.encode(holders))
+        )
 
     def token_holders(self) -> list[Principal]:
         return self._ask(list[Principal], "GET", "/v1/tokens")

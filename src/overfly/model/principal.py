@@ -12,7 +12,8 @@ from msgspec.structs import force_setattr, replace
 from overfly.model.codec import Extensible
 
 Role = Literal["analyst", "observer", "operator"]
-_Amount = Annotated[int, Meta(ge=0, le=10**9)]
+_MOST = 10**9
+_Amount = Annotated[int, Meta(ge=0, le=_MOST)]
 
 
 class Quota(Extensible, frozen=True):
@@ -25,8 +26,18 @@ class Quota(Extensible, frozen=True):
     A job counts as the size of its captures, or of what its steps make of them where that is more: see `peak_data_mb`.
     """
 
+    @property
+    def has_share_of_storage(self) -> bool:
+        """Whether the limit on data is a fair share of the fleet's storage, and no fixed amount."""
+        return self.capture_gb == _MOST
+
     def __str__(self) -> str:
-        return f"{self.jobs:,} jobs and {self.capture_gb:,} GB"
+        data = "a fair share of storage" if self.has_share_of_storage else f"{self.capture_gb:,} GB"
+        return f"{self.jobs:,} jobs and {data}"
+
+
+DEFAULT_QUOTA = Quota(jobs=10_000, capture_gb=_MOST)
+"""What a new token gets. It leaves an analyst to the fair shares, which grow with the fleet and with its idle time."""
 
 
 class QuotaChange(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -66,7 +77,7 @@ class Principal(Extensible, frozen=True):
                 f"quota: an {self.role}'s token has none; leave it out, or make an analyst's token"
             )
         if not self.sees_all and self.quota is None:
-            force_setattr(self, "quota", Quota())
+            force_setattr(self, "quota", DEFAULT_QUOTA)
 
     @property
     def is_operator(self) -> bool:

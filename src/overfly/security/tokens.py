@@ -22,7 +22,7 @@ import math
 import re
 import secrets
 import time
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -30,19 +30,22 @@ from overfly.aio.bridge import awaited
 from overfly.model import codec
 from overfly.model.backup import TokenHash
 from overfly.model.errors import InputError, NotFound, Refused, Unavailable
-from overfly.model.ports import Records
+from overfly.model.ports import Entry, Records
 from overfly.model.preconditions import Precondition, require, version_of
-from overfly.model.principal import FIRST_OPERATOR, Principal, Quota, QuotaChange
+from overfly.model.principal import DEFAULT_QUOTA, FIRST_OPERATOR, Principal, QuotaChange
 from overfly.model.trail import Act, Action, TrailEntry, count_in, count_key, entry_key, records_of
 
 KEY = "tokens"
 FRESH_WALL_S = 1.0
+MAX_TOKENS, MOST_AT_ONCE = 20_000, 1000
 _COUNT = count_key("tokens")
 _MOST_LOOKED_BACK = 64
 """The most entries of the audit trail that are read to spare a client one question."""
 _NAME = re.compile(r"[A-Za-z0-9][\w.@-]{0,63}", re.ASCII)
 
 _Table = dict[bytes, Principal]
+_Details = dict[str, str]
+"""What the audit trail is to say of a change, for each name that it is about."""
 _IsWaiting = Callable[[], Awaitable[bool]]
 _decode = codec.decoder(_Table)
 
@@ -88,6 +91,10 @@ class Tokens:
         self._records, self._wall, self._now = records, wall, now
         self._initial_token = initial_token.encode()
         self._table: _Table = {}
+        self._entry: Entry | None = None
+        self._holders: list[Principal] = []
+        self._hashes: tuple[TokenHash, ...] = ()
+        """These two are made from the table when they are first asked for."""
         self._revision = 0
         self.version = version_of(None)
         """The `ETag` of the tokens as they were last read."""
@@ -110,12 +117,14 @@ class Tokens:
 
     async def holders(self) -> list[Principal]:
         await self._read()
-        return sorted(self._table.values(), key=lambda holder: holder.name)
+        self._holders = self._holders or sorted(self._table.values(), key=lambda holder: holder.name)
+        return self._holders
 
     async def hashes(self) -> tuple[TokenHash, ...]:
         """Return the hash and the holder of every token, for a backup."""
         await self._read()
-        return tuple(TokenHash(digest.hex(), holder) for digest, holder in self._table.items())
+        self._hashes = self._hashes or tuple(TokenHash(key.hex(), it) for key, it in self._table.items())
+        return self._hashes
 
     async def add(
         self,
@@ -124,28 +133,47 @@ class Tokens:
         is_waiting: _IsWaiting | None = None,
         precondition: Precondition = None,
     ) -> str:
-        """Create a token for `holder` and return it. Only its hash is stored, so it cannot be shown again.
-
-        An analyst who joins a team gets the team's quota.
-        """
-        for field, name in (("name", holder.name), ("team", holder.team)):
-            if isinstance(name, str) and not _NAME.fullmatch(name):
-                raise InputError(f"{field}: use 1 to 64 letters, digits or any of . _ @ -, such as 'ada'")
-        token = new_token()
-
-        def added(table: _Table) -> tuple[_Table, str]:
-            if any(other.name == holder.name for other in table.values()):
-                raise Refused(f"{holder.name!r} has a token already; revoke it first")
-            quota = next((mate.quota for mate in table.values() if mate.owner == holder.owner), holder.quota)
-            if holder.quota not in (quota, Quota()):
-                raise Refused(
-                    f"quota: the team shares {quota}; leave it out, and change it for {holder.owner}"
-                )
-            new = replace(holder, quota=quota)
-            return table | {hashlib.sha256(token.encode()).digest(): new}, _rights_of(new)
-
-        await self._change(added, by, "token_added", holder.name, is_waiting, precondition)
+        """Create a token for `holder` and return it. Only its hash is stored, so it cannot be shown again."""
+        [token] = await self.add_all([holder], by, is_waiting, precondition)
         return token
+
+    async def add_all(
+        self,
+        holders: Sequence[Principal],
+        by: Principal = FIRST_OPERATOR,
+        is_waiting: _IsWaiting | None = None,
+        precondition: Precondition = None,
+    ) -> list[str]:
+        """Create a token for each of `holders`, or for none. An analyst who joins a team gets the team's quota."""
+        if not 0 < len(holders) <= MOST_AT_ONCE:
+            raise InputError(f"tokens: ask for 1 to {MOST_AT_ONCE:,} at a time")
+        for holder in holders:
+            for field, name in (("name", holder.name), ("team", holder.team)):
+                if isinstance(name, str) and not _NAME.fullmatch(name):
+                    raise InputError(f"{field}: use 1 to 64 letters, digits or any of . _ @ -, such as 'ada'")
+        tokens = [new_token() for _ in holders]
+
+        def added(old: _Table) -> tuple[_Table, _Details]:
+            if len(old) + len(holders) > MAX_TOKENS:
+                raise Refused(f"a fleet may have {MAX_TOKENS:,} tokens at most; revoke some first")
+            table, details = dict(old), {}
+            names, quotas = {it.name for it in old.values()}, {it.owner: it.quota for it in old.values()}
+            for holder, token in zip(holders, tokens, strict=True):
+                if holder.name in names:
+                    raise Refused(f"{holder.name!r} has a token already; revoke it first")
+                if holder.name in details:
+                    raise InputError(f"name: {holder.name!r} is given twice; give each once")
+                quota = quotas.setdefault(holder.owner, holder.quota)
+                if holder.quota not in (quota, DEFAULT_QUOTA):
+                    raise Refused(
+                        f"quota: the team shares {quota}; leave it out, and change it for {holder.owner}"
+                    )
+                new = table[hashlib.sha256(token.encode()).digest()] = replace(holder, quota=quota)
+                details[holder.name] = _rights_of(new)
+            return table, details
+
+        await self._change(added, by, "token_added", is_waiting, precondition)
+        return tokens
 
     async def change_quota(
         self,
@@ -161,7 +189,7 @@ class Tokens:
         """
         changed: list[Principal] = []
 
-        def with_quota(table: _Table) -> tuple[_Table, str]:
+        def with_quota(table: _Table) -> tuple[_Table, _Details]:
             for holder in table.values():
                 if name in (holder.name, holder.owner):
                     if holder.quota is None:
@@ -170,10 +198,10 @@ class Tokens:
                     sharing = {
                         key: replace(it, quota=quota) for key, it in table.items() if it.owner == holder.owner
                     }
-                    return table | sharing, f"from {holder.quota} to {quota}"
+                    return table | sharing, {name: f"from {holder.quota} to {quota}"}
             raise NotFound(f"nobody called {name!r} has a token")
 
-        await self._change(with_quota, by, "quota_changed", name, is_waiting, precondition)
+        await self._change(with_quota, by, "quota_changed", is_waiting, precondition)
         return changed[-1]
 
     async def revoke(
@@ -189,24 +217,23 @@ class Tokens:
         one.
         """
 
-        def revoked(table: _Table) -> tuple[_Table, str]:
+        def revoked(table: _Table) -> tuple[_Table, _Details]:
             others = {digest: holder for digest, holder in table.items() if holder.name != name}
             if len(others) == len(table):
                 raise NotFound(f"nobody called {name!r} has a token")
-            return others, ""
+            return others, {name: ""}
 
-        await self._change(revoked, by, "token_revoked", name, is_waiting, precondition)
+        await self._change(revoked, by, "token_revoked", is_waiting, precondition)
 
     async def _change(
         self,
-        change: Callable[[_Table], tuple[_Table, str]],
+        change: Callable[[_Table], tuple[_Table, _Details]],
         by: Principal,
         action: Action,
-        name: str,
         is_waiting: _IsWaiting | None,
         precondition: Precondition,
     ) -> None:
-        """Commit `change`, which returns the new table and the detail for the audit trail."""
+        """Commit `change`, which returns the new table and the details for the audit trail."""
         noted: int | None = None
         while True:
             count = await awaited(self._records.get(_COUNT))
@@ -216,7 +243,7 @@ class Tokens:
                 raise Revoked
             require(precondition, self.version)
             try:
-                table, detail = change(self._table)
+                table, details = change(self._table)
             except (
                 NotFound,
                 Refused,
@@ -224,16 +251,16 @@ class Tokens:
                 if await self._swap({KEY: self._revision}, {KEY: codec.encode(self._table)}):
                     raise
                 continue
-            act = Act(self._now(), by.signature, action, name, detail)
-            entry = act.numbered(latest + 1)
+            acts = (Act(self._now(), by.signature, action, name, detail) for name, detail in details.items())
+            entries = (act.numbered(number) for number, act in enumerate(acts, latest + 1))
             expect = {KEY: self._revision, _COUNT: count.revision if count else 0}
-            put = {KEY: codec.encode(table), **records_of([entry])}
+            put = {KEY: codec.encode(table), **records_of(entries)}
             # A team's quota may have been changed under the name of any member, even one who has left.
-            is_shared = any(it.team and name in (it.name, it.owner) for it in table.values())
+            is_shared = any(it.team and (it.name in details or it.owner in details) for it in table.values())
             is_settled = (
                 noted is not None
                 and not is_shared
-                and await self._only_others_changed({name, by.name}, noted, latest)
+                and await self._only_others_changed({*details, by.name}, noted, latest)
             )
             if is_waiting and not is_settled and not await is_waiting():
                 raise Unavailable("the client has given up")
@@ -274,5 +301,7 @@ class Tokens:
             except Unavailable:
                 self._failed_wall_s = self._wall()
                 raise
-            self._table, self._revision = (_decode(entry.value), entry.revision) if entry else ({}, 0)
-            self.version, self._read_wall_s = version_of(entry), began_wall_s
+            if entry != self._entry:
+                self._table, self._revision = (_decode(entry.value), entry.revision) if entry else ({}, 0)
+                self._entry, self.version, self._holders, self._hashes = entry, version_of(entry), [], ()
+            self._read_wall_s = began_wall_s

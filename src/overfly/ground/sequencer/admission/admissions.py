@@ -75,10 +75,10 @@ class Admissions:
         self._host, self._state, self._writer, self._committer = host, state, writer, committer
         self._planners, self._jobs, self._shards, self._registry = planners, jobs, shards, registry
         self._refusals, self._exchanges = Decisions(writer.term), exchanges
-        self._limits, self.intake = (
-            AnalystLimits(host, state.fleet, jobs.usage, state.orbits.sky),
-            Intake(state, planners),
+        self._limits = AnalystLimits(
+            host, state.fleet, jobs.usage, state.orbits.sky, lambda: planners.at_once
         )
+        self.intake = Intake(state, planners, self._limits)
         self.pause: Pause | None = None
         """The pause that is in the records, if any."""
         self._turns: dict[str, _Turn] = {}
@@ -122,7 +122,7 @@ class Admissions:
             try:
                 with self.intake.place(asked.who, asked.first_s, is_urgent=asked.is_urgent):
                     self._turns[asked.key] = turn
-                    async with self._limits.turn(asked.who, asked.key):
+                    async with self._limits.turn(asked.who, asked.key, is_urgent=asked.is_urgent):
                         turn.begun.resolve(True)
                         await turn.ended
             except Busy:

@@ -51,6 +51,7 @@ class FairShare:
     def __init__(self, fleet: Fleet, usage: Usage, sky: Sky) -> None:
         self._sky, self._usage = sky, usage
         nodes, count = list(fleet.capabilities.values()), len(fleet.satellites)
+        self._storage_mb = sum(node.storage_mb for node in nodes[:count])
         self._pools = (
             ("the fleet's processor time", PROCESSORS, sum(node.processors for node in nodes[:count])),
             ("the fleet's crosslink time", CROSSLINKS, sum(node.terminals for node in nodes[:count])),
@@ -61,6 +62,10 @@ class FairShare:
         """Return the `Share` of a resource that `job` needs and of which `owner` already holds too much, or None."""
         shares = self._shares(owner, job, start_s) if self._usage.has_reserved(owner) else ()
         return next((share for share in shares if share.is_used_up), None)
+
+    def has_storage_for(self, owner: str) -> bool:
+        """Return whether the data of the owner's jobs is no more than would be free if every job had all of its own."""
+        return self._usage.data_mb[owner] <= max(0, self._storage_mb - self._usage.all_data_mb)
 
     def _shares(self, owner: str, job: Job, start_s: float) -> Iterator[Share]:
         for resource, pool, units in self._pools:

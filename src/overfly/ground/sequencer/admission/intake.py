@@ -13,7 +13,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from overfly.ground.estimation.fleet_state import FleetState
-from overfly.ground.sequencer.admission.limits import PLANNED_AT_ONCE, Busy
+from overfly.ground.sequencer.admission.limits import PLANNED_AT_ONCE, AnalystLimits, Busy
 from overfly.ground.sequencer.planner_queue import PlannerQueue
 from overfly.model.principal import Principal
 from overfly.model.timeouts import SILENT_WALL_S
@@ -38,7 +38,8 @@ class _Requests:
 
 
 class Intake:
-    def __init__(self, state: FleetState, planners: PlannerQueue) -> None:
+    def __init__(self, state: FleetState, planners: PlannerQueue, limits: AnalystLimits) -> None:
+        self._limits = limits
         self._state, self._planners, self._policy = state, planners, state.fleet.policy.queue
         self._all, self._urgent = _Requests(), _Requests()
         self._turned_away_s = math.inf, -math.inf
@@ -55,7 +56,7 @@ class Intake:
         """Hold a place in the queue, or raise `Busy`. Two rounds of plans always fit, so that no planner is idle."""
         planners, ahead = self._planners, self._urgent if is_urgent else self._all
         rounds, own = max(2, self._policy.wait_wall_s / planners.turn_wall_s), ahead.of_sender[who.name]
-        if who.quota is not None and own >= rounds * PLANNED_AT_ONCE:
+        if who.quota is not None and own >= rounds * self._limits.planned_at_once():
             raise Busy
         room = rounds * planners.at_once * (1 if own else _FIRST_REQUEST)
         if ahead.shared + (0 if is_urgent else planners.repairs) >= room:

@@ -3,14 +3,14 @@
 Only the leader admits jobs, and `usage.py` has its totals. A job counts against the quota from the moment
 that it passes the check, so requests that are planned side by side cannot exceed it together.
 
-An analyst's requests wait in a queue of their own, and only a few at a time go on to the planners' queue. So a flood
-delays its sender, and takes turns with everybody else.
+An analyst's requests wait in a queue of their own, and only some at a time go on to the planners' queue.
+The analysts who have any waiting share the workers equally, but for a few that are left to the next one.
+So a flood delays only its sender.
 """
 
-from collections import deque
+from collections import Counter, deque
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager, nullcontext
-from dataclasses import dataclass
+from contextlib import asynccontextmanager
 from functools import partial
 
 from overfly.ground.sequencer.admission.fair_share import FairShare
@@ -24,7 +24,7 @@ from overfly.orbits.light import start_in_turns
 from overfly.orbits.sky import Sky
 
 PLANNED_AT_ONCE = 2
-"""How many of one analyst's jobs are planned at once. A leader plans at least twice as many in all."""
+"""How many of one analyst's jobs can always be planned at once. A leader plans at least twice as many in all."""
 MAX_DRY_RUNS = 2
 """How many of one analyst's dry runs may be waiting or being planned."""
 
@@ -40,49 +40,61 @@ class Busy(Exception):
 
 
 class _Queue:
-    """A semaphore that lets requests through in the order in which they came."""
+    """A semaphore that lets urgent requests through first, and each kind in the order in which they came."""
 
-    def __init__(self, clock: Clock, at_once: int) -> None:
-        self._clock = clock
-        self._free = at_once
-        self._waiting: deque[Future[None]] = deque()
+    def __init__(self, clock: Clock, at_once: Callable[[], int] = lambda: 1) -> None:
+        self._clock, self._at_once = clock, at_once
+        self.running = 0
+        self._urgent, self._others = deque[Future[None]](), deque[Future[None]]()
+
+    async def enter(self, *, is_urgent: bool = False) -> None:
+        if self.running < self._at_once() and not (self._urgent or self._others):
+            self.running += 1
+        else:
+            (self._urgent if is_urgent else self._others).append(turn := Future[None]())
+            await turn
+
+    def leave(self) -> None:
+        self.running -= 1
+        while (waiting := self._urgent or self._others) and self.running < self._at_once():
+            self.running += 1
+            self._clock.at(self._clock.now(), partial(waiting.popleft().resolve, None))
 
     async def __aenter__(self) -> None:
-        if self._free:
-            self._free -= 1
-        else:
-            self._waiting.append(Future())
-            await self._waiting[-1]
+        await self.enter()
 
     async def __aexit__(self, *_: object) -> None:
-        if self._waiting:
-            self._clock.at(self._clock.now(), partial(self._waiting.popleft().resolve, None))
-        else:
-            self._free += 1
-
-
-@dataclass
-class _Requests:
-    """One analyst's requests that have no answer yet."""
-
-    queue: _Queue
-    dry_runs: int = 0
+        self.leave()
 
 
 class AnalystLimits:
-    def __init__(self, clock: Clock, fleet: Fleet, usage: Usage, sky: Sky) -> None:
-        self._clock, self._fleet, self._usage = clock, fleet, usage
+    def __init__(
+        self, clock: Clock, fleet: Fleet, usage: Usage, sky: Sky, workers: Callable[[], int]
+    ) -> None:
+        self._clock, self._fleet, self._usage, self._workers = clock, fleet, usage, workers
         self._fair_share = FairShare(fleet, usage, sky)
-        self._requests: dict[str, _Requests] = {}
-        self._dry_runs, self._checks = _Queue(clock, at_once=1), _Queue(clock, at_once=1)
+        self._queues: dict[str, _Queue] = {}
+        """The queue of each analyst who has a submission without an answer."""
+        self._open_dry_runs = Counter[str]()
+        self._dry_runs, self._checks = _Queue(clock), _Queue(clock)
+
+    def planned_at_once(self) -> int:
+        """Return how many of one analyst's jobs may be planned at once just now."""
+        return max(PLANNED_AT_ONCE, (self._workers() - PLANNED_AT_ONCE) // max(1, len(self._queues)))
 
     @asynccontextmanager
-    async def turn(self, who: Principal, key: str) -> AsyncIterator[None]:
+    async def turn(self, who: Principal, key: str, *, is_urgent: bool) -> AsyncIterator[None]:
         """Wait in the analyst's own queue, and keep a turn in it. An operator has no queue."""
-        async with nullcontext() if who.quota is None else self._requests_of(who).queue:
-            yield
-            if not self._usage.has_plan(key):
-                self._usage.discount(key)
+        if who.quota is not None:
+            queue = self._queues.setdefault(who.name, _Queue(self._clock, self.planned_at_once))
+            await queue.enter(is_urgent=is_urgent)
+        yield
+        if not self._usage.has_plan(key):
+            self._usage.discount(key)
+        if who.quota is not None:
+            queue.leave()
+            if not queue.running:
+                del self._queues[who.name]
 
     async def count(self, who: Principal, job: Job, start_s: float) -> None:
         """Count a job against its analyst's quota, or raise `OverLimit`. If its turn brings no plan, that is undone."""
@@ -99,26 +111,20 @@ class AnalystLimits:
         """
         if who.quota is None:
             return await quote(await self._start_of(job, received_s))
-        requests = self._requests_of(who)
-        if requests.dry_runs >= MAX_DRY_RUNS:
+        if self._open_dry_runs[who.name] >= MAX_DRY_RUNS:
             raise Busy
-        requests.dry_runs += 1
+        self._open_dry_runs[who.name] += 1
         try:
             start_s = await self._start_of(job, received_s)
             async with self._dry_runs:
                 await self._check(who.name, who.quota, job, start_s)
                 return await quote(start_s)
         finally:
-            requests.dry_runs -= 1
+            self._open_dry_runs[who.name] -= 1
 
     def _start_of(self, job: Job, received_s: float) -> Awaitable[float]:
         """Work out a job's start. That may be costly, so it comes after the limits on an analyst's requests."""
         return start_in_turns(job, self._fleet.epoch, received_s, self._clock)
-
-    def _requests_of(self, who: Principal) -> _Requests:
-        if who.name not in self._requests:
-            self._requests[who.name] = _Requests(_Queue(self._clock, PLANNED_AT_ONCE))
-        return self._requests[who.name]
 
     async def _check(self, name: str, quota: Quota, job: Job, start_s: float) -> None:
         """Raise `OverLimit` if the job would exceed a limit. Each check has a turn of the loop to itself."""
@@ -126,6 +132,13 @@ class AnalystLimits:
             await next_turn(self._clock)
         usage = self._usage
         _check_quota(name, quota, usage.data_of(job) / 1000, usage.jobs[name], usage.data_mb[name] / 1000)
+        if quota.has_share_of_storage and not self._fair_share.has_storage_for(name):
+            raise OverLimit(
+                "fair_share",
+                f"over your fair share: your jobs under way have {usage.data_mb[name] / 1000:,.0f} GB of data, and "
+                "the satellites' storage would leave less than that for other analysts. Wait for a job to end, cancel "
+                f"one, or ask an operator for `overfly token quota {name} --capture-gb N`",
+            )
         if share := self._fair_share.exhausted_share(name, job, max(start_s, self._clock.now())):
             raise OverLimit(
                 "fair_share",

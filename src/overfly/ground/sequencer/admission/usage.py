@@ -55,6 +55,7 @@ class Usage:
         self._is_ground_radio[ledger.resources.first[TRANSMITTER, : len(terminals)] + terminals] = True
         self.jobs, self.data_mb = Counter[str](), Counter[str]()
         """By owner: how many jobs count against the quota, and their data."""
+        self.all_data_mb = 0
         self._counted: dict[str, tuple[str, int]] = {}
         self._reserved: dict[str, _Reserved] = {}
         self._own: defaultdict[str, _Seconds] = defaultdict(dict)
@@ -73,6 +74,7 @@ class Usage:
             self._counted[job.key] = owner, (data_mb := self.data_of(job))
             self.jobs[owner] += 1
             self.data_mb[owner] += data_mb
+            self.all_data_mb += data_mb
 
     def discount(self, key: str) -> None:
         """Stop counting a job against its owner's quota, since it has ended or was not admitted."""
@@ -80,6 +82,7 @@ class Usage:
             owner, data_mb = self._counted.pop(key)
             self.jobs[owner] -= 1
             self.data_mb[owner] -= data_mb
+            self.all_data_mb -= data_mb
 
     def follow(self, record: JobRecord, job: Job, plan: Plan) -> None:
         """Count a job's latest plan, in place of its last. An ended job keeps its reservations until it is closed."""

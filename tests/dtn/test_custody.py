@@ -44,7 +44,7 @@ class Node:
         self._transcript: list[str] = []
         self._sent: dict[str, DataBundle] = {}
         self.links, self.store = (
-            Links(self, self, Bookings(self, small(), 1)),
+            Links(self, small(), self, Bookings(self, small(), 1)),
             Store(self, on_corrupt=lambda _: None),
         )
         self.custody = Custody(self, FLEET, self.links, self.store, self)

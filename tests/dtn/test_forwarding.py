@@ -39,7 +39,7 @@ def play(
     posts = {}
     for name, peer in OTHER.items():
         host = SimpleNamespace(name=name, now=lambda: NOW_S, transmit=lambda *sent: air.append(sent))
-        links = Links(host, SimpleNamespace(route=route), Bookings(host, small(), 1))
+        links = Links(host, small(), SimpleNamespace(route=route), Bookings(host, small(), 1))
         links.opened(Contact(peer, 0, 600, 100))  # Both have just started, and have missed no contact.
         links.is_cancelled = lambda peer, _: is_cancelled and peer.startswith("below")
         posts[name] = Forwarder(host, links, name, pytest.fail)
@@ -84,7 +84,7 @@ def test_a_control_bundle_left_over_from_a_sound_window_stays_with_that_peer(
         return (hop("elsewhere", 5000),) if "b" in avoid else (hop("b", 610),)
 
     host = SimpleNamespace(name="a", now=lambda: 600)
-    links = Links(host, SimpleNamespace(route=route), Bookings(host, small(), 1))
+    links = Links(host, small(), SimpleNamespace(route=route), Bookings(host, small(), 1))
     post = Forwarder(host, links, "a", pytest.fail)
     links.closed(Contact("b", 0, 600, 100), broken=False)
     post.review([ControlBundle("a", "b", 9000, b"", (hop("b", booked_s),))])

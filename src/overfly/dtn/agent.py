@@ -13,6 +13,7 @@ from overfly.dtn.forwarding import Forwarder
 from overfly.dtn.index import Held
 from overfly.dtn.links import Links
 from overfly.dtn.store import Store
+from overfly.model.almanac import FIRST_VERSION
 from overfly.model.bundles import Bundle, ControlBundle, DataBundle
 from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND, Fleet
@@ -35,7 +36,7 @@ class Agent(CustodyOwner):
         self.almanac_keeper = AlmanacKeeper(host, fleet, contacts.almanac)
         self.router = Router(fleet, contacts)
         self.bookings = Bookings(host, fleet, contacts.bookable_antennas.get(host.name, 1))
-        self.links = Links(host, self.router, self.bookings)
+        self.links = Links(host, fleet, self.router, self.bookings)
         self.store = Store(
             host,
             self._report_corrupt_piece,
@@ -85,8 +86,15 @@ class Agent(CustodyOwner):
         """Return the keys of the jobs whose data this node stores. Subclasses add those that they run or control."""
         return list(self.store.jobs)
 
-    def would_point(self, added_in: int, start_s: float) -> bool:
-        return self.almanac_keeper.heard_s(added_in) < start_s - self.fleet.pointing_s
+    @property
+    def is_drained(self) -> bool:
+        return self.host.name in self.fleet.leaving and not self.store.jobs
+
+    def would_point(self, added_in: int, contact: Contact) -> bool:
+        if any(self.fleet.has_retired(end, contact.end_s) for end in (self.host.name, contact.peer)):
+            return False
+        heard_s = self.almanac_keeper.heard_s(added_in)
+        return added_in == FIRST_VERSION or heard_s < contact.start_s - self.fleet.pointing_s
 
     def link_up(self, contact: Contact) -> None:
         self.linked_s = self.host.now()
@@ -104,6 +112,8 @@ class Agent(CustodyOwner):
         """
         broken = broken and not self.links.is_cancelled(contact.peer, contact.start_s)
         is_unanswered = contact.is_booked and contact.peer not in self.links.up
+        # A peer that is leaving may have heard of its retirement before this node has.
+        is_unanswered |= broken and self.fleet.leaving.get(contact.peer, math.inf) < contact.end_s
         if is_unanswered:
             broken = self.custody.waits_for(contact)
         cut_until_s = contact.end_s if contact.peer in self.links.up else 0

@@ -246,7 +246,10 @@ class Custody:
         if onward and onward.detours and (reserved := self._reserved_route(piece, onward)):
             # A copy of the route makes this a new transit, as any other receipt does.
             onward, detour = replace(reserved), onward
-        if self._owner.wants(piece.output) and self._has_room(data_bundle):
+        is_welcome = self._host.name not in (
+            self._fleet.leaving if source_route.detours else self._fleet.retired
+        )
+        if is_welcome and self._owner.wants(piece.output) and self._has_room(data_bundle):
             origin = source_route.origin
             relayed_from = None if origin in (peer, self._host.name) else (origin, source_route.issued_s)
             held = self._store.take(piece, data, peer, onward, self._links.closes_s(peer), relayed_from)

@@ -7,6 +7,7 @@ from overfly.contacts.routes import Router
 from overfly.dtn.bookings import Bookings
 from overfly.model.bundles import Bundle
 from overfly.model.contact import Contact
+from overfly.model.fleet import Fleet
 from overfly.model.plan import Hop, Route
 from overfly.model.ports import Host
 
@@ -20,8 +21,8 @@ _REMEMBER_S = 86_400
 
 
 class Links:
-    def __init__(self, host: Host, router: Router, bookings: Bookings) -> None:
-        self._host = host
+    def __init__(self, host: Host, fleet: Fleet, router: Router, bookings: Bookings) -> None:
+        self._host, self._fleet = host, fleet
         self._router = router
         self.bookings = bookings
         self._last: dict[str, Contact] = {}
@@ -31,15 +32,19 @@ class Links:
         self._opened_s: dict[str, float] = {}
         self._cancelled: set[tuple[str, float]] = set()
         """The peer and the start of each crosslink that this node has cancelled."""
-        self.on_line: Collection[str] = ()
-        """The peers that are reached over a line, and not by radio."""
+        self._transmit_on_line: Callable[[str, Bundle], None] | None = None
 
-    def add_line(self, stations: Collection[str], transmit: Callable[[str, Bundle], None]) -> None:
-        """Give a station its line to the other `stations`. That is always open, and `transmit` sends over it."""
-        self.on_line, self._transmit_on_line = stations, transmit
+    def add_line(self, transmit: Callable[[str, Bundle], None]) -> None:
+        """Give a station its line to the others. That is always open, and `transmit` sends over it."""
+        self._transmit_on_line = transmit
+
+    @property
+    def on_line(self) -> Collection[str]:
+        """The peers that are reached over a line, and not by radio."""
+        return self._fleet.working_stations if self._transmit_on_line else ()
 
     def transmit(self, peer: str, bundle: Bundle) -> None:
-        (self._transmit_on_line if peer in self.on_line else self._host.transmit)(peer, bundle)
+        ((peer in self.on_line and self._transmit_on_line) or self._host.transmit)(peer, bundle)
 
     def cancel(self, contact: Contact) -> None:
         """Do not point for a standing crosslink, and route nothing over it."""
@@ -100,15 +105,17 @@ class Links:
     def find(self, destination: str, at_s: float, size_mb: float, avoid: Collection[str]) -> Route | None:
         """Return the route from this node that reaches `destination` earliest, leaving at `at_s`, or None.
 
-        The route avoids the nodes in `avoid` and the peers whose contacts failed recently. If no such route exists,
-        it may pass through them.
+        The route avoids the nodes in `avoid`, those that are leaving, and the peers whose contacts failed recently. If
+        no such route exists, it may pass through them.
         """
         now_s = self._host.now()
         suspected = {peer for peer, missed_s in self.missed_s.items() if now_s - missed_s < SUSPECT_S}
-        suspected = suspected.union(avoid) - {destination, self._host.name}
+        suspected = suspected.union(avoid, self._fleet.leaving) - {destination, self._host.name}
         route = self._first_live(destination, at_s, size_mb, suspected)
         if route is None and suspected:
-            route = self._first_live(destination, at_s, size_mb, ())
+            route = self._first_live(
+                destination, at_s, size_mb, self._fleet.retired.keys() - {self._host.name}
+            )
         return route
 
     def _first_live(

@@ -45,7 +45,7 @@ class ComputingStation(StationCore, Worker):
         super().__init__(host, fleet, contacts)
         self.line = Line(host, fleet, self.tell)
         self._sender = ProductSender(host, self.line, self.calls, self.products, self.send_product)
-        self.links.add_line({station.name for station in fleet.stations}, self._transmit)
+        self.links.add_line(self._transmit)
         # A line has no contacts, so a signal may outlast a restart. It must not then match another piece's number.
         self.custody.sequence = round(1000 * self.boot_s) << 20
         self._unreported: set[str] = set()

@@ -1,6 +1,7 @@
 """Ground control for one term, as its site sees it. Each message goes to the sequencer, or to the shard of its key."""
 
 from collections.abc import Awaitable
+from functools import partial
 
 from overfly.ground.bugs import RemoteBug
 from overfly.ground.network import messages as msg
@@ -8,6 +9,7 @@ from overfly.ground.network.tickets import Overtaken
 from overfly.ground.records.writer import Deposed
 from overfly.ground.sequencer.admission.crowding import Crowding
 from overfly.ground.sequencer.sequencer import Sequencer, SequencerCall
+from overfly.ground.sequencer.versions import OtherRoster
 from overfly.ground.site_parts import SiteParts
 from overfly.ground.stream.messages import Call
 from overfly.model.errors import Unavailable
@@ -19,12 +21,19 @@ class Leader:
     def __init__(self, site: SiteParts, term: int) -> None:
         self._tell = site.tell
         self._crowding = Crowding(site.host, site.membership.first_tries)
-        self.sequencer = Sequencer(site, term)
+        self._make_sequencer = partial(Sequencer, site, term)
+        self._start_over()
+
+    def _start_over(self) -> None:
+        self.sequencer = self._make_sequencer()
         self.state, self.term = self.sequencer.state, self.sequencer.state.term
 
     async def recover(self) -> None:
         try:
             await self.sequencer.recover()
+        except OtherRoster:
+            self._start_over()
+            await self.recover()
         except Unavailable:
             self.term.resign()
             raise

@@ -136,7 +136,10 @@ class SiteCore(StationCore):
         return list(self.leader.sequencer.jobs.saved) if self.leader else super().jobs()
 
     def handle(self, message: msg.Message) -> None:
+        hardware = self.fleet.capabilities
         super().handle(message)
+        if isinstance(message, msg.Versions) and self.leader and self.fleet.capabilities != hardware:
+            self.leader.term.resign()  # Only a later leader can have sent that.
         if isinstance(message, msg.Heartbeat):
             self._election.hear(message)
         if isinstance(message, msg.Admit) and self.calls.is_repeat(message.caller, message.call_id):

@@ -165,7 +165,8 @@ class StationCore(Agent):
             is_past_founding=not self.membership.is_founding,
             cannot_keep=self.products.places_given_up(),
             is_first_start=self.is_first_start,
-            almanac=self.almanac.digest,
+            almanac=self.almanac.stamp,
+            is_drained=self.is_drained,
         )
 
     def _is_booked(self, booked: BookedPass) -> bool:
@@ -365,7 +366,9 @@ class StationCore(Agent):
     def send_heartbeat(self) -> None:
         beat, leader = self.heartbeat(), self.membership.leader
         if self.host.name in self.fleet.sites:
-            stations = [station.name for station in self.fleet.stations]
+            stations = [
+                one.name for one in self.fleet.stations if not self.fleet.has_retired(one.name, beat.sent_s)
+            ]
         else:
             stations = [leader] if leader else []
         for station, encoded in self._encoded(beat, stations).items():

@@ -408,9 +408,12 @@ class Fleet(Struct, frozen=True, dict=True):
         vars(self).clear()
         vars(self).update(names=roster.names, index=roster.index, capabilities=roster.capabilities)
 
+    def has_retired(self, node: str, time_s: float) -> bool:
+        return self.retired.get(node, math.inf) < time_s
+
     def serves(self, node: str, time_s: float) -> bool:
         """Return whether a node of the roster has joined by a time, and has not retired before it."""
-        return self.joined.get(node, -math.inf) <= time_s <= self.retired.get(node, math.inf)
+        return self.joined.get(node, -math.inf) <= time_s and not self.has_retired(node, time_s)
 
     def off_duty(self, time_s: float) -> set[str]:
         """Return the nodes that take no new work, since they have yet to join or have been told to leave."""
@@ -580,6 +583,10 @@ class Fleet(Struct, frozen=True, dict=True):
 
     def is_station(self, name: str) -> bool:
         return self.index.get(name, -1) >= len(self.satellites)
+
+    @cached_property
+    def ground_addresses(self) -> frozenset[str]:
+        return frozenset((GROUND, *(station.name for station in self.stations)))
 
     def is_on_ground(self, address: str) -> bool:
         return address == GROUND or self.is_station(address)

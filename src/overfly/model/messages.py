@@ -341,9 +341,11 @@ class Telemetry(Message, frozen=True, tag=0):
     is_first_start: bool = False
     """Whether the sender's host had never run it before `boot_s`. The hosts of a cluster start at any time."""
     almanac: int = FIRST_DIGEST
-    """The digest of the versions of the fleet that the satellite has."""
+    """The stamp of the satellite's almanac."""
     shares_exposures: bool = False
     """Whether the sender's software can take one exposure for several jobs."""
+    is_drained: bool = False
+    """Whether the sender knows that it is leaving the fleet, and holds no job's data."""
 
 
 COMPRESS_FROM_BYTES = 8000

@@ -256,7 +256,7 @@ class Node(Protocol):
     def timed(self, contact: Contact, rate_share: float) -> None:
         """Note the share of its planned rate that a contact has carried. It is told once, after bytes have crossed."""
 
-    def would_point(self, added_in: int, start_s: float) -> bool:
+    def would_point(self, added_in: int, contact: Contact) -> bool:
         """Return whether the node has heard in time of the version of the fleet that has added a contact."""
 
 

@@ -20,7 +20,7 @@ The urgent job itself may give up work at shorter notice. It then counts as repa
 
 import math
 from collections import Counter
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Sequence
 from contextlib import ExitStack
 
 import numpy as np
@@ -28,7 +28,7 @@ from msgspec.structs import replace
 
 from overfly.contacts.plan import ContactPlan
 from overfly.contacts.routes import Router
-from overfly.model.almanac import Almanac
+from overfly.model.almanac import Almanac, FleetVersion
 from overfly.model.fleet import Fleet
 from overfly.model.plan import (
     NO_GAIN,
@@ -60,11 +60,22 @@ class Proposer:
         self._fleet, self._policy = fleet, fleet.policy.moves
         self._notice_s = self._policy.notice_s + fleet.settings.command_guard_s
         self.almanac = Almanac()
-        contacts = contacts.following(self.almanac)
+        self._contacts = contacts.following(self.almanac)
+        self.discard_damaged_contacts = contacts.discard_damaged
+        self._fit()
+
+    def _fit(self) -> None:
+        fleet, contacts = self._fleet, self._contacts
         self._planner, self._router = Planner(fleet, contacts), Router(fleet, contacts)
         self.ledger = self._planner.ledger
         self._patience = Patience(fleet, self._planner.sky, self.ledger)
-        self.discard_damaged_contacts = contacts.discard_damaged
+
+    def follow(self, versions: Sequence[FleetVersion]) -> None:
+        """Plan by these versions. Other nodes or hardware come only with a new term, while the ledger is empty."""
+        self.almanac.set(versions)
+        if (roster := self.almanac.roster(self._fleet)).capabilities != self._fleet.capabilities:
+            self._fleet = roster
+            self._fit()
 
     def propose(self, request: PlanRequest) -> Proposal:
         """Plan the job in `request`, and any jobs that make way for it. The ledger is left as it was."""

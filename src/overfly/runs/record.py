@@ -19,8 +19,9 @@ from typing import Any
 import msgspec
 
 from overfly.contacts.plan import ContactPlan
-from overfly.model.almanac import FIRST_VERSION, FleetVersion
+from overfly.model.almanac import FIRST_VERSION, Almanac, FleetVersion
 from overfly.model.errors import InputError
+from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import copy_fleet, load_fleet
 from overfly.runs.events import EventLog, read_events
 from overfly.runs.history import HistoryEntry
@@ -143,7 +144,8 @@ class Record:
                 ("pointed", "link_cancelled", "started", "fleet_changed", "fleet_heard"),
             )
         )
-        (added_s, unanswered), cancelled = self._booked_passes(events), _cancelled_links(events)
+        fleet = plan.fleet if plan else load_fleet(self.folder / FLEET)
+        (added_s, unanswered), cancelled = self._booked_passes(events, fleet), _cancelled_links(events)
         versions = _Versions(plan, events) if plan and plan.almanac.versions else None
         for row in [row for row in added_s if plan and not plan.allows_pass(*row[:4])]:
             unanswered.append(row)
@@ -152,6 +154,8 @@ class Record:
             file.write("a,b,start_s,end_s,mbps,control_mb,added_s\n")
             for row in heapq.merge(rows, sorted(added_s, key=lambda row: (row[2], row)), key=itemgetter(2)):
                 a, b, start_s, end_s, mbps = row
+                if versions and versions.has_retired_end(row):
+                    continue
                 if peers := [(x, y) for x, y in ((a, b), (b, a)) if (y, x, start_s) in cancelled]:
                     unanswered += [(*ends, start_s, end_s, mbps) for ends in peers if len(peers) == 1]
                     continue
@@ -167,7 +171,9 @@ class Record:
         lines = (",".join(map(str, row)) + "\n" for row in sorted(unanswered, key=lambda row: (row[2], row)))
         (self.folder / UNANSWERED).write_text("a,b,start_s,end_s,mbps\n" + "".join(lines), encoding="utf-8")
 
-    def _booked_passes(self, events: list[dict[str, Any]]) -> tuple[dict[_Row, float], list[_Row]]:
+    def _booked_passes(
+        self, events: list[dict[str, Any]], fleet: Fleet
+    ) -> tuple[dict[_Row, float], list[_Row]]:
         """Return each booked pass that both ends pointed for, with when ground control decided on it, and those that
         only the satellite pointed for.
 
@@ -178,7 +184,6 @@ class Record:
             for e in events
             if e["event"] == "pointed"
         }
-        fleet = load_fleet(self.folder / FLEET)
         added_s, unanswered = dict[_Row, float](), list[_Row]()
         for (a, b, start_s, end_s), known_s in pointed.items():
             row = a, b, start_s, end_s, fleet.ground_link.down_mbps
@@ -232,6 +237,9 @@ class _Versions:
         self._committed_s: dict[int, float] = {}
         self._heard: defaultdict[tuple[str, int], list[tuple[float, float]]] = defaultdict(list)
         """For a node and a version, when the node heard of it, and when it was next restarted."""
+        settled = Almanac(plan.almanac.versions)
+        settled.settle({e["version"]: e["settled_s"] for e in events if e.get("settled_s") is not None})
+        self._roster = settled.roster(plan.fleet)
         restarts_s: dict[str, float] = {}
         for e in reversed(sorted(events, key=itemgetter("t"))):  # noqa: C413 (simultaneous events are reversed too)
             if e["event"] == "started":
@@ -242,6 +250,9 @@ class _Versions:
                 self._heard[e["node"], e["version"]].append(
                     (e["heard_s"], restarts_s.get(e["node"], math.inf))
                 )
+
+    def has_retired_end(self, row: _Row) -> bool:
+        return any(self._roster.has_retired(node, row[3]) for node in row[:2])
 
     def added(self, row: _Row) -> tuple[float, list[tuple[str, str]]] | None:
         """If a later version has added a contact, return when, and each end that pointed for it with its peer."""

@@ -87,7 +87,6 @@ class CopyKeeper:
         self._is_look, self._is_unanswered = is_look, is_unanswered
         self._host, self._fleet, self._has_never_left = host, fleet, has_never_left
         self._links, self._store, self._custody = links, store, custody
-        self._stations = {GROUND, *(station.name for station in fleet.stations)}
         self._offered: dict[Contact, dict[Held, float]] = {}
         """When a spare of each piece was last offered, on each contact that is up."""
         self._wants: dict[Held, _Want] = {}
@@ -145,6 +144,10 @@ class CopyKeeper:
         for held in alone:
             held.seen_alone()
         self.review()
+
+    @property
+    def _stations(self) -> frozenset[str]:
+        return self._fleet.ground_addresses
 
     def link_up(self, contact: Contact) -> None:
         if contact.peer not in self._stations:

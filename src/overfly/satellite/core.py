@@ -154,7 +154,9 @@ class SatelliteCore(Worker):
             self.custody.review()
 
     def send_to_ground(self, telemetry: Telemetry) -> None:
-        telemetry = replace(telemetry, almanac=self.almanac.digest)
+        telemetry = replace(
+            telemetry, almanac=self.almanac.stamp, is_drained=self.is_drained and not telemetry.stored_mb
+        )
         self.forwarder.send(GROUND, self._signer.sign(self.host.name, telemetry))
 
     def timed(self, contact: Contact, rate_share: float) -> None:

@@ -183,15 +183,17 @@ class Radios:
         """Have both ends decide on each added contact of the next period, in time for the other end to learn of it."""
         for row in self._contacts.rows(from_s, from_s + AHEAD_S):
             is_here = row[0] in self._machines or row[1] in self._machines
-            if is_here and (added_in := self._contacts.added_in(*row[:4])) > FIRST_VERSION:
+            may_have_left = not self._fleet.leaving.keys().isdisjoint(row[:2])
+            if is_here and ((added_in := self._contacts.added_in(*row[:4])) > FIRST_VERSION or may_have_left):
                 self._timeline.at(row[2] - 1.5 * self._tick_s, partial(self._point_if_heard, row, added_in))
 
     def _point_if_heard(self, row: Row, added_in: int) -> None:
         a, b, start_s, end_s, mbps = row
         for node, peer in ((a, b), (b, a)):
-            if node in self._machines and not self._machines[node].core.would_point(added_in, start_s):
+            contact = Contact(peer, start_s, end_s, mbps)
+            if node in self._machines and not self._machines[node].core.would_point(added_in, contact):
                 self._unaware.add((node, peer, start_s))
-                self.cancel(node, Contact(peer, start_s, end_s, mbps))
+                self.cancel(node, contact)
 
     def _open(self, rows: list[Row], *, first: bool = True) -> None:
         """Open each contact in `rows` whose two nodes are both reachable, and schedule a retry for each of the others.

@@ -63,7 +63,8 @@ class InlineReplicas:
             self._planners[change.site] = Proposer(self._fleet, self._contacts)
         else:
             self._planners[change.site].ledger.apply(change.reservations)
-            self._planners[change.site].almanac.hear(change.versions)
+        if change.versions:
+            self._planners[change.site].follow(change.versions)
 
     def start(self, site: str, request: PlanRequest) -> Callable[[], Result]:
         return partial(_decode_result, self.answer(codec.encode_bare(_Question([], site, request))))

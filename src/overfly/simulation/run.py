@@ -15,6 +15,7 @@ from overfly.contacts.plan import ContactPlan
 from overfly.ground.workers import workers_wanted
 from overfly.imaging.imager import check_ops
 from overfly.imaging.registry import not_installed
+from overfly.model.almanac import Almanac
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet, with_files_copied
 from overfly.model.future import spawn
@@ -131,9 +132,10 @@ class Simulation:
         fleet = load_fleet(scenario.fleet_path)
         check_ops(fleet, stand_ins=True)
         workload = read_workload(scenario.workload_path)
-        faults = read_faults(scenario.faults_path, fleet)
         variation = read_variation(scenario.faults_path)
         changes = read_changes(scenario.changes_path, fleet)
+        roster = Almanac(versions := versions_of(changes)).roster(fleet)
+        faults = read_faults(scenario.faults_path, roster)
         self.record = record = Record.create(
             scenario.out,
             scenario.fleet_path,
@@ -146,11 +148,10 @@ class Simulation:
         if fleet.scenes or (fleet.weather and fleet.weather.grib):
             scenes = self._held.enter_context(TemporaryDirectory(prefix="overfly-"))
             fleet = with_files_copied(fleet, Path(scenes))
-        events = ShardLogs(fleet, record)
+        events = ShardLogs(roster, record)
         self.world = world = World(
-            fleet, contacts or ContactPlan(fleet), events, seed, noise, variation, speed
+            fleet, contacts or ContactPlan(fleet), events, seed, noise, variation, speed, versions
         )
-        world.contacts.almanac.set(versions_of(changes))
         self._operator = Operator(world.timeline, world.hand_in, fleet.sites, changes)
         self.injector = Injector(world, faults)
         self.analysts = Analysts(
@@ -172,7 +173,7 @@ class Simulation:
             )
             contact_worker.ask(self.limit_s - MAX_TAIL_S + CONTACTS_AHEAD_S)
             warm_up()
-            replicas = ForkedReplicas(world.fleet, world.contacts, processes.planners)
+            replicas = ForkedReplicas(world.fleet.first, world.contacts, processes.planners)
             world.replicas = forked.enter_context(closing(replicas))
         if processes.partitions:
             partitions = Partitions(world, self.injector, self.record, processes.partitions, processes.spins)

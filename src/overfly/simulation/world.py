@@ -10,7 +10,7 @@ from overfly.ground.service.jobs import JobService
 from overfly.ground.site import SiteCore, site_core, station_core
 from overfly.ground.station import StationCore
 from overfly.imaging.computer import OnBoardComputer
-from overfly.model.almanac import Almanac
+from overfly.model.almanac import Almanac, FleetVersion
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future, spawn
 from overfly.model.job import Answer
@@ -47,10 +47,12 @@ class World:
         noise: Noise | None = None,
         variation: Variation = EXACT,
         speed: float = NOMINAL_SPEED,
+        versions: Sequence[FleetVersion] = (),
     ) -> None:
-        self.fleet = fleet
-        self.contacts = contacts = contacts.following(Almanac())
+        self.contacts = contacts = contacts.following(Almanac(versions))
         """The contacts as they really are. Its almanac has each version whether or not any node has heard of it."""
+        self.fleet = fleet = contacts.almanac.roster(fleet)
+        """It has all nodes of all versions. One that joins later is switched on from the start, and has no contacts."""
         self.events = events
         self.variation = variation
         self.timeline = Timeline(speed)
@@ -66,7 +68,7 @@ class World:
         """How long the next message between a sequencer and a shard takes, if any time. Set it before the start."""
         self.costs: Costs | None = None
         """What ground control's work costs, if it takes any time. Set it before the start."""
-        self.replicas: Replicas = InlineReplicas(fleet, contacts)
+        self.replicas: Replicas = InlineReplicas(fleet.first, contacts)
         self.plug_ins = SimulatedPlugIns(fleet, self.timeline)
         self.radios = Radios(fleet, contacts, self.timeline, self.machines, self.randomness, variation)
         self.terrestrial = Terrestrial(self.timeline, self.machines, self.randomness)
@@ -110,7 +112,7 @@ class World:
     def hand_in(self, site: str, change: FleetChange) -> Future[Answer | None]:
         """Send an operator's change of the fleet to `site`, as `call` does for an analyst's call."""
         return self._ask(
-            site, lambda core, is_waiting, _: core.operators.change_orbits(change.version, is_waiting)
+            site, lambda core, is_waiting, _: core.operators.change_orbits(change.draft, is_waiting)
         )
 
     def _ask(
@@ -145,7 +147,9 @@ class World:
         )
         self.machines[name] = machine
         machine.plug_ins, machine.costs = self.plug_ins, self.costs
-        machine.true_orbits, contacts = self.contacts.almanac, self.contacts.following(Almanac())
+        machine.true_orbits = self.contacts.almanac
+        contacts = self.contacts.as_of(machine.true_orbits.joined_in(name))
+        fleet = contacts.almanac.living(self.fleet)
         machine.computer = OnBoardComputer(machine, self.fleet, self.variation)
         if name in self.fleet.sites:
             machine.records = SiteRecords(self.cluster, machine, self.timeline, self.randomness)
@@ -153,12 +157,12 @@ class World:
                 machine, self.fleet, self.replicas, self.plan_ms, self.planning_delay_s
             )
             machine.shards = SimulatedShards(machine, self.fleet, self.contacts, self.stream_delay_wall_s)
-            machine.core = site_core(machine, self.fleet, contacts)
+            machine.core = site_core(machine, fleet, contacts)
         elif self.fleet.is_station(name):
-            machine.core = station_core(machine, self.fleet, contacts)
+            machine.core = station_core(machine, fleet, contacts)
         else:
             machine.gauge = self._gauges[name]
-            machine.core = SatelliteCore(machine, self.fleet, contacts)
+            machine.core = SatelliteCore(machine, fleet, contacts)
         if isinstance(machine.core, StationCore):
             machine.listen(machine.core)
         return machine

@@ -38,7 +38,7 @@ class FleetState:
         """The control site that holds this estimate."""
         self.fleet, self.contacts, self.membership, self.term = fleet, contacts, membership, term
         self.detector = FailureDetector(fleet.policy.detection, {})
-        self.outages = Outages()
+        self.outages = Outages(fleet)
         self.cancelled = CancelledLinks()
         self.orbits = OrbitReview(fleet, contacts)
         self.stores = StoreReports()
@@ -126,7 +126,11 @@ class FleetState:
         if self.now_s < self.wall(SILENT_WALL_S):
             return set()  # The fleet has only just started, and a first heartbeat may still be on its way.
         led_s, heard_s = self.term.confirmed_s - self.wall(2 * BEAT_WALL_S), self.membership.heard_s
-        silent = {station for station in self.membership.silent() if heard_s(station) <= led_s}
+        silent = {
+            station
+            for station in self.membership.silent()
+            if heard_s(station) <= led_s and self.fleet.serves(station, self.now_s)
+        }
         if self.now_s - self.term.since_s < self.wall(SILENT_WALL_S):
             # Other stations send heartbeats only once they know the new leader.
             silent.intersection_update(self.fleet.sites)
@@ -139,7 +143,10 @@ class FleetState:
 
     def down(self) -> dict[str, float]:
         """Return the nodes that are down or unreachable, and since when."""
-        return self.silent_since_s() | self.detector.down
+        down = self.silent_since_s() | self.detector.down
+        for node in self.fleet.retired:
+            down.pop(node, None)
+        return down
 
     def to_avoid(self) -> frozenset[str]:
         """Return the nodes that no new plan or route should rely on."""
@@ -147,7 +154,9 @@ class FleetState:
             c.peer for c in self.detector.broken_contacts(self.now_s) if not self.fleet.is_station(c.peer)
         )
         return frozenset(
-            self.unreachable_stations().union(self.detector.suspected, broken, self.stores.overfull)
+            self.unreachable_stations().union(
+                self.detector.suspected, broken, self.stores.overfull, self.fleet.off_duty(self.now_s)
+            )
         )
 
     def doubts(self, node: str, since_s: float) -> bool:

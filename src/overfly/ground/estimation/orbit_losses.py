@@ -4,7 +4,8 @@ Nearly every refresh slows some crosslinks and moves some access windows by a fr
 a plan leaves a guard time after each hop and each capture, and only what no longer fits with that is lost.
 """
 
-from collections.abc import Iterable, Mapping
+import math
+from collections.abc import Mapping, Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -70,9 +71,18 @@ class OrbitReview:
             {satellite: loss for satellite, way in uplinks.items() if (loss := self._loss(versions, way))},
         )
 
-    def unaware(self, plans: Iterable[Plan], behind: Mapping[str, int]) -> set[str]:
-        """Return the satellites that would not point for a contact of `plans`, by their versions in `behind`."""
-        return {
+    def unaware(self, plans: Sequence[Plan], behind: Mapping[str, int]) -> set[str]:
+        """Return the satellites that would not point for a contact of `plans`, by their versions in `behind`.
+
+        Add the nodes of which one of a plan's satellites has not heard, since it would reject a route that names them.
+        """
+        strangers = {
+            node
+            for nodes in (map(Plan.nodes, plans) if behind and self._fleet.joined else ())
+            for node in nodes & self._fleet.joined.keys()
+            if self._almanac.joined_in(node) > min(behind.get(other, math.inf) for other in nodes)
+        }
+        return strangers | {
             end
             for plan in (plans if behind else ())
             for sender, hop in plan.hops()

@@ -6,6 +6,7 @@
   needed until the delivery.
 - Both ends of a contact are needed from when it opens, even if that is before the plan's commands leave. A contact that
   one end has missed counts as broken for all of its length.
+- A node that is leaving the fleet has an outage without end.
 - An announcement is not a fault. It makes no node count as down, and excuses no late job.
 """
 
@@ -15,6 +16,7 @@ from typing import NamedTuple
 
 from overfly.ground.records.schema import read_all
 from overfly.model import codec
+from overfly.model.fleet import Fleet
 from overfly.model.outage import PlannedOutage
 from overfly.model.plan import CommandRoute, Plan, Route
 from overfly.model.ports import Records
@@ -43,7 +45,8 @@ async def read_outages(records: Records) -> list[PlannedOutage]:
 class Outages:
     """The leader's copy of the planned outages in the records."""
 
-    def __init__(self) -> None:
+    def __init__(self, fleet: Fleet) -> None:
+        self._fleet = fleet
         self._of: dict[str, dict[float, PlannedOutage]] = {}
 
     def __iter__(self) -> Iterator[PlannedOutage]:
@@ -61,7 +64,9 @@ class Outages:
 
     def crossing(self, plan: Plan, now_s: float) -> dict[str, float]:
         """Return the nodes that have a planned outage while `plan` needs them, and when each becomes unusable."""
-        return self._crossing(_needs(plan), max(now_s, plan.uplink_s)) if self._of else {}
+        return (
+            self._crossing(_needs(plan), max(now_s, plan.uplink_s)) if self._of or self._fleet.leaving else {}
+        )
 
     def crossing_route(self, way: CommandRoute, now_s: float) -> dict[str, float]:
         """Return the nodes on the route `way` that would forward a command during their planned outage.
@@ -73,6 +78,8 @@ class Outages:
     def _crossing(self, needs: Iterable[_Need], now_s: float) -> dict[str, float]:
         out_s: dict[str, float] = {}
         for node, to_s, opens_s in needs:
+            if max(now_s, leaves_s := self._fleet.leaving.get(node, math.inf) - MARGIN_S) <= to_s < math.inf:
+                out_s[node] = min(leaves_s, out_s.get(node, math.inf))
             for outage in self._of.get(node, {}).values():
                 leaves_s = outage.from_s - MARGIN_S
                 if max(now_s, leaves_s) <= to_s and min(now_s, opens_s) <= outage.until_s + MARGIN_S:

@@ -300,13 +300,15 @@ class JobController:
         return True
 
     def _notice_orbit_losses(self) -> bool:
-        """Log what new orbits have taken from the plan, and see to it. Return whether they have taken anything."""
+        """Log what a new version has taken from the plan, and see to it. Return whether it has taken anything."""
         losses = self._fleet_state.orbits.losses(self.live.plan)
         if losses.about:
             self._setbacks.log("orbit_changed", losses.about, self.live, lost=losses.for_log())
             self._commands.reroute(losses.commands)
             self._reviews.is_wanted = self._reviews.has_lost_for_good = True
-        return bool(losses.about)
+        if loses_a_node := not self._fleet_state.fleet.leaving.keys().isdisjoint(self.live.relied_on):
+            self._reviews.check_outages(self.live.plan)
+        return bool(losses.about) or loses_a_node
 
     def _reported(self, event: events.Reported) -> bool:
         node, report, plan = event.telemetry.node, event.report, self.live.plan

@@ -49,6 +49,7 @@ def vetted(fleet: Fleet, sender: str, encoded: bytes, now_s: float) -> msg.Messa
         raise Implausible("its message cannot be read") from None
     require(_stated_sender(message, sender) == sender, "it writes in another's name")
     if sender not in fleet.sites:
+        require(fleet.is_station(sender) and not fleet.has_retired(sender, now_s), "it is not in the fleet")
         _check_rights(message, sender)
         _check_content(fleet, sender, message, now_s)
     return message

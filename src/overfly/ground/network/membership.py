@@ -45,7 +45,7 @@ class Places(NamedTuple):
 class Membership:
     def __init__(self, host: Host, fleet: Fleet) -> None:
         self._host = host
-        self._sites = fleet.sites
+        self._fleet, self._sites = fleet, fleet.sites
         self._heard_s = dict.fromkeys((station.name for station in fleet.stations), -math.inf)
         """When each station was last heard, oldest first."""
         self._boot_s: dict[str, float] = {}
@@ -150,7 +150,7 @@ class Membership:
         sender, now_s = beat.station, self._host.now()
         hears_no_site = sender != self._host.name and {sender, *beat.unheard} >= set(self._sites)
         is_deaf = self._host.name in beat.unheard or hears_no_site
-        if not (is_deaf and self._is_recent(self._arrived_s[sender])):
+        if not (is_deaf and self._is_recent(self._arrived_s.get(sender, -math.inf))):
             self._deaf_since_s.pop(sender, None)
         self._arrived_s[sender] = now_s
         return is_deaf and not self._is_recent(self._deaf_since_s.setdefault(sender, now_s))
@@ -219,19 +219,26 @@ class Membership:
     def silent_since_s(self) -> dict[str, float]:
         """Return the stations that were heard and have fallen silent, and when each was missed."""
         silent_s = SILENT_WALL_S * self._host.speed
-        return {name: self._heard_s[name] + silent_s for name in self.silent() if name in self._boot_s}
+        return {
+            name: self._heard_s[name] + silent_s
+            for name in self.silent()
+            if name in self._boot_s and name not in self._fleet.retired
+        }
 
     def is_leaderless_since(self, time_s: float) -> bool:
         return self._led_s < time_s
 
     def heard_s(self, station: str) -> float:
-        return self._heard_s[station]
+        return self._heard_s.get(station, -math.inf)
 
     def boot_s(self, station: str) -> float:
         """Return when `station` last started, as far as this one has heard."""
         return self._boot_s.get(station, -math.inf)
 
     def silent(self) -> set[str]:
+        if len(self._heard_s) < len(self._fleet.stations):
+            joined = (one.name for one in self._fleet.stations if one.name not in self._heard_s)
+            self._heard_s = dict.fromkeys(joined, -math.inf) | self._heard_s
         return set(takewhile(lambda station: not self.hears(station), self._heard_s))
 
     @property

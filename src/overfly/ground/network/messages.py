@@ -95,9 +95,11 @@ class Heartbeat(codec.Message, frozen=True):
     is_repeat: bool = False
     """Whether it comes from the sender's stand-in, since the sender has been busy since `sent_s`."""
     almanac: int = FIRST_DIGEST
-    """The digest of the versions of the fleet that the sender has."""
+    """The stamp of the sender's almanac."""
     stood_s: tuple[float, ...] = ()
     """How much time each shard's clock of repeats has lost: see `repeat_clock.py`."""
+    is_drained: bool = False
+    """Whether the sender knows that it is leaving the fleet, and holds no job's data."""
 
 
 class Versions(codec.Message, frozen=True):

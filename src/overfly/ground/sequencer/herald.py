@@ -60,22 +60,32 @@ class Herald:
 
     def hear_station(self, beat: msg.Heartbeat) -> None:
         state = self._state
-        if beat.almanac != self._almanac.digest and state.now_s >= self._due_s.get(beat.station, -math.inf):
+        self._note_emptiness(beat.station, beat.sent_s, is_drained=beat.is_drained)
+        if beat.almanac != self._almanac.stamp and state.now_s >= self._due_s.get(beat.station, -math.inf):
             self._due_s[beat.station] = state.now_s + state.wall(CALL_WALL_S)
-            self._tell(beat.station, msg.Versions(self._word_after(self._almanac.number_of(beat.almanac))))
+            self._tell(beat.station, msg.Versions(self._word_after(self._almanac.number_by(beat.almanac))))
 
     def hear_satellite(self, telemetry: Telemetry) -> None:
-        if telemetry.almanac == self._almanac.digest:
+        self._note_emptiness(telemetry.node, telemetry.at_s, is_drained=telemetry.is_drained)
+        if telemetry.almanac == self._almanac.stamp:
             self._state.behind.pop(telemetry.node, None)
             self._overdue.discard(telemetry.node)
         elif telemetry.at_s >= self._state.detector.heard_s(telemetry.node):
-            self._note_behind(telemetry.node, self._almanac.number_of(telemetry.almanac))
+            self._note_behind(telemetry.node, self._almanac.number_by(telemetry.almanac))
+
+    def _note_emptiness(self, node: str, at_s: float, *, is_drained: bool) -> None:
+        if node in self._state.fleet.leaving:
+            self._state.emptiness[node] = max(
+                self._state.emptiness.get(node, (at_s, is_drained)), (at_s, is_drained)
+            )
 
     def weigh(self, witness: str, miss: MissedContact) -> bool:
         """Note a missed contact. Return False if it came only of an old almanac at either end."""
         state, peer = self._state, miss.peer
         if self._almanac.number_at(miss.at_s) == FIRST_VERSION:
             return True
+        if not state.fleet.serves(peer, miss.at_s + state.contacts.longest_s):
+            return False
         lately = state.contacts.of(witness, miss.at_s - REPORTED_S, miss.at_s)
         if (contact := next((c for c in reversed(lately) if c.peer == peer), None)) is None:
             return bool(miss.cut_until_s)
@@ -90,6 +100,7 @@ class Herald:
         return True
 
     def _note_behind(self, satellite: str, known: int) -> None:
+        known = max(known, self._almanac.joined_in(satellite))
         if self._state.behind.get(satellite) != known:
             self._state.behind[satellite] = known
             self._due_s.pop(satellite, None)
@@ -100,6 +111,9 @@ class Herald:
     async def _call_until_all_have_heard(self) -> None:
         state, round_s = self._state, max(self._state.fleet.settings.command_guard_s, 1)
         while state.behind and state.term.is_open:
+            for node in state.fleet.retired:
+                if not state.fleet.serves(node, state.now_s):
+                    state.behind.pop(node, None)
             busy_s, due = 0.0, [(self._due_s.get(name, -math.inf), name) for name in state.behind]
             for due_s, satellite in sorted(due, key=itemgetter(0))[:_PER_ROUND]:
                 if due_s <= state.now_s and busy_s < round_s:
@@ -123,11 +137,12 @@ class Herald:
     def _known_way(self, satellite: str, known: int) -> CommandRoute | None:
         """Return a route that ends on the first contact which word can reach, of those that version `known` has."""
         state, settings, avoid = self._state, self._state.fleet.settings, self._state.to_avoid()
+        strangers = {node for node in state.fleet.joined if self._almanac.joined_in(node) > known}
         for hour_s in range(0, MAX_LOOKAHEAD_S, 3600):
             for c in state.contacts.of(satellite, state.now_s + hour_s, state.now_s + hour_s + 3600):
                 if c.peer in avoid or state.contacts.added_in(satellite, c.peer, c.start_s, c.end_s) > known:
                     continue
-                if way := self._uplinks.router.route(c.peer, (satellite,)):
+                if way := self._uplinks.router.route(c.peer, (satellite, *strangers)):
                     at_s = max(
                         c.start_s + settings.open_guard_s, state.now_s, *(hop.end_s for hop in way.route)
                     )
@@ -136,4 +151,5 @@ class Herald:
         return None
 
     def _word_after(self, known: int) -> NewVersions:
-        return NewVersions(self._almanac.after(known), self._almanac.latest, self._state.term.since_s)
+        almanac = self._almanac
+        return NewVersions(almanac.after(known), almanac.latest, self._state.term.since_s, almanac.settled_s)

@@ -36,6 +36,8 @@ class FleetKeeper(FleetState):
         self._stores: dict[str, changes.StoreReported] = {}
         self.behind: dict[str, int] = {}
         """The satellites that have not confirmed the fleet's latest version, and the one that each is taken to have."""
+        self.emptiness: dict[str, tuple[float, bool]] = {}
+        """When each leaving node last spoke, and whether it was drained."""
 
     def publish(self, change: Change[_Effect]) -> _Effect:
         """Make a change here and in the replicas, and return its effect."""

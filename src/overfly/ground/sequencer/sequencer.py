@@ -29,6 +29,7 @@ from overfly.ground.records.writer import FencedWriter
 from overfly.ground.sequencer.admin import Admin
 from overfly.ground.sequencer.admission.admissions import Admissions
 from overfly.ground.sequencer.committer import Committer
+from overfly.ground.sequencer.draining import Draining
 from overfly.ground.sequencer.exchanges import Exchanges
 from overfly.ground.sequencer.fence import OrderFence
 from overfly.ground.sequencer.hearings import Hearings
@@ -109,7 +110,9 @@ class Sequencer:
         self._succession = Succession(host, state, shards, jobs, self.admissions)
         self._hearings = Hearings(state, writer)
         herald = Herald(host, state, uplinks, tell)
-        self._versions = Versions(host, state, writer, herald, jobs.saved)
+        self._versions = Versions(
+            host, state, writer, herald, Draining(state, uplinks, jobs.saved), jobs.saved
+        )
         self.watch = FleetWatch(
             host,
             state,

@@ -1,6 +1,9 @@
 """Commits new versions of the fleet, and has the planners, the shards and all nodes follow them.
 
-A version is in the records before anything else hears of it, and is never changed there.
+A version is in the records before anything else hears of it, and only its `settled_s` is filled in later.
+
+The ledger and the planners are laid out for one roster. So a leader that has committed other nodes or hardware ends its
+term, and stands again at once. The next term is built for the new roster, from the records, as after any handover.
 """
 
 import math
@@ -10,11 +13,14 @@ from operator import attrgetter
 from msgspec import json
 from msgspec.structs import replace
 
+from overfly.contacts.mending import NOTICE_S
 from overfly.ground.estimation.orbit_losses import OrbitReview
+from overfly.ground.estimation.outages import Outages
 from overfly.ground.network.messages import ChangeFleet, ChangeOrbits
 from overfly.ground.records.schema import VERSION, read_all
 from overfly.ground.records.writer import FencedWriter
 from overfly.ground.sequencer import manoeuvres
+from overfly.ground.sequencer.draining import ROUND_S, Draining
 from overfly.ground.sequencer.herald import Herald
 from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.sequencer.live_jobs import SavedJob
@@ -28,7 +34,8 @@ from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
 from overfly.model.job import Answer
 from overfly.model.plan import Plan
-from overfly.model.ports import Records, SiteHost, next_turn
+from overfly.model.ports import Records, SiteHost, next_turn, sleep
+from overfly.model.roster import RosterChange
 from overfly.orbits.doubts import ages_days, out_of_orbit
 from overfly.orbits.lru import LruCache
 
@@ -43,6 +50,10 @@ async def read_versions(records: Records, fleet: Fleet) -> list[FleetVersion]:
     ]
 
 
+class OtherRoster(Exception):
+    """The records have other nodes or hardware than this sequencer was built for. Its site has now taken them up."""
+
+
 class Versions:
     def __init__(
         self,
@@ -50,9 +61,11 @@ class Versions:
         state: FleetKeeper,
         writer: FencedWriter,
         herald: Herald,
+        draining: Draining,
         jobs: Mapping[str, SavedJob],
     ) -> None:
         self._host, self._state, self._writer, self._herald, self._jobs = host, state, writer, herald, jobs
+        self._draining, self._is_settling = draining, False
         self._doubts: LruCache[tuple[float, int], tuple[float, int]] = LruCache(1)
         self._planned: list[FleetVersion] = []
         """The drafts that wait: see `manoeuvres.py`."""
@@ -72,10 +85,17 @@ class Versions:
 
     def _find_doubts(self, _: object) -> tuple[float, int]:
         fleet, now_s = self._state.contacts.almanac.fleet_at(self._state.fleet, math.inf), self._state.now_s
+        fleet = replace(
+            fleet, satellites=tuple(one for one in fleet.satellites if one.name not in fleet.leaving)
+        )
         return 86_400 * max(ages_days(fleet, now_s).values(), default=0), len(out_of_orbit(fleet, now_s))
 
     async def recover(self) -> None:
         versions = await read_versions(self._host.records, self._state.fleet)
+        if self._needs_new_term(Almanac(versions)):
+            self._state.term.resign()
+            self._state.contacts.almanac.set(versions)
+            raise OtherRoster
         if versions or self._state.contacts.almanac.versions:
             self._follow(versions)
         self._planned = await manoeuvres.read_planned(self._host.records, self._state.fleet)
@@ -83,8 +103,28 @@ class Versions:
     def begin(self) -> None:
         """Ask the satellites what they know, since the leader before may not have reached them all."""
         if (almanac := self._state.contacts.almanac).versions:
-            self._herald.announce(almanac.latest)
+            fresh = sum(self._state.now_s < version.at_s + NOTICE_S for version in almanac.versions)
+            self._herald.announce(almanac.latest - fresh)
         self._await_manoeuvre()
+        self._state.term.spawn(self._settle_all)
+
+    def _needs_new_term(self, almanac: Almanac) -> bool:
+        return almanac.roster(self._state.fleet).capabilities != self._state.fleet.capabilities
+
+    async def _settle_all(self) -> None:
+        """Settle each version as soon as `draining.py` allows."""
+        if self._is_settling:
+            return
+        self._is_settling, state, almanac = True, self._state, self._state.contacts.almanac
+        while any(version.is_unsettled for version in almanac.with_nodes):
+            await sleep(self._host, ROUND_S)
+            async with self.mutex.held():
+                if not state.term.is_open:
+                    return
+                if settled_s := self._draining.settlements():
+                    (after := Almanac(almanac.versions)).settle(settled_s)
+                    await self._commit(after, self._planned, {})
+        self._is_settling = False
 
     async def change(self, asked: ChangeOrbits, also: dict[str, bytes]) -> Answer:
         """Answer with an `OrbitsChanged`. The new versions are written together with `also`."""
@@ -119,12 +159,16 @@ class Versions:
         if not asked.is_dry_run:
             await self._commit(after, planned, also)
         made = after.after(known)
+        nodes = next((version.nodes for version in made if version.nodes), RosterChange())
         said = OrbitsChanged(
             after.latest,
             made[0].from_s if made else after.last_from_s,
             tuple(sorted({name for version in made for name in version.satellites})),
             tuple(await self._touched(plans, before, after)) if made else (),
             manoeuvres.listed(later or ()),
+            nodes.joining,
+            nodes.leaving,
+            nodes.refitted,
         )
         return Answer(201 if made and not asked.is_dry_run else 200, body=json.encode(said))
 
@@ -134,7 +178,7 @@ class Versions:
         version = before.next_version(self._state.fleet, draft, draft.at_s)
         if version.digest != almanac.after(before.latest)[0].digest:
             return Answer(
-                409, reason=f"version: {draft.number} has other orbits already; give the next number"
+                409, reason=f"version: {draft.number} is another change already; give the next number"
             )
         return Answer(
             200, body=json.encode(OrbitsChanged(draft.number, version.from_s, version.satellites, ()))
@@ -150,21 +194,26 @@ class Versions:
         due = [draft for draft in drafts if draft.from_s - manoeuvres.NOTICE_S <= due_s]
         for draft in due:
             version = after.next_version(state.fleet, draft, state.now_s)
-            if version.satellites or draft.number:
+            if version.satellites or version.nodes or draft.number:
                 after.hear([version])
         return after, list(drafts[len(due) :])
 
     async def _commit(self, after: Almanac, planned: list[FleetVersion], also: dict[str, bytes]) -> None:
-        fleet, known = self._state.fleet, self._state.contacts.almanac.latest
-        put = {f"{_prefix(fleet)}{one.number:08}": codec.encode(one) for one in after.after(known)}
+        fleet, before = self._state.fleet, self._state.contacts.almanac
+        known, settled = before.latest, after.settled_s.keys() - before.settled_s.keys()
+        changed = [one for one in after.versions if one.number > known or one.number in settled]
+        put = {f"{_prefix(fleet)}{one.number:08}": codec.encode(one) for one in changed}
         if planned != self._planned:
             put[manoeuvres.key_of_planned(fleet)] = codec.encode(planned)
         await self._writer.write(also | put)
         self._planned = planned
         self._await_manoeuvre()
-        if after.latest > known:
+        if self._needs_new_term(after):
+            self._state.term.resign()
+        elif changed:
             self._follow(after.versions)
             self._herald.announce(known)
+            self._state.term.spawn(self._settle_all)
 
     def _await_manoeuvre(self) -> None:
         term = self._state.term
@@ -184,16 +233,24 @@ class Versions:
     async def _touched(self, plans: Sequence[Plan], before: Almanac, after: Almanac) -> list[str]:
         """Return the jobs whose plans lose something by the versions that `after` has and `before` has not."""
         state, touched = self._state, list[str]()
-        old, new = (OrbitReview(state.fleet, state.contacts.following(one)) for one in (before, after))
+        old, new = (
+            OrbitReview(one.roster(state.fleet), state.contacts.following(one)) for one in (before, after)
+        )
+        old_outages, new_outages = (Outages(one.roster(state.fleet)) for one in (before, after))
         for count, plan in enumerate(plans, 1):
-            touched += [plan.job] if (lost := new.losses(plan)).about and lost != old.losses(plan) else []
+            loses_a_node = new_outages.crossing(plan, state.now_s) != old_outages.crossing(plan, state.now_s)
+            if loses_a_node or ((lost := new.losses(plan)).about and lost != old.losses(plan)):
+                touched.append(plan.job)
             if count % _JOBS_PER_TURN == 0:
                 await next_turn(self._host)
         return touched
 
     def _follow(self, versions: Sequence[FleetVersion]) -> None:
+        last_settled_s = max((one.settled_s or 0 for one in versions), default=0)
         # A leader may have died between committing the latest versions and logging them.
-        for version in (one for one in versions if one.at_s == versions[-1].at_s):
+        for version in (
+            one for one in versions if one.at_s == versions[-1].at_s or one.settled_s == last_settled_s
+        ):
             self._host.log("fleet_changed", **version.for_log())
         self._host.publisher.follow(versions, self._state.term.since_s)
         self._host.planners.follow(versions)

@@ -30,7 +30,7 @@ from overfly.model.messages import (
 )
 from overfly.model.ports import SiteHost, sleep
 from overfly.model.timeouts import BEAT_WALL_S, SILENT_WALL_S
-from overfly.model.vetting import Implausible, check_telemetry
+from overfly.model.vetting import Implausible, check_telemetry, require
 from overfly.resources.flight import FlightLog
 
 
@@ -79,6 +79,7 @@ class FleetWatch:
         """Return a satellite's telemetry, or None unless it is signed and can be true."""
         if (telemetry := self._uplinks.signer.open_telemetry(body)) is not None:
             try:
+                require(not self._state.fleet.has_retired(telemetry.node, self._host.now()), "it has retired")
                 check_telemetry(self._state.fleet, telemetry, self._host.now())
             except Implausible as error:
                 self._host.reject("control_bundle", telemetry.node, str(error))
@@ -176,7 +177,9 @@ class FleetWatch:
                 *state.detector.suspected,
                 *sorted(state.stores.overfull | self._flight.unsure),
             )
-            satellites = [node for node in avoided if not state.fleet.is_station(node)]
+            satellites = [
+                node for node in avoided if not (state.fleet.is_station(node) or node in state.fleet.retired)
+            ]
             probe_due_s = {node: probe_due_s.get(node, -math.inf) for node in satellites}
             for node, due_s in probe_due_s.items():
                 if state.overdue_s(due_s) <= now_s:

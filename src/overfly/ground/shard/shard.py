@@ -42,6 +42,7 @@ class Shard:
     ) -> None:
         self._host = host
         self.term, contacts = Term(host.now()), contacts.following(Almanac())
+        fleet = contacts.almanac.living(fleet)
         self.link = link = Link(self.term, to_sequencer)
         stations = ToldStations(host, fleet)
         self.state = state = FleetState(host, fleet, contacts, stations, self.term)

@@ -113,9 +113,9 @@ def _work(planner: Proposer, connection: socket.socket) -> None:
     while command := site.receive():
         if isinstance(command, Reset):
             planner.ledger.clear()
-            planner.almanac.set(())
+            planner.follow(())
         elif isinstance(command, Follow):
-            planner.almanac.set(command.versions)
+            planner.follow(command.versions)
         elif isinstance(command, Apply):
             planner.ledger.apply(command.change)
         else:

@@ -237,7 +237,9 @@ class Radio:
             new = contact.end_s > from_s if under_way else contact.start_s >= from_s
             if new and contact.start_s < self._read_to_s:
                 added_in = self._contacts.added_in(self._name, contact.peer, contact.start_s, contact.end_s)
-                if added_in == FIRST_VERSION:
+                if added_in == FIRST_VERSION and self._fleet.leaving.keys().isdisjoint(
+                    (self._name, contact.peer)
+                ):
                     self.point(contact)
                 else:
                     clock.at(
@@ -246,7 +248,7 @@ class Radio:
                     )
 
     def _point_if_heard(self, contact: Contact, added_in: int) -> None:
-        if self._context.core.would_point(added_in, contact.start_s) and (left := self._left_of(contact)):
+        if self._context.core.would_point(added_in, contact) and (left := self._left_of(contact)):
             self.point(left)
 
     def _ends(self, link: Link) -> tuple[str, str]:
@@ -295,7 +297,8 @@ class Radio:
         assert isinstance(event, Greeted)
         del self._callers[connection]
         peer = unquote(event.node_id.removeprefix("dtn://").removesuffix("/"))
-        if peer not in self._fleet.index or event.node_id != node_id(peer):
+        is_member = peer in self._fleet.index and not self._fleet.has_retired(peer, self._clock.now())
+        if not is_member or event.node_id != node_id(peer):
             self._context.reject(
                 connection, None, Untrusted(f"SESS_INIT: {event.node_id[:80]!r} is not in the fleet")
             )

@@ -91,7 +91,11 @@ class Invariants:
             self._flag("store", f"the index of {machine.name} differs from its disk")
         if abs(sum(h.piece.size_mb for h in held) - store.used_mb) > 0.01:
             self._flag("store", f"{machine.name} has lost count of what it holds")
-        if isinstance(machine.core, SatelliteCore) and store.used_mb > self._world.fleet.satellite.storage_mb:
+        world, now_s = self._world, self._world.timeline.now_s
+        hardware = world.contacts.almanac.roster(world.fleet, now_s).capabilities[machine.name]
+        if not machine.core.fleet.numbers.items() <= world.fleet.numbers.items():
+            self._flag("numbers", f"{machine.name} numbers the nodes in a way of its own")
+        if isinstance(machine.core, SatelliteCore) and store.used_mb > hardware.storage_mb:
             self._flag("store", f"{machine.name} holds {store.used_mb} MB")
 
     def _watch_archive(self, machine: Machine) -> None:
@@ -113,8 +117,11 @@ class Invariants:
             if self._mismatches[term] > CHECKS_TO_CATCH_UP:
                 self._flag("one-leader", f"{machine.name} still leads, in a term that is over")
         elif state != self._agreed:
-            if _equal(leader.sequencer.committer.ledger, self._ledger) and _equal(
-                self._world.replicas._planners[machine.name].ledger, self._ledger
+            summed = self._ledger
+            if leader.state.fleet.capabilities != self._world.fleet.capabilities:
+                (summed := Ledger(leader.state.fleet)).apply(list(self._ledger.held.values()))
+            if _equal(leader.sequencer.committer.ledger, summed) and _equal(
+                self._world.replicas._planners[machine.name].ledger, summed
             ):
                 self._agreed = state
             else:
@@ -240,9 +247,16 @@ def unheard_orbits(world: World) -> Iterator[str]:
     behind = {
         name for site in sites if site.running and site.core.leader for name in site.core.leader.state.behind
     }
+    latest = max(
+        (world.machines[site].core.almanac for site in world.fleet.sites), key=lambda a: len(a.settled_s)
+    )
+    yield from (
+        f"version {version.number} is unsettled" for version in latest.versions if version.is_unsettled
+    )
+    away, stamp = world.radios.off_air.union(world.fleet.leaving), plan.almanac.digest + len(latest.settled_s)
     for name, machine in world.machines.items():
         known = machine.core.almanac
-        if name not in world.radios.off_air and (name in behind or known.digest != plan.almanac.digest):
+        if name not in away and (name in behind or known.stamp != stamp):
             coming = plan.of(name, now_s, now_s + 86_400)
             if any(plan.added_in(name, c.peer, c.start_s, c.end_s) <= known.latest for c in coming):
                 yield f"{name} has version {known.latest} of the fleet, and has not confirmed the latest"

@@ -68,12 +68,22 @@ def without_cloud(events: Iterable[Event]) -> Iterator[Event]:
 
 
 def without_new_orbits(events: Sequence[Event], first_s: float) -> Iterator[Event]:
-    """Yield the events before the first new orbit, and those about some job from which none has taken anything."""
+    """Yield the events before the first new orbit, and those about some job from which none has taken anything.
+
+    Leave out the plans that were made to drain a node.
+    """
     touched = {job for event in events if event.get("kind") == "orbit_changed" for job in event["jobs"]}
+    leaving = {
+        node
+        for event in events
+        if event["event"] == "fleet_changed"
+        for node in event.get("nodes", {}).get("leaving", ())
+    }
     return (
         event
         for event in events
         if event["t"] < first_s or not touched.issuperset(event.get("jobs", [event.get("job")]))
+        if not (event.get("cause") == "outage" and event["about"] and leaving.issuperset(event["about"]))
     )
 
 

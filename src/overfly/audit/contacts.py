@@ -17,6 +17,7 @@ from overfly.audit.geometry import (
     samples,
 )
 from overfly.audit.record import Contact
+from overfly.audit.service import check_contacts_in_service
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Rule
 
@@ -41,10 +42,9 @@ def check_contacts(audit: Audit, orbits: Orbits) -> None:
         _check_passes(audit, orbits, passes[first : first + _BATCH])
 
     link, ground = audit.fleet.crosslink, audit.fleet.ground_link
-    terminals = {name: node.terminals for name, node in audit.fleet.capabilities.items()}
-    radios = dict.fromkeys(audit.fleet.names, 1) | {s.name: s.antennas for s in audit.fleet.stations}
-    _check_pointing(audit, crosslinks, terminals, link.repoint_s, "terminals")
-    _check_pointing(audit, passes, radios, ground.repoint_s, "antennas")
+    _check_pointing(audit, crosslinks, link.repoint_s, "terminals")
+    _check_pointing(audit, passes, ground.repoint_s, "antennas")
+    check_contacts_in_service(audit)
 
 
 def _sampled(audit: Audit, contacts: list[Contact]) -> tuple[Ints, Ints, Floats, Ints]:
@@ -95,9 +95,7 @@ def _check_passes(audit: Audit, orbits: Orbits, contacts: list[Contact]) -> None
             audit.flag(Rule.CONTACT, f"{contact} has {contact.mbps:g} Mbps, over {link.down_mbps:g}")
 
 
-def _check_pointing(
-    audit: Audit, contacts: list[Contact], available: dict[str, int], repoint_s: float, what: str
-) -> None:
+def _check_pointing(audit: Audit, contacts: list[Contact], repoint_s: float, what: str) -> None:
     """Check that no node has more contacts at once than terminals, counting the time to repoint."""
     free_at_s: defaultdict[str, list[float]] = defaultdict(list)
     for contact in contacts:
@@ -105,9 +103,9 @@ def _check_pointing(
             busy = free_at_s[node]
             while busy and busy[0] <= contact.start_s + SKEW_S:
                 heapq.heappop(busy)
-            if len(busy) >= available[node]:
+            if len(busy) >= (available := getattr(audit.hardware(node, contact.start_s), what)):
                 audit.flag(
                     Rule.TERMINALS,
-                    f"{contact}: none of the {available[node]} {what} of {node} is free and repointed",
+                    f"{contact}: none of the {available} {what} of {node} is free and repointed",
                 )
             heapq.heappush(busy, contact.end_s + repoint_s)

@@ -15,6 +15,8 @@ from overfly.audit.outages import Outages
 from overfly.audit.record import Contact, Record
 from overfly.audit.tolerance import Tolerance
 from overfly.audit.verdict import Rule, Verdict
+from overfly.model.almanac import Almanac
+from overfly.model.fleet import Capabilities
 from overfly.model.job import Job, Step
 from overfly.model.job_format import duration_s, output_sizes_mb
 from overfly.workloads.workload import run_limit_s
@@ -32,7 +34,7 @@ class Audit:
 
     def __init__(self, record: Record) -> None:
         self.record = record
-        self.fleet = record.fleet
+        self.fleet, self._almanac = record.fleet, Almanac(record.versions)
         self.stations = frozenset(station.name for station in record.fleet.stations)
         self.tolerance = Tolerance.at(0 if record.summary.simulated else record.summary.speed)
         self.outages = Outages(record)
@@ -77,13 +79,19 @@ class Audit:
         """Return the real size of each of the job's outputs."""
         return output_sizes_mb(job, self.fleet, self.record.variation.size_factor)
 
-    def step_s(self, job: Job, step: Step, sizes_mb: dict[str, float], node: str) -> float:
-        """Return how long a processing step really takes on `node`, given the real sizes of the job's outputs."""
-        return self.declared_s(step, sizes_mb, node) * self.record.variation.time_factor(job.key, step.id)
+    def hardware(self, node: str, time_s: float) -> Capabilities:
+        """Return what a node has by the fleet file that holds at a time."""
+        return self._almanac.roster(self.fleet, time_s).capabilities[node]
 
-    def declared_s(self, step: Step, sizes_mb: dict[str, float], node: str) -> float:
+    def step_s(self, job: Job, step: Step, sizes_mb: dict[str, float], node: str, at_s: float = 0) -> float:
+        """Return how long a processing step really takes on `node`, given the real sizes of the job's outputs."""
+        return self.declared_s(step, sizes_mb, node, at_s) * self.record.variation.time_factor(
+            job.key, step.id
+        )
+
+    def declared_s(self, step: Step, sizes_mb: dict[str, float], node: str, at_s: float = 0) -> float:
         """Return how long a processing step takes on `node` by the fleet file."""
-        return duration_s(step, sizes_mb, self.fleet) / self.fleet.capabilities[node].speedup
+        return duration_s(step, sizes_mb, self.fleet) / self.hardware(node, at_s).speedup
 
     def processors(self, node: str) -> int:
         """Return how many steps the node may run at once."""

@@ -45,6 +45,9 @@ class FleetChanged(Logged, tag="fleet_changed"):
     at_s: float = 0.0
     by: str = ""
     satellites: tuple[str, ...] = ()
+    settled_s: float | None = None
+    asked_from_s: float = 0.0
+    nodes: dict[str, object] | None = None
     orbits: str = ""
     """These are the version itself. Only a record that was merged from a cluster's hosts needs them."""
 

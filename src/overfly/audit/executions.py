@@ -68,7 +68,9 @@ class Executions:
             elif isinstance(event, Captured):
                 wrong = self._capture(event, step, log, commanded_s.get(event.node))
             else:
-                wrong = self._step(event, step, self._audit.step_s(job, step, sizes_mb, event.node), traces)
+                wrong = self._step(
+                    event, step, self._audit.step_s(job, step, sizes_mb, event.node, event.start), traces
+                )
             if wrong:
                 self._audit.flag(rule, f"{_named(event)} {wrong}")
         for stored in log.all(Stored):
@@ -107,7 +109,7 @@ class Executions:
 
     def _capture(self, event: Captured, step: Step, log: JobLog, commanded_s: float | None) -> str | None:
         """Return what is wrong with a capture, or None. Its geometry is checked later."""
-        if (camera := self._audit.fleet.capabilities[event.node].camera) is None:
+        if (camera := self._audit.hardware(event.node, event.start).camera) is None:
             return "is on a satellite without a camera"
         end_s = event.start + camera.capture_s
         self.runs.append(Run(event.start, end_s, event, step))
@@ -161,7 +163,7 @@ def check_runs(audit: Audit, runs: Iterable[Run]) -> None:
         if isinstance(event := run.event, Computed):
             by_unit[event.node, Rule.STEP].append(run)
             continue
-        camera = audit.fleet.capabilities[event.node].camera
+        camera = audit.hardware(event.node, event.start).camera
         assert run.capture and camera
         captures.append(_Capture(event, run.capture, camera))
         if not (others := exposures[event.node, event.start] if event.aim else []):

@@ -1,13 +1,16 @@
 """Checks what a record says of new orbits: when each version began, and which jobs it has set back."""
 
+import math
 from itertools import product
+from operator import lt
 
 from overfly.audit.context import Audit
-from overfly.audit.events import Booked, Failure
+from overfly.audit.events import Booked, Failure, FleetChanged
 from overfly.audit.job_log import JobLog
 from overfly.audit.orbit_losses import OrbitLosses
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Rule
+from overfly.model.almanac import FleetVersion
 
 ORBIT_CHANGED = "orbit_changed"
 
@@ -19,7 +22,7 @@ def check_versions(audit: Audit) -> None:
         said = f"{event.node} commits version {event.version} at {event.t:.1f} s, from {event.from_s:.1f} s"
         if (version := versions.get(event.version)) is None:
             audit.flag(Rule.EVENTS, f"{said}, but the record has no such version")
-        elif event.t < version.at_s - SKEW_S or event.from_s != version.from_s:
+        elif event.t < version.at_s - SKEW_S or not _keeps_to_its_start(event, version):
             audit.flag(
                 Rule.EVENTS, f"{said}, but it was handed in at {version.at_s:g} s, from {version.from_s:g} s"
             )
@@ -32,15 +35,36 @@ def check_versions(audit: Audit) -> None:
             )
 
 
+def _keeps_to_its_start(event: FleetChanged, version: FleetVersion) -> bool:
+    """Only a removal may be put off."""
+    if version.nodes and version.nodes.leaving and event.settled_s is not None:
+        return version.from_s <= event.from_s == version.settled_s
+    return event.from_s == version.from_s
+
+
+def _has_lost_hardware(audit: Audit, node: str, version: FleetVersion) -> bool:
+    def figures(time_s: float) -> tuple[float, ...]:
+        has = audit.hardware(node, time_s)
+        camera = (has.camera.max_off_nadir_deg, -has.camera.capture_s) if has.camera else (0, -math.inf)
+        return has.antennas, has.terminals, has.speedup, *camera
+
+    return any(map(lt, figures(version.from_s), figures(math.nextafter(version.from_s, -1))))
+
+
 def orbit_objection(audit: Audit, log: JobLog, failure: Failure) -> str | None:
     """Return why an `orbit_changed` is no cause for a job's setback, or None if it is.
 
     It must name a satellite whose new orbit had been handed in, and has taken something from an earlier plan.
+    Or it names a node that the plan used after it had lost some of its hardware.
     """
     objection = "names no satellite that the job had booked while it had a new orbit"
     plans = [plan for plan in log.all(Booked) if plan.t <= failure.t + SKEW_S]
     versions = [version for version in audit.record.versions if version.at_s <= failure.t + SKEW_S]
     for version, plan in product(reversed(versions), reversed(plans)):
+        for node in version.touched.intersection(failure.about, plan.nodes):
+            until_s = (plan.spans or {}).get(node, (0, math.inf))[1] + audit.fleet.crosslink.max_window_s
+            if version.from_s <= until_s and _has_lost_hardware(audit, node, version):
+                return None
         for satellite in set(failure.about).intersection(plan.nodes, version.satellites):
             losses = OrbitLosses(audit, log, plan, satellite, version)
             if any(map(losses.confirm, failure.lost)) if failure.lost else losses.find_any():

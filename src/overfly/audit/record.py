@@ -140,6 +140,7 @@ class Events:
 @dataclass
 class Record(Events):
     fleet: Fleet
+    """It has the nodes of all versions."""
     summary: Summary
     workload: list[Submission]
     scheduled_faults: list[faults.Fault] | None
@@ -177,19 +178,26 @@ def read_record(folder: Path, only: str | None = None) -> Record:
         fleet,
         _read_summary(_required(folder, "summary.json")),
         read_workload(_required(folder, "workload.jsonl")),
-        faults.read_faults(faults_path, fleet) if faults_path else None,
-        _read_contacts(_required(folder, "contacts.csv"), fleet) if only is None else [],
+        None,
+        [],
         sorted(read_calls(_required(folder, "history.jsonl")), key=lambda call: call.sent),
         faults.read_variation(faults_path or _find(folder, "variation.jsonl")),
     )
-    if only is None and (unanswered_path := _find(folder, "unanswered.csv")):
-        record.unanswered = _read_contacts(unanswered_path, fleet)
     record.end_s = max((call.returned for call in record.calls), default=0.0)
     paths = sorted([*folder.glob("events/*.jsonl"), *folder.glob("events/*.jsonl.gz")])
     for events in side_by_side([partial(_read_events, some, only) for some in _in_portions(paths)]):
         record.extend(events)
     record.sort()
-    record.versions = _read_versions(folder, record)
+    almanac = Almanac(_read_versions(folder, record))
+    almanac.settle(
+        {event.version: event.settled_s for event in record.commits if event.settled_s is not None}
+    )
+    record.versions, record.fleet = almanac.versions, almanac.roster(fleet)
+    record.scheduled_faults = faults.read_faults(faults_path, record.fleet) if faults_path else None
+    if only is None:
+        record.contacts = _read_contacts(_required(folder, "contacts.csv"), record.fleet)
+    if only is None and (unanswered_path := _find(folder, "unanswered.csv")):
+        record.unanswered = _read_contacts(unanswered_path, record.fleet)
     return record
 
 
@@ -216,7 +224,7 @@ def _read_versions(folder: Path, record: Record) -> tuple[FleetVersion, ...]:
         return versions_of(read_changes(path, record.fleet))
     almanac = Almanac()
     for number, event in sorted({event.version: event for event in record.commits}.items()):
-        if event.orbits:
+        if event.orbits or event.nodes:
             version = FleetVersion.from_log(msgspec.structs.asdict(event))
         else:
             fleet = load_fleet(_required(folder, f"fleets/{number}/fleet.toml"))

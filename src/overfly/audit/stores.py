@@ -10,6 +10,7 @@ from overfly.audit.custody import EXPIRY_S
 from overfly.audit.holdings import Traces
 from overfly.audit.job_log import JobLog
 from overfly.audit.outages import NO_CONTACT
+from overfly.audit.service import check_holding_in_service, was_given_up
 from overfly.audit.tolerance import SIZE_MB
 from overfly.audit.verdict import Rule
 
@@ -18,7 +19,7 @@ class Stores:
     """Checks storage use. `add` collects what satellites held for one job, and `finish` sums it for each satellite."""
 
     def __init__(self, audit: Audit) -> None:
-        self._audit = audit
+        self._audit, self._changing = audit, {*audit.fleet.joined, *audit.fleet.retired}
         self.held: defaultdict[str, array[float]] = defaultdict(lambda: array("d"))
         """Each satellite's holdings, as a flat array of triples: start, end and size."""
         self.peak_mb = 0.0
@@ -29,6 +30,8 @@ class Stores:
             left_mb: defaultdict[str, float] = defaultdict(float)
             for part in trace.parts:
                 for holding in (*part.holdings, *part.aside):
+                    if holding.node in self._changing:
+                        check_holding_in_service(self._audit, log.key, holding)
                     if holding.node not in self._audit.stations:
                         self.held[holding.node].extend((holding.from_s, holding.until_s, part.size_mb))
                         if holding.end == "held":
@@ -43,23 +46,28 @@ class Stores:
                     )
 
     def finish(self) -> None:
+        refits_s = [version.from_s for version in self._audit.record.versions if version.nodes]
         for node, held in self.held.items():
-            limit_mb = self._audit.fleet.capabilities[node].storage_mb
             from_s, until_s, size_mb = np.frombuffer(held).reshape(-1, 3).T
-            time_s, change_mb = np.concatenate([until_s, from_s]), np.concatenate([-size_mb, size_mb])
+            time_s = np.concatenate([until_s, from_s, refits_s])
+            change_mb = np.concatenate([-size_mb, size_mb, np.zeros(len(refits_s))])
             order = np.argsort(time_s, kind="stable")
-            level_mb = np.cumsum(change_mb[order])
-            peak = level_mb.argmax()
-            self.peak_mb = max(self.peak_mb, float(level_mb[peak]))
-            if level_mb[peak] > limit_mb + SIZE_MB:
+            time_s, level_mb = time_s[order], np.cumsum(change_mb[order])
+            limits_mb = np.array(
+                [self._audit.hardware(node, since_s).storage_mb for since_s in (-1, *refits_s)]
+            )
+            limit_mb = limits_mb[np.searchsorted(refits_s, time_s, "right")]
+            worst = (level_mb - limit_mb).argmax()
+            self.peak_mb = max(self.peak_mb, float(level_mb.max()))
+            if level_mb[worst] > limit_mb[worst] + SIZE_MB:
                 self._audit.flag(
                     Rule.STORAGE,
-                    f"{node} holds {level_mb[peak]:.1f} MB at {time_s[order[peak]]:.1f} s, over {limit_mb:g}",
+                    f"{node} holds {level_mb[worst]:.1f} MB at {time_s[worst]:.1f} s, over {limit_mb[worst]:g}",
                 )
 
     def _may_remain(self, log: JobLog, node: str) -> bool:
         audit, end_s = self._audit, self._audit.record.end_s
         away = audit.outages.during(node, end_s - audit.tolerance.act_s, end_s + 1, NO_CONTACT)
-        if any(outage.for_good for outage in away):
+        if any(outage.for_good for outage in away) or was_given_up(audit, node):
             return True
         return audit.ran_out and (bool(away) or end_s < log.due_s + EXPIRY_S + audit.tolerance.act_s)

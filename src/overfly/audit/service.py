@@ -1,0 +1,37 @@
+"""Checks that a node has no contact and holds no data before it has joined the fleet, or after it has retired."""
+
+from overfly.audit.context import Audit
+from overfly.audit.holdings import Holding
+from overfly.audit.outages import NO_CONTACT
+from overfly.audit.verdict import Rule
+
+
+def check_contacts_in_service(audit: Audit) -> None:
+    fleet = audit.fleet
+    for contact in audit.record.contacts if fleet.joined or fleet.retired else ():
+        for node in (contact.a, contact.b):
+            if not (fleet.serves(node, contact.start_s) and fleet.serves(node, contact.end_s)):
+                audit.flag(Rule.CONTACT, f"{contact}: {node} is not in the fleet at that time")
+            elif node in fleet.joined and contact.added_s is None:
+                audit.flag(Rule.CONTACT, f"{contact} needs an `added_s`, since {node} has joined later")
+
+
+def check_holding_in_service(audit: Audit, job: str, holding: Holding) -> None:
+    node, fleet = holding.node, audit.fleet
+    if not fleet.serves(node, holding.from_s):
+        audit.flag(
+            Rule.STORAGE, f"job {job}: {node} stores a piece at {holding.from_s:.1f} s, out of service"
+        )
+    elif fleet.has_retired(node, min(holding.until_s, audit.record.end_s)) and not was_given_up(audit, node):
+        audit.flag(
+            Rule.STORAGE, f"job {job}: {node} retires at {fleet.retired[node]:.1f} s, and still has a piece"
+        )
+
+
+def was_given_up(audit: Audit, node: str) -> bool:
+    """Return whether a node was retired during a fault, which kept it from being drained."""
+    decided_s = (
+        e.t for e in audit.record.commits if e.settled_s and e.settled_s == audit.fleet.retired.get(node)
+    )
+    time_s = min(decided_s, default=None)
+    return time_s is not None and bool(audit.outages.during(node, time_s, time_s, NO_CONTACT | {"isolate"}))

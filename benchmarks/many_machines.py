@@ -18,11 +18,11 @@ from typing import Any
 
 from benchmarks.harness import add_fleet, add_hours, add_part, add_seed, print_table
 from benchmarks.main_job import slice_faults, slice_workload
-from overfly.contacts.plan import ContactPlan
 from overfly.model.fleet_file import load_fleet
 from overfly.runs.events import read_events
 from overfly.runtime.cluster.credentials import HostBundle
 from overfly.runtime.host import kernels
+from overfly.runtime.shipping.stock import published_plan
 from overfly.workloads.faults import write_faults
 from overfly.workloads.generate import make_churn, make_workload
 from overfly.workloads.workload import write_workload
@@ -41,8 +41,9 @@ def inputs(fleet: Path, out: Path, jobs: int, hours: float, part: tuple[float, f
 def warm(fleet: Path, data: Path, hours: float) -> None:
     """Compile the kernels and make the contact plan, which a host would otherwise do when it first starts."""
     began_s = time.monotonic()
-    contacts = ContactPlan(load_fleet(fleet), data / "disks" / "contacts")
-    kernels.warm_up(meanwhile=lambda: contacts.prepare(0, hours * 3600))
+    contacts = published_plan(load_fleet(fleet), data / "disks" / "contacts")
+    kernels.warm_up()
+    contacts.make_side_by_side(0, hours * 3600)
     print(f"{time.monotonic() - began_s:.0f} s")
 
 

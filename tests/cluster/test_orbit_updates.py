@@ -136,6 +136,7 @@ def test_a_replaced_host_hears_of_new_orbits_and_the_merged_record_has_them(tmp_
             0,
         )
         hosts.stop(*NAMES)
+    assert all(any((tmp_path / name).glob("disks/contacts/*/*_*_*.parcel")) for name in NAMES)
     parts, out = (tmp_path / name / "record" for name in NAMES), tmp_path / "out"
     command("merge", hosts.bundles, tmp_path / "played", *parts, "--out", out)
     assert (

@@ -19,20 +19,19 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from overfly.aio.rpc import BlockingChannel
-from overfly.contacts.plan import ContactPlan
-from overfly.model.almanac import Almanac
 from overfly.planning.moves import Proposer
 from overfly.processes.forks import adopt_orphans, die_with, fork
 from overfly.processes.sharing import prepare_to_fork
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.host import kernels
-from overfly.runtime.host.contact_cache import FIRST_AHEAD_S, maintain_contact_cache
 from overfly.runtime.host.first_uses import make_first_uses
 from overfly.runtime.layout import Deployment
 from overfly.runtime.node.disk_errors import ending_for_disk_errors
 from overfly.runtime.node.planning_host import run_planning_host
 from overfly.runtime.node.process import NodeProcess
 from overfly.runtime.overrun import guarded_for
+from overfly.runtime.shipping.process import gather_tables, keep_tables
+from overfly.runtime.shipping.stock import published_plan
 from overfly.runtime.supervision import CONTACT_CACHE, Exited, Start, Started, signal_group
 
 
@@ -41,7 +40,7 @@ class ForkServer:
         self._supervisor = supervisor
         self._clock_file = os.open(deployment.folders.clock, os.O_RDONLY)
         # Build the contact plan before the guard times are scaled, so that it does not depend on the clock's speed.
-        self._contacts = ContactPlan(deployment.fleet, deployment.folders.contacts)
+        self._contacts = published_plan(deployment.fleet, deployment.folders.contacts)
         self._contacts.discard_damaged()
         fleet = guarded_for(deployment.fleet, MissionClock.open(deployment.folders.clock).full_speed)
         self._deployment = replace(deployment, fleet=fleet)
@@ -55,8 +54,10 @@ class ForkServer:
         prepare_to_fork()
 
     def _warm_up(self) -> None:
+        kernels.warm_up()
+        gather_tables(self._deployment, self._contacts)
         now_s = MissionClock.open(self._deployment.folders.clock).now()
-        kernels.warm_up(meanwhile=lambda: self._contacts.prepare(now_s, now_s + FIRST_AHEAD_S))
+        self._contacts.prepare(now_s, now_s)
         make_first_uses(self._deployment)
 
     def serve(self) -> None:
@@ -104,10 +105,7 @@ class ForkServer:
         # Little of a node's garbage is cyclic, and a full collection stalls it for mission seconds.
         gc.set_threshold(20_000, 20, 100)
         if name == CONTACT_CACHE:
-            maintain_contact_cache(
-                self._contacts.following(Almanac(self._deployment.changes)),
-                MissionClock.open(self._deployment.folders.clock),
-            )
+            keep_tables(self._deployment, self._contacts)
         elif name == self._deployment.planning_name:
             run_planning_host(self._deployment, name, self._planner)
         else:

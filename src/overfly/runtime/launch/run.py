@@ -13,10 +13,7 @@ from contextlib import ExitStack
 
 from msgspec.structs import replace
 
-from overfly.contacts.plan import ContactPlan
 from overfly.imaging.registry import not_installed
-from overfly.model import codec
-from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet, with_files_copied
 from overfly.model.timeouts import BEAT_WALL_S
 from overfly.processes.usage import Usage
@@ -29,6 +26,7 @@ from overfly.runtime.launch.clients import Clients
 from overfly.runtime.launch.local import claim, deploy_locally, renew_credentials, until_signalled
 from overfly.runtime.launch.up import publish_endpoints
 from overfly.runtime.layout import Folders
+from overfly.runtime.shipping.stock import published_plan
 from overfly.workloads.changes import read_changes, versions_of
 from overfly.workloads.faults import Fault, read_faults, read_variation
 from overfly.workloads.scenario import RunStatus, Scenario
@@ -97,9 +95,7 @@ class _Run:
         if not until_signalled(self._play_with_pulses()):
             raise KeyboardInterrupt
         self._on_status(RunStatus(self._end_s, self._clients.tally, "writing the record"))
-        # The contact cache is keyed by the fleet as the fork server decoded it, which turns integer defaults into
-        # floats. Encode and decode the fleet here too, to get the same key.
-        contacts = ContactPlan(codec.decode(codec.encode(self._fleet), Fleet), self._folders.contacts)
+        contacts = published_plan(self._fleet, self._folders.contacts)
         contacts.almanac.set(self._versions)
         self._record.write_contacts(
             contacts.rows(0, self._end_s), read_meters([self._folders.work]), contacts

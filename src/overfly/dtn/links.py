@@ -75,9 +75,8 @@ class Links:
         return self.missed_s.get(peer, -math.inf) >= max(since_s, self._opened_s.get(peer, since_s))
 
     def is_open(self, hop: Hop) -> bool:
-        """Return whether the hop's contact is up. New orbits may have put its start later, after it had opened."""
         contact = self.up.get(hop.to)
-        return hop.to in self.on_line if contact is None else contact.start_s <= hop.opens_s < contact.end_s
+        return hop.to in self.on_line if contact is None else contact.start_s == hop.opens_s
 
     def is_gone(self, hop: Hop) -> bool:
         """Return whether the hop's contact is over, failed or cancelled, or is a pass that began without this node."""

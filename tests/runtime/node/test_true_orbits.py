@@ -1,18 +1,13 @@
 """Radios and cameras follow the latest version, whether or not their node has heard of it."""
 
-import math
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from overfly.contacts.notices import COMMITTED, Notice, NoticeFile
 from overfly.model.almanac import Almanac, FleetVersion, basis_of
-from overfly.model.bundles import ControlBundle
-from overfly.model.plan import Hop
 from overfly.runtime.node.true_orbits import TrueOrbits
-from tests.dtn.samples import A, B, C
 from tests.fleets import small
-from tests.satellite.bench import Bench
 
 SECOND, THIRD = (FleetVersion.of(n, 0, 0, [replace(small().satellites[0], raan_deg=n)]) for n in (2, 3))
 
@@ -29,8 +24,3 @@ def test_a_host_that_is_behind_goes_by_what_its_node_has_heard(tmp_path: Path) -
     world = TrueOrbits(heard := Almanac(), NoticeFile(tmp_path / COMMITTED, small()), ())
     heard.hear([SECOND, THIRD])
     assert world.catch_up() and world.almanac.latest == 3
-
-
-def test_a_contact_whose_start_was_trimmed_after_it_had_opened_still_carries() -> None:
-    route = Hop(B, 0, 0, 0), Hop(C, 3, 10, 10)
-    assert Bench().receives(A, ControlBundle(A, C, math.inf, b"", route)) == [f"asked {C}"]

@@ -370,9 +370,9 @@ async def test_a_cores_error_reaches_the_loops_handler(bench: Bench) -> None:
 async def test_new_orbits_trim_the_contacts_that_were_pointed_for(bench: Bench) -> None:
     a, b = await bench.node(A), await bench.node(B)
     await bench.run_to(50)
-    bench.windows.spans = (10, 100), (120, 150), (210, 240)
+    bench.windows.spans = (60, 100), (120, 150), (210, 240)
     a.radio.follow_new_orbits()
     b.radio.follow_new_orbits()
     await bench.run_to(400)
-    expected = [(10, "up"), (102, "down"), (120, "up"), (152, "down"), (210, "up"), (242, "down")]
+    expected = [(10, "up"), (60, "up"), (102, "down"), (120, "up"), (152, "down"), (210, "up"), (242, "down")]
     assert a.transcript == b.transcript == expected

@@ -16,6 +16,8 @@ from collections import deque
 from enum import Enum, auto
 from functools import partial
 
+from msgspec.structs import replace
+
 from overfly.dtn.pacing import Pacer
 from overfly.dtn.wire.bundles import node_id
 from overfly.dtn.wire.errors import Untrusted, WireError
@@ -105,6 +107,13 @@ class Link:
         """Note that the contact's window has begun. The link comes up as soon as its TCPCL session is open too."""
         self._opened = True
         self._come_up()
+
+    def begin_again(self, start_s: float) -> None:
+        """Give an open contact the later start that new orbits have left it, since plans name it by that."""
+        if self.phase in (Phase.WAITING, Phase.UP):
+            self.contact = replace(self.contact, start_s=start_s)
+        if self.phase is Phase.UP:
+            tell(self._radio.core.link_up, self.contact)
 
     def watch(self) -> None:
         """Check for a blackout or a silent peer, and reconnect if needed. The radio calls this in each round."""

@@ -150,7 +150,7 @@ class Radio:
                 link.cancel()
 
     def follow_new_orbits(self) -> None:
-        """Trim or drop each contact that has been pointed for and has not begun, as the plan now has it."""
+        """Trim or drop each contact that has been pointed for, as the plan now has it. An open one keeps its end."""
         for link in [link for link in self._links if link.contact.start_s > self._clock.now()]:
             contact = link.contact
             if contact.is_booked:
@@ -160,6 +160,9 @@ class Radio:
                 link.close()
                 if left:
                     self.point(left)
+        for link in self._current.values():
+            if (left := self._left_of(link.contact)) and left.start_s > link.contact.start_s:
+                self._clock.at(left.start_s, partial(link.begin_again, left.start_s))
 
     def _left_of(self, contact: Contact) -> Contact | None:
         """Return what the plan now has of a standing contact, unless that is yet to be read."""

@@ -43,7 +43,7 @@ class EchoService:
         self.answer = Answer(200, RECORD)
 
     def __getattr__(self, kind: str) -> Callable[..., Future[Answer]]:
-        def call(what: object, *_: object) -> Future[Answer]:
+        def call(what: object, *_: object, **__: object) -> Future[Answer]:
             self.asked.append((kind, what))
             answer: Future[Answer] = Future()
             asyncio.get_running_loop().call_soon(answer.resolve, self.answer)

@@ -39,6 +39,36 @@ def test_a_site_that_releases_a_product(draft: Draft) -> None:
     draft.breaks(Rule.GROUND_COPIES, "released by beta")
 
 
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_a_product_goes_only_once_its_owner_or_a_policy_has_removed_it(
+    draft: Draft, is_deleted: bool
+) -> None:
+    delivered = draft.event("delivered")
+    asked = {
+        "t": 490,
+        "node": "alpha",
+        "event": "removal_asked",
+        "jobs": ["other"],
+        "before_s": delivered["t"] - 60,
+    }
+    draft.events.append(asked)
+    draft.piece(500, "beta", "released", "mask")
+    draft.breaks(Rule.GROUND_COPIES, "released by beta")
+    asked |= {"jobs": [delivered["job"]]} if is_deleted else {"before_s": delivered["t"] + 60}
+    draft.passes()
+    asked["t"] = 520
+    draft.breaks(Rule.GROUND_COPIES, "released by beta")
+
+
+def test_a_product_answers_410_only_once_it_is_removed_and_never_comes_back(draft: Draft) -> None:
+    draft.call(500, "product", 410)
+    draft.breaks(Rule.ANSWER, "neither its owner nor a policy")
+    draft.events.append({"t": 490, "node": "alpha", "event": "removal_asked", "before_s": 480})
+    draft.passes()
+    draft.call(600, "product", 200, sha256=draft.event("delivered")["sha256"])
+    draft.breaks(Rule.ANSWER, "came back")
+
+
 def test_a_product_is_copied_again_after_a_site_loses_it(draft: Draft) -> None:
     draft.fault(450, "dropout", "beta", 100)
     draft.call(20_000, "status", 200, status="delivered")

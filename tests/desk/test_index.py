@@ -97,3 +97,16 @@ def test_a_sketch_is_completed_unless_its_product_has_been_removed(tmp_path: Pat
     for key, listing in whole.items():
         index.complete(key, listing)
     assert not index.sketches() and [item["id"] for item in index.search(Search(), 9)] == ["a"]
+
+
+def test_products_that_expire_leave_their_room_to_new_ones(tmp_path: Path) -> None:
+    index, draw = Index(tmp_path, "ours"), random.Random(0)
+    for day in range(20):
+        keys = [f"{day}-{number}" for number in range(50)]
+        index.update({key: drawn(draw, key)._replace(ended_s=day) for key in keys}, day + 1)
+        index.expire(day)
+        assert sorted(item["id"] for item in index.search(Search(), 1000)) == sorted(keys)
+        if day == 10:
+            index.close()
+            index = Index(tmp_path, "ours")
+    assert index._count <= 101

@@ -19,6 +19,7 @@ from overfly.ground.records.schema import (
     LOAN,
     LOAN_OWNER,
     SEGMENT,
+    TOMBSTONE,
     VACATING,
     decode_lent,
     decode_live,
@@ -51,6 +52,7 @@ class Invariants:
         """The first breach of each invariant."""
         self.records: dict[str, JobRecord] = {}
         """The latest record of each job."""
+        self.tombstones: dict[str, JobRecord] = {}
         self._ledger = Ledger(world.fleet)
         self._max_segments: Counter[str] = Counter()
         self._copies = CopyBound(world)
@@ -102,7 +104,8 @@ class Invariants:
         """Check that a complete archive has every archived job, since its site answers 404 for any other."""
         cluster, archive = self._world.cluster, machine.core.archive
         if archive.count and archive.count == head_of(cluster.get(HEAD)).count:
-            for key, record in self.records.items():
+            sealed = {key: it for key, it in self.tombstones.items() if cluster.get(TOMBSTONE + key) is None}
+            for key, record in (self.records | sealed).items():
                 if cluster.get(JOB + key) is None and archive.record(key) != record:
                     self._flag(
                         "archive", f"the archive of {machine.name} has {archive.record(key)} for {key}"
@@ -158,6 +161,11 @@ class Invariants:
                 old, self.records[new.key] = self.records.get(new.key), new
                 if old and new != old and (old.ended or _rank(new.status) < _rank(old.status)):
                     self._flag("records", f"{new.key} was {old.status}, and is rewritten as {new.status}")
+            elif key.startswith(TOMBSTONE):
+                new = decode_record(value)
+                if new.key in self.tombstones or new != replace(self.records[new.key], removed="deleted"):
+                    self._flag("records", f"{new.key} gets a second tombstone, or one that is not its record")
+                self.tombstones[new.key] = new
             elif key.startswith(LIVE):
                 plan = decode_live(value).plan
                 if before[key] and plan.revision <= decode_live(before[key].value).plan.revision:
@@ -264,7 +272,7 @@ def unheard_orbits(world: World) -> Iterator[str]:
 
 def leftovers(world: World) -> Iterator[str]:
     """Yield all state about jobs outside the archives and products. None may remain after the last fault."""
-    for prefix in (LIVE, VACATING, LOAN, JOB, HISTORY, SEGMENT):
+    for prefix in (LIVE, VACATING, LOAN, JOB, TOMBSTONE, HISTORY, SEGMENT):
         for entry in world.cluster.scan(prefix, "", 3):
             yield f"the records have {entry.key}"
     yield from unheard_orbits(world)

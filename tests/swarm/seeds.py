@@ -30,6 +30,7 @@ from tests.swarm.jobs import LONGEST_DEADLINE_S, random_surge, random_workload, 
 from tests.swarm.lagging import lagging
 from tests.swarm.nemesis import COUNTS, DURATIONS_S, Nemesis
 from tests.swarm.orbits import changing_trial
+from tests.swarm.removing import removing
 from tests.swarm.sharded import sharded
 from tests.swarm.sharing import sharing
 from tests.swarm.trial import Trial
@@ -85,6 +86,8 @@ FIRST_SHARDED = 1_000_000_000
 """The seeds from this one on play the seed that is this much smaller, with several shards, which are struck too."""
 FIRST_LAGGING = 2_000_000_000
 """Likewise, with stations that lag."""
+FIRST_REMOVING = 100_000_000_000
+"""Likewise, with products that are deleted and expire."""
 LOW_SPEEDS = (30, 10, 30, 10, 30, 10, 3, 1)
 """Seeds take these in turn. The lowest are rare, since a seed's cost is that of its heartbeats."""
 BRIEF_DURATIONS_WALL_S = (0.3, 0.9, 1.2, 2.5, 6, 25)
@@ -113,6 +116,9 @@ def play(seed: int, folder: Path | None = None, new_trial: type[Trial] = Trial) 
     if folder is None:
         with tempfile.TemporaryDirectory() as scratch:
             return play(seed, Path(scratch), new_trial)
+    if seed >= FIRST_REMOVING:
+        result = play(seed - FIRST_REMOVING, folder, removing(seed, new_trial))
+        return result._replace(seed=seed, setting=f"{result.setting}, removals")
     if seed >= FIRST_LAGGING:
         result = play(seed - FIRST_LAGGING, folder, lagging(seed, new_trial))
         return result._replace(seed=seed, setting=f"{result.setting}, lags")

@@ -98,6 +98,7 @@ async def _snapshot(site: SiteCore, tokens: tuple[TokenHash, ...], fleet_id: str
         fleet_id,
         desk,
         versions,
+        horizon=head.horizon,
     )
 
 

@@ -17,6 +17,7 @@ from overfly.api.desk import CATALOGUE
 from overfly.model.almanac import OrbitsChanged
 from overfly.model.backup import BackupTaken, SavedJob, Snapshot
 from overfly.model.batch import JSON_LINES
+from overfly.model.expiry import ExpiryChange, ExpiryStatus
 from overfly.model.history import JobHistory
 from overfly.model.incident import Incidents
 from overfly.model.job import ErrorBody, Job, JobRecord, Quote
@@ -43,7 +44,7 @@ class Call(NamedTuple):
     """The path whose `ETag` the call takes in `If-Match`, if it takes one. It can then get 412 and 428 too."""
 
 
-_ABOUT_A_PRODUCT = (200, 403, 404, 409)
+_ABOUT_A_PRODUCT = (200, 403, 404, 409, 410)
 _CALLS = {
     "post /v1/jobs": Call(JobRecord, (200, 201, 403, 409, 413, 422), Job),
     "post /v1/batches": Call(JSON_LINES, (200, 403, 413, 422), JSON_LINES),
@@ -52,7 +53,8 @@ _CALLS = {
     "get /v1/jobs": Call(Page, (200, 403, 422)),
     "get /v1/jobs/{key}": Call(JobRecord, (200, 403, 404)),
     "delete /v1/jobs/{key}": Call(JobRecord, (200, 403, 404, 409)),
-    "get /v1/jobs/{key}/history": Call(JobHistory, (200, 403, 404, 409)),
+    "get /v1/jobs/{key}/history": Call(JobHistory, (200, 403, 404, 409, 410, 422)),
+    "delete /v1/jobs/{key}/product": Call(JobRecord, (200, 403, 404, 409)),
     "get /v1/jobs/{key}/product": Call("image/tiff application/geo+json", (*_ABOUT_A_PRODUCT, 206, 416)),
     "get /v1/jobs/{key}/stac": Call("application/geo+json", _ABOUT_A_PRODUCT),
     "get /v1/jobs/{key}/quicklook": Call("image/png", _ABOUT_A_PRODUCT),
@@ -71,6 +73,8 @@ _CALLS = {
     "get /v1/admission": Call(AdmissionStatus, (200, 403)),
     "put /v1/admission/pause": Call(AdmissionStatus, (200, 403, 413, 422), PauseRequest, "/v1/admission"),
     "delete /v1/admission/pause": Call(AdmissionStatus, (200, 403), read_at="/v1/admission"),
+    "get /v1/expiry": Call(ExpiryStatus, (200, 403)),
+    "put /v1/expiry": Call(ExpiryStatus, (200, 403, 413, 422), ExpiryChange, "/v1/expiry"),
     "get /v1/outages": Call(PlannedOutages, (200, 403)),
     "post /v1/outages": Call(PlannedOutage, (201, 403, 409, 413, 422), PlannedOutage, "/v1/outages"),
     "delete /v1/outages": Call(dict[str, str], (200, 403, 404, 422), read_at="/v1/outages"),
@@ -95,6 +99,7 @@ MEANINGS = {
     403: "This token may not do that.",
     404: "There is no such thing.",
     409: "Refused: it does not fit, it is over quota, admission is paused, the name is taken, or the job rules it out.",
+    410: "It has been deleted or has expired, and never comes back.",
     412: "`If-Match` is not the latest `ETag`, so nothing was changed.",
     413: "The body is too large.",
     416: "The range lies beyond the end.",

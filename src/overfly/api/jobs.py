@@ -48,11 +48,13 @@ def job_routes(service: JobService) -> APIRouter:
             return respond(await awaited(spawn(service.why_no_product(record))))
 
     @routes.get("/v1/jobs/{key}/history")
-    async def history(request: Request, key: str) -> Response:
+    async def history(request: Request, key: str, or_captures: bool = False) -> Response:
         """Get a job's history: the job as submitted, its latest plan, when each step ended, and why the plan
-        changed.
+        changed. A job that has expired answers 410, or with `or_captures` only where and when it captured.
         """
-        return respond(await awaited(service.history(key_in(key), holder_of(request))))
+        return respond(
+            await awaited(service.history(key_in(key), holder_of(request), or_captures=or_captures))
+        )
 
     @routes.delete("/v1/jobs/{key}")
     async def cancel(request: Request, key: str) -> Response:

@@ -96,6 +96,9 @@ def with_links(public: ASGIApp, site: ASGIApp, tokens: Tokens) -> ASGIApp:
             return await respond(UNSURE)(scope, receive, send)
 
         async def send_if_granted(message: Message) -> None:
+            if message.get("status") == 410:  # Its body has the job's record, which a link does not open.
+                await as_json(410, {"reason": "this link's product has been removed"})(scope, receive, send)
+                raise _Answered
             is_final = message.get("status", 503) not in (416, 503)
             if is_final and dict(message["headers"]).get(b"etag") != f'"{grant.sha256}"'.encode():
                 await expired(scope, receive, send)

@@ -4,6 +4,7 @@ from fastapi import APIRouter
 
 from overfly.api.admission import admission_routes
 from overfly.api.console import console_routes
+from overfly.api.expiry import expiry_routes
 from overfly.api.fleet import fleet_routes
 from overfly.api.incidents import incident_routes
 from overfly.api.loss import loss_routes
@@ -24,6 +25,7 @@ def operator_routes(site: SiteCore, contacts: ContactPlan, metrics: Metrics) -> 
         orbit_routes(site.operators, contacts),
         incident_routes(site.operators),
         admission_routes(site.operators),
+        expiry_routes(site),
         loss_routes(site.operators),
         trail_routes(site.operators),
         monitoring_routes(site, metrics),

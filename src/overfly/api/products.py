@@ -1,4 +1,4 @@
-"""Serves a product's STAC item and its quick look. Both are made on request, in a thread.
+"""Deletes a product, and serves its STAC item and its quick look. Both are made on request, in a thread.
 
 Detections are drawn in a worker process instead. That is Python's own work, so a thread would starve the site's loop.
 """
@@ -15,6 +15,7 @@ from starlette.exceptions import HTTPException
 from overfly.aio.bridge import awaited
 from overfly.api.access import holder_of
 from overfly.api.replies import as_json, key_in, respond
+from overfly.api.waiting import waiting_for
 from overfly.ground.service.jobs import JobService
 from overfly.imaging.product import HEAD_BYTES
 from overfly.model.errors import InputError, Unavailable
@@ -87,6 +88,12 @@ def product_routes(service: JobService) -> APIRouter:
             raise HTTPException(503, f"this site cannot draw the product just now ({error})") from None
         except InputError as error:
             raise HTTPException(409, f"the product cannot be drawn ({error})") from None
+
+    @routes.delete("/product")
+    async def delete_product(request: Request, key: str) -> Response:
+        """Delete a product of your own for good. It then answers 410, and its job keeps its record and its key."""
+        who = holder_of(request)
+        return respond(await awaited(service.delete_product(key_in(key), who, waiting_for(request))))
 
     @routes.get("/stac")
     async def stac(request: Request, key: str) -> Response:

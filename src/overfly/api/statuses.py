@@ -2,8 +2,8 @@
 
 It gives only two answers itself: the job's record, after a linearizable read that began after the request arrived, or
 503 if that read fails. A request for a job that it does not find is passed to the site. Only the site can tell that
-its archive is complete, so only the site answers 404. An out-of-date archive does no harm here: it may lack a job,
-but an archived job never changes.
+its archive is complete, so only the site answers 404. `archived` must find nothing while the archive is behind, since
+it may lack a tombstone.
 """
 
 from collections.abc import Callable
@@ -14,7 +14,7 @@ from starlette.types import ASGIApp, Receive, Scope, Send
 from overfly.aio.bridge import awaited
 from overfly.api.replies import as_json, key_in, respond
 from overfly.ground.network.calls import UNSURE
-from overfly.ground.records.schema import JOB, UNLOGGED, decode_record
+from overfly.ground.records.schema import HEAD, JOB, TOMBSTONE, UNLOGGED, decode_record, head_of
 from overfly.model.errors import Unavailable
 from overfly.model.job import JobRecord
 from overfly.model.ports import Records
@@ -22,10 +22,10 @@ from overfly.model.ports import Records
 
 def with_statuses(site: ASGIApp, records: Records, archived: Callable[[str], JobRecord | None]) -> ASGIApp:
     async def find(key: str) -> JobRecord | None:
-        entry, unlogged = await awaited(records.get_many([JOB + key, UNLOGGED + key]))
-        if entry is None:
-            return archived(key)
-        return None if unlogged else decode_record(entry.value)
+        names = [HEAD, TOMBSTONE + key, JOB + key, UNLOGGED + key]
+        head, tombstone, job, unlogged = await awaited(records.get_many(names))
+        record = decode_record(entry.value) if (entry := tombstone or job) else archived(key)
+        return None if unlogged or record is None else head_of(head).horizon.shown(record)
 
     async def route(scope: Scope, receive: Receive, send: Send) -> None:
         answer = site

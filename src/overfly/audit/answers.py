@@ -6,6 +6,7 @@ A 503 and a timeout are always allowed. After either, a submission may or may no
 from overfly.audit.context import Audit
 from overfly.audit.events import Call, Delivered, Failed
 from overfly.audit.job_log import ANSWERED, ENDINGS, JobLog, status_shown
+from overfly.audit.products import removable_s
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Rule
 from overfly.model.job_format import fingerprint
@@ -19,8 +20,10 @@ def check_answers(audit: Audit, log: JobLog) -> None:
     for call in log.calls:
         if call.code in _UNKNOWN or call.returned >= audit.outages.records_lost_s:
             continue
-        if call.code not in _CODES[call.call]:
-            wrong: str | None = "which the contract does not allow"
+        if (call.call, call.code) == ("product", 410):
+            wrong = _wrong_removal(audit, log, call)
+        elif call.code not in _CODES[call.call]:
+            wrong = "which the contract does not allow"
         elif call.call == "submit":
             wrong = _wrong_submit(log, call)
         else:
@@ -30,6 +33,13 @@ def check_answers(audit: Audit, log: JobLog) -> None:
             audit.flag(rule, f"job {log.key}: {call} got {call.code}, {wrong}")
     _check_submitted(audit, log)
     _check_ended(audit, log)
+
+
+def _wrong_removal(audit: Audit, log: JobLog, call: Call) -> str | None:
+    if call.returned + SKEW_S < removable_s(audit, log):
+        return "but neither its owner nor a policy had removed the product"
+    later = (it for it in log.calls if (it.call, it.code) == ("product", 200) and it.sent > call.returned)
+    return next((f"but the product came back for {it}" for it in later), None)
 
 
 def _admitted_before(log: JobLog, call: Call) -> bool:

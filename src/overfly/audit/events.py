@@ -102,6 +102,14 @@ class Incident(Logged):
     """The jobs that it has set back since its last event."""
 
 
+class RemovalAsked(Logged, tag="removal_asked"):
+    """A site is about to remove the products of `jobs` for their owners, or those that have expired by a policy."""
+
+    jobs: tuple[str, ...] = ()
+    before_s: float = 0.0
+    """The products of the jobs that ended before this expire."""
+
+
 class Fault(Logged):
     kind: str
     at: float
@@ -219,7 +227,7 @@ class ReadAgain(PieceEvent, tag="read_again"):
 
 Event = (
     Started | FleetChanged | Failure | Incident | Fault | Booked | Ordered | Replanned | Delivered | Failed
-    | Captured | Computed | Saved | Superseded | Stored | Kept | Released | SetAside | ReadAgain
+    | Captured | Computed | Saved | Superseded | Stored | Kept | Released | SetAside | ReadAgain | RemovalAsked
 )  # fmt: skip
 
 

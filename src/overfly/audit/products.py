@@ -73,10 +73,11 @@ class Products:
         # A delivery is logged once it is in the records. What ground control learns during that write cannot stop it.
         decided_s = delivered_s if accepted.wait_s is None else log.start_s + accepted.wait_s
         decided_s = min(max(decided_s, delivered_s - SKEW_S), delivered_s)
-        if wrong := self._wrong_copies(on_ground, decided_s, delivered_s, accepted.node):
+        gone_s = removable_s(audit, log)
+        if wrong := self._wrong_copies(on_ground, decided_s, delivered_s, accepted.node, gone_s):
             audit.flag(Rule.GROUND_COPIES, f"job {log.key}: the product {wrong}")
         survives = all(part.holders(audit.record.end_s) for part in on_ground)
-        if not fetches and survives and not audit.ends_without_control:
+        if not fetches and survives and gone_s == math.inf and not audit.ends_without_control:
             audit.flag(Rule.VANISHED, f"job {log.key}: delivered at {accepted.t:.1f} s, but never fetched")
 
     def finish(self) -> None:
@@ -90,7 +91,7 @@ class Products:
                 )
 
     def _wrong_copies(
-        self, parts: list[Part], decided_s: float, delivered_s: float, acceptor: str
+        self, parts: list[Part], decided_s: float, delivered_s: float, acceptor: str, gone_s: float
     ) -> str | None:
         audit, wanted = self._audit, 2
         remade_s: dict[tuple[str, float], float] = {}
@@ -102,19 +103,32 @@ class Products:
                 return f"is delivered at {delivered_s:.1f} s, but {part} is at {len(sites)} ground sites"
             for holding in part.holdings:
                 node, time_s = holding.node, holding.until_s
+                if time_s + SKEW_S >= gone_s:
+                    continue
                 if holding.end == "released" and time_s >= delivered_s:
                     others = assumed_holders(audit, part, time_s, node) - {node}
                     if len(others) < wanted:
                         return (
                             f"is released by {node} at {time_s:.1f} s, leaving {''.join(others) or 'no site'}"
                         )
-                elif holding.end == "destroyed" and (gap := gap_after(audit, part, holding, math.inf)):
+                elif holding.end == "destroyed" and (gap := gap_after(audit, part, holding, gone_s)):
                     if gap.until_s > delivered_s and overdue(audit, gap):
                         return gap_named(gap)
                     if gap.taker and time_s >= delivered_s:
                         remade_s[node, time_s] = max(remade_s.get((node, time_s), 0), gap.until_s - time_s)
         self.remakes_s += remade_s.values()
         return None
+
+
+def removable_s(audit: Audit, log: JobLog) -> float:
+    """Return from when on a job's product may be gone, because its owner or a policy has removed it."""
+    if not (deliveries := log.all(Delivered)):
+        return math.inf
+    wait_s = deliveries[0].wait_s
+    ended_s = (
+        log.endings["delivered"] if wait_s is None else min(log.endings["delivered"], log.start_s + wait_s)
+    )
+    return audit.record.removable_s(log.key, ended_s - SKEW_S)
 
 
 def shot_of(event: Captured, step: Step) -> Shot:

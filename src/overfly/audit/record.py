@@ -25,6 +25,7 @@ from overfly.audit.events import (
     FleetChanged,
     Incident,
     JobEvent,
+    RemovalAsked,
     Started,
     read_calls,
     read_events,
@@ -94,10 +95,15 @@ class Events:
     incidents: list[Incident] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     commits: list[FleetChanged] = field(default_factory=list)
+    removals: list[RemovalAsked] = field(default_factory=list)
     steps_at: dict[str, list[tuple[float, float]]] = field(default_factory=dict)
     """The start and end of each processing step that each node has run."""
     end_s: float = 0.0
     """The time of the last event or call."""
+
+    def removable_s(self, key: str, ended_s: float) -> float:
+        """Return from when on the product of a job that ended at `ended_s` may be gone, which is mostly never."""
+        return next((it.t for it in self.removals if ended_s < it.before_s or key in it.jobs), math.inf)
 
     def add(self, events: Sequence[Event]) -> None:
         of_jobs = []
@@ -110,6 +116,8 @@ class Events:
                 self.starts.append(event)
             elif isinstance(event, FleetChanged):
                 self.commits.append(event)
+            elif isinstance(event, RemovalAsked):
+                self.removals.append(event)
             elif isinstance(event, Failure):
                 self.failures.append(event)
             elif isinstance(event, Incident):
@@ -134,7 +142,7 @@ class Events:
             steps.sort()
 
     def _of_the_fleet(self) -> list[list[Any]]:
-        return [self.starts, self.failures, self.incidents, self.faults, self.commits]
+        return [self.starts, self.failures, self.incidents, self.faults, self.commits, self.removals]
 
 
 @dataclass

@@ -6,7 +6,9 @@
     jobs.jsonl.gz              the jobs that were not archived yet
     outages.json, tokens.json  the planned outages, and the hash and holder of each token
     trail.json                 the audit trail
-    products/SHA256.tif        the product of every delivered job
+    products/SHA256.tif        the product of every delivered job, unless it has been removed
+
+An *increment* leaves out the segments and the products that the backup before it has, and names that backup's folder.
 
 A backup holds JSON as the API returns it, so it does not depend on the storage formats of etcd or SQLite. Only the user
 who took the backup can read it.
@@ -31,14 +33,16 @@ from overfly.model import codec
 from overfly.model.backup import SavedJob, TokenHash
 from overfly.model.codec import Extensible
 from overfly.model.errors import InputError, OverflyError
+from overfly.model.expiry import Horizon
 from overfly.model.identity import FIRST_ERA, Era
 from overfly.model.job import Delivery, JobRecord
 from overfly.model.outage import PlannedOutage
 from overfly.model.pause import Pause
-from overfly.model.trail import TrailEntry
+from overfly.model.trail import AnyEntry
 from overfly.runtime.durable import sync_folder, write_durably
 
-FORMAT = 1
+FORMAT = 2
+"""A backup of format 1 is no increment, and has no removed product."""
 MANIFEST = "manifest.json"
 MANIFEST_CHECKSUM = "manifest.sha256"
 JOBS = "jobs.jsonl.gz"
@@ -61,6 +65,15 @@ class DamagedBackup(OverflyError):
         )
 
 
+class Earlier(Extensible, frozen=True):
+    """The backup to which an increment adds."""
+
+    folder: str
+    """Its path from the increment's own folder."""
+    sha256: str
+    """The checksum of its manifest."""
+
+
 class Manifest(Extensible, frozen=True):
     format: int
     fleet: str
@@ -80,6 +93,8 @@ class Manifest(Extensible, frozen=True):
     """The era of the job records that the backup shows."""
     fleet_id: str = ""
     """As in `Snapshot.fleet_id`."""
+    horizon: Horizon = Horizon()
+    after: Earlier | None = None
 
 
 def segment_name(number: int) -> str:
@@ -132,18 +147,36 @@ def new_private_folder(folder: Path) -> Iterator[Path]:
 class Backup(Struct, frozen=True):
     folder: Path
     manifest: Manifest
+    earlier: tuple["Backup", ...] = ()
+    """Once an increment is `verified`: the backups that it rests on, the latest first."""
+
+    @classmethod
+    def unverified(cls, folder: Path) -> Self:
+        """Open the backup in `folder`, and verify only its manifest."""
+        return cls(folder, _read_manifest(folder))
 
     @classmethod
     def verified(cls, folder: Path) -> Self:
-        """Open the backup in `folder`, and verify every file against its checksum.
+        """Open the backup in `folder` and all that it rests on, and verify every file against its checksum.
 
         Raises `DamagedBackup`, which names the files, if any is damaged or missing.
         """
-        backup = cls(folder, _read_manifest(folder))
-        faults = [fault for name in backup.manifest.files if (fault := backup._fault_in(name))]
-        if faults := faults or list(backup._missing_products()):
+        series = [cls.unverified(folder)]
+        while (after := series[-1].manifest.after) is not None:
+            path = (series[-1].folder / after.folder).resolve()
+            if not (path / MANIFEST).is_file() or sha256_of(path / MANIFEST) != after.sha256:
+                raise DamagedBackup(series[-1].folder, [f"the backup that it adds to is no longer in {path}"])
+            series.append(cls.unverified(path))
+        for one in series:
+            one.verify_own_files()
+        backup = cls(folder, series[0].manifest, tuple(series[1:]))
+        if faults := list(backup._missing_products()):
             raise DamagedBackup(folder, faults)
         return backup
+
+    def verify_own_files(self) -> None:
+        if faults := [fault for name in self.manifest.files if (fault := self._fault_in(name))]:
+            raise DamagedBackup(self.folder, faults)
 
     def segments(self) -> Iterator[list[SavedJob]]:
         return (self._jobs_in(segment_name(number)) for number in range(1, self.manifest.segments + 1))
@@ -153,6 +186,7 @@ class Backup(Struct, frozen=True):
         return self._jobs_in(JOBS)
 
     def records(self) -> Iterator[JobRecord]:
+        """Yield every job's record. That of a deleted product comes again later, as its tombstone."""
         return (job.history.record for jobs in chain(self.segments(), [self.recent_jobs()]) for job in jobs)
 
     def outages(self) -> list[PlannedOutage]:
@@ -161,8 +195,8 @@ class Backup(Struct, frozen=True):
     def tokens(self) -> list[TokenHash]:
         return codec.decode_json(self._read(TOKENS), list[TokenHash])
 
-    def trail(self) -> list[TrailEntry]:
-        return codec.decode_json(self._read(TRAIL), list[TrailEntry])
+    def trail(self) -> list[AnyEntry]:
+        return codec.decode_json(self._read(TRAIL), list[AnyEntry])
 
     def desk(self) -> dict[str, bytes]:
         """Return the order desk's entries in the records. A fleet that has none writes no file."""
@@ -176,12 +210,15 @@ class Backup(Struct, frozen=True):
         return codec.decode_json(self._read(name), dict[str, bytes]) if name in self.manifest.files else {}
 
     def product(self, delivery: Delivery) -> Path | None:
-        name = product_name(delivery)
-        return self.folder / name if name in self.manifest.files else None
+        holder = self._holder_of(name := product_name(delivery))
+        return holder.folder / name if holder and holder.manifest.files[name] == delivery.sha256 else None
+
+    def _holder_of(self, name: str) -> "Backup | None":
+        return next((backup for backup in (self, *self.earlier) if name in backup.manifest.files), None)
 
     def _read(self, name: str) -> bytes:
-        data = (self.folder / name).read_bytes() if name in self.manifest.files else b""
-        if hashlib.sha256(data).hexdigest() != self.manifest.files.get(name):
+        data = (holder.folder / name).read_bytes() if (holder := self._holder_of(name)) else b""
+        if holder is None or hashlib.sha256(data).hexdigest() != holder.manifest.files[name]:
             raise DamagedBackup(self.folder, [f"{name} does not match the manifest"])
         return data
 
@@ -196,11 +233,14 @@ class Backup(Struct, frozen=True):
         return None if is_intact else f"{name} does not match its checksum"
 
     def _missing_products(self) -> Iterator[str]:
-        for record in self.records():
-            if record.delivery is not None and record.key not in self.manifest.without_product:
-                name = product_name(record.delivery)
-                if self.manifest.files.get(name) != record.delivery.sha256:
-                    yield f"{name}, the product of {record.key!r}, is not in the manifest"
+        missing = {}
+        for record in map(self.manifest.horizon.shown, self.records()):
+            if record.delivery and not (record.removed or self.product(record.delivery)):
+                missing[record.key] = product_name(record.delivery)
+            else:
+                missing.pop(record.key, None)
+        for key in sorted(missing.keys() - self.manifest.without_product):
+            yield f"{missing[key]}, the product of {key!r}, is not in the manifest"
 
 
 class _Versioned(Struct):
@@ -216,7 +256,7 @@ def _read_manifest(folder: Path) -> Manifest:
         raise DamagedBackup(folder, [_unreadable(Path(error.filename).name, error)]) from None
     if checksum != _checksum_line(text):
         raise DamagedBackup(folder, [f"{MANIFEST} and {MANIFEST_CHECKSUM} do not match"])
-    if (found := msgspec.json.decode(text, type=_Versioned).format) != FORMAT:
+    if (found := msgspec.json.decode(text, type=_Versioned).format) not in range(1, FORMAT + 1):
         raise InputError(f"{folder}: has format {found}; use the version of Overfly that wrote it")
     return codec.decode_json(text, Manifest)
 

@@ -17,6 +17,7 @@ from overfly.backup.mention import Mention
 from overfly.ground.records.carrying_over import bare_record
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError
+from overfly.model.expiry import Horizon
 from overfly.model.identity import FIRST_ERA, Era, JobId
 
 T = TypeVar("T")
@@ -46,6 +47,12 @@ class _Start(Struct, frozen=True):
     fleet_id: str
 
 
+class _Expiry(Struct, frozen=True):
+    era: Era
+    products_s: float
+    jobs_s: float
+
+
 class Logged(NamedTuple):
     mentions: list[Mention]
     """What the logs say of each key's latest job."""
@@ -53,20 +60,28 @@ class Logged(NamedTuple):
     """The time of their last event about any job."""
     names: set[tuple[Path, str]]
     """Each log that names a fleet, with that name."""
+    deleted: list[tuple[Path, JobId]]
+    """Each job whose product was deleted, with the log that says so."""
+    horizons: list[tuple[Path, Era, Horizon]]
 
 
 def read_logs(logs: Iterable[Path]) -> Logged:
     latest, last_s, names = dict[str, tuple[_JobEvent, Path]](), 0.0, set[tuple[Path, str]]()
+    deleted, horizons = list[tuple[Path, JobId]](), list[tuple[Path, Era, Horizon]]()
     for log in logs:
         lines = _lines_of(log)
+        expiries = _events(lines, b'"expired"', _Expiry)
+        horizons += ((log, expiry.era, Horizon(expiry.products_s, expiry.jobs_s)) for expiry in expiries)
         names.update((log, start.fleet_id) for start in _events(lines, b'"fleet_id"', _Start))
         for event in _events(lines, b'"job"', _JobEvent):
+            if event.event == "product_deleted":
+                deleted.append((log, JobId(event.job, event.era)))
             if event.event not in _IDENTIFYING and event.event not in _TRACES:
                 continue
             last_s = max(last_s, event.t)
             if event.job not in latest or _rank(event) > _rank(latest[event.job][0]):
                 latest[event.job] = event, log
-    return Logged([_mention(event, log) for event, log in latest.values()], last_s, names)
+    return Logged([_mention(event, log) for event, log in latest.values()], last_s, names, deleted, horizons)
 
 
 def _rank(event: _JobEvent) -> tuple[bool, Era, float, bool, float]:

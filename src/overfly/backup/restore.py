@@ -9,6 +9,7 @@ for the rest it assumes the worst:
 - **Any token may have been revoked.** None is restored unless the operator names it, and the fleet's first token is
   replaced. So no client can resubmit a job that the backup lacks until the operator has told it what happened and given
   it a token.
+- **The policy of expiry may have been changed.** Nothing more expires until the operator sets one again.
 - **Any node may hold commands or data of jobs that the backup does not know.** Every node starts on an empty disk,
   with new keys.
 - **Any cursor may have been handed out.** A cursor is a client's position in the stream of job changes. New cursors
@@ -38,6 +39,7 @@ from overfly.ground.network.membership import product_sites_in_order
 from overfly.ground.products.parts import put_product
 from overfly.ground.records.archive import ArchivedJob, Segment, append_segment, note_era
 from overfly.ground.records.archiver import SEGMENT_JOBS
+from overfly.ground.records.carrying_over import bare_history
 from overfly.ground.records.schema import BACKED_UP, HEAD, PAUSE, Head, digest_key, encode, pack
 from overfly.model import codec
 from overfly.model.backup import SavedJob, TokenHash
@@ -180,13 +182,20 @@ def _fill(
     kept, dropped = _choose_tokens(backup.tokens(), keep_tokens)
     sites = _Sites(fleet, {site: SqliteDisk(folder) for site, folder in folders.items()}, since)
     for jobs in chain(backup.segments(), _in_segments(backup.recent_jobs())):
-        sites.archive([job for job in jobs if job.history.record.key not in since.keys])
+        own_records = (job for job in jobs if not job.history.record.removed)
+        sites.archive([job for job in own_records if job.history.record.key not in since.keys])
     first_cursor = max(time.time_ns() // 1000, sites.last_cursor + 1)
     later = [SavedJob(first_cursor + i, history) for i, history in enumerate(since.jobs(now_s))]
     for jobs in _in_segments(later):
         sites.archive(jobs)
+    first_cursor += len(later)
+    tombstones = [SavedJob(first_cursor + i, bare_history(it)) for i, it in enumerate(sites.tombstones)]
+    for jobs in _in_segments(tombstones):
+        sites.archive(jobs)
 
-    head = Head(sites.segments, cursor_base=first_cursor + len(later), era=next_era(since.eras, time.time()))
+    head = Head(
+        sites.segments, first_cursor + len(tombstones), next_era(since.eras, time.time()), since.horizon
+    )
     outages = {key_of(outage): codec.encode(outage) for outage in backup.outages()}
     records = {HEAD: encode(head), **outages, **initial_records(kept), **records_of(backup.trail())}
     records |= sites.digests | backup.desk() | backup.versions()
@@ -243,12 +252,15 @@ class _Sites:
         self._fleet, self._disks, self._since = fleet, disks, since
         self.segments = self.products = self.last_cursor = 0
         self.digests: dict[str, bytes] = {}
+        self.tombstones: list[JobRecord] = []
+        """Those of the jobs that have been archived. They are archived last."""
 
     def archive(self, jobs: list[SavedJob]) -> None:
         if not jobs:
             return
-        for job in jobs:
-            self._put_product(job.history.record)
+        for record in (job.history.record for job in jobs if not job.history.record.removed):
+            self._put_product(record)
+            self.tombstones += filter(None, [self._since.tombstone_of(record)])
         filed = tuple(
             ArchivedJob(max(job.cursor, self.last_cursor), job.history.record, pack(job.history))
             for job in jobs
@@ -266,7 +278,7 @@ class _Sites:
             disk.close()
 
     def _put_product(self, record: JobRecord) -> None:
-        if record.delivery is None or (path := self._since.take_product(record.delivery)) is None:
+        if record.delivery is None or (path := self._since.take_product(record)) is None:
             return
         for site in product_sites_in_order(
             record.key, self._fleet.sites, self._fleet.sites, record.delivery.sites

@@ -1,4 +1,7 @@
-"""What became of the jobs after a backup, as far as the lost fleet's disks and logs show it."""
+"""What became of the jobs after a backup, as far as the lost fleet's disks and logs show it.
+
+A product stays removed if the backup, or any of those disks or logs, shows that it was deleted or has expired.
+"""
 
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
@@ -17,10 +20,11 @@ from overfly.backup.survivors import Survivors
 from overfly.ground.records.carrying_over import bare_record, carried_over, is_own
 from overfly.ground.records.schema import pack
 from overfly.model.errors import InputError
+from overfly.model.expiry import DELETED, Horizon
 from overfly.model.fleet import Fleet
 from overfly.model.history import JobHistory
-from overfly.model.identity import JobId
-from overfly.model.job import Delivery
+from overfly.model.identity import Era, JobId
+from overfly.model.job import Delivery, JobRecord
 
 
 class Since:
@@ -28,6 +32,10 @@ class Since:
         """Read all that is `left`. Each good product that the backup lacks is copied into the new folder `data`."""
         self._backup, self._data, self._restores_endings = backup, data, left.restores_endings
         self._saved = {record.key: record for record in backup.records()}
+        self._deleted = {record.job_id: record.removed for record in self._saved.values() if record.removed}
+        self.horizon = backup.manifest.horizon
+        self._removers: set[Path] = set()
+        """The folders and logs that show a removal which the backup does not."""
         self._homes = left.homes_of_logs()
         with TemporaryDirectory(dir=data) as scratch:
             self._read(left, Survivors(left.nodes, Path(scratch)), fleet)
@@ -36,7 +44,7 @@ class Since:
         backup, data = self._backup, self._data
         recent = (job.history for job in backup.recent_jobs() if not job.history.record.ended)
         under_way = [Mention.of_record(backup.folder, history.record, pack(history)) for history in recent]
-        logged, logged_s, names = read_logs(left.logs)
+        logged, logged_s, names, deleted, horizons = read_logs(left.logs)
         for log, name in names:
             disks.kinship.note(self._homes[log], [("name", name)])
         taken_s = backup.manifest.mission_s
@@ -45,6 +53,7 @@ class Since:
         only_products = (Mention(at, bare_record(JobId(key, its.era), taken_s)) for at, key, its in shelved)
         mentions = chain(disks.mentions(fleet), under_way, logged, only_products)
         self._news = news_in(self._noted(mentions, disks.kinship), self._saved, backup.manifest.era)
+        self._note_removals(deleted, (*disks.horizons, *horizons))
         self._refuse_strangers(
             disks.kinship.kin_of(backup, left.vouched), {self._homes[log] for log, _ in names}
         )
@@ -53,13 +62,19 @@ class Since:
         self._files: dict[str, str] = {}
         """The key of each product that was copied, by its file's name."""
         delivered = ((job.key, job.delivery) for job in (*records, *self._saved.values()) if job.delivery)
+        expired = (job.job_id for job in (*records, *self._saved.values()) if self.horizon.shown(job).removed)
+        self._removed = {*self._deleted, *expired}
         for key, delivery in chain(delivered, ((key, its) for _, key, its in shelved)):
+            if JobId(key, delivery.era) in self._removed:
+                continue
             if self._has(delivery) or self._copy(disks, key, delivery):
                 self._products.setdefault(JobId(key, delivery.era), []).append(delivery)
-        self._files.update(disks.save_unclaimed(self._products, data))
+        self._files.update(disks.save_unclaimed(self._products.keys() | self._removed, data))
         self.keys = self._news.keys()
         """The keys whose jobs are to come from `jobs`, and not from the backup."""
-        self.last_s = max(taken_s, logged_s, *(job.ended_s or job.submitted_s for job in records))
+        self.last_s = max(
+            taken_s, logged_s, self.horizon.products_s, *(job.ended_s or job.submitted_s for job in records)
+        )
         """The latest mission time that the lost fleet is known to have reached."""
         self.eras = {backup.manifest.era, *disks.eras, *(job.era for job in records)}
         self.damaged = sorted(disks.damaged)
@@ -69,7 +84,23 @@ class Since:
     def _noted(self, mentions: Iterable[Mention], kinship: Kinship) -> Iterator[Mention]:
         for mention in mentions:
             kinship.note(self._homes.get(mention.source, mention.source), signs_of_job(mention))
-            yield mention
+            if mention.record.removed:
+                self._note_removals([(mention.source, mention.record.job_id)], ())
+            else:
+                yield mention
+
+    def _note_removals(
+        self, deleted: Iterable[tuple[Path, JobId]], horizons: Iterable[tuple[Path, Era, Horizon]]
+    ) -> None:
+        for source, job in deleted:
+            if job not in self._deleted:
+                self._deleted[job] = DELETED
+                self._removers.add(source)
+        for source, era, horizon in horizons:
+            # The mission times of an earlier era may have passed again since.
+            if era >= self._backup.manifest.era and self.horizon.merged(horizon) != self.horizon:
+                self.horizon = self.horizon.merged(horizon)
+                self._removers.add(source)
 
     def _refuse_strangers(self, kin: set[Path], named: set[Path]) -> None:
         """Raise `InputError` if a folder would add to the backup, and is not known to be of its fleet.
@@ -79,7 +110,7 @@ class Since:
         nodes, homes = kin - set(self._homes.values()), set(self._homes.values())
         homes = {home for home in homes - named if any(node.is_relative_to(home) for node in nodes)}
         sources = {mention.source for mentions in self._news.values() for mention in mentions}
-        folders = {self._homes.get(source, source) for source in sources}
+        folders = {self._homes.get(source, source) for source in sources | self._removers}
         if strangers := sorted(folders - kin - homes - {self._backup.folder}):
             raise InputError(
                 f"{', '.join(map(str, strangers))}: would add jobs to the backup, but nothing shows that both are of "
@@ -96,6 +127,7 @@ class Since:
                 (its for its in self._products.get(record.job_id, ()) if is_own(its, history)), None
             )
             is_whole = self._has(record.delivery) if record.delivery else record.ended or product is not None
+            is_whole |= record.ended and record.job_id in self._removed
             if is_whole and self._restores_endings:
                 self.ended_later.append(key)
                 yield carried_over(history, product, now_s)
@@ -111,8 +143,15 @@ class Since:
             reopened = replace(history, record=replace(record, status="accepted", delivery=None))
             yield carried_over(reopened, None, now_s, cause)
 
-    def take_product(self, delivery: Delivery) -> Path | None:
-        """Return the file of a restored job's product, if the backup or a disk has it."""
+    def tombstone_of(self, record: JobRecord) -> JobRecord | None:
+        """Return the tombstone of a restored job, if its product has been deleted."""
+        removed = self._deleted.get(record.job_id)
+        return replace(record, removed=removed) if removed and record.delivery else None
+
+    def take_product(self, record: JobRecord) -> Path | None:
+        """Return the file of a restored job's product, if the backup or a disk has it, and it has not been removed."""
+        if (delivery := record.delivery) is None or record.job_id in self._removed:
+            return None
         self._taken.add(name := product_name(delivery))
         return self._data / name if name in self._files else self._backup.product(delivery)
 

@@ -23,7 +23,8 @@ from overfly.backup.unclaimed import PieceCopy, copies_in, parts_among
 from overfly.ground.products.parts import output_of, parts_of, products_in, read_part
 from overfly.ground.records.archive import Segment, segment_in, summaries_in
 from overfly.ground.records.carrying_over import jobs_in
-from overfly.ground.records.schema import HEAD, SEGMENT, head_of, pack
+from overfly.ground.records.reaper import horizon_in
+from overfly.ground.records.schema import HEAD, SEGMENT, TOMBSTONE, decode_record, head_of, pack
 from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
 from overfly.model.identity import Era, JobId
@@ -48,6 +49,8 @@ class Survivors:
         """The eras of the copies of the records that have been read."""
         self.shelved = {folder: products_in(partial(self._labels, folder)) for folder in nodes}
         """The products of which each folder has anything, by key."""
+        self.horizons = [(folder, *horizon_in(partial(self._labels, folder))) for folder in nodes]
+        """What has been read of how much had expired, each with its folder and its era."""
         self.kinship = Kinship()
         """What has been read that tells whose each folder is, apart from its jobs."""
         for folder in nodes:
@@ -69,10 +72,13 @@ class Survivors:
                     seen.add(segment.digest())
                     yield from _mentions_in(folder, segment)
         for folder, entries in self._copies_of_records():
-            self.eras.add(head_of(entries.get(HEAD)).era)
+            self.eras.add((head := head_of(entries.get(HEAD))).era)
+            self.horizons.append((folder, head.era, head.horizon))
             for name, entry in entries.items():
                 if name.startswith(SEGMENT) and (segment := Segment.verified(entry.value)):
                     yield from _mentions_in(folder, segment)
+                elif name.startswith(TOMBSTONE):
+                    yield Mention.of_record(folder, decode_record(entry.value), b"")
             records = {name: entry.value for name, entry in entries.items()}
             self.kinship.note(folder, signs_of_records(records))
             for history in jobs_in(records, fleet):

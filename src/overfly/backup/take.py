@@ -6,6 +6,8 @@ while the fleet keeps running.
 
 Copying takes time, and more jobs are delivered meanwhile. So a new snapshot is taken and what is new is copied, until a
 round finds no new product. The backup then reflects the time at which it finished, and not the time at which it began.
+
+A product may be removed before it has been copied. The backup then has its tombstone, even if the snapshot has not.
 """
 
 import hashlib
@@ -20,11 +22,20 @@ import msgspec
 from msgspec.structs import replace
 
 from overfly.backup import folder as files
-from overfly.backup.folder import Backup, Manifest, encode_jobs, product_name, segment_name, sha256_of
+from overfly.backup.folder import (
+    Backup,
+    Earlier,
+    Manifest,
+    encode_jobs,
+    product_name,
+    segment_name,
+    sha256_of,
+)
 from overfly.client import Client
 from overfly.ground.records.carrying_over import bare_history
 from overfly.model.backup import SavedJob, Snapshot
-from overfly.model.errors import InputError, NoAnswer
+from overfly.model.errors import Gone, InputError, NoAnswer
+from overfly.model.expiry import Horizon
 from overfly.model.history import JobHistory
 from overfly.model.job import Delivery, JobRecord
 from overfly.runtime.durable import write_durably
@@ -37,25 +48,40 @@ Each round has far less to copy than the one before.
 
 
 def take_backup(
-    client: Client, folder: Path, *, reuse: Path | None = None, without_product: Collection[str] = ()
+    client: Client,
+    folder: Path,
+    *,
+    reuse: Path | None = None,
+    after: Path | None = None,
+    without_product: Collection[str] = (),
 ) -> Backup:
     """Write a backup of the fleet into the new `folder`, verify it, and return it.
 
     Products that are intact in the earlier backup `reuse` are copied from there instead of downloaded. The products of
-    the jobs named in `without_product` are left out.
+    the jobs named in `without_product` are left out. With `after`, the backup is an increment on the one in that
+    folder, of which only the manifest and the latest jobs are read.
     """
     if reuse is not None and not (reuse / files.PRODUCTS).is_dir():
         raise InputError(f"--reuse: {reuse} is not a backup; name a folder that `overfly backup` wrote")
     with files.new_private_folder(folder) as draft:
         copier = _Copier(client, draft, reuse, without_product)
+        if after is not None:
+            copier.go_on_from(Backup.unverified(after), client.snapshot())
         for _ in range(MAX_ROUNDS):
             snapshot, taken, products = client.snapshot(), datetime.now(UTC), copier.products
             jobs = copier.copy(snapshot)
             if copier.products == products:
                 break
         copier.finish(snapshot, jobs, taken)
-        manifest = Backup.verified(draft).manifest
-    return Backup(folder, manifest)
+        if after is None:
+            written = Backup.verified(draft)
+        else:
+            (written := Backup.unverified(draft)).verify_own_files()
+    return Backup(folder, written.manifest)
+
+
+def _statuses_of(jobs: list[SavedJob]) -> Counter[str]:
+    return Counter(job.history.record.status for job in jobs if not job.history.record.removed)
 
 
 class _Copier:
@@ -68,25 +94,55 @@ class _Copier:
         self._checksums: dict[str, str] = {}
         self._archived: Counter[str] = Counter()
         self._histories: dict[str, JobHistory] = {}
+        self._segments = 0
+        self._after: Earlier | None = None
+        self._in_earlier: set[str] = set()
+        """The jobs that the backup before this increment shows delivered, but not archived."""
+        self._gone: dict[str, JobRecord] = {}
+        """The tombstones of the products that could not be copied, until a segment has them."""
         self.products = 0
         for name in (files.ARCHIVE, files.PRODUCTS):
             (folder / name).mkdir(0o700)
 
+    def go_on_from(self, earlier: Backup, snapshot: Snapshot) -> None:
+        manifest = earlier.manifest
+        if (manifest.fleet_id, manifest.epoch, manifest.era) != (
+            snapshot.fleet_id,
+            snapshot.epoch,
+            snapshot.era,
+        ):
+            raise InputError(
+                f"--after: {earlier.folder} is of another fleet, or from before a restore or an accepted loss; "
+                "take a whole backup"
+            )
+        path = os.path.relpath(earlier.folder.resolve(), self._folder)
+        self._after = Earlier(path, sha256_of(earlier.folder / files.MANIFEST))
+        self._segments, recent = manifest.segments, earlier.recent_jobs()
+        self._archived = Counter(manifest.statuses) - _statuses_of(recent)
+        self._in_earlier = {job.history.record.key for job in recent if job.history.record.delivery}
+        self._without_product |= dict.fromkeys(manifest.without_product, True)
+
     def copy(self, snapshot: Snapshot) -> list[SavedJob]:
         """Copy the snapshot's archive segments and products that the backup lacks. Return its unarchived jobs."""
-        for number in range(1, snapshot.segments + 1):
-            if segment_name(number) not in self._checksums:
-                segment = self._client.segment(number)
-                self._write(segment_name(number), encode_jobs(segment))
-                for job in segment:
-                    self._archived[job.history.record.status] += 1
-                    self._copy_product(job.history.record)
+        for number in range(self._segments + 1, snapshot.segments + 1):
+            segment, self._segments = self._client.segment(number), number
+            self._write(segment_name(number), encode_jobs(segment))
+            self._archived += _statuses_of(segment)
+            for record in (job.history.record for job in segment):
+                self._copy_product(record, snapshot.horizon)
+                if record.removed:
+                    self._gone.pop(record.key, None)
         for change in snapshot.jobs:
-            self._copy_product(change.job)
+            self._copy_product(change.job, snapshot.horizon)
         return [SavedJob(change.cursor, self._history(change.job)) for change in snapshot.jobs]
 
     def finish(self, snapshot: Snapshot, jobs: list[SavedJob], taken: datetime) -> None:
-        self._write(files.JOBS, encode_jobs(jobs))
+        shown = {job.history.record.key for job in jobs if job.history.record.removed}
+        gone = (
+            it for it in self._gone.values() if not (it.key in shown or snapshot.horizon.covers_product(it))
+        )
+        tombstones = [SavedJob(jobs[-1].cursor if jobs else 0, bare_history(record)) for record in gone]
+        self._write(files.JOBS, encode_jobs(jobs + tombstones))
         self._write(files.OUTAGES, msgspec.json.encode(snapshot.outages))
         self._write(files.TOKENS, msgspec.json.encode(snapshot.tokens))
         for name, entries in ((files.DESK, snapshot.desk), (files.VERSIONS, snapshot.versions)):
@@ -101,12 +157,14 @@ class _Copier:
             taken,
             snapshot.now_s,
             snapshot.segments,
-            dict(self._archived + Counter(job.history.record.status for job in jobs)),
+            dict(self._archived + _statuses_of(jobs)),
             tuple(key for key, is_delivered in self._without_product.items() if is_delivered),
             self._checksums,
             snapshot.pause,
             snapshot.era,
             snapshot.fleet_id,
+            snapshot.horizon,
+            self._after,
         )
         files.write_manifest(self._folder, manifest)
 
@@ -115,15 +173,21 @@ class _Copier:
 
         The history is fetched after the snapshot, so the record that comes with it may be too new for the backup.
         """
-        if not record.fingerprint:  # The job was found again after a loss, and has nothing but this record.
+        # A tombstone has nothing but its record, and neither has a job that was found again after a loss.
+        if record.removed or not record.fingerprint:
             return bare_history(record)
         known = self._histories.get(record.key)
         if known is None or (record.ended and not known.record.ended):
-            known = self._histories[record.key] = self._client.history(record.key)
+            try:
+                known = self._histories[record.key] = self._client.history(record.key)
+            except Gone:
+                return bare_history(record)
         return replace(known, record=record)
 
-    def _copy_product(self, record: JobRecord) -> None:
-        delivery = record.delivery
+    def _copy_product(self, record: JobRecord, horizon: Horizon) -> None:
+        delivery = (
+            None if horizon.shown(record).removed or record.key in self._in_earlier else record.delivery
+        )
         if delivery is None or (name := product_name(delivery)) in self._checksums:
             return
         if record.key in self._without_product:
@@ -133,6 +197,11 @@ class _Copier:
         if not self._take_from_earlier(delivery, path):
             try:
                 self._client.fetch_product(record.key, path)
+            except Gone:
+                self._gone[record.key] = self._client.status(record.key)
+                for unfinished in (path, *path.parent.glob(f".{delivery.sha256[:16]}.part")):
+                    unfinished.unlink(missing_ok=True)
+                return
             except NoAnswer as error:
                 raise NoAnswer(
                     f"no backup was made, because the product of {record.key!r} cannot be had: {error} "

@@ -11,21 +11,26 @@ import hashlib
 import math
 import os
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 from overfly.dtn.index import Held
 from overfly.dtn.store import is_intact
+from overfly.ground.records.archive import record_in
+from overfly.ground.records.reaper import horizon_in
+from overfly.ground.records.schema import HEAD, JOB, TOMBSTONE, decode_record, head_of
 from overfly.model import codec
 from overfly.model.bundles import Piece
 from overfly.model.decoding import UNDECODABLE
-from overfly.model.errors import InputError, NotFound, Unavailable
-from overfly.model.identity import Era
+from overfly.model.errors import Gone, InputError, NotFound, Unavailable
+from overfly.model.identity import Era, JobId
 from overfly.model.messages import EXPIRY_S
 from overfly.model.ports import PIECES, UNCLAIMED
-from overfly.runtime.migrations.disks import read_labels
+from overfly.runtime.migrations.disks import UpgradedReader, read_labels
+from overfly.runtime.migrations.records import read_copies
 from overfly.runtime.node.disk import read_data
 
 _SAME_DEADLINE_S = 1.0
@@ -72,7 +77,7 @@ class PieceCopy(NamedTuple):
 
 
 def reclaim_product(
-    job: str, folders: Iterable[Path], path: Path, due_s: float | None = None, sha256: str | None = None
+    job: str, folders: Sequence[Path], path: Path, due_s: float | None = None, sha256: str | None = None
 ) -> tuple[Maker, list[Maker]]:
     """Write the latest attempt of the product that is whole and intact in the stations' `folders` to a new file.
 
@@ -84,6 +89,8 @@ def reclaim_product(
     fitting = [m for m in makers if due_s is None or math.isclose(m.due_s, due_s, abs_tol=_SAME_DEADLINE_S)]
     fitting = [m for m in fitting if sha256 in (None, m.sha256)]
     others = [m for m in makers if m not in fitting[-1:]]
+    if fitting and any(_shows_removed(folder, JobId(job, fitting[-1].era)) for folder in folders):
+        raise Gone(f"The product of {job} was delivered, and has since been deleted or has expired.")
     attempts: dict[tuple[int, int], list[PieceCopy]] = defaultdict(list)
     for copy in (copy for copy in copies if copy.maker in fitting[-1:]):
         attempts[copy.piece.output.attempt, copy.piece.count].append(copy)
@@ -98,6 +105,20 @@ def reclaim_product(
     )
     besides = "".join(f" They have pieces of another, {m}." for m in others)
     raise NotFound(f"These folders have {found}.{besides} Name other stations' folders too.")
+
+
+def _shows_removed(folder: Path, job: JobId) -> bool:
+    """Return whether a control site's folder shows that a product is gone. A station that was away may have pieces."""
+    records, horizons = [record_in(UpgradedReader(folder).label, job.key)], []
+    with suppress(Unavailable):
+        horizons.append(horizon_in(partial(read_labels, folder))[1])
+    for _, snapshot, _ in read_copies(folder):
+        entries = {entry.key: entry for entry in snapshot.entries}
+        horizons.append(head_of(entries.get(HEAD)).horizon)
+        if entry := entries.get(TOMBSTONE + job.key) or entries.get(JOB + job.key):
+            records.append(decode_record(entry.value))
+    own = [record for record in records if record and record.job_id == job]
+    return any(horizon.shown(record).removed for record in own for horizon in horizons)
 
 
 def copies_in(folder: Path) -> Iterator[PieceCopy]:

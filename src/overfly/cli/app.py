@@ -23,6 +23,7 @@ from overfly.cli import (
     orders,
     outages,
     performance,
+    removals,
     reports,
     standing,
     study,
@@ -80,7 +81,16 @@ _add(app, demo.demo, first_files.init, fleet.up, fleet.run, fleet.simulate, flee
 _add(app, study.study, panel=_RUNNING)
 _add(app, backups.backup, backups.restore, backups.accept_loss, backups.reclaim, panel=_RUNNING)
 _add(app, order.order, jobs.submit, jobs.list_jobs, jobs.status, panel=_ORDERING)
-_add(app, jobs.wait, jobs.download, jobs.cancel, catalogue.search, catalogue.link, panel=_ORDERING)
+_add(
+    app,
+    jobs.wait,
+    jobs.download,
+    jobs.cancel,
+    removals.delete,
+    catalogue.search,
+    catalogue.link,
+    panel=_ORDERING,
+)
 _add(
     app,
     incidents.incidents,
@@ -157,6 +167,14 @@ _add_group(
     admission.pause,
     admission.resume,
     admission.status,
+    panel=_RUNNING,
+)
+_add_group(
+    "expiry",
+    "Say for how long products and jobs are kept.",
+    removals.keep,
+    removals.off,
+    removals.status,
     panel=_RUNNING,
 )
 _add_group(

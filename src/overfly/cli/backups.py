@@ -26,6 +26,10 @@ def backup(
     reuse: Annotated[
         Path | None, typer.Option(help="An earlier backup. Its products are not fetched again.")
     ] = None,
+    after: Annotated[
+        Path | None,
+        typer.Option(help="An earlier backup. Only what is new is saved, so a restore needs both."),
+    ] = None,
     without_product: Annotated[
         list[str] | None, typer.Option(metavar="KEY", help="Leave out this job's lost product. Repeat it.")
     ] = None,
@@ -35,7 +39,7 @@ def backup(
     from overfly.backup.take import take_backup
 
     with address.connect() as client:
-        taken = take_backup(client, folder, reuse=reuse, without_product=without_product or ())
+        taken = take_backup(client, folder, reuse=reuse, after=after, without_product=without_product or ())
         try:
             client.note_backup(taken.manifest.mission_s)
         except NoAnswer as error:
@@ -174,12 +178,14 @@ def _contents(source: "Backup") -> Iterator[str]:
     )
     statuses = ", ".join(f"{count} {status}" for status, count in sorted(manifest.statuses.items()))
     yield f"Jobs in it: {statuses or 'none'}."
+    if manifest.after is not None:
+        yield f"It adds to the backup in {(source.folder / manifest.after.folder).resolve()}. Keep them together."
     if manifest.pause is not None:
         yield "Admission was paused, and is after a restore too, until `overfly admission resume`."
     if manifest.without_product:
         yield f"These delivered jobs have no product in it, as was asked: {_named(manifest.without_product)}."
     else:
-        yield "Every delivered job has its product in it."
+        yield "Every delivered job has its product in it, unless that was deleted or has expired."
 
 
 def _what_was_done(restored: "Restored", data: Path) -> Iterator[str]:
@@ -236,6 +242,9 @@ def _what_is_lost(restored: "Restored", *, had_folders: bool) -> Iterator[str]:
         f"their tokens.{hint}"
     )
     yield "Tokens that were added, and outages that were announced or called off, after the backup are forgotten."
+    unless = ", unless those folders show that" if had_folders else ""
+    yield f"A product that was deleted or expired after the backup is back{unless}."
+    yield "Nothing more expires until you run `overfly expiry keep`, since the policy may have been changed."
     yield "All that satellites and stations held is given up: every node starts on an empty disk."
     if not restored.hosts:
         yield (

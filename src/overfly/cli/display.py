@@ -72,6 +72,7 @@ def summary_text(summary: Summary) -> str:
 def job_line(job: JobRecord) -> str:
     if job.status == "delivered" and job.ended_s is not None:
         detail = f" after {minutes(job.ended_s - job.start_s)}"
+        detail += f", and since {job.removed}" if job.removed else ""
     elif job.ended:
         detail = f": {job.reason}" if job.reason else ""
     else:

@@ -16,8 +16,9 @@ from overfly.client.jobs import Update
 from overfly.client.operators import OperatorCalls
 from overfly.client.orders import OrderCalls
 from overfly.client.products import Files, files_for
+from overfly.client.removals import RemovalCalls
 from overfly.model.batch import BatchAnswer
-from overfly.model.errors import InputError, NoAnswer, NotFound, OverflyError, Refused
+from overfly.model.errors import Gone, InputError, NoAnswer, NotFound, OverflyError, Refused
 from overfly.model.listing import Query
 from overfly.model.outage import PlannedOutage
 from overfly.model.principal import Principal, QuotaChange
@@ -28,6 +29,7 @@ __all__ = [
     "BatchAnswer",
     "Client",
     "Files",
+    "Gone",
     "InputError",
     "NoAnswer",
     "NotFound",
@@ -44,5 +46,5 @@ __all__ = [
 ]
 
 
-class Client(BatchCalls, OrderCalls, CatalogueCalls, OperatorCalls):
+class Client(BatchCalls, OrderCalls, CatalogueCalls, RemovalCalls, OperatorCalls):
     """A connection to a fleet's control sites, which fails over between them."""

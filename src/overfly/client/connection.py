@@ -19,6 +19,7 @@ from overfly.model.decoding import UNDECODABLE
 from overfly.model.endpoints import ENDPOINTS, Endpoints, held_urls
 from overfly.model.errors import (
     NO_SUCH_PAGE,
+    Gone,
     InputError,
     NoAnswer,
     NotFound,
@@ -322,6 +323,8 @@ def _checked(response: httpx.Response) -> httpx.Response:
             wait = response.headers.get("Retry-After", "")
             wall_s = int(wait) if wait.isdecimal() else None
             raise Refused(complaint.reason, complaint.earliest_deadline_s, complaint.retry_after_s, wall_s)
+        case 410:
+            raise Gone(complaint.reason)
         case 412:
             raise Outdated(complaint.reason)
         case _:

@@ -60,7 +60,8 @@ export class JobPage {
       throw error;
     }
     this.#draw(targetS);
-    if (this.getsProducts && this.#history.record.delivery && !this.#pictureCall) this.#fetchPicture(targetS);
+    const { delivery, removed } = this.#history.record;
+    if (this.getsProducts && delivery && !removed && !this.#pictureCall) this.#fetchPicture(targetS);
   }
 
   /** Nothing waits for this, since it may take long. After a failure, the next refresh tries again. */
@@ -142,6 +143,7 @@ export class JobPage {
 
   #product(record) {
     const { delivery } = record;
+    if (record.removed) return [html("p", { class: "empty" }, record.removed === "deleted" ? "Its owner has deleted it." : "It has expired.")];
     if (!delivery) {
       return [html("p", { class: "empty" }, hasEnded(record) ? "There is none." : `Expected at ${moment(record.expected_s, timeOfDay)}.`)];
     }

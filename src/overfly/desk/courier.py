@@ -20,6 +20,7 @@ from overfly.desk.books import Duty, cursor_key, message_id, news_prefix
 from overfly.desk.desk import Desk
 from overfly.model import codec
 from overfly.model.errors import InputError, Unavailable
+from overfly.model.expiry import DELETED
 from overfly.model.timeouts import FROZEN_WALL_S, HUNG_WALL_S, SILENT_WALL_S
 from overfly.orders.webhook import Destinations, Webhook
 
@@ -95,7 +96,10 @@ class Courier:
         self._cursor = max(self._cursor, saved_cursor)
         while (duty := self._books.get(Duty)) and self._cursor < duty.cursor:
             batch = await ground.changes(self._cursor)
-            ended = [it for it in batch.changes if it.job.ended and it.job.owner == self._hook.owner]
+            own = (it for it in batch.changes if it.job.owner == self._hook.owner)
+            ended = [
+                it for it in own if it.job.ended and it.job.removed != DELETED
+            ]  # A tombstone is no ending.
             for change in ended:
                 job, self._cursor = change.job, change.cursor - 1  # After a failure, it goes on from here.
                 message = {

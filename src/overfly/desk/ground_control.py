@@ -66,7 +66,8 @@ class GroundControl:
         await self._ask(JobRecord, "DELETE", _path(key), Principal(owner, "operator"))
 
     async def history(self, key: str) -> JobHistory | None:
-        answer = await self._ask(JobHistory, "GET", f"{_path(key)}/history")
+        """Return a job's history. That of a job that has expired has only its record and its captures."""
+        answer = await self._ask(JobHistory, "GET", f"{_path(key)}/history?or_captures=true")
         return answer if isinstance(answer, JobHistory) else None
 
     async def item(self, key: str) -> dict[str, Any] | None:

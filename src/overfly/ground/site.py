@@ -16,10 +16,13 @@ from overfly.ground.products.sweep import sweep_for_ever
 from overfly.ground.records.archive import Archive
 from overfly.ground.records.archiver import Archiver
 from overfly.ground.records.catalogue import Catalogue
+from overfly.ground.records.reaper import Reaper
 from overfly.ground.records.registry import Registry
+from overfly.ground.records.removals import Removals
 from overfly.ground.records.schema import HEAD, head_of
 from overfly.ground.records.strays import expect_products_back
 from overfly.ground.sequencer.vitals import Vitals
+from overfly.ground.service.expiry import ExpiryService
 from overfly.ground.service.jobs import JobService
 from overfly.ground.service.operators import OperatorService
 from overfly.ground.shard.shard import Shard
@@ -44,11 +47,15 @@ class SiteCore(StationCore):
         self.registry = Registry(host, self.archive)
         self._lookups = Lookups()
         catalogue = Catalogue(host.records, self.archive)
+        self._removals = Removals(host, self.membership, self.registry)
+        self._reaper = Reaper(host, self.archive, self.products.discard)
+        self.products.is_removed = self._reaper.is_removed
+        self.expiry = ExpiryService(self._removals)
         self.service = JobService(
-            host, fleet, self.membership, self.calls, self.products, self.registry, catalogue
+            host, fleet, self.membership, self.calls, self.products, self.registry, catalogue, self._removals
         )
         self.operators = OperatorService(host, fleet, self.calls)
-        self.scrubber = Scrubber(host, self.membership, self.products, self.archive, self._raise_alarm)
+        self.scrubber = Scrubber(host, self.membership, self.products, self.registry, self._raise_alarm)
         parts = SiteParts(host, fleet, contacts, self.router, self.membership, self.registry, self.tell)
         make_leader = partial(Leader, parts)
         self._election = Election(host, fleet, self.membership, make_leader, lambda: self.send_heartbeat())
@@ -126,7 +133,14 @@ class SiteCore(StationCore):
         spawn(self._election.run())
         spawn(
             Archiver(
-                self.host, self.fleet, self.membership, self.calls, self.archive, self._raise_alarm
+                self.host,
+                self.fleet,
+                self.membership,
+                self.calls,
+                self.archive,
+                self._removals,
+                self._reaper,
+                self._raise_alarm,
             ).work()
         )
         spawn(self.scrubber.work())

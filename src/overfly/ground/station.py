@@ -211,7 +211,7 @@ class StationCore(Agent):
 
     def _accept_product(self, job: str, delivery: Delivery) -> None:
         if self.host.name in self.fleet.sites:
-            self.products.shelf.accept(job, delivery)
+            self.products.accept(job, delivery)
 
     async def _replicate(self, request: msg.ReplicateProduct) -> None:
         kept = await self.products.ensure_copy(request.key, request.delivery)

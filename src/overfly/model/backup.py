@@ -6,6 +6,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from overfly.model.codec import Extensible
+from overfly.model.expiry import Horizon
 from overfly.model.history import JobHistory
 from overfly.model.identity import FIRST_ERA, Era
 from overfly.model.listing import Change
@@ -43,6 +44,8 @@ class Snapshot(Struct, frozen=True):
     """The order desk's entries. They are read before the jobs, so they tell of no job that the snapshot lacks."""
     versions: dict[str, bytes] = {}
     """The entries of the fleet's versions after the first."""
+    horizon: Horizon = Horizon()
+    """What has expired. The records here and in the segments do not show that: one with `removed` is a tombstone."""
 
 
 class BackupTaken(Struct, frozen=True, forbid_unknown_fields=True):

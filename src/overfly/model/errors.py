@@ -43,6 +43,10 @@ class NotFound(OverflyError):
     """No such job was ever admitted, or it has no product."""
 
 
+class Gone(NotFound):
+    """A product has been deleted or has expired, or a job's history has expired. It never comes back."""
+
+
 class NoAnswer(OverflyError):
     """No control site answered in time. A submission may have been admitted anyway, and is safe to send again."""
 

@@ -4,7 +4,7 @@ from typing import Literal, get_args
 
 from overfly.model.codec import Extensible, known_fields
 from overfly.model.fleet import Fleet
-from overfly.model.job import Job, JobRecord
+from overfly.model.job import CAPTURE, Job, JobRecord, Step
 from overfly.model.messages import Run
 from overfly.model.plan import FlightNote, Plan, Point
 
@@ -83,6 +83,23 @@ class JobHistory(Extensible, frozen=True):
     If the product that was delivered came from an earlier plan, its steps are here, without their transfers.
     """
     transfers: tuple[PlannedTransfer, ...]
+
+    @property
+    def is_thinned(self) -> bool:
+        return bool(self.job.steps) and self.job.steps[-1].op == CAPTURE
+
+    def thinned(self) -> "JobHistory":
+        """Return what is kept once the job has expired: its record, and where and when its product was captured.
+
+        A standing order's next comparison looks back to those captures, however long ago they were.
+        """
+        captures = [task for task in self.tasks if task.op == CAPTURE and self.record.delivery]
+        targets = (self.job.step[task.step] for task in captures)
+        steps = tuple(Step(step.id, CAPTURE, lat=step.lat, lon=step.lon) for step in targets)
+        tasks = tuple(
+            PlacedStep(t.step, t.attempt, CAPTURE, t.node, t.start_s, t.end_s, 0, None) for t in captures
+        )
+        return JobHistory(self.record, Job(self.job.key, steps), (), tasks, ())
 
 
 def placed_steps(plan: Plan, runs: tuple[Run, ...], fleet: Fleet) -> tuple[PlacedStep, ...]:

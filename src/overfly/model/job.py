@@ -167,6 +167,8 @@ class JobRecord(Extensible, frozen=True, omit_defaults=True):
     """The time by which nine in ten jobs with such a plan are delivered. It changes with `expected_s`."""
     era: Era = FIRST_ERA
     """The era of the records in which the job was admitted. With the key, it names the job for ever."""
+    removed: str | None = None
+    """Why the product is gone, if it is: its owner has `deleted` it, or it has `expired`."""
 
     @property
     def job_id(self) -> JobId:

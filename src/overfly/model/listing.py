@@ -65,6 +65,8 @@ class Changes(Struct, frozen=True):
     """The cursor from which to continue."""
     more: bool
     """Whether more changes are already waiting after `cursor`."""
+    expired_before_s: float = 0.0
+    """The products of the jobs that ended before this have expired. Unlike a deletion, that makes no change."""
 
 
 def place_at(submitted_s: float) -> str:

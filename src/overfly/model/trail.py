@@ -2,9 +2,11 @@
 
 - An entry is written to the records in the same commit as the change that it tells of. So there is no change without
   its entry, and no entry without its change.
-- The trail has four topics. Each numbers its own entries and keeps the latest `KEPT`, because a new entry takes the key
+- The trail has six topics. Each numbers its own entries and keeps the latest `KEPT`, because a new entry takes the key
   of the one that is `KEPT` older. So the records do not grow, and a flood of cancellations pushes out nothing else.
-- A topic has one writer at a time: the leader, or whoever wins the compare-and-swap on the tokens.
+- A topic has one writer at a time: the leader, or whoever wins a compare-and-swap.
+- The actions of an `Act` are fixed, since every release must be able to read them. A new action is an `AnyEntry`, and
+  goes in the topic `settings`.
 """
 
 import math
@@ -16,9 +18,9 @@ from msgspec import Struct
 from overfly.model import codec
 from overfly.model.codec import Extensible
 
-Topic = Literal["tokens", "cancellations", "operations", "backups"]
+Topic = Literal["tokens", "cancellations", "operations", "backups", "deletions", "settings"]
 TOPICS: tuple[Topic, ...] = get_args(Topic)
-Action = Literal[
+FixedAction = Literal[
     "token_added",
     "token_revoked",
     "quota_changed",
@@ -31,7 +33,8 @@ Action = Literal[
     "restored",
     "loss_accepted",
 ]
-TOPIC_OF: dict[Action, Topic] = {
+Action = Literal[FixedAction, "product_deleted", "expiry_changed", "destinations_changed"]
+TOPIC_OF: dict[str, Topic] = {
     "token_added": "tokens",
     "token_revoked": "tokens",
     "quota_changed": "tokens",
@@ -43,6 +46,9 @@ TOPIC_OF: dict[Action, Topic] = {
     "backup_taken": "backups",
     "restored": "backups",
     "loss_accepted": "backups",
+    "product_deleted": "deletions",
+    "expiry_changed": "settings",
+    "destinations_changed": "settings",
 }
 KEPT = 10_000
 MAX_SUBJECT = 200
@@ -56,14 +62,14 @@ class Act(Extensible, frozen=True):
     at_s: float
     by: str
     """The name of the token that was used. A name in brackets is no token's: see `Principal.signature`."""
-    action: Action
+    action: FixedAction
     subject: str = ""
     """The token's holder, the job's key or the node, if the action has one."""
     detail: str = ""
 
     @property
     def topic(self) -> Topic:
-        return TOPIC_OF[self.action]
+        return TOPIC_OF.get(self.action, "settings")
 
     def numbered(self, number: int) -> "TrailEntry":
         return TrailEntry(self.at_s, self.by, self.action, self.subject[:MAX_SUBJECT], self.detail, number)
@@ -74,6 +80,12 @@ class TrailEntry(Act, frozen=True):
 
     number: int = 0
     """Its place among the entries of its topic, from 1."""
+
+
+class AnyEntry(TrailEntry, frozen=True):
+    """One entry of the audit trail. A later release may have added its action."""
+
+    action: str  # type: ignore[assignment]
 
 
 class TrailQuery(Struct, frozen=True):
@@ -100,7 +112,7 @@ class TrailQuery(Struct, frozen=True):
 class TrailPage(Struct, frozen=True):
     """Some entries of the audit trail, newest first."""
 
-    entries: tuple[TrailEntry, ...]
+    entries: tuple[AnyEntry, ...]
     next: str | None
     """What to give as `after` for older entries, or None if there are none."""
 

@@ -107,9 +107,9 @@ def _is_final(call: Call, answer: Answer) -> bool:
     """Return whether `answer` is final, so that `call` need not be retried.
 
     Any status below 500 is final, except for a product download. Clients ask only for the products of delivered jobs,
-    so a download is retried until it succeeds.
+    so a download is retried until it succeeds, or the product has been removed.
     """
-    return answer.code == 200 if call.kind == "product" else answer.code < 500
+    return answer.code in (200, 410) if call.kind == "product" else answer.code < 500
 
 
 def _entry(

@@ -33,7 +33,7 @@ from overfly.model.errors import InputError, NotFound, Refused, Unavailable
 from overfly.model.ports import Entry, Records
 from overfly.model.preconditions import Precondition, require, version_of
 from overfly.model.principal import DEFAULT_QUOTA, FIRST_OPERATOR, Principal, QuotaChange
-from overfly.model.trail import Act, Action, TrailEntry, count_in, count_key, entry_key, records_of
+from overfly.model.trail import Act, FixedAction, TrailEntry, count_in, count_key, entry_key, records_of
 
 KEY = "tokens"
 FRESH_WALL_S = 1.0
@@ -229,7 +229,7 @@ class Tokens:
         self,
         change: Callable[[_Table], tuple[_Table, _Details]],
         by: Principal,
-        action: Action,
+        action: FixedAction,
         is_waiting: _IsWaiting | None,
         precondition: Precondition,
     ) -> None:

@@ -176,7 +176,7 @@ def _whole_product(service: JobService, key: str, who: Principal) -> Future[Answ
 
     async def gather() -> Answer:
         answer = await service.product(key, who)
-        if (record := answer.record) is None or record.delivery is None:
+        if answer.code != 200 or (record := answer.record) is None or record.delivery is None:
             return answer
         parts = [await service.part(record, index) for index in range(record.delivery.part_count)]
         if None in parts:

@@ -170,7 +170,7 @@ class Orders:
         record, captures = history.record, [step for step in history.job.steps if step.op == CAPTURE]
         job_url = f"{request.base_url}v1/jobs/{segment_of(record.key)}"
         links = [Link(job_url, rel="alternate", type="application/json", title="The job in the native API")]
-        if record.delivery:
+        if record.delivery and not record.removed:
             assets = {"product": self._product_type(history.job), **_VIEWS}
             links += [Link(f"{job_url}/{name}", rel=name, type=kind) for name, kind in assets.items()]
         tiles = [Tile(step.lat, step.lon, step.outline) for step in captures]

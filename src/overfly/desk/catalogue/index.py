@@ -39,11 +39,16 @@ _UNKNOWN = np.inf
 _GRID = 64
 _CACHED_ROWS = 4096
 """So many products are compared with a grid at a time, so that the work stays in the processor's cache."""
-_SCHEMA = """
+_LAYOUT = 1
+"""It is raised when the tables change. An index with another layout is built again."""
+_SCHEMA = f"""
+pragma auto_vacuum = full;
+pragma user_version = {_LAYOUT};
 pragma journal_mode = wal;
 pragma synchronous = normal;
 create table if not exists progress (source text, cursor integer);
-create table if not exists facts (id integer primary key, key text unique, facts blob, is_sketch integer);
+create table if not exists facts (id integer primary key, key text unique, facts blob, is_sketch integer, ended_s real);
+create index if not exists endings on facts (ended_s);
 create table if not exists items (id integer primary key, owner text, footprint blob, item blob);
 create index if not exists sketches on facts (key) where is_sketch;
 """
@@ -54,6 +59,8 @@ class Listing(NamedTuple):
     item: Item
     is_sketch: bool = False
     """Whether the item was made without reading the product, and so has only its place and time."""
+    ended_s: float = 0.0
+    """When the product was delivered."""
 
 
 class Search(NamedTuple):
@@ -91,6 +98,9 @@ class Index:
     def _open(self) -> None:
         self._folder.mkdir(0o700, parents=True, exist_ok=True)
         self._db = sqlite3.connect(self._folder / "index.sqlite")
+        [(layout, pages)] = self._db.execute("select * from pragma_user_version, pragma_page_count")
+        if pages and layout != _LAYOUT:
+            raise ValueError("the index has another layout")
         self._db.executescript(_SCHEMA)
         source, self.cursor = self._db.execute("select * from progress").fetchone() or (self.source, 0)
         if source != self.source:
@@ -100,6 +110,8 @@ class Index:
         stored = self._db.execute("select id, facts from facts")
         while rows := stored.fetchmany(10_000):
             self._facts[:, [row for row, _ in rows]] = np.array([_verified(facts) for _, facts in rows]).T
+        self._free: list[int] = np.flatnonzero(np.isnan(self._facts[0]))[1:].tolist()
+        """The rows of removed products, which new ones take."""
 
     def close(self) -> None:
         self._db.close()
@@ -112,10 +124,11 @@ class Index:
         """Add or replace the product of each key, or remove it if it has None, and note how far the index has got."""
         with self._db as db:
             for key, listing in listings.items():
-                (row,) = db.execute("select id from facts where key = ?", (key,)).fetchone() or (self._count,)
+                (row,) = db.execute("select id from facts where key = ?", (key,)).fetchone() or (None,)
                 if listing is not None:
-                    self._put(row, key, listing)
-                elif row < self._count:
+                    self._put(row or (self._free.pop() if self._free else self._count), key, listing)
+                elif row is not None:
+                    self._free.append(row)
                     db.execute("delete from facts where id = ?", (row,))
                     db.execute("delete from items where id = ?", (row,))
                     self._facts[:, row] = np.nan
@@ -124,6 +137,12 @@ class Index:
                     "replace into progress (rowid, source, cursor) values (1, ?, ?)", (self.source, cursor)
                 )
                 self.cursor = cursor
+
+    def expire(self, before_s: float) -> None:
+        """Remove the products that were delivered before that mission time."""
+        self.update(
+            {key: None for (key,) in self._db.execute("select key from facts where ended_s < ?", (before_s,))}
+        )
 
     def sketches(self) -> list[str]:
         return [key for (key,) in self._db.execute("select key from facts where is_sketch")]
@@ -137,7 +156,7 @@ class Index:
         return list(islice(self._found(search, limit), limit))
 
     def _put(self, row: int, key: str, listing: Listing) -> None:
-        owner, item, is_sketch = listing
+        owner, item, is_sketch, ended_s = listing
         said, footprint = item["properties"], shapely.from_geojson(msgspec.json.encode(item["geometry"]))
         times = (
             datetime.fromisoformat(said[name]).timestamp() for name in ("start_datetime", "end_datetime")
@@ -145,7 +164,7 @@ class Index:
         numbers = (_UNKNOWN if is_sketch else said.get(name, np.nan) for name in QUERYABLE)
         facts = np.array([_number(owner), _number(item["collection"]), *times, *footprint.bounds, *numbers])
         self._db.execute(
-            "replace into facts values (?, ?, ?, ?)", (row, key, _with_checksum(facts), is_sketch)
+            "replace into facts values (?, ?, ?, ?, ?)", (row, key, _with_checksum(facts), is_sketch, ended_s)
         )
         packed = zlib.compress(msgspec.json.encode(item), 1)
         self._db.execute("replace into items values (?, ?, ?, ?)", (row, owner, footprint.wkb, packed))

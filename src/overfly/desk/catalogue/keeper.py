@@ -80,10 +80,11 @@ class CatalogueKeeper:
                 self._index = await self._in_thread(partial(Index, self._folder, source))
                 continue
             ended = {change.job.key: change.job for change in batch.changes if change.job.ended}
-            delivered = [key for key, job in ended.items() if job.delivery]
+            delivered = [key for key, job in ended.items() if job.delivery and not job.removed]
             listings = await asyncio.gather(*(self._listing(key, CALL_WALL_S) for key in delivered))
             news = dict.fromkeys(ended) | dict(zip(delivered, listings, strict=True))
             await self._in_thread(partial(index.update, news, batch.cursor))
+            await self._in_thread(partial(index.expire, batch.expired_before_s))
             if not batch.more:
                 return index
 
@@ -111,13 +112,12 @@ class CatalogueKeeper:
                 item = await asyncio.wait_for(self._ground.item(key), patience_wall_s)
             except (Unavailable, TimeoutError):
                 is_sketch = True
-        if history is None:
+        if history is None or history.record.removed or history.is_thinned:
             return None
         op = history.job.step[history.job.product].op
         collection = op if op in self._ground.fleet.resolution_m else OTHER
-        return Listing(
-            history.record.owner, (item or self._sketch(history)) | {"collection": collection}, is_sketch
-        )
+        item = (item or self._sketch(history)) | {"collection": collection}
+        return Listing(history.record.owner, item, is_sketch, history.record.ended_s or 0)
 
     def _sketch(self, history: JobHistory) -> Item:
         captures = [task for task in history.tasks if task.op == CAPTURE]

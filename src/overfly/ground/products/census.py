@@ -50,6 +50,9 @@ class Census:
     def note(self, loss: ProductLost) -> None:
         self._losses[loss.key] = loss
 
+    def forget(self, key: str) -> None:
+        self._losses.pop(key, None)
+
     def answer(self, key: str, is_here: Sequence[bool]) -> Answer:
         """Say which parts of a product this site has, and which sites it knows to lack one."""
         if loss := self._losses.get(key):

@@ -13,7 +13,7 @@ What a round finds lacking is mended several products at a time, and each is tri
 neither a lost message nor a slow copy holds up the others.
 
 A product that no reachable site has is *missing*. Its first site reports it once, and asks for it again once in
-each round.
+each round. One that has been removed is neither mended nor missing.
 
 A site *has its share* once a round has found the whole archive here, and every product that belongs here has come, with
 the same product sites up as are now. Those must be at least two. Until then, losing another disk may lose a product. A
@@ -32,7 +32,7 @@ from overfly.ground.network.messages import Alarm
 from overfly.ground.products.census import Absence
 from overfly.ground.products.parts import parts_of
 from overfly.ground.products.store import ProductStore
-from overfly.ground.records.archive import Archive
+from overfly.ground.records.registry import Registry
 from overfly.ground.records.schema import HEAD, JOB, decode_record, head_of, read_all
 from overfly.model import codec
 from overfly.model.errors import Unavailable
@@ -71,7 +71,7 @@ class Scrubber:
     _host: SiteHost
     _membership: Membership
     _products: ProductStore
-    _archive: Archive
+    _registry: Registry
     _report: Callable[[Alarm], None]
     missing: dict[str, Absence] = field(default_factory=dict)
     short_of_a_copy: set[str] = field(default_factory=set)
@@ -107,7 +107,7 @@ class Scrubber:
     def progress(self) -> RepairProgress:
         return RepairProgress(
             self._jobs_to_check,
-            max(0, self._segments - self._archive.count),
+            max(0, self._segments - self._registry.archive.count),
             len(self.incomplete_segments),
             len(self._lacking),
             self._fetched,
@@ -177,14 +177,14 @@ class Scrubber:
             self.incomplete_segments.update(range(self._counted + 1, count + 1))
             self._counted, self._jobs_to_check = count, len(entries)
             for entry in entries:
-                await self._check(decode_record(entry.value), reading=True)
+                await self._check(head.horizon.shown(decode_record(entry.value)), reading=True)
                 self._jobs_to_check -= 1
                 if self._jobs_to_check % JOBS_PER_TURN == 0:
                     await next_turn(self._host)
-            await self._archive.follow(head)
+            await self._registry.archive.follow(head)
             for number in sorted(self.incomplete_segments, reverse=True):
-                for filed in (await self._archive.segment(number)).jobs:
-                    await self._check(filed.record, reading=False)
+                for filed in (await self._registry.archive.segment(number)).jobs:
+                    await self._check(head.horizon.shown(filed.record), reading=False)
                 self.incomplete_segments.remove(number)
                 await sleep(self._host, REST_WALL_S * self._host.speed)
         except Unavailable:
@@ -196,12 +196,12 @@ class Scrubber:
         key, delivery, shelf = record.key, record.delivery, self._products.shelf
         if delivery is None:
             return
-        if self._belongs_here(key, delivery):
+        if not record.removed and self._belongs_here(key, delivery):
             for index in parts_of(delivery) if reading and shelf.has(key, delivery) else ():
                 shelf.read(key, delivery, index)
                 if index:
                     await next_turn(self._host)
-            if not shelf.has(key, delivery):
+            if not (shelf.has(key, delivery) or self._products.is_removed(key, delivery)):
                 return self._mend_soon(key, delivery)
         self._note(key, delivery, None)
 
@@ -236,13 +236,27 @@ class Scrubber:
         if self._belongs_here(key, delivery):
             if await self._products.ensure_copy(key, delivery, is_on_record=True):
                 self._fetched += 1
-            else:
+            elif (is_removed := await self._is_removed(key)) is None:
+                return False
+            elif not is_removed:
                 absence = await census.absence(key, delivery)
                 # Stop trying only if no site has come or gone meanwhile. One that comes later starts a new round.
                 if absence is None or self._sites_have_changed() or places != self._places:
                     return False
+                if await self._is_removed(key) is not False:  # The others may have just discarded it.
+                    return False
         self._note(key, delivery, absence)
         return True
+
+    async def _is_removed(self, key: str) -> bool | None:
+        """Return whether the records have removed a product, or None if they cannot be read."""
+        try:
+            record = await self._registry.record(key)
+        except Unavailable:
+            return None
+        if is_removed := bool(record and record.removed):
+            self._products.forget_troubles(key)
+        return is_removed
 
     def _note(self, key: str, delivery: Delivery, absence: Absence | None) -> None:
         """Note that this site has done all that it can for a product, which is missing if there is an `absence`."""

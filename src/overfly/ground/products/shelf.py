@@ -1,4 +1,4 @@
-"""Keeps delivered products on one station's disk. No byte of one is deleted, only replaced by a good one.
+"""Keeps delivered products on one station's disk. Until one is removed, its bytes are only replaced by good ones.
 
 A copy that fails a read is *doubted* until it has been read whole and matched its checksum. It stays where it is and
 is read like any other, since the error may pass, and its other parts may be the last good ones. A part whose
@@ -47,12 +47,9 @@ class Shelf:
         disk = self._host.disk
         self._doubted = {key for key, _ in disk.labels(_DOUBTED)}
         for key, delivery in parts.products_in(disk.labels).items():
-            labels = {i: label for i in parts_of(delivery) if (label := self._label(key, delivery, i))}
-            is_whole = len(labels) == delivery.part_count
-            if not is_whole or any(label.is_unchecked for label in labels.values()):
+            labels = self._log_parts("kept", key, delivery)
+            if len(labels) < delivery.part_count or any(label.is_unchecked for label in labels.values()):
                 self._mark(key)
-            for run in [list(labels)] if is_whole else [[index] for index in labels]:
-                self._log("kept", key, delivery, run)
         for key in list(self._store.jobs):
             self.release_pieces(key)
 
@@ -145,14 +142,23 @@ class Shelf:
         """Trust a product whose parts are all here, and have matched its checksum."""
         disk = self._host.disk
         parts.write_entry(disk, key, delivery)
-        if key in self._doubted:
-            self._doubted.remove(key)
-            disk.delete(_DOUBTED, key)
-        self.not_read_back.pop(key, None)
+        self._unmark(key)
         for index in parts_of(delivery):
             self._faults.pop((key, index), None)
         self.release_pieces(key)
         disk.sync()
+
+    def discard(self, key: str, delivery: Delivery) -> None:
+        """Delete all that is here of a product that the records have removed."""
+        if self.has_another(key, delivery):
+            return
+        disk = self._host.disk
+        self._store.release(list(self._store.pieces(output_of(key, delivery)).values()))
+        for index in self._log_parts("released", key, delivery):
+            disk.delete(*place_of(key, delivery, index))
+            self._faults.pop((key, index), None)
+        disk.delete(PRODUCTS, key)
+        self._unmark(key)
 
     def release_pieces(self, key: str) -> None:
         """Delete this station's loose pieces of job `key`'s product, if a good copy of it is already stored here."""
@@ -167,6 +173,12 @@ class Shelf:
             self._doubted.add(key)
             self._host.disk.put(_DOUBTED, key, b"", b"")
             self._host.disk.sync()
+
+    def _unmark(self, key: str) -> None:
+        if key in self._doubted:
+            self._doubted.remove(key)
+            self._host.disk.delete(_DOUBTED, key)
+        self.not_read_back.pop(key, None)
 
     def _make_way(self, key: str, delivery: Delivery, index: int) -> None:
         """Prepare for a new part: doubt the copy that it goes into, or put by another product of the same key.
@@ -196,6 +208,13 @@ class Shelf:
             name = f"{key}/{output.attempt}/{index}/{delivery.sha256}"
             piece = codec.encode(Piece(output, index, *described, is_product=True))
             self._host.disk.move(*place_of(key, delivery, index), UNCLAIMED, name, piece)
+
+    def _log_parts(self, event: str, key: str, delivery: Delivery) -> dict[int, Label]:
+        """Log an event about all the parts of a product that are here, and return their labels."""
+        labels = {i: label for i in parts_of(delivery) if (label := self._label(key, delivery, i))}
+        for run in [list(labels)] if len(labels) == delivery.part_count else [[index] for index in labels]:
+            self._log(event, key, delivery, run)
+        return labels
 
     def _log(self, event: str, key: str, delivery: Delivery, indexes: Iterable[int], **more: object) -> None:
         """Log an event about a run of consecutive parts."""

@@ -46,6 +46,8 @@ class ProductStore:
         self.shelf = Shelf(host, store, self.loose, self._doubted)
         self.fetcher = Fetcher(host, fleet, membership, calls)
         self.census = Census(host.name, fleet.sites, membership, calls)
+        self.is_removed: Callable[[str, Delivery], bool] = lambda _key, _delivery: False
+        """A control site tells through this whether it knows a product to be removed. It then takes no copy of it."""
         self.has_lost_one = False
         """Set when a product fails a read, so that the scrubber starts a round."""
         self._securing: dict[tuple[str, str], Future[bool]] = {}
@@ -88,6 +90,20 @@ class ProductStore:
         data = self.read(key, delivery, request.part, is_to_keep=request.purpose == "copy")
         return Answer(404) if data is None else Answer(200, body=data)
 
+    def accept(self, key: str, delivery: Delivery) -> None:
+        """Make a product out of its loose pieces, as `Shelf.accept` does, unless it has been removed."""
+        if self.loose.of_part(key, delivery, 0) and not self.is_removed(key, delivery):
+            self.shelf.accept(key, delivery)
+
+    async def discard(self, key: str, delivery: Delivery) -> None:
+        """Delete a product that the records have removed."""
+        self.shelf.discard(key, delivery)
+        self.forget_troubles(key)
+
+    def forget_troubles(self, key: str) -> None:
+        self.census.forget(key)
+        self.fetcher.stalls.keys.pop(key, None)
+
     async def ensure_copy(self, key: str, delivery: Delivery, *, is_on_record: bool = False) -> bool:
         """Make sure that this station has an intact copy of the product, and return whether it does.
 
@@ -99,7 +115,7 @@ class ProductStore:
         if (securing := self._securing.get(name := (key, delivery.sha256))) is not None:
             return await securing
         self._securing[name] = Future()
-        self.shelf.accept(key, delivery)
+        self.accept(key, delivery)
         if is_intact := await self._secure(key, delivery):
             self.fetcher.stalls.keys.pop(key, None)
         self._securing.pop(name).resolve(is_intact)
@@ -134,6 +150,8 @@ class ProductStore:
         if sha256 != delivery.sha256:
             return False
         if lacking or not shelf.has(key, delivery):
+            if self.is_removed(key, delivery):
+                return False
             shelf.keep(key, delivery)
         if delivery.part_count > 1:
             self._verified_s = {other: at_s for other, at_s in self._verified_s.items() if at_s >= since_s}
@@ -170,14 +188,15 @@ class ProductStore:
 
     async def _fetch(self, key: str, delivery: Delivery, index: int, first: str = "") -> bytes | None:
         """Put a good part on the shelf, from this station's loose pieces or from another site, and return it."""
-        if self._host.now() < self._rewrite_s.get((key, index), -math.inf):
+        if self._host.now() < self._rewrite_s.get((key, index), -math.inf) or self.is_removed(key, delivery):
             return None
         if (
             self.shelf.adopt(key, delivery, index)
             and (data := self.shelf.read(key, delivery, index)) is not None
         ):
             return data
-        if (fetched := await self.fetcher.to_keep(key, delivery, index, first)) is None:
+        fetched = await self.fetcher.to_keep(key, delivery, index, first)
+        if fetched is None or self.is_removed(key, delivery):
             return None
         if self.shelf.put(key, delivery, index, fetched.data, fetched.source):
             return fetched.data

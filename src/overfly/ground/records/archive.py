@@ -3,6 +3,9 @@
 The archive is a sequence of numbered *segments*, none of which ever changes. A site holds the first `count` of them
 with no gap, so one number says all that it has. `archiver.py` makes the segments, and argues why that is safe.
 
+A segment may also hold tombstones, each of which marks the record of an earlier job: see `removals.py`. Once all its
+jobs have expired, each site *thins* its own copy, which drops their histories. It is still the same segment.
+
 Salvaging a damaged disk may lose any segment, or any row of the indexes. So after a salvage the count starts again
 from 0, and catching up rebuilds the indexes from the segments that remain. Until then the site cannot say that a key
 is unknown.
@@ -14,6 +17,7 @@ place is needed, since it may be the records that are old.
 """
 
 import hashlib
+import zlib
 from bisect import bisect_right
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
@@ -34,13 +38,16 @@ from overfly.ground.records.schema import (
     digest_key,
     digests_in,
     encode,
+    pack,
     read_all,
+    unpack,
 )
 from overfly.model import codec
 from overfly.model.codec import Extensible
 from overfly.model.errors import Unavailable, Unreadable
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future
+from overfly.model.history import JobHistory
 from overfly.model.identity import FIRST_ERA, Era, next_era
 from overfly.model.job import JobRecord
 from overfly.model.listing import Change, place_of
@@ -61,7 +68,7 @@ class SegmentLost(Unavailable):
 
 
 class ArchivedJob(Extensible, frozen=True, array_like=True):
-    """One job in a segment."""
+    """One job in a segment, or its tombstone if the record has `removed`."""
 
     revision: int
     """The position, in the stream of changes, of the write that ended the job.
@@ -73,19 +80,32 @@ class ArchivedJob(Extensible, frozen=True, array_like=True):
     history: bytes
 
 
-class Segment(Extensible, frozen=True, array_like=True):
+class _Thin(Extensible, frozen=True, array_like=True):
+    digest: bytes
+    """That of the segment before it was thinned."""
+    jobs: bytes
+    """Each job's revision and thinned history, compressed together. The segment is stored with no other `jobs`."""
+
+
+class Segment(Extensible, frozen=True, array_like=True, omit_defaults=True):
     number: int
     """Segments are numbered from 1."""
     jobs: tuple[ArchivedJob, ...]
     """The segment's jobs, in the order in which they ended. None ended after a job of the next segment."""
+    thin: _Thin | None = None
 
     @property
     def keys(self) -> tuple[str, ...]:
-        return tuple(job.record.key for job in self.jobs)
+        return tuple(job.record.key for job in self.jobs if not job.record.removed)
+
+    @property
+    def deleted(self) -> tuple[str, ...]:
+        """The keys of its tombstones."""
+        return tuple(job.record.key for job in self.jobs if job.record.removed)
 
     def encoded(self) -> bytes:
         """Return the segment's bytes, preceded by their SHA-256."""
-        body = encode(self)
+        body = encode(replace(self, jobs=()) if self.thin else self)
         return hashlib.sha256(body).digest() + body
 
     @staticmethod
@@ -93,10 +113,15 @@ class Segment(Extensible, frozen=True, array_like=True):
         """Return the segment that `encoded` made these bytes of, or None if they are missing or damaged."""
         if encoded is None or hashlib.sha256(encoded[_DIGEST_BYTES:]).digest() != encoded[:_DIGEST_BYTES]:
             return None
-        return _decode_segment(encoded[_DIGEST_BYTES:])
+        if (segment := _decode_segment(encoded[_DIGEST_BYTES:])).thin is None:
+            return segment
+        jobs = codec.decode(zlib.decompress(segment.thin.jobs), list[tuple[int, JobHistory]])
+        return replace(segment, jobs=tuple(ArchivedJob(at, its.record, pack(its)) for at, its in jobs))
 
     def digest(self) -> bytes:
         """Return what tells this segment from any other. It is the same in whichever version encodes the records."""
+        if self.thin is not None:
+            return self.thin.digest
         jobs = [(job.revision, job.record.key, job.history) for job in self.jobs]
         return hashlib.sha256(codec.encode_bare(jobs)).digest()[:16]
 
@@ -107,12 +132,13 @@ class _IndexEntry(Extensible, frozen=True, array_like=True):
     digest: bytes
 
 
-class Summary(Extensible, frozen=True, array_like=True):
+class Summary(Extensible, frozen=True, array_like=True, omit_defaults=True):
     """What a disk can tell of a segment without reading it."""
 
     last_revision: int
     keys: tuple[str, ...]
     digest: bytes
+    deleted: tuple[str, ...] = ()
 
 
 GIVEN_UP = Segment(0, ()).digest()
@@ -169,7 +195,7 @@ class Archive:
         here = {number: summary.digest for number, summary in summaries_in(self._disk.labels).items()}
         others = [number for number, digest in here.items() if digests.get(number) not in (digest, UNVOUCHED)]
         is_from_before, is_in_the_way = era_in(self._disk.labels) < era, not digests.keys().isdisjoint(others)
-        counted = int(self._disk.label(_COUNT, _COUNT) or 0)
+        counted = count_in(self._disk.label)
         unmatched = (n for n in range(1, counted + 1) if n not in here or here[n] != digests.get(n))
         self.count = next(unmatched, counted + 1) - 1
         self.era, self._has_counted = era, True
@@ -213,7 +239,7 @@ class Archive:
         return record_in(self._disk.label, key, self._counted_digest)
 
     def _counted_digest(self, number: int) -> bytes | None:
-        return self._summary(number).digest if number <= self.count else None
+        return self.summary(number).digest if number <= self.count else None
 
     async def history(self, key: str) -> bytes:
         label = self._disk.label(_BY_KEY, key)
@@ -226,11 +252,19 @@ class Archive:
         segment = self._intact(number) if number <= self.count else await self._fetch(number)
         if segment is None:
             segment = await self._fetch(number)
-            write_segment(self._disk, segment)
+            _put_segment(self._disk, segment)
             self._on_damage(
                 f"Segment {number} of the archive did not match its checksum, and was copied again."
             )
         return segment
+
+    def thin(self, segment: Segment) -> None:
+        """Drop the histories of a segment whose jobs have all expired, and take those jobs out of the lists."""
+        if segment.jobs and segment.thin is None and self._counted_digest(segment.number) == segment.digest():
+            jobs = [(job.revision, unpack(job.history).thinned()) for job in segment.jobs]
+            _put_segment(
+                self._disk, replace(segment, thin=_Thin(segment.digest(), zlib.compress(encode(jobs))))
+            )
 
     def read(self, number: int) -> bytes | None:
         """Return a segment's bytes as they are on the disk, unchecked. Raise `Unreadable` if the disk fails."""
@@ -245,10 +279,7 @@ class Archive:
 
     def last_cursor(self, count: int) -> int:
         """Return the cursor of the last job in the first `count` segments."""
-        return self._summary(count).last_revision if count else 0
-
-    def keys(self, number: int) -> tuple[str, ...]:
-        return self._summary(number).keys
+        return self.summary(count).last_revision if count else 0
 
     def newest_first(self, owner: str | None, after: str) -> Iterator[tuple[str, JobRecord]]:
         """Yield (sort key, record) for the archived jobs that sort after `after`, newest first.
@@ -258,8 +289,8 @@ class Archive:
         for place, label in self._disk.labels(_bucket_of(owner), after):
             record = decode_record(label)
             # A segment that has been given up, or is another fleet's, may have left its rows here.
-            if self.record(record.key) == record:
-                yield place, record
+            if (latest := self.record(record.key)) and replace(latest, removed=None) == record:
+                yield place, latest
 
     async def ended_after(self, revision: int, count: int) -> list[Change]:
         """Return the next jobs in the first `count` segments that ended after the cursor `revision`.
@@ -267,16 +298,16 @@ class Archive:
         They are those of the earliest segment that has any. Jobs that ended in one commit share a cursor, so if that
         segment's last commit goes on in later segments, the rest of it is returned too.
         """
-        low = 1 + bisect_right(range(1, count + 1), revision, key=lambda n: self._summary(n).last_revision)
+        low = 1 + bisect_right(range(1, count + 1), revision, key=lambda n: self.summary(n).last_revision)
         changes: list[Change] = []
         for number in range(low, count + 1):
-            jobs, until = (await self.segment(number)).jobs, self._summary(low).last_revision
+            jobs, until = (await self.segment(number)).jobs, self.summary(low).last_revision
             changes += [Change(job.revision, job.record) for job in jobs if revision < job.revision <= until]
             if jobs and jobs[-1].revision > until:
                 break
         return changes
 
-    def _summary(self, number: int) -> Summary:
+    def summary(self, number: int) -> Summary:
         if (summary := _summary_in(self._disk, number)) is None:
             raise Unavailable(f"segment {number} of the archive is being replaced here")
         return summary
@@ -345,23 +376,39 @@ def append_segment(disk: Disk, segment: Segment) -> None:
 def write_segment(disk: Disk, segment: Segment) -> None:
     """Write a segment and its index rows under one sync, so that a crash or a rollback keeps both or neither."""
     digest = segment.digest()
-    for job in segment.jobs:
-        record = job.record
-        disk.put(_BY_KEY, record.key, encode(_IndexEntry(segment.number, record, digest)), b"")
+    for record in (job.record for job in segment.jobs):
+        entry = _IndexEntry(segment.number, record, digest)
+        # A tombstone marks its job's row. It has one of its own only if that job's segment was given up.
+        if record.removed and (label := disk.label(_BY_KEY, record.key)):
+            own = _decode_entry(label)
+            if (summary := _summary_in(disk, own.segment)) and summary.digest == own.digest:
+                entry = replace(own, record=record)
+        disk.put(_BY_KEY, record.key, encode(entry), b"")
+    _put_segment(disk, segment)
+
+
+def _put_segment(disk: Disk, segment: Segment) -> None:
+    """Write a segment and its rows in the lists. The rows by key stay, since later tombstones may have marked them."""
+    for record in (job.record for job in segment.jobs if not job.record.removed):
         for bucket in (_bucket_of(None), _bucket_of(record.owner)):
-            disk.put(bucket, place_of(record), encode(record), b"")
+            if segment.thin:
+                disk.delete(bucket, place_of(record))
+            else:
+                disk.put(bucket, place_of(record), encode(record), b"")
     if segment.jobs:
         last_revision = segment.jobs[-1].revision
     else:
         before = disk.label(SEGMENTS, _name(segment.number - 1))
         last_revision = _decode_summary(before).last_revision if before else 0
-    summary = Summary(last_revision, segment.keys, digest)
+    summary = Summary(last_revision, segment.keys, segment.digest(), segment.deleted)
     disk.put(SEGMENTS, _name(segment.number), encode(summary), segment.encoded())
     disk.sync()
 
 
 def record_in(
-    label_of: Callable[[str, str], bytes | None], key: str, digest_of: Callable[[int], bytes | None]
+    label_of: Callable[[str, str], bytes | None],
+    key: str,
+    digest_of: Callable[[int], bytes | None] | None = None,
 ) -> JobRecord | None:
     """Return the archived record of job `key`, or None. `label_of` reads a label from a disk, as `Disk.label` does.
 
@@ -369,7 +416,12 @@ def record_in(
     """
     label = label_of(_BY_KEY, key)
     entry = _decode_entry(label) if label else None
-    return entry.record if entry and digest_of(entry.segment) == entry.digest else None
+    return entry.record if entry and (digest_of is None or digest_of(entry.segment) == entry.digest) else None
+
+
+def count_in(label_of: Callable[[str, str], bytes | None]) -> int:
+    """Return how many segments a disk has counted."""
+    return int(label_of(_COUNT, _COUNT) or 0)
 
 
 def summaries_in(labels: Callable[[str], Iterable[tuple[str, bytes]]]) -> dict[int, Summary]:

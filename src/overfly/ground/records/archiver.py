@@ -18,6 +18,8 @@ Why no admitted job is ever forgotten (promise 1 in `docs/promises.md`):
 - **No key is used twice.** Admission looks up a key in the same way. Between its read and its fenced write only the
   same leader could admit that key, and it takes one submission of a key at a time.
 
+A tombstone moves in the same way. It was written after its job's end, so it is never archived before its job.
+
 Only one segment is in the records at a time. If too few sites can store it, only archiving stalls.
 """
 
@@ -30,16 +32,24 @@ from overfly.ground.network.calls import Calls
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Alarm, ReplicateSegments
 from overfly.ground.records.archive import Archive, ArchivedJob, Segment, SegmentLost
+from overfly.ground.records.carrying_over import bare_history
+from overfly.ground.records.reaper import Reaper
+from overfly.ground.records.removals import DELETIONS, Removals
 from overfly.ground.records.schema import (
+    EXPIRY,
     HEAD,
     HISTORY,
     JOB,
+    JOBS_AND_HEAD,
     LIVE,
     SEGMENT,
+    TOMBSTONE,
     decode_record,
     digest_key,
     encode,
     head_of,
+    pack,
+    revision_of,
 )
 from overfly.ground.records.strays import take_in_products
 from overfly.model.errors import Unavailable
@@ -61,27 +71,31 @@ class Archiver:
     _membership: Membership
     _calls: Calls
     _archive: Archive
+    _removals: Removals
+    _reaper: Reaper
     _report: Callable[[Alarm], None]
     _next_scan_s: float = 0.0
     _is_lost: bool = False
 
     async def work(self) -> None:
-        """Run for ever, fetching any archive segments that this site lacks.
+        """Run for ever, fetching any archive segments that this site lacks, and telling the reaper of removals.
 
-        One site also moves old jobs into new segments: the first that is up, not counting the leader unless it is
-        alone.
+        One site also moves old jobs into new segments, and moves the horizon: the first that is up, not counting the
+        leader unless it is alone.
         """
         host, after_s = self._host, self._fleet.settings.archive_after_h * 3600
         while True:
             try:
-                await self._archive.follow(head_of(await host.records.get(HEAD)))
-                self._is_lost = False
+                head, policy, deletions = await host.records.get_many([HEAD, EXPIRY, DELETIONS])
+                await self._archive.follow(head_of(head))
+                self._is_lost, gap_s = False, max(after_s / SCANS, STUCK_WALL_S * host.speed)
+                self._reaper.follow(head_of(head), revision_of(deletions))
                 await take_in_products(host, self._archive)
-                if host.now() >= self._next_scan_s and self._membership.sites_leader_last()[:1] == [
-                    host.name
-                ]:
-                    await self._move_old_jobs(after_s)
-                    self._next_scan_s = host.now() + max(after_s / SCANS, STUCK_WALL_S * host.speed)
+                if self._membership.sites_leader_last()[:1] == [host.name]:
+                    await self._removals.move_horizon(head, policy, gap_s)
+                    if host.now() >= self._next_scan_s:
+                        await self._move_old_jobs(after_s)
+                        self._next_scan_s = host.now() + gap_s
             except SegmentLost:
                 if not self._is_lost:
                     self._is_lost = True
@@ -104,7 +118,7 @@ class Archiver:
 
         The list stops at the first job that ended more recently, so the archive keeps that order.
         """
-        entries = await self._host.records.changed(JOB, 0)
+        entries = [entry for entry in await self._host.records.changed(JOBS_AND_HEAD, 0) if entry.key != HEAD]
         before_s = self._host.now() - after_s
         old = []
         for entry in sorted(entries, key=lambda entry: entry.revision):
@@ -120,16 +134,18 @@ class Archiver:
         Return the new head, and how many moved.
         """
         await self._archive.follow(head_of(head))
-        keys = [entry.key.removeprefix(JOB) for entry in entries]
+        records = [decode_record(entry.value) for entry in entries]
+        keys = [record.key for record in records]
         found = await self._host.records.get_many([kind + key for key in keys for kind in (HISTORY, LIVE)])
         jobs: list[ArchivedJob] = []
         size, last_cursor = 0, self._archive.last_cursor(head_of(head).count)
-        for entry, history, live in zip(entries, found[::2], found[1::2], strict=True):
+        for entry, record, stored, live in zip(entries, records, found[::2], found[1::2], strict=True):
+            history = pack(bare_history(record)) if record.removed else stored.value if stored else None
             if history is None or live is not None or size > SEGMENT_BYTES:
                 break
             cursor = max(head_of(head).cursor(entry.revision), last_cursor)
-            jobs.append(ArchivedJob(cursor, decode_record(entry.value), history.value))
-            size += len(entry.value) + len(history.value)
+            jobs.append(ArchivedJob(cursor, record, history))
+            size += len(entry.value) + len(history)
         if not jobs:
             raise Unavailable("the oldest job still has a plan, or another site has sealed it")
         number = head_of(head).count + 1
@@ -139,8 +155,9 @@ class Archiver:
             SEGMENT + str(segment.number): segment.encoded(),
             digest_key(segment.number): segment.digest(),
         }
-        delete = [kind + key for key in keys[: len(jobs)] for kind in (JOB, HISTORY)]
-        revision = await self._host.records.commit({HEAD: head.revision if head else 0}, put, delete)
+        delete = [kind + key for key in segment.keys for kind in (JOB, HISTORY)]
+        delete += [TOMBSTONE + key for key in segment.deleted]
+        revision = await self._host.records.commit({HEAD: revision_of(head)}, put, delete)
         if revision is None:
             raise Unavailable("another site has sealed this segment")
         self._host.log("archived", segment=segment.number, jobs=len(jobs))

@@ -14,7 +14,7 @@ from collections.abc import Iterator
 from itertools import islice, takewhile
 
 from overfly.ground.records.archive import Archive
-from overfly.ground.records.schema import HEAD, JOBS_AND_HEAD, Head, decode_record, head_of
+from overfly.ground.records.schema import HEAD, JOBS_AND_HEAD, TOMBSTONE, Head, decode_record, head_of
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future, spawn
 from overfly.model.job import UNDER_WAY, JobRecord
@@ -32,6 +32,8 @@ class Catalogue:
         """The latest change of each job in the records, in the order of their cursors."""
         self._places: list[tuple[str, str]] = []
         """The (sort key, job key) pair of each job in `_latest`, in sorted order."""
+        self._tombstones: dict[str, Change] = {}
+        """Those in the records, likewise. Each is a change of its own, so it never hides its job's end."""
         self._head = Head()
         self._revision = self._cursor = 0
         self._segments = 0
@@ -50,8 +52,9 @@ class Catalogue:
                 if len(jobs) == query.limit or scanned >= MAX_SCANNED:
                     return Page(tuple(jobs), after, self._cursor)
                 after = place
-                if query.admits(record):
-                    jobs.append(record)
+                if query.admits(record) and not self._head.horizon.covers_job(record):
+                    tombstone = self._tombstones.get(record.key)
+                    jobs.append(tombstone.job if tombstone else self._head.horizon.shown(record))
         return Page(tuple(jobs), None, self._cursor)
 
     async def changes(self, after: int | None) -> Changes:
@@ -59,19 +62,22 @@ class Catalogue:
         await self._refreshed()
         if after is None:
             return Changes((), self._cursor, more=False)
-        cursor = self._cursor
-        recent = list(takewhile(lambda change: change.cursor > after, reversed(self._latest.values())))
+        cursor, horizon = self._cursor, self._head.horizon
+        recent = [
+            list(takewhile(lambda change: change.cursor > after, reversed(mirror.values())))[::-1]
+            for mirror in (self._latest, self._tombstones)
+        ]
         old = await self._archive.ended_after(after, self._segments)
-        changes = heapq.merge(old, reversed(recent), key=lambda change: change.cursor)
+        changes = heapq.merge(old, *recent, key=lambda change: change.cursor)
         until = old[-1].cursor if old else cursor
         some: list[Change] = []
         for change in changes:
             if change.cursor > until:
                 break
-            some.append(change)
+            some.append(Change(change.cursor, horizon.shown(change.job)))
             if len(some) == MAX_SCANNED:
                 until = change.cursor
-        return Changes(tuple(some), max(after, until), more=until < cursor)
+        return Changes(tuple(some), max(after, until), until < cursor, horizon.products_s)
 
     def _newest_first(self, query: Query, after: str) -> Iterator[tuple[str, JobRecord]]:
         first = bisect_right(self._places, after, key=lambda pair: pair[0])
@@ -102,7 +108,7 @@ class Catalogue:
                 if head and head_of(head).era != self._head.era:
                     entries = await self._records.changed(JOBS_AND_HEAD, 0)
                     head = next(entry for entry in entries if entry.key == HEAD)
-                    self._latest, self._places, self._revision = {}, [], 0
+                    self._latest, self._tombstones, self._places, self._revision = {}, {}, [], 0
                 self._head = head_of(head) if head else self._head
                 await self._archive.follow(self._head)
             except Unavailable as error:
@@ -115,7 +121,12 @@ class Catalogue:
 
     def _forget_archived(self, segments: int) -> None:
         for number in range(self._segments + 1, segments + 1):
-            for key in self._archive.keys(number) if self._latest else ():
+            if not (self._latest or self._tombstones):
+                break
+            summary = self._archive.summary(number)
+            for key in summary.deleted:
+                self._tombstones.pop(key, None)
+            for key in summary.keys:
                 if change := self._latest.pop(key, None):
                     del self._places[bisect_left(self._places, (place_of(change.job), key))]
         self._segments = segments
@@ -123,7 +134,11 @@ class Catalogue:
     def _take(self, entries: list[Entry]) -> None:
         for entry in sorted(entries, key=lambda entry: entry.revision):
             self._revision, self._cursor = entry.revision, self._head.cursor(entry.revision)
-            if entry.key != HEAD:
+            if entry.key.startswith(TOMBSTONE):
+                self._tombstones[entry.key.removeprefix(TOMBSTONE)] = Change(
+                    self._cursor, decode_record(entry.value)
+                )
+            elif entry.key != HEAD:
                 record = decode_record(entry.value)
                 if self._latest.pop(record.key, None) is None:
                     insort(self._places, (place_of(record), record.key))

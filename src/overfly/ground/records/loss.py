@@ -6,18 +6,22 @@ disk knows of. The disks of that era may be ahead of the records, and then add w
 - **An archived job is as the archive says,** even if the records are from before it was archived.
 - **A segment of the archive that no disk has is given up,** and counts as empty from then on.
 - **Every other job is carried over** as in `carrying_over.py`, and so is one of which only the product is left.
+- **What has expired stays so,** as far as any of those disks knows. The policy is dropped, as it may be an old one.
 - **No disk is outvoted.** If one has jobs that this era leaves out, only an operator can tell which side is the
   fleet's own, and chooses by moving the other side's folders away.
 """
 
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
+from functools import reduce
 
 from msgspec.structs import replace
 
 from overfly.ground.records.archive import GIVEN_UP, UNVOUCHED, Segment, Summary, era_in, summaries_in
 from overfly.ground.records.carrying_over import carried_over, entries_of, found_again, is_own, jobs_in
+from overfly.ground.records.reaper import horizon_in
 from overfly.ground.records.schema import (
+    EXPIRY,
     HEAD,
     HISTORY,
     JOB,
@@ -32,6 +36,7 @@ from overfly.ground.records.schema import (
 from overfly.model import codec
 from overfly.model.codec import Extensible
 from overfly.model.errors import Refused, Unavailable
+from overfly.model.expiry import Horizon
 from overfly.model.fleet import Fleet
 from overfly.model.identity import FIRST_ERA, Era, JobId, next_era
 from overfly.model.job import Delivery
@@ -46,6 +51,7 @@ class Remains(Extensible, frozen=True):
     era: Era
     segments: dict[int, Summary]
     products: dict[str, Delivery]
+    horizon: Horizon = Horizon()
 
 
 def remains_in(labels: Callable[[str], Iterable[tuple[str, bytes]]]) -> Remains:
@@ -54,7 +60,10 @@ def remains_in(labels: Callable[[str], Iterable[tuple[str, bytes]]]) -> Remains:
     eras = [FIRST_ERA, *(product.era for product in products.values())]
     with suppress(Unavailable):  # One damaged row must not keep the fleet down.
         eras.append(era_in(labels))
-    return Remains(max(eras), summaries_in(labels), products)
+    horizons: dict[Era, Horizon] = {}
+    with suppress(Unavailable):
+        horizons.update([horizon_in(labels)])
+    return Remains(max(eras), summaries_in(labels), products, horizons.get(max(eras), Horizon()))
 
 
 def records_after_loss(
@@ -77,9 +86,9 @@ def records_after_loss(
     era = next_era([before.era, *(site.era for site in sites.values())], unix_s)
 
     # Without its `LEADER` entry, a leader that was paused through all this can write nothing.
-    gone = {LEADER, *(kind + key for key in archived for kind in (JOB, LIVE, HISTORY, UNLOGGED))}
+    gone = {LEADER, EXPIRY, *(kind + key for key in archived for kind in (JOB, LIVE, HISTORY, UNLOGGED))}
     records = {name: value for name, value in old.items() if name not in gone}
-    records[HEAD] = codec.encode(replace(before, count=count, era=era))
+    records[HEAD] = codec.encode(replace(before, count=count, era=era, horizon=chosen.horizon))
     records |= {digest_key(n): chosen.digests[n] if n in held else GIVEN_UP for n in range(1, count + 1)}
     for history in list(jobs_in(records, fleet)):
         if (
@@ -107,6 +116,8 @@ class _Chosen:
     def __init__(self, old: Mapping[str, bytes], head: Head, home: str, sites: Mapping[str, Remains]) -> None:
         disks = {name: site for name, site in sites.items() if site.segments or site.products}
         self._era = head.era if old else max((site.era for site in disks.values()), default=FIRST_ERA)
+        horizons = (site.horizon for site in disks.values() if site.era == self._era)
+        self.horizon = reduce(Horizon.merged, horizons, head.horizon)
         self.digests = digests_in(entry for entry in old.items() if entry[1] != UNVOUCHED)
         self.keys: dict[int, tuple[str, ...]] = {}
         """The keys in each segment that has jobs, if a disk has it."""

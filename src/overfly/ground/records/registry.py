@@ -4,16 +4,21 @@ One linearizable read takes a job's keys together with the archive's head. A job
 write that raises the head's count. So a job that this read does not find is either within that many segments,
 or had not been admitted; and this site searches its own archive only after fetching that many segments.
 
+The same read takes the job's tombstone and the horizon, so the record shows whether its product has been removed.
+
 A leader can be stopped between writing a delivery and logging it. If the deadline passes meanwhile, the job is late,
 and nobody has yet logged why. So until a leader has logged that delivery, clients that ask about the job are told to
 ask again.
 """
 
 from collections.abc import Sequence
+from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from overfly.ground.records import schema
 from overfly.ground.records.archive import Archive
-from overfly.ground.records.schema import HEAD, HISTORY, JOB, LIVE, UNLOGGED, LiveJob
+from overfly.ground.records.schema import HEAD, HISTORY, JOB, LIVE, TOMBSTONE, UNLOGGED, Head, LiveJob
 from overfly.model import codec
 from overfly.model.errors import Unavailable
 from overfly.model.history import JobHistory
@@ -22,6 +27,13 @@ from overfly.model.job import JobRecord
 from overfly.model.ports import Entry, SiteHost
 
 MAX_PER_READ = 500
+
+
+class Expired(NamedTuple):
+    """What is left of the history of a job that has expired."""
+
+    record: JobRecord
+    history: JobHistory
 
 
 class Registry:
@@ -52,10 +64,13 @@ class Registry:
         found: list[JobRecord | None] = []
         for first in range(0, len(keys), MAX_PER_READ):
             some = keys[first : first + MAX_PER_READ]
-            head, *entries = await self._host.records.get_many([HEAD, *(JOB + key for key in some)])
-            if None in entries:
-                await self.archive.follow(schema.head_of(head))
-            found += map(self._record_in, some, entries)
+            names = (kind + key for key in some for kind in (TOMBSTONE, JOB))
+            head_entry, *entries = await self._host.records.get_many([HEAD, *names])
+            head = schema.head_of(head_entry)
+            latest = [tombstone or job for tombstone, job in zip(entries[::2], entries[1::2], strict=True)]
+            if None in latest:
+                await self.archive.follow(head)
+            found += (self._record_in(key, entry, head) for key, entry in zip(some, latest, strict=True))
         return found
 
     async def shown(self, key: str) -> JobRecord | None:
@@ -86,19 +101,28 @@ class Registry:
                     found[key] = codec.decode(entry.value, float)
         return found
 
-    async def history(self, key: str) -> JobHistory | tuple[JobRecord, LiveJob] | None:
+    async def history(self, key: str) -> JobHistory | Expired | tuple[JobRecord, LiveJob] | None:
         """Return the history of a job that has ended, or the record and the plan of one that has not."""
-        head, job, live, history = await self._host.records.get_many(
-            [HEAD, JOB + key, LIVE + key, HISTORY + key]
+        head_entry, tombstone, job, live, history = await self._host.records.get_many(
+            [HEAD, TOMBSTONE + key, JOB + key, LIVE + key, HISTORY + key]
         )
+        head = schema.head_of(head_entry)
         if history is not None:
             ended = schema.unpack(history.value)
             await self.check_logged([ended.record])
-            return ended
-        if job is not None and live is not None:
+        elif job is not None and live is not None:
             return schema.decode_record(job.value), schema.decode_live(live.value)
-        await self.archive.follow(schema.head_of(head))
-        return schema.unpack(await self.archive.history(key)) if self.archive.record(key) else None
+        else:
+            await self.archive.follow(head)
+            if self.archive.record(key) is None:
+                return None
+            ended = schema.unpack(await self.archive.history(key))
+        ended = replace(ended, record=self._record_in(key, tombstone or job, head) or ended.record)
+        has_expired = (
+            head.horizon.covers_job(ended.record) or ended.is_thinned
+        )  # The horizon may have moved since.
+        return Expired(ended.record, ended.thinned()) if has_expired else ended
 
-    def _record_in(self, key: str, entry: Entry | None) -> JobRecord | None:
-        return schema.decode_record(entry.value) if entry else self.archive.record(key)
+    def _record_in(self, key: str, entry: Entry | None, head: Head) -> JobRecord | None:
+        record = schema.decode_record(entry.value) if entry else self.archive.record(key)
+        return head.horizon.shown(record) if record else None

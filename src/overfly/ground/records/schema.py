@@ -9,7 +9,9 @@
     learned      how steps, links and deliveries have been seen to perform: see `sequencer/learning.py`.
     flight       what the batteries and cameras have done for plans that are gone: see `resources/flight.py`.
     hearings     when the latest leaders began to listen for overdue jobs' products: see `sequencer/hearings.py`.
-    job.archive  the head: the era of the records, and how many segments the archive has.
+    job.archive  the head: the era of the records, how many segments the archive has, and what has expired.
+    job.deleted/KEY the tombstone of a deleted product, until it is archived: see `removals.py`.
+    expiry       for how long products and jobs are kept: see `model/expiry.py`.
     segment/N    the latest segment, until enough sites have it on their disks.
     digest/N     what segment N must be: see `archive.py`.
     taken-in/SITE the latest era in which that site's products were given records: see `strays.py`.
@@ -29,6 +31,7 @@ from msgspec.structs import replace
 
 from overfly.model import codec
 from overfly.model.codec import Extensible
+from overfly.model.expiry import ExpiryPolicy, Horizon
 from overfly.model.fleet import Fleet
 from overfly.model.history import JobHistory, PlacedStep, Revision, placed_steps, planned_transfers
 from overfly.model.identity import FIRST_ERA, Era
@@ -55,10 +58,12 @@ CANCELLED = "cancelled-links"
 PAUSE = "pause"
 BACKED_UP = "backed-up"
 HEAD = "job.archive"
+TOMBSTONE = "job.deleted/"
+EXPIRY = "expiry"
 SEGMENT = "segment/"
 DIGEST = "digest/"
 JOBS_AND_HEAD = "job"
-"""A key prefix that matches both `JOB` and `HEAD`.
+"""A key prefix that matches `JOB`, `TOMBSTONE` and `HEAD`.
 
 One read of it shows each job either in the records or, by the head's count, in the archive.
 """
@@ -210,6 +215,7 @@ class Head(Extensible, frozen=True):
     """
     era: Era = FIRST_ERA
     """See `model/identity.py`. A mirror or a disk from an earlier era may hold jobs that the records lack."""
+    horizon: Horizon = Horizon()
 
     def cursor(self, revision: int) -> int:
         return self.cursor_base + revision
@@ -237,6 +243,17 @@ def digests_in(entries: Iterable[tuple[str, bytes]]) -> dict[int, bytes]:
 
 def head_of(entry: Entry | None) -> Head:
     return codec.decode(entry.value, Head) if entry else Head()
+
+
+def revision_of(entry: Entry | None) -> int:
+    """Return the revision that a commit must expect if it rests on having read `entry`."""
+    return entry.revision if entry else 0
+
+
+def policy_of(entry: Entry | None) -> ExpiryPolicy:
+    # Expiry keeps disks from filling. It is off until an operator sets it, because it cannot be undone. Set it on any
+    # fleet that is to run for months. See `journal/expiry.md`.
+    return codec.decode(entry.value, ExpiryPolicy) if entry else ExpiryPolicy()
 
 
 def pause_of(entry: Entry | None) -> Pause | None:

@@ -87,5 +87,7 @@ class JobReports:
             await self._strays.reported(report)
         elif self._jobs.may_tell_end(record):
             era = self._registry.latest_of(record).era
-            ended = msg.Ended(report.job, record.delivery, record.status == "failed", era)
+            ended = msg.Ended(
+                report.job, None if record.removed else record.delivery, record.status == "failed", era
+            )
             self._fence.add(partial(self._uplinks.tell, station, ended))

@@ -20,11 +20,13 @@ from overfly.ground.network.messages import Admit, AskRuns, Cancel, DryRun
 from overfly.ground.network.tickets import IsWaiting, always_waiting
 from overfly.ground.products.store import ProductStore
 from overfly.ground.records.catalogue import Catalogue
-from overfly.ground.records.registry import Registry
+from overfly.ground.records.registry import Expired, Registry
+from overfly.ground.records.removals import Removals
 from overfly.ground.repeats import answer_cancel, answer_repeat
 from overfly.ground.service.entry_points import answered
 from overfly.model import codec
-from overfly.model.errors import InputError
+from overfly.model.errors import InputError, Unavailable
+from overfly.model.expiry import DELETED
 from overfly.model.fleet import Fleet
 from overfly.model.history import JobHistory
 from overfly.model.job import Answer, JobRecord, Quote
@@ -51,6 +53,7 @@ class JobService:
     _products: ProductStore
     _registry: Registry
     _catalogue: Catalogue
+    _removals: Removals
 
     def now(self) -> float:
         return self._host.now()
@@ -119,7 +122,24 @@ class JobService:
             return status
         if record.delivery is None:
             return Answer(409, record, f"there is no product: the job is {record.status}")
-        return status
+        return _gone(record) if record.removed else status
+
+    @answered
+    async def delete_product(
+        self, key: str, who: Principal, is_waiting: IsWaiting = always_waiting
+    ) -> Answer:
+        """Delete a product for good. Only its owner may, and a product that is gone already is answered with 200."""
+        if (record := (answer := await self.product(key, who)).record) is None:
+            return answer
+        if record.owner != who.owner:
+            return Answer(403, reason="only its owner may delete a product; an operator has `overfly expiry`")
+        if answer.code == 409:
+            return answer
+        if not record.removed:
+            if not await is_waiting():
+                return UNSURE
+            await self._removals.delete(record.job_id, who.signature)
+        return await self.status(key, who)
 
     @answered
     async def cancel(self, key: str, who: Principal, is_waiting: IsWaiting = always_waiting) -> Answer:
@@ -132,11 +152,15 @@ class JobService:
         return await self._calls.ask_leader(LEADER_WALL_S, Cancel, key, who.signature)
 
     @answered
-    async def history(self, key: str, who: Principal) -> JobHistory | Answer:
+    async def history(self, key: str, who: Principal, *, or_captures: bool = False) -> JobHistory | Answer:
+        """Return a job's history. If that has expired, the answer is 410, or with `or_captures` what is left of it."""
         found = await self._registry.history(key)
         record = found.record if isinstance(found, JobHistory) else found[0] if found else None
         if found is None or record is None or not who.may_see(record):
             return _withheld(key, record)
+        if isinstance(found, Expired):
+            reason = "the job has expired, and only its record is kept"
+            return found.history if or_captures else Answer(410, record, reason)
         if isinstance(found, JobHistory):
             # A job that was restored from the event logs alone has a record but no steps.
             return found if found.job.steps else Answer(409, record, f"it has no history: {record.reason}")
@@ -174,12 +198,17 @@ class JobService:
         return data
 
     async def why_no_product(self, record: JobRecord) -> Answer:
-        """Return a 503 answer that explains why the job's product cannot be read.
+        """Return an answer that explains why the job's product cannot be read.
 
-        The code is 503 even for a lost product, since restoring a backup may bring it back.
+        Unless it has just been removed, the code is 503, since restoring a backup may bring even a lost one back.
         """
         assert record.delivery is not None
         absence = await self._products.census.absence(record.key, record.delivery)
+        try:
+            if (latest := await self._registry.record(record.key)) and latest.removed:
+                return _gone(latest)
+        except Unavailable:
+            return UNSURE
         if absence is None:
             reason = (
                 "no site that holds this product could send it just now; ask again, here or at another site"
@@ -191,6 +220,11 @@ class JobService:
         else:
             reason = "this product is lost: no site has a copy. Restore a backup, or submit the job under a new key"
         return Answer(503, reason=reason)
+
+
+def _gone(record: JobRecord) -> Answer:
+    cause = "its owner has deleted it" if record.removed == DELETED else "it has expired"
+    return Answer(410, record, f"the product is gone for good, since {cause}; order it again under a new key")
 
 
 def _withheld(key: str, record: JobRecord | None) -> Answer:

@@ -21,9 +21,9 @@ from typing import NoReturn
 from overfly.api import make_front, relay_to, serve
 from overfly.api.desk import with_desk
 from overfly.api.loss import explaining_loss, naming_awaited, with_acceptance
-from overfly.ground.records.archive import record_in
+from overfly.ground.records.archive import count_in, record_in
 from overfly.ground.records.loss import Remains, records_after_loss, records_without_witness, remains_in
-from overfly.ground.records.schema import HEAD, Head, digest_key
+from overfly.ground.records.schema import HEAD, Head, digest_key, head_of
 from overfly.model import codec
 from overfly.model.errors import Refused
 from overfly.model.job import JobRecord
@@ -82,7 +82,8 @@ async def run_api_process(
     disk = DiskReader(folder)
 
     def archived(key: str) -> JobRecord | None:
-        if (replica := member.replica) is None:
+        replica = member.replica
+        if replica is None or count_in(disk.label) < head_of(replica.state.get(HEAD)).count:
             return None
 
         def digest_of(number: int) -> bytes | None:

@@ -1,0 +1,159 @@
+"""Makes the three writes that remove things: an owner's deletion, a new policy, and a move of the horizon.
+
+Each is a compare-and-swap that any site may make. It removes nothing from a disk, which `reaper.py` does
+afterwards. Every answer about a product follows a linearizable read, so it is 410 at every site from that write on.
+
+A deletion writes a *tombstone*: the job's record once more, with `removed` set. The job's own record never changes.
+The tombstone follows it through the stream of changes, into the archive and into backups, and is as safe as it is.
+
+A site logs `removal_asked` before it writes, so the logs explain every removal, even if the site dies just after.
+"""
+
+import math
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from itertools import islice
+
+from msgspec.structs import replace
+
+from overfly.ground.network.membership import Membership
+from overfly.ground.network.tickets import IsWaiting
+from overfly.ground.records.registry import MAX_PER_READ, Registry
+from overfly.ground.records.schema import (
+    EXPIRY,
+    HEAD,
+    JOB,
+    TOMBSTONE,
+    decode_record,
+    encode,
+    head_of,
+    policy_of,
+    revision_of,
+)
+from overfly.ground.records.trail import entries_after
+from overfly.model.errors import Unavailable
+from overfly.model.expiry import DELETED, Expiring, ExpiryPolicy, ExpiryStatus
+from overfly.model.future import Future, spawn
+from overfly.model.identity import JobId
+from overfly.model.job import JobRecord
+from overfly.model.ports import Entry, SiteHost, next_turn
+from overfly.model.preconditions import Precondition, require, version_of
+from overfly.model.trail import AnyEntry, count_key
+
+DELETIONS = count_key("deletions")
+"""Every commit that writes a tombstone writes this key too."""
+MAX_COUNTED_SEGMENTS = 300
+"""A dry run reads no more segments of the archive than this, which takes about a second."""
+
+
+@dataclass(eq=False)
+class Removals:
+    """Every call raises `Unavailable` if this site cannot be sure."""
+
+    _host: SiteHost
+    _membership: Membership
+    _registry: Registry
+    _to_delete: dict[JobId, tuple[str, Future[None]]] = field(default_factory=dict)
+    """Who has asked for each deletion that is waiting, and what resolves once it is written."""
+
+    def delete(self, job: JobId, by: str) -> Future[None]:
+        """Write a delivered job's tombstone, unless its product is gone. Deletions that wait share one commit."""
+        is_idle = not self._to_delete
+        _, written = self._to_delete.setdefault(job, (by, Future()))
+        if is_idle:
+            spawn(self._delete_waiting())
+        return written
+
+    async def _delete_waiting(self) -> None:
+        failure: Unavailable | None = None
+        try:
+            while not await self._write_tombstones(
+                batch := dict(islice(self._to_delete.items(), MAX_PER_READ))
+            ):
+                pass
+        except Unavailable as error:
+            failure = error
+        self._to_delete = {job: asked for job, asked in self._to_delete.items() if job not in batch}
+        if self._to_delete:
+            spawn(self._delete_waiting())
+        for _, written in batch.values():
+            written.fail(failure) if failure else written.resolve(None)
+
+    async def _write_tombstones(self, batch: Mapping[JobId, tuple[str, Future[None]]]) -> bool:
+        """Return False if another write came between the read and the commit."""
+        host = self._host
+        head, count = await host.records.get_many([HEAD, DELETIONS])
+        found = await self._registry.records([job.key for job in batch])
+        records = [record for record in found if record and record.job_id in batch and not record.removed]
+        if not records:
+            return True
+        acts = [AnyEntry(host.now(), batch[it.job_id][0], "product_deleted", it.key) for it in records]
+        put = {TOMBSTONE + it.key: encode(replace(it, removed=DELETED)) for it in records}
+        host.log("removal_asked", jobs=[record.key for record in records])
+        is_written = await self._commit({HEAD: head, DELETIONS: count}, put | entries_after(count, acts))
+        for record in records if is_written else ():
+            host.log("product_deleted", job=record.key, era=record.era, by=batch[record.job_id][0])
+        return is_written
+
+    async def status(self) -> ExpiryStatus:
+        policy, head = await self._host.records.get_many([EXPIRY, HEAD])
+        return ExpiryStatus(policy_of(policy), head_of(head).horizon)
+
+    async def set_policy(
+        self, policy: ExpiryPolicy, by: str, is_waiting: IsWaiting, precondition: Precondition
+    ) -> None:
+        """Replace the policy. It is written even if it is the same, so that no earlier try can take effect later."""
+        settings = count_key("settings")
+        while True:
+            old, count = await self._host.records.get_many([EXPIRY, settings])
+            require(precondition, version_of(old))
+            if not await is_waiting():
+                raise Unavailable("nobody waits for the change")
+            put = {EXPIRY: encode(policy)}
+            if policy != policy_of(old):
+                put |= entries_after(
+                    count, [AnyEntry(self._host.now(), by, "expiry_changed", "", str(policy))]
+                )
+            if await self._commit({EXPIRY: old, settings: count}, put):
+                return
+
+    async def move_horizon(self, head: Entry | None, policy: Entry | None, step_s: float) -> None:
+        """Move the horizon as far as the policy says, once that is `step_s` or more.
+
+        One clock that runs ahead must not expire everything, so the leader's has to agree with this site's.
+        """
+        host, membership, before = self._host, self._membership, head_of(head).horizon
+        if membership.lead is None or membership.leader in (None, host.name):
+            return
+        after = before.merged(policy_of(policy).horizon_at(min(host.now(), membership.lead.sent_s)))
+        if max(after.products_s - before.products_s, after.jobs_s - before.jobs_s) >= step_s:
+            host.log("removal_asked", before_s=after.products_s)
+            moved = replace(head_of(head), horizon=after)
+            if await self._commit({HEAD: head, EXPIRY: policy}, {HEAD: encode(moved)}):
+                host.log("expired", products_s=after.products_s, jobs_s=after.jobs_s, era=moved.era)
+
+    async def _commit(self, read: Mapping[str, Entry | None], put: Mapping[str, bytes]) -> bool:
+        expect = {key: revision_of(entry) for key, entry in read.items()}
+        return await self._host.records.commit(expect, put) is not None
+
+    async def would_expire(self, policy: ExpiryPolicy) -> Expiring:
+        host, archive = self._host, self._registry.archive
+        recent = {entry.key: decode_record(entry.value) for entry in await host.records.changed(JOB, 0)}
+        await archive.follow(head := head_of(await host.records.get(HEAD)))
+        horizon, totals = policy.horizon_at(host.now()), [0.0, 0.0, 0.0]
+
+        async def count(records: list[JobRecord], weight: float) -> None:
+            keys = [record.key for record in records if horizon.covers_product(record)]
+            for record in filter(None, await self._registry.records(keys)):
+                if record.delivery and not record.removed:
+                    totals[0] += weight
+                    totals[1] += weight * record.delivery.size_mb
+                totals[2] += weight * (horizon.covers_job(record) and not head.horizon.covers_job(record))
+
+        sample = range(1, head.count + 1, math.ceil(head.count / MAX_COUNTED_SEGMENTS) or 1)
+        for number in sample:
+            archived = [job.record for job in (await archive.segment(number)).jobs if not job.record.removed]
+            await count([it for it in archived if JOB + it.key not in recent], head.count / len(sample))
+            await next_turn(host)
+        await count(list(recent.values()), 1)
+        return Expiring(round(totals[0]), totals[1], round(totals[2]), is_estimate=sample.step > 1)

@@ -1,0 +1,63 @@
+"""An increment saves only what is new, and restores together with the backups before it."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from overfly.backup.folder import Backup, DamagedBackup, product_name
+from overfly.backup.lost_folders import Leftovers
+from overfly.backup.take import take_backup
+from overfly.model.backup import SavedJob, Snapshot
+from overfly.model.errors import InputError
+from tests.backup.test_backups import Api
+from tests.backup.test_removed_products import Removing, fates
+
+
+class NextDay(Removing):
+    """The job that was recent has been archived, and the one that was under way has been delivered."""
+
+    def __init__(self, *deleted: str) -> None:
+        super().__init__(*deleted)
+        self.deliver("under way")
+        self.lost = {"archived", "recent"}
+
+    def snapshot(self) -> Snapshot:
+        return replace(super().snapshot(), segments=2, jobs=super().snapshot().jobs[1:])
+
+    def segment(self, number: int) -> list[SavedJob]:
+        assert number == 2
+        return [SavedJob(number, self.history("recent"))]
+
+
+@pytest.fixture
+def series(tmp_path: Path) -> Path:
+    take_backup(Api(), tmp_path / "taken/0")
+    take_backup(NextDay(), tmp_path / "taken/1", after=tmp_path / "taken/0")
+    take_backup(NextDay("archived"), tmp_path / "taken/2", after=tmp_path / "taken/1")
+    return (tmp_path / "taken").rename(tmp_path / "moved")
+
+
+def test_each_product_is_saved_once_and_the_last_increment_restores_all(series: Path, tmp_path: Path) -> None:
+    assert [len(list(series.glob(f"{day}/products/*"))) for day in range(3)] == [2, 1, 0]
+    backup = Backup.verified(series / "2")
+    assert backup.manifest.statuses == {"delivered": 3}
+    keys = "archived", "recent", "under way"
+    assert fates(backup, tmp_path / "data", Leftovers(), *keys) == ["deleted", None, None]
+
+
+def test_damage_to_an_earlier_backup_is_found_and_so_is_another_in_its_place(series: Path) -> None:
+    (series / "0" / product_name(Api().records["recent"].delivery)).write_bytes(b"spoilt")
+    with pytest.raises(DamagedBackup, match="does not match its checksum"):
+        Backup.verified(series / "2")
+    shutil.rmtree(series / "0")
+    take_backup(Api(), series / "0")
+    with pytest.raises(DamagedBackup, match="is no longer in"):
+        Backup.verified(series / "2")
+
+
+def test_no_increment_follows_a_backup_of_another_era(series: Path) -> None:
+    (api := NextDay()).era = 7
+    with pytest.raises(InputError, match="take a whole backup"):
+        take_backup(api, series / "3", after=series / "2")

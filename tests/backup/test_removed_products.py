@@ -1,0 +1,119 @@
+"""A backup, a restore and `reclaim` bring back no product that they can know to be removed."""
+
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from overfly.backup.folder import Backup
+from overfly.backup.lost_folders import Leftovers, find_leftovers
+from overfly.backup.restore import restore_fleet
+from overfly.backup.take import take_backup
+from overfly.backup.unclaimed import reclaim_product
+from overfly.ground.products.parts import output_of, products_in
+from overfly.ground.records.archive import record_in
+from overfly.ground.records.schema import HEAD, TOMBSTONE, head_of
+from overfly.model import codec
+from overfly.model.backup import Snapshot
+from overfly.model.errors import Gone
+from overfly.model.expiry import Horizon
+from overfly.model.job import JobRecord
+from overfly.model.listing import Change
+from overfly.model.ports import UNCLAIMED
+from overfly.runtime.migrations.records import read_copies
+from overfly.runtime.node.disk import SqliteDisk
+from tests.backup.test_backups import Api, product_of
+from tests.backup.test_since_the_backup import delivered, log, site
+from tests.fleets import SMALL, small
+from tests.pieces import cut
+
+
+class Removing(Api):
+    def __init__(self, *deleted: str, horizon_s: float = 0, is_shown: bool = True) -> None:
+        super().__init__()
+        self._deleted, self._horizon, self._is_shown = deleted, Horizon(horizon_s), is_shown
+
+    def status(self, key: str) -> JobRecord:
+        record = self.records[key]
+        return replace(record, removed="deleted") if key in self._deleted else self._horizon.shown(record)
+
+    def snapshot(self) -> Snapshot:
+        plain, tombstones = super().snapshot(), tuple(Change(99, self.status(key)) for key in self._deleted)
+        return (
+            replace(plain, jobs=plain.jobs + tombstones, horizon=self._horizon) if self._is_shown else plain
+        )
+
+    def fetch_product(self, key: str, path: Path) -> Path:
+        if self.status(key).removed:
+            raise Gone
+        return super().fetch_product(key, path)
+
+
+def fates(backup: Backup, data: Path, left: Leftovers, *keys: str) -> list[str | None]:
+    """Restore a backup, and return why each product is removed. Only the others may be anywhere in the new folder."""
+    assert restore_fleet(backup, SMALL, data, (), left).set_aside == {}
+    held = set[str]()
+    for folder in (data / "disks/nodes" / name for name in small().sites):
+        with closing(SqliteDisk(folder)) as disk:
+            records = [record_in(disk.label, key) for key in keys]
+            held.update(products_in(disk.labels))
+    ((_, snapshot, _),) = read_copies(folder)
+    horizon = head_of(next(entry for entry in snapshot.entries if entry.key == HEAD)).horizon
+    found = [horizon.shown(record).removed for record in records]
+    assert [key not in held for key in keys] == list(map(bool, found))
+    return found
+
+
+@pytest.mark.parametrize("is_shown", [True, False])
+def test_a_backup_keeps_a_removal_from_before_or_after_its_snapshot(tmp_path: Path, is_shown: bool) -> None:
+    backup = take_backup(Removing("archived", is_shown=is_shown), tmp_path / "deleted")
+    assert backup.manifest.statuses == {"delivered": 2, "processing": 1}
+    assert fates(backup, tmp_path / "a", Leftovers(), "archived", "recent") == ["deleted", None]
+    backup = take_backup(Removing(horizon_s=6, is_shown=is_shown), tmp_path / "expired")
+    assert fates(backup, tmp_path / "b", Leftovers(), "archived", "recent") == ["expired", "expired"]
+
+
+def tombstone(record: JobRecord) -> dict[str, bytes]:
+    return {TOMBSTONE + record.key: codec.encode(replace(record, removed="deleted"))}
+
+
+def test_a_restore_learns_of_later_deletions_from_any_disk(tmp_path: Path) -> None:
+    backup, later = take_backup(api := Api(), tmp_path / "backup"), delivered("later")
+    site(tmp_path / "lost/behind", recent=[later], products=[later])
+    site(
+        tmp_path / "lost/ahead",
+        archived=[later, replace(later, removed="deleted")],
+        also=tombstone(api.records["recent"]),
+    )
+    left = find_leftovers(disks=[tmp_path / "lost"])
+    assert fates(backup, tmp_path / "data", left, "archived", "recent", "later") == [
+        None,
+        "deleted",
+        "deleted",
+    ]
+
+
+def test_a_restore_learns_of_later_removals_from_the_logs(tmp_path: Path) -> None:
+    left = log(
+        tmp_path / "lost",
+        {"event": "product_deleted", "job": "recent", "era": 0},
+        {"event": "expired", "products_s": 6, "jobs_s": 0, "era": 0},
+    )
+    backup = take_backup(Api(), tmp_path / "backup")
+    assert fates(backup, tmp_path / "data", left, "archived", "recent") == ["expired", "deleted"]
+
+
+def test_reclaim_gives_no_product_that_a_sites_folder_shows_removed(tmp_path: Path) -> None:
+    record = delivered("a")
+    with closing(SqliteDisk(station := tmp_path / "station")) as disk:
+        for piece, data in cut(
+            output_of("a", record.delivery), product_of("a"), 1, 1, {"cap": 1}, 9, is_product=True
+        ):
+            disk.put(UNCLAIMED, f"a/{piece.index}", codec.encode(piece), data)
+        disk.sync()
+    reclaim_product("a", [station, site(tmp_path / "before", recent=[record])], tmp_path / "kept.tif")
+    with pytest.raises(Gone):
+        reclaim_product(
+            "a", [station, site(tmp_path / "after", also=tombstone(record))], tmp_path / "gone.tif"
+        )

@@ -1,0 +1,204 @@
+"""A product that its owner deletes, or that expires, is gone at every site for good, and its key stays taken."""
+
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from overfly.ground.products.parts import products_in
+from overfly.ground.records import removals
+from overfly.ground.records.schema import HEAD, TOMBSTONE, head_of
+from overfly.model.expiry import ExpiryChange, Horizon
+from overfly.model.future import Future, spawn
+from overfly.model.listing import Query
+from overfly.model.ports import SEGMENTS
+from overfly.model.principal import FIRST_OPERATOR, Principal
+from overfly.model.trail import TrailQuery
+from tests.simulation.stage import STEP_S, Stage, chain
+from tests.simulation.test_accepted_loss import lose_the_records
+from tests.simulation.test_archive import ADA, at_desk, until_archived
+
+HOUR = 1 / 24
+
+
+def result(stage: Stage, answer: Future[Any]) -> Any:
+    while not answer.done:
+        stage.world.timeline.run_until(stage.now_s + STEP_S)
+    return answer.result()
+
+
+def core(stage: Stage, number: int = 1) -> Any:
+    return stage.world.machines[stage.world.fleet.sites[number]].core
+
+
+def keep(stage: Stage, *days: float, dry_run: bool = False) -> Any:
+    return result(stage, core(stage).expiry.change(ExpiryChange(*days, dry_run=dry_run), FIRST_OPERATOR))
+
+
+def remove(stage: Stage, how: str, key: str = "a") -> None:
+    if how == "deleted":
+        assert at_desk(stage, stage.leader(), "delete_product", key).record.removed == how
+    else:
+        keep(stage, HOUR / 60)
+        while not at_desk(stage, stage.leader(), "status", key).record.removed:
+            stage.until("expired")
+
+
+def holders(stage: Stage, key: str = "a") -> list[str]:
+    return [name for name, machine in stage.world.machines.items() if key in products_in(machine.disk.labels)]
+
+
+def assert_gone(stage: Stage, how: str) -> None:
+    for site in stage.world.fleet.sites:
+        assert stage.ask(site, "product", "a").code == 410
+        record = stage.ask(site, "status", "a").record
+        assert (record.status, record.removed) == ("delivered", how)
+        assert record in at_desk(stage, site, "list_jobs", Query()).jobs
+        assert at_desk(stage, site, "history", "a").record == record
+        assert stage.ask(site, "submit", "a", chain()).code == 200
+        assert "is taken" in stage.ask(site, "submit", "a", chain(size_mb=5)).reason
+    assert holders(stage) == [] and stage.all("failure", kind="product_lost") == []
+
+
+@pytest.mark.parametrize("how", ["deleted", "expired"])
+@pytest.mark.parametrize("is_archived", [False, True])
+def test_it_stays_gone_when_its_sites_return_on_old_disks(
+    tmp_path: Path, how: str, is_archived: bool
+) -> None:
+    stage = Stage(tmp_path, chain())
+    stage.until("delivered")
+    stage.run(30)
+    if is_archived:
+        until_archived(stage)
+    old_disks = {site: stage.world.machines[site].disk.after_crash() for site in holders(stage)}
+    assert len(old_disks) == 2
+    remove(stage, how)
+    assert {stage.ask(site, "product", "a").code for site in stage.world.fleet.sites} == {410}
+    stage.run(3 * 3600)
+    assert_gone(stage, how)
+    for site, disk in old_disks.items():
+        stage.world.machines[site].kill()
+        stage.world.restart(site, disk)
+    stage.world.cluster.settle()
+    stage.run(3600)
+    assert_gone(stage, how)
+    assert all(core(stage, number).scrubber.has_share for number in range(5))
+
+
+@pytest.mark.parametrize("how", ["deleted", "expired"])
+def test_it_stays_gone_after_its_segment_is_mended_and_after_the_records_are_lost(
+    tmp_path: Path, how: str
+) -> None:
+    stage = Stage(tmp_path, chain())
+    until_archived(stage)
+    remove(stage, how)
+    stage.run(3600)
+    disk = core(stage).host.disk
+    name, label = next(disk.labels(SEGMENTS))
+    disk.put(SEGMENTS, name, label, b"spoilt")
+    at_desk(stage, core(stage).host.name, "history", "a")
+    assert_gone(stage, how)
+    for site in stage.world.fleet.sites:
+        stage.world.machines[site].disk.sync()
+    lose_the_records(stage)
+    stage.world.timeline.run_until(stage.now_s + 3600)
+    assert_gone(stage, how)
+    assert result(stage, core(stage).expiry.status()).policy.products_days is None
+
+
+def test_a_station_that_was_away_gives_up_its_pieces_and_hands_them_to_no_site(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain())
+    stations = {station.name for station in stage.world.fleet.stations}
+    while len(on_ground := stage.holders("a", "ortho") & stations) < 2:
+        stage.until("stored", step="ortho")
+    stage.until("delivered")
+    stage.strike("reboot", max(on_ground - {stage.leader()}), for_s=3600)
+    stage.run(600)
+    remove(stage, "deleted")
+    stage.run(2 * 3600)
+    assert_gone(stage, "deleted")
+    stage.keeps_every_promise()
+
+
+def test_only_the_owner_deletes_and_only_once_and_the_stream_still_tells_of_the_delivery(
+    tmp_path: Path,
+) -> None:
+    stage = Stage(tmp_path, chain(), chain("b"))
+    site = stage.world.fleet.sites[1]
+    stage.until("captured")
+    assert [at_desk(stage, site, "delete_product", key).code for key in "ac"] == [409, 404]
+    while len(stage.all("delivered")) < 2:
+        stage.until("delivered")
+    stage.run(5)
+    for who in (ADA, Principal("olga", "observer"), Principal("otto", "operator")):
+        assert at_desk(stage, site, "delete_product", "a", who).code == 403
+    assert stage.world.cluster.scan(TOMBSTONE, "", 1) == []
+    asked = [core(stage, n).service.delete_product(key, FIRST_OPERATOR) for n in range(5) for key in "aab"]
+    assert {result(stage, answer).code for answer in asked} == {200}
+    for _ in range(2):
+        trail = result(stage, core(stage).operators.trail(TrailQuery(("product_deleted",)))).entries
+        assert sorted(entry.subject for entry in trail) == ["a", "b"]
+        told, batch = [], None
+        while batch is None or batch.more:
+            batch = at_desk(stage, site, "changes", batch.cursor if batch else 0)
+            told += [change.job.removed for change in batch.changes if change.job.key == "a"]
+        assert told == [None, "deleted"]
+        stage.run(3 * 3600)
+    stage.keeps_every_promise()
+
+
+def test_a_policy_expires_only_what_is_old_and_a_longer_one_brings_nothing_back(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage = Stage(tmp_path, chain(), chain("b"), gap_s=5 * 3600)
+    until_archived(stage, 2)
+    site, archive = core(stage).host.name, core(stage).archive
+    history, size_bytes = at_desk(stage, site, "history", "a"), len(archive.read(1))
+    due = keep(stage, 3 * HOUR, 3 * HOUR, dry_run=True).would_expire
+    assert (due.products, due.jobs, due.size_mb, due.is_estimate) == (
+        1,
+        1,
+        history.record.delivery.size_mb,
+        False,
+    )
+    monkeypatch.setattr(removals, "MAX_COUNTED_SEGMENTS", 1)
+    due = keep(stage, 1e-9, dry_run=True).would_expire
+    assert (due.products, due.jobs, due.is_estimate) == (2, 0, True)
+    stage.run(900)
+    assert head_of(stage.world.cluster.get(HEAD)).horizon == Horizon()
+
+    keep(stage, 3 * HOUR, 3 * HOUR)
+    stage.run(900)
+    keep(stage)
+    stage.run(6 * 3600)
+    assert [stage.ask(site, "product", key).code for key in "ab"] == [410, 200]
+    assert [job.key for job in at_desk(stage, site, "list_jobs", Query()).jobs] == ["b"]
+    assert at_desk(stage, site, "history", "a").code == 410 and len(archive.read(1)) < size_bytes / 2
+    assert stage.ask(site, "submit", "a", chain()).record.removed == "expired"
+    left = result(stage, core(stage).service.history("a", FIRST_OPERATOR, or_captures=True))
+    assert [(left.job.step[task.step].lon, task.start_s) for task in left.tasks] == [
+        (-140, history.tasks[0].start_s)
+    ]
+    trail = result(stage, core(stage).operators.trail(TrailQuery(limit=1)))
+    older = result(stage, core(stage).operators.trail(TrailQuery(after=trail.next)))
+    assert [entry.detail for entry in trail.entries + older.entries] == [
+        "products are kept for ever, and jobs for ever",
+        "products are kept for 0.125 days, and jobs for 0.125 days",
+    ]
+    stage.strike("dropout", site, for_s=100)
+    stage.run(1800)
+    assert stage.ask(site, "status", "a").record.removed == "expired"
+    stage.keeps_every_promise()
+
+
+def test_one_clock_that_runs_ahead_expires_nothing(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    stage = Stage(tmp_path, chain())
+    until_archived(stage)
+    keep(stage, 30)
+    site = next(core(stage, number) for number in range(5) if not core(stage, number).leads)
+    entries = result(stage, site.host.records.get_many([HEAD, "expiry"]))
+    with monkeypatch.context() as patch:
+        patch.setattr(site.host, "now", lambda: 365 * 86_400)
+        moving = spawn(site._removals.move_horizon(*entries, 1))
+    result(stage, moving)
+    assert stage.ask(site.host.name, "product", "a").code == 200

@@ -1,0 +1,136 @@
+"""Plays any trial while owners delete products and an operator changes the policy of expiry, and strikes just then.
+
+It holds that only those two remove a product, that it then answers 410 at every site for good, that its key stays
+taken, and that in the end no disk has a byte of it.
+"""
+
+import math
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from functools import partial
+from random import Random
+from typing import Any
+
+from overfly.ground.products.parts import products_in
+from overfly.ground.records.schema import EXPIRY, HEAD, TOMBSTONE, head_of, policy_of
+from overfly.ground.site import SiteCore
+from overfly.model.expiry import ExpiryChange, Horizon
+from overfly.model.future import Future
+from overfly.model.job import Answer
+from overfly.model.principal import FIRST_OPERATOR
+from overfly.model.timeouts import FROZEN_WALL_S
+from overfly.runs.calls import Call
+from overfly.workloads.faults import Fault
+from tests.swarm.trial import Event, Outcome, Trial
+
+SPAN_S = 3 * 3600
+KEPT_S = (None, 60, 900, 3600)
+DELETED_AFTER_S = (0, 1, 30, 300, 3000)
+
+
+def removing(seed: int, base: type[Trial]) -> type[Trial]:
+    rng = Random(f"{seed} removals")
+
+    class RemovingTrial(base):
+        def __init__(self, *given: Any, **more: Any) -> None:
+            super().__init__(*given, **more)
+            self._watch = RemovalWatch(self)
+            self._deleted_share, self._strikes = rng.choice((0.2, 0.6, 1)), rng.choice((0, 1, 3))
+            self.listeners.append(self._hear)
+            for _ in range(rng.choice((0, 1, 3))):
+                self.world.timeline.at(rng.uniform(0, SPAN_S), self._set_policy)
+            for _ in range(200):
+                self.world.timeline.at(rng.uniform(0, SPAN_S), self._fetch_any)
+            self.busy_until_s = max(self.busy_until_s, SPAN_S)
+
+        def _ask_any(self, call: Callable[[SiteCore], Future[Any]]) -> None:
+            self.world._ask(rng.choice(self.world.fleet.sites), lambda core, *_: call(core))
+
+        def _set_policy(self) -> None:
+            days = (kept_s := rng.choice(KEPT_S)) and kept_s / 86_400
+            change = ExpiryChange(days, days and rng.choice((None, days, 2 * days)))
+            self._ask_any(lambda core: core.expiry.change(change, FIRST_OPERATOR))
+
+        def _delete(self, key: str) -> None:
+            self._watch.asked.add(key)
+            for _ in range(rng.choice((1, 3))):
+                self._ask_any(lambda core: core.service.delete_product(key, FIRST_OPERATOR))
+
+        def _fetch_any(self) -> None:
+            if delivered := [record.key for record in self.records() if record.delivery]:
+                self._watch.fetch(rng.choice(self.world.fleet.sites), rng.choice(delivered))
+
+        def _hear(self, event: Event) -> None:
+            if self.now_s > SPAN_S:
+                return
+            if event["event"] == "delivered" and rng.random() < self._deleted_share:
+                self.world.timeline.after(
+                    after_s := rng.choice(DELETED_AFTER_S), partial(self._delete, event["job"])
+                )
+                self.busy_until_s = max(self.busy_until_s, self.now_s + after_s + 60)
+            elif event["event"] == "removal_asked" and self._strikes and self.is_free(event["node"]):
+                self._strikes -= 1
+                kind, for_s = rng.choice(("reboot", "pause")), rng.choice((20, 600))
+                self.inject(Fault(self.now_s + rng.choice((0, 0.05, 2)), kind, event["node"], for_s=for_s))
+
+        def judge(self) -> Outcome:
+            outcome = super().judge()
+            return Outcome(
+                outcome.problems + self._watch.finish(),
+                outcome.figures | {"removed": len(self._watch.removed_s)},
+            )
+
+    return RemovingTrial
+
+
+class RemovalWatch:
+    def __init__(self, trial: Trial) -> None:
+        self._trial, self._world = trial, trial.world
+        self.asked: set[str] = set()
+        """The jobs whose owner has asked to delete their product."""
+        self.removed_s: dict[str, float] = {}
+        self._problems: list[str] = []
+        self._horizon = Horizon()
+        self._commit, trial.world.cluster.commit = trial.world.cluster.commit, self._watch_commit
+
+    def _watch_commit(
+        self, expect: Mapping[str, int], put: Mapping[str, bytes], delete: Sequence[str]
+    ) -> int | None:
+        revision, now_s = self._commit(expect, put, delete), self._trial.now_s
+        for key in (name.removeprefix(TOMBSTONE) for name in put if revision and name.startswith(TOMBSTONE)):
+            self.removed_s.setdefault(key, now_s)
+            if key not in self.asked:
+                self._problems.append(f"removal: nobody has asked to delete {key}")
+        if revision and HEAD in put:
+            before, self._horizon = self._horizon, head_of(self._world.cluster.get(HEAD)).horizon
+            allowed = before.merged(policy_of(self._world.cluster.get(EXPIRY)).horizon_at(now_s))
+            if before.merged(self._horizon) != self._horizon or allowed.merged(self._horizon) != allowed:
+                self._problems.append(f"removal: at {now_s:.1f} s, {before} becomes {self._horizon}")
+        for record in self._trial.records():
+            if record.delivery and record.ended_s < self._horizon.products_s:
+                self.removed_s.setdefault(record.key, now_s)
+        return revision
+
+    def fetch(self, site: str, key: str) -> Future[Answer | None]:
+        was_removed, answer = key in self.removed_s, self._world.call(site, Call("product", key))
+
+        def judge() -> None:
+            code = found.code if (found := answer.result()) else 503
+            if code not in (503, 410 if key in self.removed_s else 200, 410 if was_removed else 200):
+                self._problems.append(
+                    f"removal: at {self._trial.now_s:.1f} s, {site} answers {code} for {key}"
+                )
+
+        answer.when_done(judge)
+        return answer
+
+    def finish(self) -> list[str]:
+        return [*self._problems, *self._leftovers()]
+
+    def _leftovers(self) -> Iterator[str]:
+        long_ago_s = self._trial.now_s - FROZEN_WALL_S * self._world.timeline.speed
+        is_settled = all(fault.at + (fault.for_s or 0) < long_ago_s for fault in self._trial.faults)
+        for site in self._world.fleet.sites:
+            machine = self._world.machines[site]
+            for key in products_in(machine.disk.labels) if machine.running and is_settled else ():
+                if self.removed_s.get(key, math.inf) < long_ago_s:
+                    yield f"removal: {site} still has the product of {key}"

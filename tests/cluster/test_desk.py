@@ -108,6 +108,8 @@ def test_each_part_and_period_is_one_job_and_is_told_of_while_leaders_and_desks_
         with pytest.raises(InputError, match="only an operator"):
             ada.set_webhook_destinations([receiver.url])
         operator.set_webhook_destinations([receiver.url])
+        (allowed,) = (entry for entry in operator.trail() if entry.action == "destinations_changed")
+        assert (allowed.by, allowed.detail) == ("(first token)", f"allowed: {receiver.url}")
         secret = ada.set_webhook("mine", f"{receiver.url}/ended").secret
 
         ada.place_standing_order("change", PORTS.geoms[0], "FREQ=HOURLY;INTERVAL=2;COUNT=3", terms("watch"))

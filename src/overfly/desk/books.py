@@ -23,12 +23,14 @@ from typing import Any, TypeVar
 import msgspec
 
 from overfly.aio.bridge import awaited
-from overfly.ground.records.schema import HEAD, head_of
+from overfly.ground.records.schema import HEAD, head_of, revision_of
+from overfly.ground.records.trail import entries_after
 from overfly.model import codec
 from overfly.model.backup import DESK
 from overfly.model.codec import Extensible
 from overfly.model.identity import Era
 from overfly.model.ports import Records
+from overfly.model.trail import AnyEntry, count_key
 from overfly.orders.order import Order, StandingOrder
 from overfly.orders.parts import Cut
 from overfly.orders.webhook import Destinations, Webhook
@@ -129,10 +131,12 @@ class Books:
         *changes: tuple[Kept | None, Kept | None],
         put: Mapping[str, bytes] | None = None,
         delete: Sequence[str] = (),
+        act: AnyEntry | None = None,
     ) -> bool:
         """Replace each old value, which this mirror gave, by its new one. None stands for no entry.
 
         Return False, and write nothing, if any has changed. The mirror is up to date afterwards in either case.
+        `act` goes into the audit trail in the same commit.
         """
         expect, put, delete = {_EDITION: self._revisions.get(_EDITION, 0)}, dict(put or {}), list(delete)
         for old, new in changes:
@@ -151,6 +155,10 @@ class Books:
             if isinstance(new, Order | StandingOrder) and new.ended:
                 delete.append(area_key(new))
                 put |= self._news_of(new) if isinstance(new, Order) else {}
+        if act is not None:
+            count = await awaited(self.records.get(count_key(act.topic)))
+            expect[count_key(act.topic)] = revision_of(count)
+            put |= entries_after(count, [act])
         is_done = await awaited(self.records.commit(expect, put, delete)) is not None
         await self.refresh()
         return is_done

@@ -19,6 +19,7 @@ from overfly.desk.routes import requests
 from overfly.model import codec
 from overfly.model.errors import InputError, NotFound, Refused
 from overfly.model.preconditions import require
+from overfly.model.trail import AnyEntry
 from overfly.orders.webhook import Destinations, Webhook, WebhookRequest
 
 MAX_WEBHOOKS = 10
@@ -103,12 +104,23 @@ def webhook_routes(desk: Desk) -> APIRouter:
             Destinations(tuple(sorted(set(map(origin_of, given))))),
             precondition_of(request, _DESTINATIONS),
         )
+        now_s = (await desk.ground.now() - desk.ground.fleet.epoch).total_seconds()
         await books.refresh()
         while True:
             old = books.get(Destinations)
+            detail = _difference(old or Destinations(()), new)
+            act = AnyEntry(now_s, holder_of(request).signature, "destinations_changed", detail=detail)
             require(precondition, version())
             await requests.require_waiting(request)
-            if await books.swap((old, new)):
+            if await books.swap((old, new), act=act if detail else None):
                 return as_json(200, new)
 
     return routes
+
+
+def _difference(old: Destinations, new: Destinations) -> str:
+    changes = {
+        "allowed": set(new.origins) - set(old.origins),
+        "forbidden": set(old.origins) - set(new.origins),
+    }
+    return "; ".join(f"{word}: {', '.join(sorted(origins))}" for word, origins in changes.items() if origins)

@@ -92,7 +92,7 @@ class Bench:
         self.reports: list[Report] = []
         self._unanswered: list[tuple[str, int]] = []
         self.is_in_cluster = False
-        self.computer = OnBoardComputer(self, fleet, variation)
+        self.computer = OnBoardComputer(self, fleet, variation, self.true_orbits)
         self.core = SatelliteCore(self, fleet, FixedContacts())
         self.core.start()
         for contact in CONTACTS:

@@ -67,18 +67,13 @@ def without_cloud(events: Iterable[Event]) -> Iterator[Event]:
             yield event
 
 
-def without_new_orbits(events: Sequence[Event], first_s: float) -> Iterator[Event]:
+def without_new_orbits(events: Sequence[Event], shifts: Sequence[Shift]) -> Iterator[Event]:
     """Yield the events before the first new orbit, and those about some job from which none has taken anything.
 
     Leave out the plans that were made to drain a node.
     """
     touched = {job for event in events if event.get("kind") == "orbit_changed" for job in event["jobs"]}
-    leaving = {
-        node
-        for event in events
-        if event["event"] == "fleet_changed"
-        for node in event.get("nodes", {}).get("leaving", ())
-    }
+    first_s, leaving = shifts[0].at_s, {node for shift in shifts for node in shift.leaving}
     return (
         event
         for event in events
@@ -195,7 +190,7 @@ class Trial:
 
     def is_free(self, node: str) -> bool:
         """Tell whether the node has no fault now or later. Faults on one node may not overlap."""
-        return all(
+        return self.world.fleet.joined.get(node, -1) < self.now_s and all(
             fault.at + (math.inf if fault.for_s is None else fault.for_s) < self.now_s
             for fault in self.faults
             if fault.node == node and fault.kind not in STRIKES
@@ -240,7 +235,7 @@ class Trial:
             problems += [f"repairs: {excess}" for excess in excess_repairs(self.events, causes_s)]
         if not begun_s and not excused:
             failures = (e for e in self.events if e["event"] in ("failure", "replanned", "failed"))
-            failures = without_new_orbits(list(failures), self._shifts[0].at_s) if self._shifts else failures
+            failures = without_new_orbits(list(failures), self._shifts) if self._shifts else failures
             problems += [
                 f"calm: with no fault, {event}" for event in without_cloud(failures) if not is_move(event)
             ]

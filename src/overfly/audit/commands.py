@@ -50,12 +50,20 @@ def check_commands(audit: Audit, commands: Sequence[Issued]) -> None:
 
 
 def check_added_contacts(audit: Audit) -> None:
+    """A satellite that joins is launched with word of what ground control had decided when it committed that."""
+    commits_s = {event.version: event.t for event in sorted(audit.record.commits, key=lambda event: -event.t)}
+    launches_s = {
+        node: commits_s[version.number]
+        for version in audit.record.versions
+        if version.nodes and version.number in commits_s
+        for node in version.nodes.joining
+    }
     ends = [
         (contact, node, contact.added_s)
         for contact in audit.record.contacts
         if contact.added_s is not None
         for node in (contact.a, contact.b)
-        if node not in audit.stations
+        if node not in audit.stations and contact.added_s > launches_s.get(node, -math.inf)
     ]
     # Ask just before the contact counts as open, so that it cannot carry the word of itself.
     arrivals = [(node, contact.start_s - SKEW_S - 0.001) for contact, node, _ in ends]

@@ -121,7 +121,6 @@ class Custody:
         self._store = store
         self._owner = owner
         self._on_ground = fleet.is_station(host.name)
-        self._storage_mb = fleet.capabilities[host.name].storage_mb
         self.sequence = 0
         """The number of the last data bundle that was sent."""
         self._waiting: list[Transit] = []
@@ -342,7 +341,7 @@ class Custody:
                     break
             return has_room or self._owner.borrow_room(piece, data_bundle.source_route)
         self.spare_storage.give_way(piece.size_mb)
-        if self._store.used_mb + piece.size_mb <= self._storage_mb:
+        if self._store.used_mb + piece.size_mb <= self.spare_storage.store_mb:
             return True
         if not data_bundle.source_route.detours and self._owner.make_room(piece.output.job, piece.size_mb):
             return True

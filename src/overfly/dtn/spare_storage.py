@@ -32,15 +32,20 @@ class SpareStorage:
     def __init__(self, host: Host, fleet: Fleet, store: Store, doubts: Callable[[str, float], bool]) -> None:
         """`doubts` tells whether a node may have lost data since a time."""
         self._host, self._store, self._doubts = host, store, doubts
-        self._storage_mb, self._trail_s = (
-            fleet.capabilities[host.name].storage_mb,
-            fleet.policy.transfers.trail_s,
-        )
-        self.capacity_mb = self._storage_mb * fleet.settings.spare_storage_share
+        self._fleet, self._trail_s = fleet, fleet.policy.transfers.trail_s
         self._pieces: dict[str, Held] = {}
         """The pieces that take spare storage, by key. Some may have been released since."""
         self._trail: dict[str, _Passed] = {}
         """Those of them that are in the trail, oldest first."""
+
+    @property
+    def store_mb(self) -> float:
+        """The size of the whole store, which a version of the fleet may change."""
+        return self._fleet.capabilities[self._host.name].storage_mb
+
+    @property
+    def capacity_mb(self) -> float:
+        return self.store_mb * self._fleet.settings.spare_storage_share
 
     def add(self, held: Held) -> None:
         self._pieces[held.key] = held
@@ -75,7 +80,7 @@ class SpareStorage:
         """Shed the trail until there is room for an unreserved piece of this size. Return whether there is."""
         self._pieces = {key: held for key, held in self._pieces.items() if self._store.holds(held)}
         spare_mb = self.capacity_mb - sum(held.piece.size_mb for held in self._pieces.values())
-        return self._shed(size_mb - min(spare_mb, self._storage_mb - self._store.used_mb)) <= 0
+        return self._shed(size_mb - min(spare_mb, self.store_mb - self._store.used_mb)) <= 0
 
     def excess_mb(self) -> float:
         """Return by how much the pieces that do not give way exceed the share. It is negative while they leave room."""
@@ -86,7 +91,7 @@ class SpareStorage:
 
     def give_way(self, size_mb: float) -> None:
         """Shed the trail until the store as a whole has `size_mb` free."""
-        self._shed(self._store.used_mb + size_mb - self._storage_mb)
+        self._shed(self._store.used_mb + size_mb - self.store_mb)
 
     def _shed(self, short_mb: float) -> float:
         """Release what is too old for the trail, and then the oldest until `short_mb` is freed. Return what is not.

@@ -9,7 +9,8 @@ from functools import partial
 from typing import Protocol
 
 from overfly.imaging.imager import Imager
-from overfly.model.fleet import Fleet
+from overfly.model.almanac import Almanac
+from overfly.model.fleet import Fleet, OpCost
 from overfly.model.future import Future
 from overfly.model.job_format import limited_mb
 from overfly.model.ports import Countdown, Host, PlugInCall, PlugIns, StepCall, start_early
@@ -25,22 +26,29 @@ class ComputerHost(Host, Protocol):
 
 
 class OnBoardComputer:
-    """Implements the `Computer` port in a world that varies by `variation`."""
+    """Implements the `Computer` port in a world that has the versions in `world`, and varies by `variation`."""
 
     def __init__(
-        self, host: ComputerHost, fleet: Fleet, variation: Variation, *, apart: bool = False
+        self, host: ComputerHost, fleet: Fleet, variation: Variation, world: Almanac, *, apart: bool = False
     ) -> None:
         """With `apart`, the built-in operations run outside the node's own process, as plug-ins always do."""
         self._host, self._apart = host, apart
-        self._ops = fleet.capabilities[host.name].operations
+        self._world = world
         self._imager = Imager(fleet)
         self._variation, self._fleet = variation, fleet
+
+    def operations(self, time_s: float) -> dict[str, OpCost]:
+        return self._world.roster(self._fleet, time_s).capabilities[self._host.name].operations
 
     def most_bytes(self, planned_mb: float) -> float:
         return step_bytes(self._fleet, planned_mb) * max(1, self._variation.output_size[1])
 
     def start(self, call: StepCall) -> "_Step":
-        host, cost, name = self._host, self._ops[call.op], (call.output.job, call.output.step)
+        host, cost, name = (
+            self._host,
+            self.operations(call.start_s)[call.op],
+            (call.output.job, call.output.step),
+        )
         takes_s = cost.duration_s(limited_mb(call.input_mb * cost.output_ratio))
         takes_s *= self._variation.time_factor(*name)
         size_mb = limited_mb(call.input_mb * cost.output_ratio * self._variation.size_factor(*name))

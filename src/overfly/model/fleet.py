@@ -406,7 +406,9 @@ class Fleet(Struct, frozen=True, dict=True):
             force_setattr(self, field, getattr(roster, field))
         force_setattr(self, "origin", roster.first)
         vars(self).clear()
-        vars(self).update(names=roster.names, index=roster.index, capabilities=roster.capabilities)
+        vars(self).update(
+            vars(roster), names=roster.names, index=roster.index, capabilities=roster.capabilities
+        )
 
     def has_retired(self, node: str, time_s: float) -> bool:
         return self.retired.get(node, math.inf) < time_s

@@ -14,6 +14,7 @@ from overfly.model.bundles import Bundle, ControlBundle, DataBundle
 from overfly.model.codec import Extensible, Message
 from overfly.model.contact import Contact
 from overfly.model.errors import OverflyError
+from overfly.model.fleet import OpCost
 from overfly.model.future import Future
 from overfly.model.plan import Output, PlanRequest, Proposal, Reservations
 from overfly.model.timeouts import TURN_WALL_S
@@ -393,6 +394,9 @@ class Computer(Protocol):
     """A satellite's or a station's computer, which runs the processing steps."""
 
     def start(self, call: StepCall) -> StepRun: ...
+
+    def operations(self, time_s: float) -> dict[str, OpCost]:
+        """Return the figures of each operation, by the fleet file that holds at a time."""
 
     def most_bytes(self, planned_mb: float) -> float:
         """Return the most real bytes that it reads, or writes, for a step whose plan expects `planned_mb`."""

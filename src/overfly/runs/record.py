@@ -244,7 +244,7 @@ class _Versions:
         for e in reversed(sorted(events, key=itemgetter("t"))):  # noqa: C413 (simultaneous events are reversed too)
             if e["event"] == "started":
                 restarts_s[e["node"]] = e["t"]
-            elif e["event"].startswith("fleet_"):
+            elif e["event"].startswith("fleet_") and plan.almanac.joined_in(e["node"]) < e["version"]:
                 self._committed_s[e["version"]] = e["t"]
             if e["event"] == "fleet_heard":
                 self._heard[e["node"], e["version"]].append(

@@ -42,7 +42,6 @@ class Borrowing:
     def __init__(
         self,
         host: Host,
-        storage_mb: float,
         links: Links,
         store: Store,
         spare_storage: SpareStorage,
@@ -51,12 +50,7 @@ class Borrowing:
         taken_room: TakenRoom,
     ) -> None:
         """`taken_mb` tells how much of the store is in use, with the outputs that its commands are soon to make."""
-        self._host, self._storage_mb, self._store, self._spare_storage = (
-            host,
-            storage_mb,
-            store,
-            spare_storage,
-        )
+        self._host, self._store, self._spare_storage = host, store, spare_storage
         self._links, self._taken_mb, self._send_telemetry = links, taken_mb, send_telemetry
         self._taken_room = taken_room
         self._loan = Loan(0, -math.inf)
@@ -134,11 +128,11 @@ class Borrowing:
     def _has_room(self, size_mb: float, source_route: SourceRoute) -> bool:
         now_s = self._host.now()
         if self._is_lent(size_mb):
-            return self._store.used_mb + size_mb <= self._storage_mb
+            return self._store.used_mb + size_mb <= self._spare_storage.store_mb
         has_no_leader = self.is_unanswered or (
             source_route.is_unanswered and now_s > self._answered_s + ANSWER_STANDS_S
         )
-        return has_no_leader and self._taken_mb() + size_mb <= _UNASKED_SHARE * self._storage_mb
+        return has_no_leader and self._taken_mb() + size_mb <= _UNASKED_SHARE * self._spare_storage.store_mb
 
     def review(self) -> None:
         """Forget the pieces that have come or are no longer offered, and ask again for the others."""

@@ -72,7 +72,6 @@ class SatelliteCore(Worker):
         self._taken_room = TakenRoom(host, fleet, self.store, self.router, self._assignments)
         self._borrowing: Borrowing = Borrowing(
             host,
-            fleet.capabilities[host.name].storage_mb,
             self.links,
             self.store,
             self.custody.spare_storage,
@@ -139,6 +138,7 @@ class SatelliteCore(Worker):
                 self._copies.gather(telecommand)
             case NewVersions():
                 self.almanac_keeper.hear(telecommand)
+                self.custody.spare_storage.make_room(0)  # The store may have shrunk.
                 self._outbox.send_soon()
             case Loan():
                 self._borrowing.lent(telecommand)

@@ -18,7 +18,6 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from overfly.dtn.custody import Custody
 from overfly.dtn.hold_ups import log_hold_up
 from overfly.dtn.store import Store
-from overfly.model.fleet import Fleet
 from overfly.model.plan import Output, Task
 from overfly.model.ports import Host
 from overfly.satellite.assignment import Assignment
@@ -28,7 +27,6 @@ class Eviction:
     def __init__(
         self,
         host: Host,
-        fleet: Fleet,
         custody: Custody,
         store: Store,
         assignments: Mapping[str, Assignment],
@@ -37,7 +35,6 @@ class Eviction:
     ) -> None:
         """`report` is called with each job that has lost an output."""
         self._host, self._custody, self._store = host, custody, store
-        self._storage_mb = fleet.capabilities[host.name].storage_mb
         self._assignments, self._is_being_read, self._report = assignments, is_being_read, report
 
     def make_room(self, job: str, size_mb: float, ending: Task | None) -> bool:
@@ -47,7 +44,7 @@ class Eviction:
         than was booked, it is logged as holding up the jobs that go without.
         """
         self._custody.spare_storage.give_way(size_mb)
-        store, max_used_mb = self._store, self._storage_mb - size_mb
+        store, max_used_mb = self._store, self._custody.spare_storage.store_mb - size_mb
         if store.used_mb <= max_used_mb:
             return True
         oversize = next((held.piece.output for held in store.everything() if held.piece.is_oversize), None)

@@ -116,7 +116,6 @@ class Camera:
     ) -> None:
         self._host = host
         camera = fleet.capabilities[host.name].camera or _NO_CAMERA
-        self._capture_s = camera.capture_s
         self._fleet = fleet
         self._sky = Sky(fleet, host.true_orbits)
         self._attitude = Attitude(host, camera, self._sky) if camera.longest_turn_s else None
@@ -126,7 +125,11 @@ class Camera:
         self._retries_s: set[float] = set()
 
     def duration_s(self, task: Task) -> float:
-        return self._capture_s
+        return self._capture_s(self._host.now())
+
+    def _capture_s(self, start_s: float) -> float:
+        own = self._host.true_orbits.roster(self._fleet, start_s).capabilities[self._host.name]
+        return (own.camera or _NO_CAMERA).capture_s
 
     def prepare(self, execution: Execution) -> Callable[[], None] | None:
         task = execution.task
@@ -151,7 +154,7 @@ class Camera:
     def _has_in_view(self, task: Task, start_s: float) -> bool:
         """Return whether the target is in view. After a change of orbit it may come a moment late, or not at all."""
         host = self._host
-        if task.target is None or start_s + self._capture_s > task.target.until_s:
+        if task.target is None or start_s + self._capture_s(start_s) > task.target.until_s:
             return False
         if not host.true_orbits.versions or self._sky.sees(host.name, task.target, start_s):
             return True
@@ -254,7 +257,7 @@ class Camera:
             return {}
         turn_deg = self._attitude.turn_deg(target, start_s)
         # On a busy host the capture is logged later than it ended. The next must keep its distance from both times.
-        self._attitude.looked(target, start_s + self._capture_s)
+        self._attitude.looked(target, start_s + self._capture_s(start_s))
         self._attitude.looked(target, now_s)
         return {} if turn_deg is None else {"turn_deg": round(turn_deg, 1)}
 
@@ -270,12 +273,15 @@ class Camera:
 class Processor:
     def __init__(self, host: WorkerHost, fleet: Fleet, store: Store, supply: Supply, owner: Owner) -> None:
         self._host, self._fleet = host, fleet
-        self._ops = fleet.capabilities[host.name].operations
         self._store = store
         self._supply = supply
         self._owner = owner
         self._early: set[Task] = set()
         """The tasks that have started before their slots, and so before their outputs had storage reserved."""
+
+    @property
+    def _ops(self) -> dict[str, hardware.OpCost]:
+        return self._host.computer.operations(self._host.now())
 
     def duration_s(self, task: Task) -> float:
         """Return the step's booked time, or its time by the fleet's figures if its real inputs make that longer."""

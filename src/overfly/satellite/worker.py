@@ -84,7 +84,6 @@ class Worker(Agent):
     ) -> None:
         super().__init__(host, fleet, contacts)
         count = fleet.capabilities[host.name].processors
-        self._roomy_mb = ROOMY_SHARE * fleet.capabilities[host.name].storage_mb
         self._battery = battery
         self._supply = Supply(host, self._battery, self)
         self._processors = Processors(host, Processor(host, fleet, self.store, self._supply, self), count)
@@ -92,7 +91,7 @@ class Worker(Agent):
         self._ended = EndedJobs(host)
         self._outbox = Outbox(host, self._describe, lambda telemetry: self.send_to_ground(telemetry))
         self._eviction = Eviction(
-            host, fleet, self.custody, self.store, self._assignments, self._is_being_read, self._outbox.report
+            host, self.custody, self.store, self._assignments, self._is_being_read, self._outbox.report
         )
         self._spooling: set[Output] = set()
 
@@ -183,7 +182,8 @@ class Worker(Agent):
 
     def _end_all(self, jobs: Collection[JobId]) -> None:
         """End the jobs, and say so. There is no hurry unless room is scarce, or ground control is asking again."""
-        is_roomy = sum(self._stored_mb(self._coming_mb()).values()) < self._roomy_mb
+        roomy_mb = ROOMY_SHARE * self.custody.spare_storage.store_mb
+        is_roomy = sum(self._stored_mb(self._coming_mb()).values()) < roomy_mb
         may_wait = is_roomy and not any(map(self._ended.has_lately_ended, jobs))
         for job in jobs:
             self._end(job)

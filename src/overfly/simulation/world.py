@@ -52,7 +52,7 @@ class World:
         self.contacts = contacts = contacts.following(Almanac(versions))
         """The contacts as they really are. Its almanac has each version whether or not any node has heard of it."""
         self.fleet = fleet = contacts.almanac.roster(fleet)
-        """It has all nodes of all versions. One that joins later is switched on from the start, and has no contacts."""
+        """It has all nodes of all versions. One that joins later is switched on when its version is handed in."""
         self.events = events
         self.variation = variation
         self.timeline = Timeline(speed)
@@ -77,12 +77,18 @@ class World:
     def start(self) -> None:
         for name in self.nodes:
             self._build(name, MemoryDisk())
-        for machine in self.machines.values():
-            machine.core.start()
+        launches_s = {n: v.at_s for v in self.contacts.almanac.versions if v.nodes for n in v.nodes.joining}
+        for name, machine in self.machines.items():
+            if name in launches_s:
+                machine.kill()
+                self.timeline.at(launches_s[name], partial(self.restart, name, machine.disk, is_first=True))
+            else:
+                machine.core.start()
         self.radios.start()
 
-    def restart(self, name: str, disk: MemoryDisk) -> None:
+    def restart(self, name: str, disk: MemoryDisk, *, is_first: bool = False) -> None:
         machine = self._build(name, disk)
+        machine.core.is_first_start = is_first
         if name in self.fleet.sites:
             self.cluster.restarted(name)
         machine.core.start()
@@ -150,7 +156,7 @@ class World:
         machine.true_orbits = self.contacts.almanac
         contacts = self.contacts.as_of(machine.true_orbits.joined_in(name))
         fleet = contacts.almanac.living(self.fleet)
-        machine.computer = OnBoardComputer(machine, self.fleet, self.variation)
+        machine.computer = OnBoardComputer(machine, self.fleet, self.variation, machine.true_orbits)
         if name in self.fleet.sites:
             machine.records = SiteRecords(self.cluster, machine, self.timeline, self.randomness)
             machine.planners = SimulatedPlanners(

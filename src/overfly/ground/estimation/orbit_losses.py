@@ -66,7 +66,7 @@ class OrbitReview:
         ways = {t: (t.source, t.route, sizes_mb.get(t.output, 0) * len(t.pieces)) for t in plan.transfers}
         uplinks = {satellite: (way.station, way.route, 0.0) for satellite, way in plan.command_routes.items()}
         return OrbitLosses(
-            {task: loss for task in plan.tasks if task.target and (loss := self._loss(versions, task))},
+            {task: loss for task in plan.tasks if (loss := self._loss(versions, task))},
             {transfer: loss for transfer, way in ways.items() if (loss := self._loss(versions, way))},
             {satellite: loss for satellite, way in uplinks.items() if (loss := self._loss(versions, way))},
         )
@@ -101,7 +101,7 @@ class OrbitReview:
             return frozenset(node for node in nodes if self._almanac.has_moved(node, planned_in))
 
         if isinstance(part, Task):
-            if not (causes := moved(part.node)) or self._is_in_view(part):
+            if not (causes := moved(part.node)) or self._is_possible(part, planned_in):
                 return None
             span = {"start_s": part.start_s, "end_s": part.end_s}
             return Loss(causes, {"nodes": [part.node], **span, "step": part.output.step})
@@ -111,8 +111,16 @@ class OrbitReview:
                 return Loss(causes, {"nodes": [sender, hop.to], "start_s": hop.opens_s, **need})
         return None
 
-    def _is_in_view(self, task: Task) -> bool:
-        assert task.target is not None
+    def _is_possible(self, task: Task, planned_in: int) -> bool:
+        """Return whether a task still fits into its slot, and a capture has its target in view."""
+        hardware = self._almanac.roster(self._fleet, task.start_s).capabilities[task.node]
+        slot_s = task.end_s - task.start_s + self._fleet.settings.hop_guard_s
+        if task.target is None:
+            planned_for = self._almanac.up_to(planned_in).roster(self._fleet, task.start_s).capabilities
+            is_slower = hardware.speedup < planned_for.get(task.node, hardware).speedup
+            return not is_slower or hardware.operations[task.op].duration_s(task.size_mb) <= slot_s
+        if hardware.camera is None or hardware.camera.capture_s > slot_s:
+            return False
         starts_s = task.start_s, task.start_s + self._fleet.settings.hop_guard_s
         return any(self.sky.sees(task.node, task.target, start_s) for start_s in starts_s)
 

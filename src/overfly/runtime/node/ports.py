@@ -195,7 +195,7 @@ class SatelliteProcessHost(ProcessHost):
         self.seals = CertifiedSeals(deployment.credentials, name)
         self.gauge = FileGauge(deployment.folders.gauges / name)
         self.plug_ins = ForkedPlugIns(deployment.fleet)
-        self.computer = OnBoardComputer(self, deployment.fleet, deployment.variation)
+        self.computer = OnBoardComputer(self, deployment.fleet, deployment.variation, self.true_orbits)
 
 
 def _give_back_large_blocks() -> None:
@@ -215,7 +215,9 @@ class StationProcessHost(ProcessHost):
         super().__init__(deployment, name, contacts)
         _give_back_large_blocks()
         self.plug_ins = steps
-        self.computer = OnBoardComputer(self, deployment.fleet, deployment.variation, apart=True)
+        self.computer = OnBoardComputer(
+            self, deployment.fleet, deployment.variation, self.true_orbits, apart=True
+        )
         fleet, addresses = deployment.fleet, deployment.layout.addresses("terrestrial")
         self.network = Terrestrial(
             name, addresses, self.link_faults.cut, self.identity, fleet.sites, message_bytes(fleet)

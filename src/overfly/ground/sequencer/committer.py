@@ -53,7 +53,7 @@ class Committer:
         reservations = [plan.reservations for plan in change.plans]
         if not (is_current and self.ledger.fits(reservations) and self.flight.allows(reservations)):
             return False
-        if self._may_need_unsaved(reservations):
+        if self.may_need_unsaved(reservations):
             return False
         self.force(change)
         return True
@@ -87,7 +87,7 @@ class Committer:
     def is_current(self, plan: Plan) -> bool:
         return self._revisions.get(plan.job) == plan.revision
 
-    def _may_need_unsaved(self, change: Sequence[Reservations]) -> bool:
+    def may_need_unsaved(self, change: Sequence[Reservations]) -> bool:
         """Return whether `change` uses a resource at a time for which an unsaved change has replaced a reservation.
 
         Flight limits tie a satellite's resources and times together, so with those the same node is enough.

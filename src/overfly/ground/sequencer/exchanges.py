@@ -16,7 +16,8 @@ from msgspec.structs import replace
 from overfly.ground.bugs import Bug
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.sequencer.live_jobs import LiveJobs
-from overfly.ground.sequencer.planner_queue import PlannerQueue, Priority, Propose
+from overfly.ground.sequencer.planner_queue import PlannerQueue, Propose
+from overfly.ground.sequencer.triage import Priority
 from overfly.model.errors import Unavailable
 from overfly.model.job import Job
 from overfly.model.plan import NO_GAIN, InTheWay, LostPlan, PlanRequest, Proposal

@@ -1,14 +1,11 @@
 """Queues requests for the planner workers, and has each one planned until its plan can be committed."""
 
-import heapq
 import math
 from collections import deque
 from collections.abc import Awaitable, Callable
-from enum import IntEnum
 from functools import partial
-from itertools import count
 from statistics import fmean
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -18,14 +15,14 @@ from overfly.ground.sequencer.holds import Holds
 from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.sequencer.lead_time import LeadTime
 from overfly.ground.sequencer.shards import Shards
-from overfly.ground.stream.changes import PlannersBehind
+from overfly.ground.sequencer.triage import Priority, Triage
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.job import Job
 from overfly.model.plan import LostPlan, Plan, PlanChange, PlanRequest, Proposal
-from overfly.model.ports import SiteHost
+from overfly.model.ports import SiteHost, sleep
 from overfly.model.refusals import Obstacle, PlannedOutages, Refusal, SlowPlanning
-from overfly.model.timeouts import BEAT_WALL_S, LEADER_WALL_S, SAMPLE_WALL_S, TICK_WALL_S
+from overfly.model.timeouts import BEAT_WALL_S, LEADER_WALL_S, REST_WALL_S, SAMPLE_WALL_S, TICK_WALL_S
 
 MakeRequest = Callable[[float], Awaitable[PlanRequest]]
 """A function that builds a `PlanRequest`, given the plan's start time. It is called anew for each try at planning."""
@@ -41,22 +38,6 @@ _SLACK = 1.5
 _TURNS_AVERAGED = 16
 _MOVES_TAKE = 2
 """Planning the moves is allowed this many times as long as the try that found the jobs in the way."""
-
-
-class Priority(IntEnum):
-    REPAIR = 0
-    URGENT = 1
-    ROUTINE = 2
-    DRY_RUN = 3
-    EXCHANGE = 4
-
-
-class _Waiting(NamedTuple):
-    place_s: float
-    serial: int
-    turn: Future[None]
-    came_s: float
-    is_repair: bool
 
 
 class _Unsent(NamedTuple):
@@ -75,11 +56,7 @@ class PlannerQueue:
         self._state = state
         self._committer = committer
         self._policy = state.fleet.policy.queue
-        self._waiting: list[_Waiting] = []
-        self._serial = count()
-        self._planning = 0
-        self.repairs = 0
-        """How many repairs are waiting for their turn."""
+        self.triage = Triage(host, state)
         self._turns_wall_s = deque[float](maxlen=_TURNS_AVERAGED)
         self._began_s: list[float] = []
         """When each of the turns that are under way began."""
@@ -87,12 +64,14 @@ class PlannerQueue:
         self._lead = LeadTime(state)
         self._right_of_way: list[Future[None]] = []
         """For each slow repair that new jobs must wait for, when it is over."""
-        self._giving_way = 0
-        """How many new jobs have a turn, but wait for such a repair. Other repairs may use those turns meanwhile."""
+
+    @property
+    def at_once(self) -> int:
+        return self.triage.at_once
 
     @property
     def is_behind(self) -> bool:
-        return len(self._waiting) > self._policy.behind_per_worker * self.at_once
+        return self.triage.is_behind
 
     @property
     def turn_wall_s(self) -> float:
@@ -103,8 +82,7 @@ class PlannerQueue:
 
     @property
     def backlog_s(self) -> float:
-        """The longest time that a request has been waiting for its turn."""
-        return max((self._host.now() - waiting.came_s for waiting in self._waiting), default=0.0)
+        return self.triage.backlog_s
 
     async def plan(
         self,
@@ -113,6 +91,7 @@ class PlannerQueue:
         make_request: MakeRequest,
         by_s: float = math.inf,
         *,
+        slack_s: float = 0,
         may_overbook: bool = True,
         propose: Propose | None = None,
         is_wanted: Callable[[], bool] = lambda: True,
@@ -126,7 +105,7 @@ class PlannerQueue:
 
         Jobs that make way are sent their new plans, as is the job of an `EXCHANGE`. All are saved in one write.
         """
-        await self._take_turn(priority)
+        await (turn := self.triage.queue(priority, job, slack_s)).begun
         self._began_s.append(began_s := self._host.now())
         over: Future[None] = Future()
         try:
@@ -144,23 +123,10 @@ class PlannerQueue:
         finally:
             self._began_s.remove(began_s)
             self._note_turn(self._host.now() - began_s)
-            self._end_turn()
+            self.triage.end(turn)
             if over in self._right_of_way:
                 self._right_of_way = [other for other in self._right_of_way if other is not over]
                 self._host.at(self._host.now(), partial(over.resolve, None))
-
-    def lend_turn_if_slow(self, reply: Future[Any]) -> None:
-        """Let others have the caller's turn, if it waits long for a shard's `reply`. That shard may be frozen."""
-
-        def take_back() -> None:
-            self._planning += 1
-
-        def lend() -> None:
-            if not reply.done:
-                reply.when_done(take_back)
-                self._end_turn()
-
-        self._state.term.at(self._host, self._host.now() + self._state.wall(BEAT_WALL_S), lend)
 
     def note_saved(self, job: str) -> None:
         """Note that a job's new plan has been saved, so its commands are being sent.
@@ -200,7 +166,7 @@ class PlannerQueue:
         is_repair, conflicts, was_held_up = kind[0] == Priority.REPAIR, 0, False
         for _ in range(_EXCHANGE_TRIES if is_exchange else self._policy.max_tries):
             while self._right_of_way and commit and not is_repair:
-                await self._give_way()
+                await self.triage.give_way(self._right_of_way[0])
             if not self._state.term.is_open:
                 break
             asked_s = host.now()
@@ -236,6 +202,9 @@ class PlannerQueue:
                 self._lead.planned(kind, host.now() - asked_s)
                 lost = None if is_exchange else LostPlan.of(request.job, plan)
             change = PlanChange(plan, proposal.moved)
+            last_s = request.now_s + stale_s - self._lead.saving_s
+            if commit:
+                await self._wait_for_unsaved(change, last_s)
             crossed = {node for new in change.plans for node in outages.crossing(new, request.now_s)}
             if crossed := crossed - request.avoid:
                 if will_be_out:  # On a second clash, avoid all nodes with outages, to save tries.
@@ -248,7 +217,7 @@ class PlannerQueue:
                 continue
             elif not commit:
                 return change
-            elif host.now() + self._lead.saving_s > request.now_s + stale_s:
+            elif host.now() > last_s:
                 planning_s = needs_s
             elif not is_wanted():
                 continue
@@ -267,6 +236,13 @@ class PlannerQueue:
                     return Refusal(Obstacle.OVERTAKEN, retry_after_s=planning_s)
                 self._right_of_way.append(over)
         raise Unavailable("the planners could not keep up")
+
+    async def _wait_for_unsaved(self, change: PlanChange, last_s: float) -> None:
+        """Wait, until `last_s` at most, for the writes that free room which `change` uses. It is lost otherwise."""
+        rest_s, wanted = self._state.wall(REST_WALL_S), [plan.reservations for plan in change.plans]
+        until_s = min(last_s, self._host.now() + self._state.wall(BEAT_WALL_S)) - 2 * rest_s
+        while self._host.now() < until_s and self._committer.may_need_unsaved(wanted):
+            await sleep(self._host, rest_s)
 
     async def _commit(
         self, change: PlanChange, unasked: tuple[Plan, ...], from_s: float, is_wanted: Callable[[], bool]
@@ -292,54 +268,3 @@ class PlannerQueue:
         if took_s > self._state.wall(TICK_WALL_S):
             took_wall_s = min(took_s / self._host.speed, LEADER_WALL_S)
             self._turns_wall_s.append(took_wall_s)
-
-    def _take_turn(self, priority: Priority) -> Future[None]:
-        turn: Future[None] = Future()
-        if not self._waiting and self._planning < self.at_once:
-            self._planning += 1
-            turn.resolve(None)
-        else:
-            place_s = self._host.now() + self._state.wall(
-                self._policy.delays_wall_s[min(priority, Priority.DRY_RUN)]
-            )
-            waiting = _Waiting(
-                place_s, next(self._serial), turn, self._host.now(), priority == Priority.REPAIR
-            )
-            heapq.heappush(self._waiting, waiting)
-            self.repairs += waiting.is_repair
-            self._lend_turns()
-        self._say_if_behind()
-        return turn
-
-    def _say_if_behind(self) -> None:
-        if self.is_behind != self._state.planners_are_behind:
-            self._state.publish(PlannersBehind(self.is_behind))
-
-    def _end_turn(self) -> None:
-        self._planning -= 1
-        while self._waiting and self._planning < self.at_once:
-            self._begin_turn(heapq.heappop(self._waiting))
-        self._lend_turns()
-
-    def _begin_turn(self, waiting: _Waiting) -> None:
-        self._planning, self.repairs = self._planning + 1, self.repairs - waiting.is_repair
-        self._say_if_behind()
-        self._host.at(self._host.now(), partial(waiting.turn.resolve, None))
-
-    async def _give_way(self) -> None:
-        self._giving_way += 1
-        self._lend_turns()
-        await self._right_of_way[0]
-        self._giving_way -= 1
-
-    def _lend_turns(self) -> None:
-        """Give waiting repairs the turns of the new jobs that are giving way."""
-        if self._giving_way and (idle := self.at_once + self._giving_way - self._planning) > 0:
-            for waiting in sorted(waiting for waiting in self._waiting if waiting.is_repair)[:idle]:
-                self._waiting.remove(waiting)
-                self._begin_turn(waiting)
-            heapq.heapify(self._waiting)
-
-    @property
-    def at_once(self) -> int:
-        return max(self._policy.min_workers, self._host.planners.workers)

@@ -1,12 +1,15 @@
 """Has the new plans made and committed that the jobs' controllers ask for."""
 
+import math
+
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.records.schema import refusal_for_size
 from overfly.ground.sequencer.committer import Committer
 from overfly.ground.sequencer.exchanges import Exchanges
 from overfly.ground.sequencer.live_jobs import LiveJobs
-from overfly.ground.sequencer.planner_queue import PlannerQueue, Priority
+from overfly.ground.sequencer.planner_queue import PlannerQueue
 from overfly.ground.sequencer.shards import Shards
+from overfly.ground.sequencer.triage import Priority
 from overfly.ground.stream import messages as said
 from overfly.model.plan import PlanChange, PlanRequest
 from overfly.planning.problem.storage import HeldStorage
@@ -31,7 +34,7 @@ class Repairs:
         owner = self._shards.of(asked.key)
 
         async def request(from_s: float) -> PlanRequest:
-            self._planners.lend_turn_if_slow(reply := owner.ask(said.AskRepair(asked.key, from_s)))
+            self._planners.triage.lend_turn_if_slow(reply := owner.ask(said.AskRepair(asked.key, from_s)))
             return (await reply).requests[0]
 
         job = self._jobs.saved[asked.key].live.job
@@ -40,11 +43,21 @@ class Repairs:
             job,
             request,
             asked.by_s,
+            slack_s=0 if asked.is_trial else self._slack_s(asked),
             may_overbook=asked.may_overbook,
             propose=None if asked.is_trial else self._exchanges.proposer_for(job),
             is_wanted=lambda: owner.is_open,
         )
         return said.Outcome(found.plan) if isinstance(found, PlanChange) else said.Outcome(refusal=found)
+
+    def _slack_s(self, asked: said.PlanRepair) -> float:
+        """Return how much time a job can lose and still be on time.
+
+        There is no hurry for one that is late already, or that only seeks a sooner plan.
+        """
+        job = self._jobs.saved[asked.key]
+        slack_s = job.record.due_s - job.live.unseen_s - max(job.live.plan.delivery_s, self._state.now_s)
+        return math.inf if slack_s < 0 or asked.by_s < job.live.plan.delivery_s else slack_s
 
     async def _extend_storage(self, asked: said.ExtendStorage) -> said.Outcome:
         state, committer = self._state, self._committer

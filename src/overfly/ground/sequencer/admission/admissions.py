@@ -29,8 +29,9 @@ from overfly.ground.sequencer.exchanges import Exchanges
 from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.sequencer.live_jobs import LiveJobs
 from overfly.ground.sequencer.loans import for_lone_pieces
-from overfly.ground.sequencer.planner_queue import MakeRequest, PlannerQueue, Priority
+from overfly.ground.sequencer.planner_queue import MakeRequest, PlannerQueue
 from overfly.ground.sequencer.shards import Owner, Shards
+from overfly.ground.sequencer.triage import Priority
 from overfly.ground.stream import messages as said
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future, spawn

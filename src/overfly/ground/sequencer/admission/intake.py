@@ -5,6 +5,7 @@ leader next to nothing, and its client is told when to ask again.
 
 An analyst's requests go to the planners a few at a time, so only those few count against other people. Only other
 urgent jobs count against an urgent one. Somebody who has no other request waiting may wait a little longer.
+Repairs count against routine jobs, but leave them their share of the planners.
 """
 
 import math
@@ -59,7 +60,8 @@ class Intake:
         if who.quota is not None and own >= rounds * self._limits.planned_at_once():
             raise Busy
         room = rounds * planners.at_once * (1 if own else _FIRST_REQUEST)
-        if ahead.shared + (0 if is_urgent else planners.repairs) >= room:
+        repairs = 0 if is_urgent else planners.triage.repairs
+        if ahead.shared >= max(room - repairs, self._policy.admission_share * room):
             if self._state.now_s - first_s >= self.backlog_s:
                 self._turned_away_s = first_s, self._state.now_s
             raise Busy

@@ -1,0 +1,79 @@
+"""Many jobs need repairs at once, and the planners cannot take them all."""
+
+from pathlib import Path
+
+import pytest
+
+from overfly.ground.jobs.actions import RequestPlan, Terms
+from overfly.ground.jobs.events import NodeChanged
+from overfly.ground.jobs.replanning import Replanner
+from overfly.ground.sequencer.committer import Committer
+from overfly.ground.sequencer.triage import Priority
+from overfly.model.job_format import parse_job
+from overfly.model.plan import PlanRequest
+from overfly.model.principal import FIRST_OPERATOR
+from tests.simulation.stage import chain
+from tests.simulation.test_quotas import Services, outcomes
+
+
+def test_repairs_go_by_slack_and_new_jobs_are_admitted_meanwhile(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage, repaired = Services(tmp_path, "dense", "queue.rivals = 64"), list[str]()
+    jobs = [
+        chain(
+            f"j{i}",
+            lon=i * 47 % 360 - 180,
+            size_mb=50,
+            not_before_s=3000,
+            deadline_s=20_000 if i % 8 else 4000,
+        )
+        for i in range(1, 65)
+    ]
+    assert outcomes(stage.submit(FIRST_OPERATOR, jobs)) == {201: 64}
+
+    def delay_s(request: PlanRequest) -> float:
+        repaired.extend([request.job.key] if request.progress else [])
+        return 60
+
+    stage.world.machines[stage.leader()].planners._delay_s = delay_s
+    triage, shard = stage.ground_control.sequencer.planners.triage, stage.shard
+    with monkeypatch.context() as patch:  # Each job finds at the same moment that it needs a new plan.
+        patch.setattr(
+            Replanner, "review", lambda _, record, live: RequestPlan("outage", [], Terms(live.plan))
+        )
+        for job in jobs:
+            shard.jobs.handle(shard.jobs.controllers[job["key"]], NodeChanged(stage.leader()))
+    stage.run(1)
+    assert outcomes(stage.submit(FIRST_OPERATOR, [chain("new")])) == {201: 1} and triage.repairs > 40
+    stage.run(300)
+    assert {job["key"] for job in jobs if job["deadline_s"] == 4000} <= set(
+        list(dict.fromkeys(repaired))[:14]
+    )
+
+
+def test_a_repair_waits_for_its_rivals_unless_they_are_slow_and_others_go_ahead(tmp_path: Path) -> None:
+    stage = Services(tmp_path)
+    here, there = (parse_job(chain(lon=lon), stage.world.fleet) for lon in (-140, 40))
+    triage = stage.ground_control.sequencer.planners.triage
+    turns = [triage.queue(Priority.REPAIR, job) for job in (here, here, here, here, there)]
+    assert [turn.begun.done for turn in turns] == [True, True, False, False, True]
+    triage.end(turns[0])
+    stage.run(1)
+    assert [turn.begun.done for turn in turns[2:4]] == [True, False]
+    stage.run(150)
+    assert turns[3].begun.done
+
+
+def test_a_plan_that_needs_room_which_is_still_being_freed_is_not_made_again(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage, asked, first_s = Services(tmp_path), list[PlanRequest](), list[float]()
+
+    def is_unsaved(*_: object) -> bool:
+        first_s.append(stage.now_s)
+        return stage.now_s < first_s[0] + 1
+
+    monkeypatch.setattr(Committer, "may_need_unsaved", is_unsaved)
+    stage.world.machines[stage.leader()].planners._delay_s = lambda request: asked.append(request) or 0
+    assert outcomes(stage.submit(FIRST_OPERATOR, [chain()])) == {201: 1} and len(asked) == 1

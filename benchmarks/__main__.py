@@ -24,6 +24,8 @@ NAMES = (
     "fault_check",
     "excuses",
     "hostile_clients",
+    "customers",
+    "mass_failure",
     "status_reads",
     "catalogue",
 )

@@ -34,6 +34,15 @@ def cpu_by_kind(fleet: Fleet) -> Iterator[dict[str, float]]:
         totals[_kind(name, fleet)] += cpu_s
 
 
+def cpu_so_far(fleet: Fleet) -> dict[str, float]:
+    """Return the seconds that the living processes of each kind have taken."""
+    totals = defaultdict[str, float](float)
+    for process in psutil.Process().children(recursive=True):
+        with suppress(psutil.Error):
+            totals[_kind(process.name(), fleet)] += sum(process.cpu_times()[:2])
+    return totals
+
+
 def _kind(name: str, fleet: Fleet) -> str:
     if name in fleet.sites:
         return f"site {name}"

@@ -1,7 +1,7 @@
 """Serves 1,000 customers with 5,000 tokens on real processes, through a batch and through a crowd.
 
 python -m benchmarks customers batch     one customer sends 3,000 reference jobs in one call
-python -m benchmarks customers crowd     all order in the same second, 3,000 jobs in all, with 5,000 streams open
+python -m benchmarks customers crowd     all order a job in the same second, with 5,000 streams open
 python -m benchmarks customers batch --operator     the batch has no fair share, so every job is planned
 
 Meanwhile another customer submits urgent jobs, one after another, and cancels each. The figures count if all jobs are
@@ -178,7 +178,9 @@ def measure(args: argparse.Namespace, data: Path) -> bool:
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("load", choices=("batch", "crowd"))
     parser.add_argument("--operator", action="store_true", help="send the batch with the operator's token")
-    parser.add_argument("--jobs", type=int, default=3000, help="default: 3000")
+    parser.add_argument(
+        "--jobs", type=int, help="default: 3000 in a batch, and one for each customer in a crowd"
+    )
     parser.add_argument("--customers", type=int, default=1000, help="default: 1000")
     parser.add_argument("--speed", type=float, default=10, help="default: 10")
     add_fleet(parser)
@@ -186,6 +188,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> bool:
+    args.jobs = args.jobs or (3000 if args.load == "batch" else args.customers)
     with tempfile.TemporaryDirectory() as scratch:
         data = Path(scratch, "data")
         with overfly("up", "--fleet", args.fleet, "--data", data, "--speed", args.speed) as launcher:

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from types import SimpleNamespace
 
 import aiohttp
 import pytest
@@ -100,3 +101,30 @@ def test_the_client_outlasts_a_full_queue_and_says_how_long_it_has_waited(
                 await asyncio.to_thread(client.submit, {})
 
     with_api(scenario)
+
+
+def test_a_crowd_is_asked_back_ever_later_but_an_urgent_job_is_not(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(pacing, "RETURNS_PER_S", 1)
+    monkeypatch.setattr(pacing, "REQUESTS_PER_S", 1e6)
+    monkeypatch.setattr("overfly.api.limits.time", SimpleNamespace(monotonic=lambda: 0.0))
+
+    async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
+        async def wait_s(priority: str) -> int:
+            async with session.post(f"{url}/v1/jobs", json={"priority": priority}) as response:
+                return int(response.headers["Retry-After"])
+
+        service.answer = BUSY
+        assert [await wait_s("routine") for _ in range(13)] == [1, *range(1, 11), 10, 10]
+        assert await wait_s("urgent") == 1
+
+    with_api(scenario)
+
+
+def test_an_urgent_job_passes_the_orders_that_fill_a_site(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(pacing, "REQUESTS_PER_S", 0.001)
+
+    async def scenario() -> list[bool]:
+        lane, asked = pacing._Lane(), [("ada", False), ("bo", False), ("bo", True), ("cy", True)]
+        return [await lane.take_turn(name, 0, is_urgent=is_urgent) for name, is_urgent in asked]
+
+    assert asyncio.run(scenario()) == [True, False, True, False]

@@ -14,7 +14,7 @@ from starlette.types import ASGIApp, Message, Scope
 from overfly.ground.network.calls import UNSURE
 from overfly.model.codec import decode_json
 from overfly.model.job import ErrorBody
-from overfly.model.timeouts import BEAT_WALL_S, FROZEN_WALL_S, HUNG_WALL_S, SILENT_WALL_S
+from overfly.model.timeouts import BEAT_WALL_S, FROZEN_WALL_S, HUNG_WALL_S
 
 WINDOW = 16
 
@@ -25,6 +25,7 @@ class Reply(NamedTuple):
     code: int
     body: bytes = b""
     error: ErrorBody | None = None
+    retry_after_wall_s: float = BEAT_WALL_S
 
 
 NO_REPLY = Reply(UNSURE.code, error=ErrorBody(UNSURE.reason or ""))
@@ -46,7 +47,10 @@ async def call(site: ASGIApp, scope: Scope, body: bytes, within_wall_s: float = 
     if len(response) < 2 or response[-1].get("more_body"):
         return NO_REPLY
     code, content = response[0]["status"], b"".join(message.get("body", b"") for message in response)
-    return Reply(code, content) if code < 300 else Reply(code, error=decode_json(content, ErrorBody))
+    if code < 300:
+        return Reply(code, content)
+    wall_s = float(dict(response[0]["headers"]).get(b"retry-after", BEAT_WALL_S))
+    return Reply(code, error=decode_json(content, ErrorBody), retry_after_wall_s=wall_s)
 
 
 class Persistence:
@@ -66,7 +70,7 @@ class Persistence:
                 return reply
             if self._unsure_since_wall_s and time.monotonic() >= self._unsure_since_wall_s + FROZEN_WALL_S:
                 self._last_word = reply
-            await asyncio.sleep(SILENT_WALL_S if is_busy else BEAT_WALL_S)
+            await asyncio.sleep(reply.retry_after_wall_s)
         return self._last_word
 
 

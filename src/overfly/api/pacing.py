@@ -4,6 +4,8 @@ Each costs the site's event loop, and the leader's, time that grows with its siz
 of which no one token gets all. One that would wait too long for its turn is answered with 503 at once. Cancellations
 have a rate of their own, and an operator's other changes have none, so a flood of orders holds up neither.
 Urgent jobs go ahead of the other orders, with up to a third of the rate.
+
+Turning a request away is work too. So the larger a crowd is, the later its clients are told to come back.
 """
 
 import asyncio
@@ -11,18 +13,21 @@ import math
 import time
 from collections import defaultdict
 
-from starlette.types import ASGIApp, Receive, Scope, Send
+from starlette.datastructures import MutableHeaders
+from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from overfly.api.limits import LeakyBucket, replaying, whole_body
 from overfly.api.replies import respond
 from overfly.api.tries import CROWDED_KEY
 from overfly.ground.network.calls import BUSY
 from overfly.model.batch import JobHead
-from overfly.model.timeouts import PATIENCE_WALL_S, SAMPLE_WALL_S, SILENT_WALL_S
+from overfly.model.timeouts import FROZEN_WALL_S, PATIENCE_WALL_S, SAMPLE_WALL_S, SILENT_WALL_S
 
 REQUESTS_PER_S, BYTES_PER_S = 150, 2e6
 """What a site takes of orders, and again of cancellations. Both limits draw on one budget."""
 TOKEN_SHARE, URGENT_SHARE = 2 / 3, 1 / 3
+RETURNS_PER_S = 30
+"""The rate at which clients that were turned away are asked back, unless they would have to wait too long for that."""
 _PACED = "/v1/jobs", "/v1/quotes", "/v1/stapi/"
 
 
@@ -32,6 +37,7 @@ class _Lane:
     def __init__(self) -> None:
         self._site, self._urgent = LeakyBucket(SAMPLE_WALL_S), LeakyBucket(SAMPLE_WALL_S)
         self._tokens = defaultdict[str, LeakyBucket](lambda: LeakyBucket(SAMPLE_WALL_S))
+        self._returns = LeakyBucket(0)
         self._crowded_wall_s = -math.inf, -math.inf
         """When the first and the last request of the latest crowd were turned away."""
 
@@ -53,6 +59,20 @@ class _Lane:
                 await asyncio.sleep(wait_wall_s)
         return True
 
+    def spreading_returns(self, send: Send) -> Send:
+        """Wrap `send` so that the `Retry-After` of a 503 names the next free moment to come back."""
+
+        async def spread(message: Message) -> None:
+            if message.get("status") == BUSY.code and "retry-after" in (
+                headers := MutableHeaders(scope=message)
+            ):
+                if (wait_wall_s := self._returns.wait_wall_s()) < FROZEN_WALL_S:
+                    self._returns.charge(1 / RETURNS_PER_S)
+                headers["retry-after"] = str(max(1, math.floor(wait_wall_s)))
+            await send(message)
+
+        return spread
+
     def crowded_wall_s(self) -> float:
         """Return for how long a client that comes now may have been turned away here."""
         (first_wall_s, last_wall_s), now_wall_s = self._crowded_wall_s, time.monotonic()
@@ -68,7 +88,9 @@ def with_pacing(site: ASGIApp) -> ASGIApp:
             return await site(scope, receive, send)
         if (body := await whole_body(scope, receive, send)) is None:
             return
-        if not await lane.take_turn(scope["holder"].name, len(body), is_urgent=JobHead.of(body).is_urgent):
+        if not (is_urgent := JobHead.of(body).is_urgent):
+            send = lane.spreading_returns(send)
+        if not await lane.take_turn(scope["holder"].name, len(body), is_urgent=is_urgent):
             return await respond(BUSY)(scope, receive, send)
         await site({**scope, CROWDED_KEY: lane.crowded_wall_s()}, replaying(body, receive), send)
 

@@ -232,7 +232,8 @@ class Connection:
                     troubles.append(_Trouble(f"{self._urls[0]}: {complaint.reason}", None))
                     if complaint.limit == "queue":
                         last_s = first_s + _QUEUE_PATIENCE * self._retry_for_s
-                        give_up_s, pause_s = min(time.monotonic() + self._retry_for_s, last_s), _LAST_PAUSE_S
+                        pause_s = (_retry_after_s(response) or 1) * _LAST_PAUSE_S
+                        give_up_s = min(time.monotonic() + pause_s + self._retry_for_s, last_s)
                         self._move_on()
                         break  # All sites share the leader's queue.
                 self._move_on()
@@ -308,6 +309,11 @@ def _in_words(response: httpx.Response) -> str:
     return f"HTTP {response.status_code} {response.reason_phrase}"
 
 
+def _retry_after_s(response: httpx.Response) -> int | None:
+    wait = response.headers.get("Retry-After", "")
+    return int(wait) if wait.isdecimal() else None
+
+
 def _checked(response: httpx.Response) -> httpx.Response:
     if response.is_success or response.status_code == 416:
         return response
@@ -320,8 +326,7 @@ def _checked(response: httpx.Response) -> httpx.Response:
         case 404:
             raise NotFound(complaint.reason)
         case 409:
-            wait = response.headers.get("Retry-After", "")
-            wall_s = int(wait) if wait.isdecimal() else None
+            wall_s = _retry_after_s(response)
             raise Refused(complaint.reason, complaint.earliest_deadline_s, complaint.retry_after_s, wall_s)
         case 410:
             raise Gone(complaint.reason)

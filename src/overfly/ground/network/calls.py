@@ -16,7 +16,7 @@ from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, FROZEN_WALL_S
 UNSURE = Answer(503, reason="this site cannot be sure just now; ask again, here or at another site")
 BUSY = Answer(
     503,
-    reason="ground control has more requests than it can take just now; ask again in a second",
+    reason="ground control has more requests than it can take just now; ask again shortly",
     limit="queue",
     retry_after_wall_s=1,
 )

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from functools import cache, lru_cache
+from functools import lru_cache
 
 import msgspec
 import numpy as np
@@ -26,7 +26,7 @@ INTERVAL_S = 600
 
 def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
     routes, fleet, host = APIRouter(prefix="/v1/fleet", tags=["operators"]), site.fleet, site.host
-    propagator = cache(lambda: Propagator(fleet, fleet.satellites, site.almanac))
+    propagator = lru_cache(maxsize=1)(lambda _nodes: Propagator(fleet, fleet.satellites, site.almanac))
 
     def clock() -> dict[str, float]:
         return {"now_s": host.now(), "speed": round(host.speed, 1)}
@@ -35,7 +35,7 @@ def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
     def interval(number: int, _digest: int) -> asyncio.Task[bytes]:
         from_s = number * INTERVAL_S
         table = contacts.near(from_s).contacts
-        return asyncio.create_task(asyncio.to_thread(encode_sky, propagator(), table, from_s))
+        return asyncio.create_task(asyncio.to_thread(encode_sky, propagator(len(fleet.names)), table, from_s))
 
     @lru_cache(maxsize=1)
     def doubts_in(hour: int, _digest: int) -> asyncio.Task[dict[str, list[str]]]:

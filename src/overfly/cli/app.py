@@ -105,12 +105,13 @@ _add(
 _add(app, cluster.host, cluster.play, cluster.merge, panel=_SPREADING)
 _add_group(
     "generate",
-    "Make a workload or churn from a seed.",
+    "Make a workload, churn or changes of the fleet from a seed.",
     generate.workload,
     demand.batch,
     demand.standing,
     demand.disaster,
     generate.churn,
+    generate.changes,
     panel=_RUNNING,
 )
 _add_group(
@@ -160,6 +161,7 @@ _add_group(
     outages.remove,
     panel=_RUNNING,
 )
+_add_group("fleet", "Change a running fleet.", orbits.change, orbits.list_versions, panel=_RUNNING)
 _add_group("orbits", "Give a running fleet new orbits.", orbits.update, orbits.list_versions, panel=_RUNNING)
 _add_group(
     "admission",
@@ -182,6 +184,7 @@ _add_group(
     "Write a cluster file, and each host's keys.",
     cluster.init,
     cluster.update,
+    cluster.add_host,
     cluster.add_planner,
     cluster.adopt,
     panel=_SPREADING,

@@ -70,9 +70,33 @@ def add_planner(
     show({"bundle": str(bundle)}, f"Copy {bundle} to the host, and there run: {_START}", as_json)
 
 
+def add_host(
+    folder: ClusterFolder,
+    host: Annotated[str, typer.Argument(metavar=_HOST, help="The new host.")],
+    fleet: Annotated[Path, typer.Option(help="The fleet file that adds satellites or stations.")],
+    node: Annotated[
+        list[str] | None, typer.Option(help="Take only this new node. Repeat it for more.")
+    ] = None,
+    first_port: Annotated[int, typer.Option(min=1, max=65_535, help="Where its ports begin.")] = 10_000,
+    as_json: AsJson = False,
+) -> None:
+    """Issue the bundle of a host for nodes that are to join. It can start while the fleet serves."""
+    from msgspec.structs import replace
+
+    from overfly.runtime.cluster import credentials
+
+    bundle = credentials.add_host(
+        folder, replace(_hosts([host], first_port)[0], nodes=tuple(node or ())), fleet
+    )
+    then = f"Then run: overfly fleet change {fleet} --data {folder}"
+    show({"bundle": str(bundle)}, f"Copy {bundle} to the host, and there run: {_START}\n{then}", as_json)
+
+
 def update(
     folder: ClusterFolder,
-    fleet: Annotated[Path | None, typer.Option(help="A fleet file with nodes added or retired.")] = None,
+    fleet: Annotated[
+        Path | None, typer.Option(help="A fleet file that `overfly fleet change` refuses.")
+    ] = None,
     as_json: AsJson = False,
 ) -> None:
     """Issue every bundle again, with new keys, after a change to the fleet or the cluster file."""
@@ -142,8 +166,8 @@ def host(
     from overfly.runtime.cluster.host import host as drive
 
     def announce(status: Status) -> None:
-        started = f"{status.nodes} nodes" if status.nodes else "The planners"
-        show(status, f"{started} are started, at mission time {status.mission_s:.0f} s.", as_json)
+        started = f"{status.nodes} nodes are" if status.nodes else "The host is"
+        show(status, f"{started} started, at mission time {status.mission_s:.0f} s.", as_json)
 
     drive(bundle, data, HostOptions(node or (), faults, keep_mb, sync_events), announce)
 

@@ -88,3 +88,30 @@ def churn(
     faults = [] if ranges and rate == 0 else make_churn(load_fleet(fleet), seed, hours, rate)
     write_faults(out, faults, variation)
     show({"path": str(out), "faults": len(faults)}, f"Wrote {len(faults):,} faults to {out}", as_json)
+
+
+def changes(
+    fleet: FleetFile,
+    out: Annotated[
+        Path, typer.Option("--out", "-o", help="A new folder, for the fleet files and their list.")
+    ],
+    hours: Hours = 168,
+    every: Annotated[
+        float, typer.Option(callback=positive, help="Hours between two sets of new orbits.")
+    ] = 12,
+    manoeuvres: Annotated[int, typer.Option(min=0, max=1000, help="How many satellites manoeuvre.")] = 3,
+    add: Annotated[int, typer.Option(min=0, max=1000, help="How many satellites join.")] = 10,
+    retire: Annotated[int, typer.Option(min=0, max=1000, help="How many satellites retire.")] = 10,
+    stations: Annotated[int, typer.Option(min=0, max=100, help="How many stations join.")] = 1,
+    seed: Seed = 0,
+    as_json: AsJson = False,
+) -> None:
+    """Write changes of a fleet, for `--changes`: new orbits, manoeuvres, and nodes that join and retire.
+
+    Run them with the folder's own fleet.toml, and make churn for that, since it calls its satellites by numbers.
+    """
+    from overfly.workloads.make_changes import Happenings, write_changes
+
+    count = write_changes(fleet, out, seed, Happenings(hours, every, manoeuvres, add, retire, stations))
+    text = f"Wrote {count} changes. Run them with: --fleet {out / 'fleet.toml'} --changes {out / 'changes.jsonl'}"
+    show({"path": str(out / "changes.jsonl"), "changes": count}, text, as_json)

@@ -1,4 +1,4 @@
-"""Commands with which an operator gives a running fleet new orbits."""
+"""Commands with which an operator changes a running fleet."""
 
 from pathlib import Path
 from typing import Annotated
@@ -9,9 +9,10 @@ from overfly.cli.address import FleetAddress
 from overfly.cli.options import AsJson, Start
 from overfly.cli.output import print_json, show
 from overfly.cli.times import start_in
-from overfly.model.almanac import Manoeuvre
+from overfly.model.almanac import Manoeuvre, OrbitsChanged
 
 _NAMED = 10
+DryRun = Annotated[bool, typer.Option("--dry-run", help="Only say what would be touched.")]
 
 
 def update(
@@ -20,21 +21,48 @@ def update(
         Path, typer.Argument(help="TLEs, OMMs or OEMs of any of the satellites, or a fleet file (.toml).")
     ],
     start: Start = "+1800",
-    dry_run: Annotated[bool, typer.Option("--dry-run", help="Only say what would be touched.")] = False,
+    dry_run: DryRun = False,
     as_json: AsJson = False,
 ) -> None:
     """Hand in new orbits. Only the jobs that lose a capture or a contact by them are planned again."""
     with address.connect() as client:
         done = client.update_orbits(file, start_in(start, client), dry_run=dry_run)
-    gives, lose = ("would give", "would lose") if dry_run else ("gives", "lose")
-    text = f"None of these orbits is new. The fleet stays at version {done.version}."
-    if done.satellites:
-        text = (
-            f"Version {done.version} {gives} new orbits from {done.from_s:.15g} s.\n"
-            f"  Satellites: {_some(done.satellites)}\n  Jobs that {lose} a capture or a contact: {_some(done.jobs)}"
-        )
-    text = "\n".join((text, *map(_manoeuvre, done.manoeuvres)))
-    show(done, text, as_json)
+    show(done, _in_words(done, is_dry_run=dry_run), as_json)
+
+
+def change(
+    address: FleetAddress,
+    file: Annotated[Path, typer.Argument(help="The whole new fleet file.")],
+    start: Start = "+1800",
+    dry_run: DryRun = False,
+    as_json: AsJson = False,
+) -> None:
+    """Add or retire satellites and stations, or give them other hardware or orbits, while the fleet serves."""
+    from overfly.runtime.cluster.credentials import CLUSTER
+    from overfly.runtime.cluster.file import read_cluster
+
+    path = address.data and address.data / CLUSTER
+    places = read_cluster(path).places if path and path.exists() else {}
+    with address.connect() as client:
+        done = client.change_fleet(file, start_in(start, client), dry_run=dry_run, places=places)
+    show(done, _in_words(done, is_dry_run=dry_run), as_json)
+
+
+def _in_words(done: OrbitsChanged, *, is_dry_run: bool) -> str:
+    parts = {
+        "New orbits": done.satellites,
+        "Joining": done.joining,
+        "Leaving": done.leaving,
+        "Other hardware": done.refitted,
+    }
+    lines = [f"Nothing in this file is new. The fleet stays at version {done.version}."]
+    if any(parts.values()):
+        lines = [
+            f"Version {done.version} {'would hold' if is_dry_run else 'holds'} from {done.from_s:.15g} s."
+        ]
+        lines += [f"  {what}: {_some(names)}" for what, names in parts.items() if names]
+        lines += [f"  Jobs that lose something by it: {_some(done.jobs)}"]
+    return "\n".join((*lines, *map(_manoeuvre, done.manoeuvres)))
 
 
 def list_versions(address: FleetAddress, as_json: AsJson = False) -> None:
@@ -48,6 +76,13 @@ def list_versions(address: FleetAddress, as_json: AsJson = False) -> None:
         print(
             f"  Version {one.version} holds from {one.from_s:.15g} s. New orbits: {one.satellites}, by {one.by}."
         )
+        if one.joining:
+            print(f"    Joining: {_some(one.joining)}")
+        if one.leaving:
+            state = "Draining" if one.settled_s is None else f"Retired from {one.settled_s:.15g} s"
+            print(f"    {state}: {_some(one.leaving)}")
+        if one.refitted:
+            print(f"    Other hardware: {one.refitted}")
     for manoeuvre in known.manoeuvres:
         print(_manoeuvre(manoeuvre))
 

@@ -2,7 +2,7 @@
 
 import json
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -15,6 +15,7 @@ from overfly.model.decoding import read_text
 from overfly.model.errors import (
     InputError,
 )
+from overfly.model.fleet import Place
 from overfly.model.incident import Incidents
 from overfly.model.new_orbits import FleetVersions, NewOrbits
 from overfly.model.outage import PlannedOutage, PlannedOutages
@@ -80,12 +81,26 @@ class OperatorCalls(Connection):
         self, file: AnyPath, from_s: float | None = None, *, dry_run: bool = False
     ) -> OrbitsChanged:
         """Give the fleet the orbits in a file of TLEs, OMMs or OEMs, or in a fleet file, whose name ends in `.toml`."""
+        if Path(file).suffix.lower() == ".toml":
+            return self.change_fleet(file, from_s, dry_run=dry_run)
+        return self._hand_in(NewOrbits(read_text(Path(file)), None, from_s, dry_run))
+
+    def change_fleet(
+        self,
+        file: AnyPath,
+        from_s: float | None = None,
+        *,
+        dry_run: bool = False,
+        places: Mapping[str, Place] = {},
+    ) -> OrbitsChanged:
+        """Hand in a whole new fleet file. In a cluster, `places` has the address and first port of each new node."""
         from overfly.model.fleet_file import texts_of
 
-        path = Path(file)
-        fleet, elements = texts_of(path) if path.suffix.lower() == ".toml" else (None, read_text(path))
-        body = msgspec.json.encode(NewOrbits(elements, fleet, from_s, dry_run))
-        return decoded(OrbitsChanged, self._change("POST", "/v1/orbits", body=body))
+        fleet, elements = texts_of(Path(file))
+        return self._hand_in(NewOrbits(elements, fleet, from_s, dry_run, places=dict(places)))
+
+    def _hand_in(self, change: NewOrbits) -> OrbitsChanged:
+        return decoded(OrbitsChanged, self._change("POST", "/v1/orbits", body=msgspec.json.encode(change)))
 
     def outages(self) -> PlannedOutages:
         """Return the planned outages that are not over yet. An analyst may not, and only an operator changes them."""

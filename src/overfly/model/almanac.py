@@ -270,8 +270,6 @@ class Almanac:
         """Return the version that would follow the latest, with what is new in `draft`. This may raise `InputError`."""
         latest = self.fleet_at(fleet, math.inf)
         nodes = draft.nodes and change_to(draft.nodes, latest)
-        if nodes:
-            raise InputError("only orbits can change while a fleet runs; leave its nodes as they were")
         old = {elements.name: _pack(elements) for elements in latest.satellites}
         for name in sorted(set(draft.satellites).difference(old, nodes.satellites if nodes else ())):
             raise InputError(

@@ -158,6 +158,7 @@ class Governor:
         A node can report a lag only once it is over, so a long one counts for the earlier rounds that it spanned too.
         Until then, the node is among those that are `stuck`.
         """
+        self._lags = [*self._lags, *[0] * (len(lags) - len(self._lags))]  # Nodes may have joined.
         lagging = {node for node, count in enumerate(lags) if count > self._lags[node]}
         self._rounds.append(lagging)
         self._wary_rounds -= 1

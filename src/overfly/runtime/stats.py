@@ -30,7 +30,7 @@ class Stat(IntEnum):
 class NodeStats:
     def __init__(self, path: Path, fleet: Fleet) -> None:
         """Open the file, or create it with every number 0."""
-        self._index = fleet.index
+        self.numbers = fleet.numbers
         size = len(fleet.names) * len(Stat) * 8
         with path.open("a+b") as file:
             make_room(file, size)
@@ -42,11 +42,11 @@ class NodeStats:
         self._page.flush()
 
     def __getitem__(self, at: tuple[str, Stat]) -> float:
-        return self._numbers[self._index[at[0]] * len(Stat) + at[1]]
+        return self._numbers[self.numbers[at[0]] * len(Stat) + at[1]]
 
     def __setitem__(self, at: tuple[str, Stat], value: float) -> None:
-        self._numbers[self._index[at[0]] * len(Stat) + at[1]] = value
+        self._numbers[self.numbers[at[0]] * len(Stat) + at[1]] = value
 
     def of_all(self, stat: Stat) -> list[float]:
-        """Return one stat of every node, in the order of `Fleet.names`."""
+        """Return one stat of every node, in the order of `Fleet.numbers`."""
         return list(self._numbers[stat :: len(Stat)])

@@ -17,7 +17,7 @@ import ipaddress
 import os
 import re
 import secrets
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -60,6 +60,13 @@ def issue_credentials(fleet: Fleet, hosts: Mapping[str, str], folder: Path, secr
     """
     if strangers := sorted(hosts.keys() - fleet.index.keys()):
         raise InputError(f"{strangers[0]!r}: is not in the fleet, so it can have no credentials")
+    issue_to(hosts, [station.name for station in fleet.stations], fleet.sites, folder, secret)
+
+
+def issue_to(
+    hosts: Mapping[str, str], stations: Collection[str], sites: Collection[str], folder: Path, secret: bytes
+) -> None:
+    """As `issue_credentials`, for nodes that need not be in a fleet yet."""
     if hosts.keys() & {"ca"}:
         raise InputError("'ca': this name is taken by the authority's files; rename the node")
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -69,8 +76,8 @@ def issue_credentials(fleet: Fleet, hosts: Mapping[str, str], folder: Path, secr
     warrantor = Warrantor(sealing_key(secret), authority.signing_key)
     for node, host in hosts.items():
         names: list[x509.GeneralName] = [x509.OtherName(_BUNDLE_EID, _ia5_string(node_id(node)))]
-        signing_key = None if fleet.is_station(node) else satellite_key(authority.signing_key, node)
-        if node in fleet.sites:
+        signing_key = None if node in stations else satellite_key(authority.signing_key, node)
+        if node in sites:
             names, signing_key = [*names, _host_name(host)], authority.signing_key
         key = ec.generate_private_key(ec.SECP256R1())
         maker = warrantor.keys_for(node)

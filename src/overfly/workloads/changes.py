@@ -4,9 +4,13 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
+import tomli_w
 from msgspec import Struct, field
+from msgspec.structs import asdict
 
 from overfly.model.almanac import Almanac, FleetVersion
+from overfly.model.decoding import decode_toml, read_text
+from overfly.model.element_file import omm_json
 from overfly.model.errors import InputError
 from overfly.model.fields import Text, convert
 from overfly.model.fleet import Fleet
@@ -53,3 +57,21 @@ def read_changes(path: Path | None, fleet: Fleet) -> list[FleetChange]:
 
 def versions_of(changes: Sequence[FleetChange]) -> tuple[FleetVersion, ...]:
     return tuple(change.version for change in changes)
+
+
+def write_version(first: Path, fleet: Fleet, path: Path) -> None:
+    """Write the fleet file at `first` again, with the nodes of `fleet`, whose satellites must be called by numbers."""
+    satellites = [one for one in fleet.satellites if one.name not in fleet.leaving]
+    names, elements = {one.name for one in satellites}, path.with_suffix(".json")
+    variants = (
+        one.given | {"satellites": sorted(names.intersection(one.satellites))} for one in fleet.variants
+    )
+    stations = (asdict(one).items() for one in fleet.stations if one.name not in fleet.leaving)
+    tables = decode_toml(read_text(first)) | {
+        "elements": elements.name,
+        "station": [{key: value for key, value in keys if value is not None} for keys in stations],
+        "variant": [variant for variant in variants if variant["satellites"]],
+    }
+    kept = {key: value for key, value in tables.items() if value and key not in ("shell", "orbits_ahead_s")}
+    path.write_text(tomli_w.dumps(kept), encoding="utf-8")
+    elements.write_bytes(omm_json(satellites))

@@ -39,7 +39,7 @@ def test_the_disk_of_a_station_that_runs_a_plug_in_is_copied_for_a_rollback(tmp_
                 went_on.set()
 
         supervisor = SimpleNamespace(
-            deployment=SimpleNamespace(folders=folders, fleet=small()),
+            deployment=SimpleNamespace(changes=(), folders=folders, fleet=small()),
             link_faults=None,
             names=[name],
             clock=MissionClock(1),

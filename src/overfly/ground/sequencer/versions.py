@@ -194,9 +194,24 @@ class Versions:
         due = [draft for draft in drafts if draft.from_s - manoeuvres.NOTICE_S <= due_s]
         for draft in due:
             version = after.next_version(state.fleet, draft, state.now_s)
+            if version.nodes:
+                self._require_possible(version.nodes)
             if version.satellites or version.nodes or draft.number:
                 after.hear([version])
         return after, list(drafts[len(due) :])
+
+    def _require_possible(self, nodes: RosterChange) -> None:
+        for node in nodes.joining if self._host.is_in_cluster else ():
+            if node not in nodes.places:
+                raise InputError(
+                    f"{node} has no host; give it one with `overfly cluster add-host`, and name that folder as --data"
+                )
+        state = self._state
+        for node, keys in nodes.hardware.items():
+            if (used_mb := state.stores.used_mb(node)) > keys.get("storage_mb", math.inf):
+                raise InputError(
+                    f"{node} holds {used_mb:,.0f} MB, over its new `storage_mb`; let some jobs end first"
+                )
 
     async def _commit(self, after: Almanac, planned: list[FleetVersion], also: dict[str, bytes]) -> None:
         fleet, before = self._state.fleet, self._state.contacts.almanac

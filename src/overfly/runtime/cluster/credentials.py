@@ -25,6 +25,7 @@ import tempfile
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from datetime import UTC, datetime
+from functools import partial
 from itertools import count
 from pathlib import Path
 from typing import Self
@@ -33,12 +34,14 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from overfly.model.almanac import basis_of
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.endpoints import ENDPOINTS, Endpoints
 from overfly.model.errors import InputError
+from overfly.model.fields import suggestion
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import copy_fleet, load_fleet
-from overfly.runtime.cluster.file import Cluster, Host, check_cluster, cluster_text, read_cluster
+from overfly.runtime.cluster.file import Cluster, Host, JoinedHost, check_cluster, cluster_text, read_cluster
 from overfly.runtime.cluster.placement import place_again
 from overfly.runtime.durable import replacing_files, write_durably
 from overfly.runtime.etcd.owner import Owner
@@ -51,6 +54,7 @@ from overfly.security.trust import (
     is_nodes_certificate,
     issue_credentials,
     issue_planning_credentials,
+    issue_to,
     planning_name,
 )
 
@@ -163,6 +167,9 @@ class HostBundle(Struct, frozen=True):
         for host in self.cluster.hosts:
             if host.nodes and all((self.credentials / f"{node}.key").exists() for node in host.nodes):
                 return host
+        for joined in self.cluster.joined:  # Its nodes are started once it hears that they have joined.
+            if all((self.credentials / f"{node}.key").exists() for node in joined.nodes):
+                return Host(joined.name, joined.address)
         for name in self.cluster.planners:
             if (self.credentials / f"{planning_name(name)}.key").exists():
                 return Host(name, address="")
@@ -200,6 +207,9 @@ def update(
             f"{folder / CLUSTER}: {changed}, which would make mission time jump; give it its earlier value, "
             "or make a new cluster with `overfly cluster init`"
         )
+    if basis_of(fleet) != basis_of(old):  # The fleet begins again at its first version.
+        hosts = (Host(one.name, one.address, one.first_port, one.nodes) for one in cluster.joined)
+        cluster = replace(cluster, hosts=(*cluster.hosts, *hosts), joined=())
     cluster = replace(cluster, hosts=place_again(fleet, cluster.hosts, old), id=bundle.id)
     token = bundle.token
     if difference(upgraded_world(world, new := _world(fleet, cluster)) | clock, new):
@@ -211,8 +221,38 @@ def update(
 
 def add_planner(folder: Path, name: str) -> Path:
     """Issue the bundle of one more host that only plans, and return its folder. All other bundles stay valid."""
-    operators, bundle = HostBundle.open(folder), folder / HOSTS / name
+    operators = HostBundle.open(folder)
     cluster = replace(operators.cluster, planners=(*operators.cluster.planners, name))
+    return _add(operators, cluster, name, [planning_name(name)], partial(issue_planning_credentials, name))
+
+
+def add_host(folder: Path, host: Host, fleet_path: Path) -> Path:
+    """Issue the bundle of a host for some of a fleet file's new nodes, or for all. All other bundles stay valid."""
+    operators, fleet = HostBundle.open(folder), load_fleet(fleet_path)
+    placed = operators.cluster.addresses.keys() | operators.cluster.places.keys()
+    if not (new := [node for node in fleet.names if node not in placed]):
+        raise InputError(
+            f"{fleet_path}: each of its nodes has a host already; name the fleet file that adds some"
+        )
+    for node in set(host.nodes).difference(new):
+        raise InputError(f"--node: {node!r} is no new node of {fleet_path}; {suggestion(node, new)}")
+    nodes = tuple(node for node in new if node in (host.nodes or new))
+    joined = JoinedHost(
+        host.name, host.address, host.first_port, nodes, tuple(filter(fleet.is_station, nodes))
+    )
+    cluster = replace(operators.cluster, joined=(*operators.cluster.joined, joined))
+    return _add(operators, cluster, host.name, nodes, partial(_issue_joined, joined, operators.token))
+
+
+def _issue_joined(host: JoinedHost, token: str, issued: Path) -> None:
+    issue_to(dict.fromkeys(host.nodes, host.address), host.stations, (), issued, token.encode())
+
+
+def _add(
+    operators: HostBundle, cluster: Cluster, name: str, keys: Iterable[str], issue: Callable[[Path], None]
+) -> Path:
+    """Write the bundle of the new host `name`, whose `keys` are made by `issue`, and return its folder."""
+    folder, bundle = operators.folder, operators.folder / HOSTS / name
     check_cluster(cluster, operators.fleet, folder / CLUSTER)
     if not (operators.credentials / AUTHORITY_KEY).exists():
         raise InputError(
@@ -221,8 +261,8 @@ def add_planner(folder: Path, name: str) -> Path:
         )
     with tempfile.TemporaryDirectory() as temporary:
         issued = shutil.copytree(operators.credentials, Path(temporary) / CREDENTIALS)
-        issue_planning_credentials(name, issued)
-        _fill(bundle, folder / FLEET, cluster, issued, _key_files([planning_name(name)]))
+        issue(issued)
+        _fill(bundle, folder / FLEET, cluster, issued, _key_files(keys))
     write_durably(folder / CLUSTER, cluster_text(cluster).encode())
     return bundle
 
@@ -325,6 +365,8 @@ def _issue(
         (issued / _SITES).write_bytes(msgspec.json.encode((fleet.epoch, fleet.sites)))
         for planner in cluster.planners:
             issue_planning_credentials(planner, issued)
+        for joined in cluster.joined:
+            _issue_joined(joined, token, issued)
         if all_named:
             (issued / _ALL_NAMED).touch()
         with_token = {_TOKEN: f"{token}\n".encode()}
@@ -335,7 +377,7 @@ def _issue(
         for files in old.values():
             for path in files:
                 path.unlink()
-        for host in cluster.hosts:
+        for host in (*cluster.hosts, *cluster.joined):
             bundle, more = folder / HOSTS / host.name, {}
             for site in set(host.nodes) & set(fleet.sites):
                 # A host's own note goes when this bundle is installed there.

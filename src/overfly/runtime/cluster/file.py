@@ -3,6 +3,7 @@
 - Every node of the fleet is on exactly one host, and no two control sites are on the same one.
 - A host's nodes get consecutive ports in the order listed, starting at `first_port`.
 - A host in `planners` has no nodes, and only plans. It calls the control sites, so it needs no address.
+- A host in `joined` has nodes that the first version of the fleet lacks. Each has two ports.
 - Mission time follows from the wall clock alone, so hosts agree on it without exchanging messages.
 """
 
@@ -19,7 +20,7 @@ from msgspec import Meta, Struct, structs
 from overfly.model.decoding import read_toml
 from overfly.model.errors import InputError
 from overfly.model.fields import Positive, Table, Text, ZonedTime, convert, suggestion
-from overfly.model.fleet import Fleet
+from overfly.model.fleet import Fleet, Place
 from overfly.runtime.layout import Layout, services_of
 
 FIRST_PORT = 10_000
@@ -38,6 +39,15 @@ class Host(Table, frozen=True):
         structs.force_setattr(self, "nodes", tuple(map(str, self.nodes)))
 
 
+class JoinedHost(Host, frozen=True):
+    stations: tuple[Text, ...] = ()
+    """Which of its nodes are stations."""
+
+    @property
+    def places(self) -> dict[str, Place]:
+        return {node: (self.address, self.first_port + 2 * i) for i, node in enumerate(self.nodes)}
+
+
 class _ClusterFile(Table, frozen=True):
     speed: Positive
     starts: ZonedTime
@@ -45,6 +55,7 @@ class _ClusterFile(Table, frozen=True):
     restored: ZonedTime | None = None
     id: Text | None = None
     planners: Annotated[tuple[Text, ...], Meta(max_length=1000, description="a list of host names")] = ()
+    joined: Annotated[tuple[JoinedHost, ...], Meta(max_length=10_000)] = ()
 
 
 class Cluster(Struct, frozen=True):
@@ -59,6 +70,7 @@ class Cluster(Struct, frozen=True):
     """Tells this cluster's data folders from any other's. Without one, `HostBundle.id` stands in."""
     planners: tuple[str, ...] = ()
     """The names of the hosts that only plan."""
+    joined: tuple[JoinedHost, ...] = ()
 
     def mission_s(self, unix_s: float) -> float:
         """Return the mission time at a Unix time. It is negative before the start."""
@@ -72,6 +84,11 @@ class Cluster(Struct, frozen=True):
     def addresses(self) -> dict[str, str]:
         """The address of each node's host."""
         return {node: host.address for host in self.hosts for node in host.nodes}
+
+    @property
+    def places(self) -> dict[str, Place]:
+        """Where each node listens that has joined, or is about to."""
+        return {node: place for host in self.joined for node, place in host.places.items()}
 
     def layout(self, fleet: Fleet) -> Layout:
         ports: dict[str, dict[str, int]] = {}
@@ -88,7 +105,7 @@ def read_cluster(path: Path) -> Cluster:
     if not path.exists():
         raise InputError(f"{path}: is missing; `overfly cluster init` writes it")
     file = convert(read_toml(path), _ClusterFile, str(path))
-    return Cluster(file.speed, file.starts, file.host, file.restored, file.id, file.planners)
+    return Cluster(file.speed, file.starts, file.host, file.restored, file.id, file.planners, file.joined)
 
 
 def cluster_text(cluster: Cluster) -> str:
@@ -104,17 +121,26 @@ def cluster_text(cluster: Cluster) -> str:
         lines.append(f"id = {json.dumps(cluster.id)}")
     if cluster.planners:
         lines.append(f"planners = {json.dumps(cluster.planners)}")
-    for host in cluster.hosts:
-        lines += ["", "[[host]]", f"name = {json.dumps(host.name)}", f"address = {json.dumps(host.address)}"]
+    for host in (*cluster.hosts, *cluster.joined):
+        is_joined = isinstance(host, JoinedHost)
+        lines += [
+            "",
+            "[[joined]]" if is_joined else "[[host]]",
+            f"name = {json.dumps(host.name)}",
+            f"address = {json.dumps(host.address)}",
+        ]
         lines += [f"first_port = {host.first_port}", "nodes = ["]
         names = " ".join(f'"{node}",' for node in host.nodes)
         lines += [f"  {line}" for line in textwrap.wrap(names, 100, break_on_hyphens=False)] + ["]"]
+        lines += [f"stations = {json.dumps(host.stations)}"] if isinstance(host, JoinedHost) else []
     return "\n".join(lines) + "\n"
 
 
 def check_cluster(cluster: Cluster, fleet: Fleet, place: object) -> None:
     """Raise `InputError` unless names, addresses and ports are valid and every node is on one host that suits it."""
-    for name, count in Counter([*(host.name for host in cluster.hosts), *cluster.planners]).items():
+    for name, count in Counter(
+        [*(host.name for host in (*cluster.hosts, *cluster.joined)), *cluster.planners]
+    ).items():
         if count > 1 or not _NAME.fullmatch(name):
             raise InputError(f"{place}: host {name!r} needs a name of its own, of letters, digits and . _ -")
     placed = Counter(node for host in cluster.hosts for node in host.nodes)
@@ -135,7 +161,9 @@ def check_cluster(cluster: Cluster, fleet: Fleet, place: object) -> None:
             )
     taken: dict[tuple[str, int], str] = {}
     layout = cluster.layout(fleet)
-    for node, ports in layout.ports.items():
-        for port in ports.values():
-            if port > _LAST_PORT or taken.setdefault((layout.hosts[node], port), node) != node:
+    wanted = [(node, layout.hosts[node], tuple(ports.values())) for node, ports in layout.ports.items()]
+    wanted += [(node, address, (port, port + 1)) for node, (address, port) in cluster.places.items()]
+    for node, address, ports in wanted:
+        for port in ports:
+            if port > _LAST_PORT or taken.setdefault((address, port), node) != node:
                 raise InputError(f"{place}: {node} cannot have port {port}; change its host's `first_port`")

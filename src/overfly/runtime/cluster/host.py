@@ -209,7 +209,7 @@ def _deploy(bundle: HostBundle, folders: Folders, names: Sequence[str]) -> Deplo
     workers = planner_workers(fleet, beside_satellites=not all(map(fleet.is_station, names)))
     layout, several = bundle.cluster.layout(fleet), len(bundle.cluster.hosts) > 1
     deployment = Deployment(fleet, layout, folders, token, etcd, workers, bundle.credentials)
-    if not names:
+    if not names and bundle.host.name in bundle.cluster.planners:
         name = planning_name(bundle.host.name)
         deployment = replace(deployment, planner_workers=usable_cores(), planning_name=name)
     return replace(deployment, is_in_cluster=several, owner=bundle.owner, fleet_id=bundle.id, has_desks=True)

@@ -11,15 +11,14 @@ import math
 import shutil
 from collections import Counter, defaultdict
 from collections.abc import Sequence
+from operator import itemgetter
 from pathlib import Path
 
 import msgspec
-import tomli_w
 
 from overfly.contacts.plan import ContactPlan
 from overfly.model.almanac import Almanac, FleetVersion
 from overfly.model.decoding import decode_toml, read_text
-from overfly.model.element_file import omm_json
 from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import copy_fleet
@@ -31,6 +30,7 @@ from overfly.runs.summary import Summary
 from overfly.runtime.cluster.credentials import FLEET, HostBundle
 from overfly.runtime.cluster.host_faults import read_host_faults
 from overfly.runtime.host.rotation import files_of, put_back, read_meters, whole_lines
+from overfly.workloads.changes import write_version
 from overfly.workloads.faults import Fault, read_variation, write_faults
 
 
@@ -73,7 +73,8 @@ def merge(
         if (variation := read_variation(faults_path)) != EXACT:
             write_faults(out / VARIATION, (), variation)
 
-    commits = {event["version"]: event for event in read_events(out / EVENTS_FOLDER, ("fleet_changed",))}
+    logged = sorted(read_events(out / EVENTS_FOLDER, ("fleet_changed",)), key=itemgetter("t"))
+    commits = {event["version"]: event for event in logged}
     contacts = ContactPlan(bundle.fleet)
     contacts.almanac.hear([FleetVersion.from_log(commits[number]) for number in sorted(commits)])
     _write_versions(out, bundle.fleet, contacts.almanac)
@@ -97,9 +98,7 @@ def _write_versions(out: Path, first: Fleet, almanac: Almanac) -> None:
     tables = decode_toml(read_text(out / FLEET))
     for number in range(1, almanac.latest + 1) if almanac.versions and "elements" in tables else ():
         path = copy_fleet(out / FLEET, out / VERSIONS_FOLDER / str(number))
-        path.write_text(tomli_w.dumps(tables | {"orbits_ahead_s": 0}), encoding="utf-8")
-        orbits = almanac.up_to(number).fleet_at(first, math.inf).satellites
-        path.with_name(tables["elements"]).write_bytes(omm_json(orbits))
+        write_version(path, almanac.up_to(number).fleet_at(first, math.inf), path)
 
 
 def _declare(record: Record, faults: Sequence[Fault]) -> None:

@@ -36,7 +36,8 @@ class Injector:
         self._supervisor = supervisor
         self._folders = supervisor.deployment.folders
         self._link_faults = supervisor.link_faults
-        self._own = set(supervisor.names)
+        joiners = (node for one in supervisor.deployment.changes if one.nodes for node in one.nodes.joining)
+        self._own = {*supervisor.names, *joiners}
         self._faults = {n: f for n, f in enumerate(faults) if f.node in self._own or f.kind == "isolate"}
         self._begun: set[Fault] = set()
         self._events = events

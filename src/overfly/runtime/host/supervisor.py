@@ -2,6 +2,7 @@
 
 - A node that crashes is restarted, with exponential backoff while it keeps crashing.
 - If a node cannot start, a fleet that has run before starts without it. That node is reported, and retried for ever.
+- A node that joins the fleet is started as soon as the host hears of it, and one that retires is stopped.
 - The clock stands still until every node is ready, and is slowed while the host cannot keep up. It also stands while
   the whole host is frozen.
 - A disk that cannot be written, as when it is full, raises an alarm and does not end the host.
@@ -19,10 +20,13 @@ import time
 from collections.abc import AsyncIterator, Iterator, Sequence
 
 from overfly.aio.rpc import Channel
+from overfly.model.almanac import Almanac
 from overfly.model.errors import OverflyError
+from overfly.model.fleet import Fleet
 from overfly.model.timeouts import FROZEN_WALL_S, HUNG_WALL_S, ROUND_WALL_S, SAMPLE_WALL_S
 from overfly.runtime.clock import NOTICE_WALL_S, MissionClock
 from overfly.runtime.durable import read_if_readable
+from overfly.runtime.joiners import HostVersions
 from overfly.runtime.layout import Deployment
 from overfly.runtime.node.database import DAMAGE_FOUND
 from overfly.runtime.node.disk_errors import DISK_ERROR
@@ -64,7 +68,7 @@ class _Child:
 
 class Supervisor:
     def __init__(self, deployment: Deployment, names: Sequence[str], speed: float, start_s: float) -> None:
-        fleet, folders = deployment.fleet, deployment.folders
+        fleet, folders = Almanac(deployment.changes).roster(deployment.fleet), deployment.folders
         for folder in (folders.work, folders.logs, folders.events, folders.meters, folders.contacts):
             folder.mkdir(parents=True, exist_ok=True)
         folders.link_faults.unlink(missing_ok=True)
@@ -75,7 +79,7 @@ class Supervisor:
         self.clock = MissionClock.create(folders.clock, speed, start_s)
         self.link_faults = LinkFaults(folders.link_faults, fleet)
         self.stats = NodeStats(folders.stats, fleet)
-        self.names = names
+        self.names = list(names)
         self._children = {
             name: _Child() for name in (*names, deployment.planning_name, CONTACT_CACHE) if name
         }
@@ -104,6 +108,7 @@ class Supervisor:
                 for name in reversed(self._children):
                     await self._fork(name, founding)
                 await self._await_ready()
+                self._tasks.create_task(self._follow_roster())
                 yield self._tasks
                 raise _Over
         except ExceptionGroup as group:
@@ -129,7 +134,7 @@ class Supervisor:
 
         This does nothing if part of the fleet runs on other hosts, because their clocks would run on.
         """
-        if len(self.names) < len(self.deployment.fleet.names):
+        if self.deployment.is_in_cluster:
             yield
             return
         self._holds += 1
@@ -173,7 +178,7 @@ class Supervisor:
 
     def pid(self, name: str) -> int | None:
         """Return the id of a node's process and process group, or None while it is down."""
-        return self._children[name].pid
+        return self._children[name].pid if name in self._children else None
 
     def signal(self, name: str, number: signal.Signals) -> None:
         if (pid := self.pid(name)) is not None:
@@ -181,6 +186,8 @@ class Supervisor:
 
     async def kill(self, name: str) -> None:
         """Kill the node `name`, and keep it down until `revive`. It runs no more code once this returns."""
+        while name not in self._children:  # It is just joining.
+            await asyncio.sleep(ROUND_WALL_S)
         self._children[name].wanted = False
         if self.pid(name) is None:
             async with self._forking:  # Wait for any fork of this node that is in progress.
@@ -300,6 +307,31 @@ class Supervisor:
                 await asyncio.sleep(0.02)
         self._launched = True
 
+    async def _follow_roster(self) -> None:
+        """A run leaves its retired nodes switched on, since its faults may still name them."""
+        versions, seen = HostVersions(self.deployment), set[str]()
+        while True:
+            roster, now_s = versions.read().roster(self.deployment.fleet), self.clock.now()
+            for name in versions.joined_by(now_s):
+                if name not in seen and not roster.has_retired(name, now_s):
+                    with self.trying_to_write(f"The keys of {name}"):
+                        if versions.take_on(roster, name):
+                            self._add(name, roster)
+                            await self._fork(name, founding=False)
+                        seen.add(name)
+            for name in roster.retired.keys() & self._children.keys():
+                if self._children[name].wanted and roster.has_retired(name, now_s):
+                    await self.kill(name)
+                    self.names = [other for other in self.names if other != name]
+            await asyncio.sleep(ROUND_WALL_S)
+
+    def _add(self, name: str, roster: Fleet) -> None:
+        folders = self.deployment.folders
+        FileGauge(folders.gauges / name).doubt()
+        self.stats = NodeStats(folders.stats, roster)
+        self._children[name] = _Child()
+        self.names.append(name)
+
     async def _renew_lease(self) -> None:
         while True:
             await asyncio.sleep(SAMPLE_WALL_S)
@@ -321,7 +353,7 @@ class Supervisor:
             child, before_s = self._children[name], self.stats[name, Stat.BEFORE_S]
             is_overdue = before_s < overdue_s and before_s != child.ended_before_s
             if is_overdue and child.pid is not None and wants_processor(child.pid):
-                yield fleet.index[name]
+                yield self.stats.numbers[name]
 
     def _failure(self, name: str, what: str) -> OverflyError:
         log = self.deployment.folders.log(name)

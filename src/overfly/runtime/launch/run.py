@@ -14,6 +14,7 @@ from contextlib import ExitStack
 from msgspec.structs import replace
 
 from overfly.imaging.registry import not_installed
+from overfly.model.almanac import Almanac
 from overfly.model.fleet_file import load_fleet, with_files_copied
 from overfly.model.timeouts import BEAT_WALL_S
 from overfly.processes.usage import Usage
@@ -63,9 +64,10 @@ class _Run:
         self._on_status, self._aim, self._held = on_status, aim, held
         fleet = load_fleet(scenario.fleet_path)
         workload = read_workload(scenario.workload_path)
-        faults = read_faults(scenario.faults_path, fleet)
         changes = read_changes(scenario.changes_path, fleet)
         self._versions = versions_of(changes)
+        self._roster = Almanac(self._versions).roster(fleet)
+        faults = read_faults(scenario.faults_path, self._roster)
 
         out = scenario.out.absolute()
         self._folders = folders = Folders(out / "disks", out / EVENTS_FOLDER, out / "logs")
@@ -155,7 +157,7 @@ class _Run:
                 empty = empty + 1 if await self._stores_are_empty() else 0
 
     async def _stores_are_empty(self) -> bool:
-        for satellite in self._fleet.satellites:
+        for satellite in self._roster.satellites:
             await asyncio.sleep(0)
             if self._injector.may_hold_pieces(satellite.name):
                 return False

@@ -24,6 +24,7 @@ from overfly.model.ports import Clock, Planners, PlugIns, Records, Room, ShardPr
 from overfly.model.real_sizes import message_bytes
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.etcd.witnesses import SatelliteWitness, Witness
+from overfly.runtime.joiners import Addresses
 from overfly.runtime.layout import Deployment
 from overfly.runtime.migrations.disks import upgrade_disk
 from overfly.runtime.migrations.keys import maker_keys
@@ -87,7 +88,7 @@ class ProcessHost:
         self.identity = Identity(deployment.credentials, name, self.reject)
         self.signing_key = self.identity.signing_key
         self.maker_keys = maker_keys(deployment, name)
-        addresses = deployment.layout.addresses("radio")
+        addresses = Addresses(deployment, "radio")
         self._world = TrueOrbits(
             contacts.almanac, NoticeFile(folders.contacts / COMMITTED, fleet), deployment.changes
         )
@@ -218,10 +219,11 @@ class StationProcessHost(ProcessHost):
         self.computer = OnBoardComputer(
             self, deployment.fleet, deployment.variation, self.true_orbits, apart=True
         )
-        fleet, addresses = deployment.fleet, deployment.layout.addresses("terrestrial")
+        fleet, addresses = deployment.fleet, Addresses(deployment, "terrestrial")
         self.network = Terrestrial(
             name, addresses, self.link_faults.cut, self.identity, fleet.sites, message_bytes(fleet)
         )
+        self.network.has_retired = lambda node: fleet.has_retired(node, self.now())
         quiet = Identity(deployment.credentials, name, Rejections(lambda *_, **__: None))
         self.spare_network = Terrestrial(name, addresses, self.link_faults.cut, quiet)
         """For the stand-in's thread, which may not write to the event log."""

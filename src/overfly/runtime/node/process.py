@@ -18,6 +18,7 @@ from typing import Any
 
 import psutil
 import uvloop
+from msgspec.structs import replace
 
 from overfly.aio.bridge import awaited
 from overfly.api import answer_relayed, make_api
@@ -38,6 +39,7 @@ from overfly.runtime.clock import hold_sigcont
 from overfly.runtime.etcd.copies import RECORDS_FOLDER, note_first_start
 from overfly.runtime.etcd.links import make_socket_folder, watch_sockets
 from overfly.runtime.etcd.owner import Owner
+from overfly.runtime.joiners import HostVersions
 from overfly.runtime.layout import Deployment
 from overfly.runtime.migrations.folders import upgrade_files
 from overfly.runtime.node.disk_errors import DISK_ERROR, ending_for_disk_errors
@@ -74,8 +76,11 @@ class NodeProcess:
     """Builds the ports and the core of a satellite, station or control site, and runs them."""
 
     def __init__(self, deployment: Deployment, name: str, contacts: ContactPlan) -> None:
-        self._deployment = deployment
-        self._fleet = deployment.fleet
+        if name not in deployment.fleet.index:
+            known = HostVersions(deployment).read()
+            contacts.almanac.set(known.up_to(known.joined_in(name)).versions)
+        self._fleet = contacts.almanac.living(deployment.fleet)
+        self._deployment = deployment = replace(deployment, fleet=self._fleet)
         self._name = name
         self._contacts = contacts
         self._stats = NodeStats(deployment.folders.stats, deployment.fleet)

@@ -15,7 +15,7 @@
 import asyncio
 import socket
 import time
-from collections import deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Collection, Mapping
 from contextlib import suppress
 from functools import partial
@@ -98,18 +98,19 @@ class Terrestrial:
     ) -> None:
         """`limit_bytes` is the largest message from a station that is not among the control `sites`."""
         self._identity, self._sites, self._limit_bytes = identity, sites, limit_bytes
-        self._callers: dict[str, list[asyncio.StreamReader]] = {station: [] for station in addresses}
+        self._callers: dict[str, list[asyncio.StreamReader]] = defaultdict(list)
         """The connections from each station, oldest first."""
         self._gathering: dict[str, asyncio.StreamReader] = {}
         """The connection on which each plain station is sending a long message."""
         self._name = name
         self._addresses = addresses
         self._cut = cut
-        self._peers = {station: (_Peer(), _Peer()) for station in addresses}
+        self._peers: dict[str, tuple[_Peer, _Peer]] = defaultdict(lambda: (_Peer(), _Peer()))
         """Each station's connection for short messages, and that for long ones."""
-        self.long_bytes = dict.fromkeys(addresses, 0)
+        self.long_bytes = Counter[str]()
         """How many bytes of long messages have come from each station, whether or not their message is whole."""
         self.on_offer: Handler | None = None
+        self.has_retired: Callable[[str], bool] = lambda _: False
         self.on_contacts: Handler | None = None
         self.witness: Witness | None = None
 
@@ -121,7 +122,7 @@ class Terrestrial:
 
     def __contains__(self, caller: object) -> bool:
         """Return whether `caller` may connect."""
-        return (
+        return not self.has_retired(str(caller)) and (
             caller in self._addresses
             or self.on_contacts is not None
             or (self.on_offer is not None and is_planning_host(str(caller)))

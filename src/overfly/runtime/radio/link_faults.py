@@ -24,11 +24,13 @@ _ARMED, _STRUCK = 1, 2
 class LinkFaults:
     def __init__(self, path: Path, fleet: Fleet) -> None:
         """Open the file, or create it with every flag clear."""
-        self._path = path
-        self._index = fleet.index
-        self._stations = [station.name for station in fleet.stations]
-        size = len(fleet.names) * _FLAGS * _FLAG_BYTES
-        with path.open("a+b") as file:
+        self._path, self._fleet = path, fleet
+        self._map()
+
+    def _map(self) -> None:
+        self._numbers = self._fleet.numbers
+        size = len(self._numbers) * _FLAGS * _FLAG_BYTES
+        with self._path.open("a+b") as file:
             make_room(file, size)
             self._flags = memoryview(mmap.mmap(file.fileno(), size)).cast("i")
             status = os.fstat(file.fileno())
@@ -38,18 +40,19 @@ class LinkFaults:
     def set_blackout(self, node: str, on: bool) -> None:
         self._flags[self._slot(node, _BLACKOUT)] = on
         with _bell_socket() as rope, suppress(OSError):  # The node may be down.
-            rope.sendto(b"!", f"{self._bells}{self._index[node]}")
+            rope.sendto(b"!", f"{self._bells}{self._number(node)}")
 
     def open_bell(self, node: str) -> socket.socket:
         """Return a socket that gets a byte when `node` is blacked out. That is only a hint to read the flags."""
         bell = _bell_socket()
         with suppress(OSError):  # If the name is taken, the radio notices a blackout a few rounds later.
-            bell.bind(f"{self._bells}{self._index[node]}")
+            bell.bind(f"{self._bells}{self._number(node)}")
         return bell
 
     def is_cut(self, a: str, b: str) -> bool:
         """Return whether either node is blacked out, so that a contact between them carries nothing."""
-        return bool(self._blackouts[self._index[a]] or self._blackouts[self._index[b]])
+        one, other = self._number(a), self._number(b)
+        return bool(self._blackouts[one] or self._blackouts[other])
 
     def arm_miss(self, node: str) -> None:
         """Make the node miss the next contact on which job data is offered."""
@@ -68,16 +71,22 @@ class LinkFaults:
 
     def set_isolated(self, *groups: Collection[str]) -> None:
         """Cut each group of stations off from all the others, and heal every other cut."""
-        sides = {name: 1 + self._index[min(group)] for group in groups for name in group}
-        for name in self._stations:
+        sides = {name: 1 + self._number(min(group)) for group in groups for name in group}
+        for name in (station.name for station in self._fleet.stations):
             self._flags[self._slot(name, _SIDE)] = sides.get(name, 0)
 
     def cut(self, a: str, b: str) -> bool:
         """Return whether the terrestrial network is cut between two stations."""
-        return self._flags[self._slot(a, _SIDE)] != self._flags[self._slot(b, _SIDE)]
+        one, other = self._slot(a, _SIDE), self._slot(b, _SIDE)
+        return self._flags[one] != self._flags[other]
+
+    def _number(self, node: str) -> int:
+        if node not in self._numbers:  # It has joined since.
+            self._map()
+        return self._numbers[node]
 
     def _slot(self, node: str, flag: int) -> int:
-        return self._index[node] * _FLAGS + flag
+        return self._number(node) * _FLAGS + flag
 
     def _spend(self, slot: int) -> bool:
         if self._flags[slot] != _ARMED:

@@ -32,7 +32,7 @@ class Standing(NamedTuple):
 
     def is_urgent_and_slow(self, policy: Policy, now_s: float) -> bool:
         """Return whether the job is urgent, and has enough to gain from moving others."""
-        quick_s = min(policy.moves.quick_s, policy.moves.quick_share * self.job.deadline_s)
+        quick_s = policy.moves.quick_for_s(self.job.deadline_s)
         has_time = self.plan.delivery_s > now_s + policy.repair.too_late_to_improve_s
         return (
             self.job.priority == "urgent"

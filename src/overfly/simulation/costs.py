@@ -8,7 +8,7 @@ processes: see `journal/simulated-overload.md`.
 from typing import NamedTuple
 
 from overfly.model.job import CAPTURE
-from overfly.model.plan import PlanRequest
+from overfly.model.plan import InTheWay, PlanRequest
 
 
 class Costs(NamedTuple):
@@ -22,6 +22,10 @@ class Costs(NamedTuple):
     plan_ms: float = 10
     capture_ms: float = 11
     """What a planner pays for a plan, and for each capture in it."""
+    moved_plans: float = 1.5
+    """Each job that is asked to make way costs as much as this many plans of it."""
 
     def planning_ms(self, request: PlanRequest) -> float:
-        return self.plan_ms + self.capture_ms * sum(step.op == CAPTURE for step in request.job.steps)
+        others = request.moves.requests if isinstance(request.moves, InTheWay) else ()
+        own_ms = self.plan_ms + self.capture_ms * sum(step.op == CAPTURE for step in request.job.steps)
+        return own_ms + self.moved_plans * sum(map(self.planning_ms, others))

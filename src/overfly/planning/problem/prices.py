@@ -35,7 +35,7 @@ _EARLY_BINS = 2
 _BEFORE_BINS, _AFTER_BINS = 19, 9
 """An overflight shares a place's demand with those from 20 minutes before it to 10 minutes after."""
 _MIN_SHARERS, _MAX_LOAD = 0.06, 8
-_FIRST_LATENCY_S = 2100
+FIRST_LATENCY_S = 2100
 """The typical latency that is assumed until some jobs have been planned."""
 
 
@@ -93,7 +93,7 @@ class PriceForecaster:
         span, ahead = self._spans.get(chunk, self._span), slice(first, first + _AHEAD_BINS)
         tracks = Tracks(span.cell[ahead], span.sharers[ahead])
         load, known = np.empty(tracks.cell.T.shape, np.float32), np.zeros(len(tracks.cell.T), np.int64)
-        latency_s = demand.latency_s(now_s, _FIRST_LATENCY_S)
+        latency_s = demand.latency_s(now_s, FIRST_LATENCY_S)
         return Prices(
             now, policy.backlog_s, policy.notice_s, latency_s, demand.rates(now_s), tracks, load, known
         )

@@ -67,6 +67,12 @@ def without_cloud(events: Iterable[Event]) -> Iterator[Event]:
             yield event
 
 
+def without_denials(events: Sequence[Event], first_s: float) -> Iterator[Event]:
+    """Yield the events before the first denial, and those about some job that had no denied pass."""
+    touched = {job for event in events if event.get("kind") == "pass_denied" for job in event["jobs"]}
+    return (e for e in events if e["t"] < first_s or not touched.issuperset(e.get("jobs", [e.get("job")])))
+
+
 def without_new_orbits(events: Sequence[Event], shifts: Sequence[Shift]) -> Iterator[Event]:
     """Yield the events before the first new orbit, and those about some job from which none has taken anything.
 
@@ -227,14 +233,16 @@ class Trial:
             problems += [f"unnamed: {problem}" for problem in unnamed(folder)]
         alarms = (e for e in self.events if e.get("kind") in ("product_lost", "archive_lost"))
         problems += [f"alarm: within the promises, {event}" for event in alarms]
+        denied_s = [event["t"] for event in self.events if event["event"] == "passes_denied"]
         # Variation counts as one fault, which holds from the start.
         begun_s = [fault.at for fault in self.faults] + [0.0] * (self.world.variation != EXACT)
         if (
-            causes_s := begun_s + [shift.at_s for shift in self._shifts] + self._delays_s
+            causes_s := begun_s + [shift.at_s for shift in self._shifts] + self._delays_s + denied_s
         ) and not self._noise:
             problems += [f"repairs: {excess}" for excess in excess_repairs(self.events, causes_s)]
         if not begun_s and not excused:
             failures = (e for e in self.events if e["event"] in ("failure", "replanned", "failed"))
+            failures = without_denials(list(failures), denied_s[0]) if denied_s else failures
             failures = without_new_orbits(list(failures), self._shifts) if self._shifts else failures
             problems += [
                 f"calm: with no fault, {event}" for event in without_cloud(failures) if not is_move(event)

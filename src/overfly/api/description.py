@@ -29,6 +29,7 @@ from overfly.model.overview import Overview
 from overfly.model.pause import AdmissionStatus, PauseRequest
 from overfly.model.performance import Comparison
 from overfly.model.principal import Principal, QuotaChange
+from overfly.model.schedule import DeniedPass, Schedules
 from overfly.model.trail import TrailPage
 
 Schema = dict[str, Any]
@@ -78,6 +79,10 @@ _CALLS = {
     "get /v1/outages": Call(PlannedOutages, (200, 403)),
     "post /v1/outages": Call(PlannedOutage, (201, 403, 409, 413, 422), PlannedOutage, "/v1/outages"),
     "delete /v1/outages": Call(dict[str, str], (200, 403, 404, 422), read_at="/v1/outages"),
+    "get /v1/schedules": Call(Schedules, (200, 403, 422)),
+    "get /v1/denials": Call(list[DeniedPass], (200, 403)),
+    "post /v1/denials": Call(DeniedPass, (201, 200, 403, 409, 413, 422), DeniedPass, "/v1/denials"),
+    "delete /v1/denials": Call(DeniedPass, (200, 403, 404, 422), read_at="/v1/denials"),
     "get /v1/orbits": Call(FleetVersions, (200, 403)),
     "post /v1/orbits": Call(OrbitsChanged, (201, 200, 403, 409, 413, 422), NewOrbits, "/v1/orbits"),
     "get /v1/backup": Call(Snapshot, (200, 403)),

@@ -12,6 +12,7 @@ from overfly.api.metrics import Metrics
 from overfly.api.monitoring import monitoring_routes
 from overfly.api.orbits import orbit_routes
 from overfly.api.outages import outage_routes
+from overfly.api.schedules import schedule_routes
 from overfly.api.trail import trail_routes
 from overfly.contacts.plan import ContactPlan
 from overfly.ground.site import SiteCore
@@ -23,6 +24,7 @@ def operator_routes(site: SiteCore, contacts: ContactPlan, metrics: Metrics) -> 
         fleet,
         outages,
         orbit_routes(site.operators, contacts),
+        schedule_routes(site.operators),
         incident_routes(site.operators),
         admission_routes(site.operators),
         expiry_routes(site),

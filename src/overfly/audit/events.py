@@ -52,8 +52,15 @@ class FleetChanged(Logged, tag="fleet_changed"):
     """These are the version itself. Only a record that was merged from a cluster's hosts needs them."""
 
 
+class PassesDenied(Logged, tag="passes_denied"):
+    station: str
+    from_s: float
+    until_s: float
+    satellite: str | None = None
+
+
 class Lost(Struct, frozen=True):
-    """A capture `step` at one node, or a contact of two, that a new orbit has taken from a plan."""
+    """A capture `step` at one node, or a contact of two, that a new orbit or a denial has taken from a plan."""
 
     nodes: tuple[str, ...]
     start_s: float
@@ -227,7 +234,8 @@ class ReadAgain(PieceEvent, tag="read_again"):
 
 Event = (
     Started | FleetChanged | Failure | Incident | Fault | Booked | Ordered | Replanned | Delivered | Failed
-    | Captured | Computed | Saved | Superseded | Stored | Kept | Released | SetAside | ReadAgain | RemovalAsked
+    | Captured | Computed | Saved | Superseded | Stored | Kept | Released | SetAside | ReadAgain
+    | PassesDenied | RemovalAsked
 )  # fmt: skip
 
 

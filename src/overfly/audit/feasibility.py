@@ -17,7 +17,7 @@ Cloud over a capture that asked for a limit excuses both: see `cloud.py`.
 A step, output or contact that is worse than its figure is a fault too, but only for the jobs that an event which names
 it says it has held up: see `variation.py`.
 
-A new orbit excuses a job that had booked that satellite: see `orbit_changes.py`.
+A new orbit or a denied pass excuses a job from which it took something: see `orbit_changes.py` and `denials.py`.
 
 A `room_taken` excuses a job that had booked its `store`, if the job `by` had data there, and a node that it names
 had set `by` back in any of these ways. Once `by` has ended, that may be a node which could have brought word of that.
@@ -32,6 +32,7 @@ from functools import partial
 
 from overfly.audit.cloud import cloudy_looks, is_excused_by_cloud
 from overfly.audit.context import Audit
+from overfly.audit.denials import PASS_DENIED, denial_objection
 from overfly.audit.dependencies import Dependencies
 from overfly.audit.events import Booked, Failure, Ordered, Stored
 from overfly.audit.job_log import JobLog
@@ -52,6 +53,7 @@ A node does not log every lag.
 _NEED_NO_FAULT = frozenset({"overrun", "cloudy"})
 _ROOM_TAKEN = "room_taken"
 _NO_FAULT = "names no node that had had a fault"
+_CHANGES = {ORBIT_CHANGED: orbit_objection, PASS_DENIED: denial_objection}
 _TOO_LATE = "was logged only once the job was late"
 
 
@@ -74,7 +76,7 @@ def _had_another_cause(audit: Audit, log: JobLog, blaming: Failure | None = None
 
     With `blaming`, that must have been logged before that event, about a node which it names.
     """
-    failures = [f for f in audit.setbacks[log.key] if f.kind in KINDS | {ORBIT_CHANGED, _ROOM_TAKEN}]
+    failures = [f for f in audit.setbacks[log.key] if f.kind in KINDS | {*_CHANGES, _ROOM_TAKEN}]
     if blaming:
         failures = [f for f in failures if f.t < blaming.t and not set(f.about).isdisjoint(blaming.about)]
     if not failures:
@@ -84,7 +86,7 @@ def _had_another_cause(audit: Audit, log: JobLog, blaming: Failure | None = None
     def objection(failure: Failure) -> str | None:
         if failure.kind in KINDS:
             return variation_objection(audit, dependencies, failure)
-        return (orbit_objection if failure.kind == ORBIT_CHANGED else _room_objection)(audit, log, failure)
+        return _CHANGES.get(failure.kind, _room_objection)(audit, log, failure)
 
     return any(objection(failure) is None for failure in failures)
 
@@ -181,9 +183,9 @@ def _objection(audit: Audit, log: JobLog, dependencies: Dependencies, failure: F
     if failure.kind in KINDS:
         is_in_time = failure.t <= log.due_s + SKEW_S
         return variation_objection(audit, dependencies, failure) if is_in_time else _TOO_LATE
-    if failure.kind == ORBIT_CHANGED:
+    if failure.kind in _CHANGES:
         is_in_time = failure.t <= log.due_s + SKEW_S or _ground_was_recovering(audit, failure.t, [])
-        return orbit_objection(audit, log, failure) if is_in_time else _TOO_LATE
+        return _CHANGES[failure.kind](audit, log, failure) if is_in_time else _TOO_LATE
     if failure.kind == _ROOM_TAKEN:
         return _room_objection(audit, log, failure) or (_TOO_LATE if failure.t > log.due_s + SKEW_S else None)
     if not (faults := list(_faults(audit, failure))):

@@ -25,6 +25,7 @@ from overfly.audit.events import (
     FleetChanged,
     Incident,
     JobEvent,
+    PassesDenied,
     RemovalAsked,
     Started,
     read_calls,
@@ -95,6 +96,7 @@ class Events:
     incidents: list[Incident] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     commits: list[FleetChanged] = field(default_factory=list)
+    denials: list[PassesDenied] = field(default_factory=list)
     removals: list[RemovalAsked] = field(default_factory=list)
     steps_at: dict[str, list[tuple[float, float]]] = field(default_factory=dict)
     """The start and end of each processing step that each node has run."""
@@ -118,6 +120,8 @@ class Events:
                 self.commits.append(event)
             elif isinstance(event, RemovalAsked):
                 self.removals.append(event)
+            elif isinstance(event, PassesDenied):
+                self.denials.append(event)
             elif isinstance(event, Failure):
                 self.failures.append(event)
             elif isinstance(event, Incident):
@@ -142,7 +146,15 @@ class Events:
             steps.sort()
 
     def _of_the_fleet(self) -> list[list[Any]]:
-        return [self.starts, self.failures, self.incidents, self.faults, self.commits, self.removals]
+        return [
+            self.starts,
+            self.failures,
+            self.incidents,
+            self.faults,
+            self.commits,
+            self.removals,
+            self.denials,
+        ]
 
 
 @dataclass

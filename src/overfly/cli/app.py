@@ -25,6 +25,7 @@ from overfly.cli import (
     performance,
     removals,
     reports,
+    schedules,
     standing,
     study,
     tokens,
@@ -163,6 +164,15 @@ _add_group(
 )
 _add_group("fleet", "Change a running fleet.", orbits.change, orbits.list_versions, panel=_RUNNING)
 _add_group("orbits", "Give a running fleet new orbits.", orbits.update, orbits.list_versions, panel=_RUNNING)
+_add_group(
+    "schedule",
+    "Hand out each node's schedule, and deny passes.",
+    schedules.get,
+    schedules.deny,
+    schedules.allow,
+    schedules.denials,
+    panel=_RUNNING,
+)
 _add_group(
     "admission",
     "Pause and resume the admission of new jobs.",

@@ -17,17 +17,20 @@ from overfly.client.operators import OperatorCalls
 from overfly.client.orders import OrderCalls
 from overfly.client.products import Files, files_for
 from overfly.client.removals import RemovalCalls
+from overfly.client.schedules import ScheduleCalls
 from overfly.model.batch import BatchAnswer
 from overfly.model.errors import Gone, InputError, NoAnswer, NotFound, OverflyError, Refused
 from overfly.model.listing import Query
 from overfly.model.outage import PlannedOutage
 from overfly.model.principal import Principal, QuotaChange
+from overfly.model.schedule import DeniedPass
 from overfly.model.trail import TrailQuery
 from overfly.orders.recipes import Terms
 
 __all__ = [
     "BatchAnswer",
     "Client",
+    "DeniedPass",
     "Files",
     "Gone",
     "InputError",
@@ -46,5 +49,5 @@ __all__ = [
 ]
 
 
-class Client(BatchCalls, OrderCalls, CatalogueCalls, RemovalCalls, OperatorCalls):
+class Client(BatchCalls, OrderCalls, CatalogueCalls, RemovalCalls, OperatorCalls, ScheduleCalls):
     """A connection to a fleet's control sites, which fails over between them."""

@@ -28,7 +28,16 @@ from msgspec.structs import replace
 from overfly.contacts.blocks import BlockPlanner
 from overfly.contacts.mending import PUBLISHED_S, BlockMender
 from overfly.contacts.parcels import stem_of
-from overfly.contacts.table import ContactTable, is_intact, join, map_table, senders, widened, write_table
+from overfly.contacts.table import (
+    ContactTable,
+    is_intact,
+    join,
+    map_table,
+    rows_between,
+    senders,
+    widened,
+    write_table,
+)
 from overfly.contacts.thinning import REACH_S, thinned
 from overfly.contacts.tuning import Tuning
 from overfly.model import codec
@@ -87,6 +96,8 @@ class ContactPlan:
         self._unlimited = ContactPlan(fleet.without_batteries(), cache, tuning) if fleet.power else None
         """The plan that the fleet would have without its batteries, of which this one is a part."""
         self._whole, self._broken = self, frozenset[BrokenContact]()
+        self._last_broken = self._broken, self._tables
+        """The tables of the last call of `without`, since a denied pass is in every request until it is over."""
         self.almanac = Almanac()
         """The versions of the fleet that this plan follows."""
 
@@ -121,8 +132,10 @@ class ContactPlan:
         """Return the plan as route searches are to see it, with no time left in the `broken` contacts."""
         if not broken:
             return self
+        if broken != self._last_broken[0]:
+            self._last_broken = broken, LruCache(4)
         view = copy.copy(self)
-        view._tables, view._broken = LruCache(4), broken
+        view._broken, view._tables = self._last_broken
         return view
 
     def spans_for(self, start_s: float, end_s: float) -> list[Span]:
@@ -271,6 +284,11 @@ class ContactPlan:
         table, index = self._whole._tables.get(span, self._load), self.fleet.index
         end_s = table.end_s.copy()
         for contact in self._broken:
+            if contact.denied_s is not None:
+                ends = index.get(contact.witness, -1), index[contact.peer]
+                rows = rows_between(table, len(index), *ends, contact.denied_s, contact.end_s)
+                end_s[rows] = table.start_s[rows]
+                continue
             for sender, peer in permutations((index[contact.witness], index[contact.peer])):
                 rows = np.arange(table.first[sender], table.first[sender + 1])
                 rows = rows[(table.peer[rows] == peer) & (end_s[rows] == contact.end_s)]

@@ -50,6 +50,22 @@ def first_row_from(start_s: Floats, low: int, high: int, time_s: float) -> int:
     return low
 
 
+def rows_between(
+    table: ContactTable, nodes: int, satellite: int, station: int, from_s: float, until_s: float
+) -> Ints:
+    """Return the rows of a station's passes and openings that overlap a span. A `satellite` of -1 stands for all."""
+    if satellite < 0:
+        rows = np.flatnonzero(table.peer == station)
+    else:
+        rows = np.concatenate(
+            [np.arange(*table.first[sender:][:2]) for sender in (satellite, nodes + satellite)]
+        )
+        rows = rows[table.peer[rows] == station]
+    up = np.arange(*table.first[station:][:2])
+    rows = np.concatenate([rows, up if satellite < 0 else up[table.peer[up] == satellite]])
+    return np.asarray(rows[(from_s < table.end_s[rows]) & (table.start_s[rows] < until_s)])
+
+
 def senders(table: ContactTable) -> Ints:
     return np.repeat(np.arange(len(table.first) - 1, dtype=np.int32), np.diff(table.first))
 

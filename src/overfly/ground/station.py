@@ -18,6 +18,7 @@ from overfly.ground.network.repeat_clock import ToldClocks
 from overfly.ground.products.parts import output_of
 from overfly.ground.products.store import ProductStore
 from overfly.ground.products.transfer import PieceTransfer
+from overfly.ground.station_denials import StationDenials
 from overfly.ground.turns import InTurns
 from overfly.model import codec
 from overfly.model.fleet import Fleet
@@ -54,6 +55,7 @@ class StationCore(Agent):
         self._transfer = PieceTransfer(
             host, fleet.settings, self.store, self.calls, self.products.shelf.has_output, self._take_fetched
         )
+        self._denials = StationDenials(host, contacts, self.links)
         self._schedule = msg.BookedPasses((0, 0), ())
         self._unsent: deque[bytes] = deque()
         """The latest messages for a leader that have come while there was none, encoded."""
@@ -125,6 +127,7 @@ class StationCore(Agent):
                     self._put_off_repeats(message)
             case msg.BookedPasses() if message.version > self._schedule.version:
                 known, self._schedule = set(self._schedule.passes), message
+                self._denials.follow(message.denials)
                 for booked in (booked for booked in message.passes if booked not in known):
                     self.bookings.expect(booked, partial(self._is_booked, booked))
             case msg.Versions():
@@ -170,7 +173,8 @@ class StationCore(Agent):
         )
 
     def _is_booked(self, booked: BookedPass) -> bool:
-        return booked in self._schedule.passes
+        is_denied = self._denials.cover(booked.satellite, booked.start_s, booked.end_s)
+        return booked in self._schedule.passes and not is_denied
 
     def leader_changed(self) -> None:
         """Send a new leader the messages queued while there was none, and a report on each job with pieces here."""

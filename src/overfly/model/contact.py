@@ -21,6 +21,8 @@ class BrokenContact(Extensible, frozen=True, array_like=True):
     witness: str
     peer: str
     end_s: float
+    denied_s: float | None = None
+    """If given, this stands for all passes over `peer` from then to `end_s`: those of `witness`, if it is named."""
 
 
 class StandingLink(Extensible, frozen=True, array_like=True):

@@ -1,6 +1,6 @@
 """Preconditions on operators' changes (`ETag` and `If-Match`, RFC 9110), which hold through any proxy.
 
-- The tokens, the pause in admission, the outages and the orbits each have a version, which a read gives as its `ETag`.
+- Each thing that operators change, such as the tokens or the outages, has a version, which a read gives as its `ETag`.
 - A change that names a version is made only if that is still the latest when the change is committed.
 - Every change that is answered makes a new version, even one that found nothing to do. So once a client has had an
   answer, none of the tries that it gave up before can take effect.
@@ -12,6 +12,7 @@ from overfly.model.errors import Outdated
 from overfly.model.ports import Entry
 
 ADMISSION_VERSION, OUTAGES_VERSION, ORBITS_VERSION = "version/admission", "version/outages", "version/orbits"
+DENIALS_VERSION, FORECAST_VERSION = "version/denials", "version/forecast"
 """The keys of the records that each change of that kind writes. The tokens have only one key, which serves."""
 
 Precondition = tuple[str, ...] | None

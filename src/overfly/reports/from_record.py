@@ -32,6 +32,7 @@ _FAILURES = {
     "plug_in_failed": "{node} gave it up, since a plug-in that fails once would fail again",
     "internal_error": "{node} met an error in Overfly's own code as it followed the job",
     "plan_broken": "{node} saw that the plan could no longer be kept ({about})",
+    "pass_denied": "{node} saw that a pass of its plan had been denied ({about})",
     "orbit_changed": "{node} saw that a new orbit had taken away a capture or a contact of its plan ({about})",
     "copy_lost": "{node} saw that a copy of its data was lost ({about})",
     "product_lost": "{node} found that no site has a copy of the product any more",

@@ -11,9 +11,10 @@ from overfly.contacts.energy import REFILL_BINS
 from overfly.contacts.plan import ContactPlan
 from overfly.ground.estimation.cancelled import CancelledLinks
 from overfly.ground.estimation.charges import Charges
+from overfly.ground.estimation.denials import DeniedPasses
 from overfly.ground.estimation.failure_detector import FailureDetector
 from overfly.ground.estimation.job_notes import JobNotes
-from overfly.ground.estimation.orbit_losses import OrbitReview
+from overfly.ground.estimation.orbit_losses import OrbitLosses, OrbitReview
 from overfly.ground.estimation.outages import Outages
 from overfly.ground.estimation.slips import Slips
 from overfly.ground.estimation.stores import StoreReports
@@ -39,7 +40,8 @@ class FleetState:
         self.fleet, self.contacts, self.membership, self.term = fleet, contacts, membership, term
         self.detector = FailureDetector(fleet.policy.detection, {})
         self.outages = Outages(fleet)
-        self.cancelled = CancelledLinks()
+        self.denied = DeniedPasses(contacts)
+        self.cancelled = CancelledLinks(self.denied)
         self.orbits = OrbitReview(fleet, contacts)
         self.stores = StoreReports()
         self.performance = Performance()
@@ -116,6 +118,14 @@ class FleetState:
         stations_s = last_s if self.unreachable_stations() else min(booted_s + listen_s, last_s)
         repeated_s = self.repeat_clock.started_s + self.repeat_clock.stood_s + listen_s
         return max(since_s + listen_s, stations_s, repeated_s)
+
+    def losses(self, plan: Plan) -> OrbitLosses:
+        """Return all that new versions and denials have taken from a plan."""
+        lost = self.orbits.losses(plan)
+        if not self.denied.denials:
+            return lost
+        denied = self.denied.losses(plan)
+        return OrbitLosses(lost.captures, denied.transfers | lost.transfers, denied.commands | lost.commands)
 
     def wall(self, seconds: float) -> float:
         """Convert wall time to mission seconds."""

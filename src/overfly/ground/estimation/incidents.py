@@ -32,7 +32,7 @@ MAX_DOUBT_S = 3 * 3600
 
 OUTAGE, LOST_CONTACT, UNEXPLAINED = "outage", "lost_contact", "unexplained"
 _MISSED = "missed_contact"
-_OWN_CAUSE = frozenset({"plug_in_failed", "orbit_changed"})
+_OWN_CAUSE = frozenset({"plug_in_failed", "orbit_changed", "pass_denied"})
 """The setbacks that are no sign of any other fault."""
 
 

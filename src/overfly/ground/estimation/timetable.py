@@ -101,7 +101,7 @@ class Timetable:
         self._reported_by_s = self._read_s - max(REPORT_PIECES_S + ON_TIME_S, state.wall(SILENT_WALL_S))
         """A station that takes commands has reported each piece that it had by this time."""
         self._contacts, self._allowance_s = state.contacts, state.allowance_s
-        self._lost = state.orbits.losses(plan)
+        self._lost = state.losses(plan)
         self.counts = {task.output: state.fleet.artifact(task.size_mb).piece_count for task in plan.tasks}
         self._product = plan.tasks[-1].output
         self.ready_s: dict[Output, dict[str, dict[int, float]]] = {output: {} for output in self.counts}

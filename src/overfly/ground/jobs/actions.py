@@ -29,6 +29,7 @@ SetbackKind = (
         "plug_in_failed",
         "room_taken",
         "orbit_changed",
+        "pass_denied",
     ]
 )
 """The kinds of `failure` event that ground control logs for a job. `setbacks.py` says when."""

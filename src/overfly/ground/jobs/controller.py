@@ -18,6 +18,7 @@ from overfly.ground.bugs import Bug
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.holders import Holders
 from overfly.ground.estimation.job_estimate import JobEstimate
+from overfly.ground.estimation.orbit_losses import OrbitLosses
 from overfly.ground.estimation.stores import RoomTaken
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs import actions as act
@@ -300,15 +301,20 @@ class JobController:
         return True
 
     def _notice_orbit_losses(self) -> bool:
-        """Log what a new version has taken from the plan, and see to it. Return whether it has taken anything."""
-        losses = self._fleet_state.orbits.losses(self.live.plan)
-        if losses.about:
-            self._setbacks.log("orbit_changed", losses.about, self.live, lost=losses.for_log())
+        """Log what a new version or a denial has taken from the plan, and see to it. Return whether there is any."""
+        state, plan = self._fleet_state, self.live.plan
+        found: dict[act.SetbackKind, OrbitLosses] = {
+            "orbit_changed": state.orbits.losses(plan),
+            "pass_denied": state.denied.losses(plan),
+        }
+        found = {kind: losses for kind, losses in found.items() if losses.about}
+        for kind, losses in found.items():
+            self._setbacks.log(kind, losses.about, self.live, lost=losses.for_log())
             self._commands.reroute(losses.commands)
             self._reviews.is_wanted = self._reviews.has_lost_for_good = True
         if loses_a_node := not self._fleet_state.fleet.leaving.keys().isdisjoint(self.live.relied_on):
             self._reviews.check_outages(self.live.plan)
-        return bool(losses.about) or loses_a_node
+        return bool(found) or loses_a_node
 
     def _reported(self, event: events.Reported) -> bool:
         node, report, plan = event.telemetry.node, event.report, self.live.plan

@@ -65,7 +65,7 @@ class Entries:
         revision = Revision(plan.revision, self._state.now_s, plan.delivery_s, cause, tuple(about))
         # Only a failure counts towards giving the job up, and mere lateness blames nobody.
         is_rerun = self._attempts.replan(live.plan, plan) and (cause == "moved" or bool(revision.about))
-        is_rerun &= not about or not self._state.orbits.losses(live.plan).about.issuperset(about)
+        is_rerun &= not about or not self._state.losses(live.plan).about.issuperset(about)
         live = replace(
             self._with_verdicts(live),
             plan=plan,

@@ -188,7 +188,7 @@ class Replanner:
         # If no new cause is found, keep blaming the nodes that caused the last repair.
         self.blamed = sorted(causes or live.revisions[-1].about)
         request = RequestPlan(cause, self.blamed, Terms(live.plan))
-        if not causes or not causes <= self._state.orbits.losses(live.plan).about:
+        if not causes or not causes <= self._state.losses(live.plan).about:
             self._setbacks.log(cause, self.blamed, live)
         captures = sum(task.target is not None for task in live.plan.tasks)
         if is_delayed and self._may_hold(live, causes) and live.plan.delivery_s <= record.due_s:

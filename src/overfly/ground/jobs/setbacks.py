@@ -64,7 +64,7 @@ class Setbacks:
         if not about and estimate.is_behind and estimate.is_delayed:
             about = estimate.lost_holders()  # Lateness alone would cost only a new slot.
         about.update(*map(state.detector.doubtful_witnesses, about))
-        if any(map(state.fleet.is_station, about)):
+        if any(map(state.fleet.is_station, about - state.denied.losses(live.plan).about)):
             about.add(self._state.site)  # It may be this site that was cut off from that station.
         return about
 

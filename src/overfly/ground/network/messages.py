@@ -11,6 +11,7 @@ from overfly.model import codec
 from overfly.model.almanac import FIRST_DIGEST, FleetVersion
 from overfly.model.bundles import ControlBundle, CustodySignal, Piece, SourceRoute
 from overfly.model.codec import Extensible
+from overfly.model.denial import Denial
 from overfly.model.identity import FIRST_ERA, Era, JobId
 from overfly.model.job import Answer, Delivery, Job
 from overfly.model.messages import Holding, MissedContact, NewVersions, Telecommand, Telemetry
@@ -114,6 +115,7 @@ class BookedPasses(codec.Message, frozen=True):
     version: tuple[int, int]
     """The leader's term, and how often it has changed this station's schedule."""
     passes: tuple[BookedPass, ...]
+    denials: tuple[Denial, ...] = ()
 
 
 class Uplink(codec.Message, frozen=True):
@@ -388,6 +390,23 @@ class AskIncidents(Request, frozen=True):
     job: str | None
 
 
+class AskSchedules(Request, frozen=True):
+    """Asks the leader for a page of `Schedules`, which comes in the reply's `body`."""
+
+    nodes: tuple[str, ...]
+    hours: float
+    since: str | None
+    after: str | None
+
+
+class Deny(Request, frozen=True):
+    denial: Denial
+    is_withdrawn: bool
+    by: str
+    precondition: Precondition = None
+    ticket: Ticket | None = None
+
+
 class Announce(Request, frozen=True):
     outage: PlannedOutage
     by: str
@@ -444,7 +463,16 @@ class GiveUpArchive(Request, frozen=True):
 
 
 OperatorMessage = (
-    AskOverview | AskIncidents | Announce | Withdraw | SetPause | ChangeOrbits | ChangeFleet | NoteBackup
+    AskSchedules
+    | Deny
+    | AskOverview
+    | AskIncidents
+    | Announce
+    | Withdraw
+    | SetPause
+    | ChangeOrbits
+    | ChangeFleet
+    | NoteBackup
 )
 
 

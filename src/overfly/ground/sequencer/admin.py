@@ -12,7 +12,9 @@ from overfly.ground.network.messages import (
     Announce,
     AskIncidents,
     AskOverview,
+    AskSchedules,
     ChangeOrbits,
+    Deny,
     NoteBackup,
     OperatorMessage,
     SetPause,
@@ -23,9 +25,11 @@ from overfly.ground.records.schema import BACKED_UP, PAUSE, pause_of
 from overfly.ground.records.writer import FencedWriter
 from overfly.ground.sequencer.admission.admissions import Admissions
 from overfly.ground.sequencer.committer import Committer
+from overfly.ground.sequencer.denying import Denying
 from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.sequencer.learning import Learning
 from overfly.ground.sequencer.pass_schedule import PassSchedule
+from overfly.ground.sequencer.schedules import ScheduleBook
 from overfly.ground.sequencer.shards import Shards
 from overfly.ground.sequencer.versions import Versions
 from overfly.ground.stream.changes import OutageAdded, OutageRemoved
@@ -39,6 +43,7 @@ from overfly.model.pause import AdmissionStatus, Pause
 from overfly.model.ports import Entry, SiteHost
 from overfly.model.preconditions import (
     ADMISSION_VERSION,
+    DENIALS_VERSION,
     ORBITS_VERSION,
     OUTAGES_VERSION,
     require,
@@ -67,6 +72,8 @@ class Admin:
         learning: Learning,
         admissions: Admissions,
         versions: Versions,
+        denying: Denying,
+        schedules: ScheduleBook,
     ) -> None:
         self._host, self._state, self._shards, self._writer = host, state, shards, writer
         self._committer, self._incidents, self._passes, self._learning = (
@@ -78,6 +85,7 @@ class Admin:
         self._overview = Answer(200)
         self._made_s = -math.inf
         self._admissions, self._versions = admissions, versions
+        self._denying, self._schedules = denying, schedules
         self._decisions = Decisions(writer.term)
         self.backed_up_s = 0.0
         """The mission time that the latest backup shows, or 0 if there has been none."""
@@ -89,6 +97,8 @@ class Admin:
 
     async def answer(self, message: OperatorMessage) -> Answer:
         match message:
+            case AskSchedules():
+                return await self._schedules.answer(message)
             case AskOverview():
                 if self._host.now() - self._made_s > self._state.wall(FRESH_WALL_S):
                     self._made_s = self._host.now()
@@ -109,8 +119,11 @@ class Admin:
                 except Outdated as error:
                     return Answer(412, reason=str(error))
 
-    async def _change(self, change: Announce | Withdraw | SetPause) -> Answer:
+    async def _change(self, change: Announce | Withdraw | SetPause | Deny) -> Answer:
         match change:
+            case Deny():
+                async with self._in_turn(change, change.denial.station, DENIALS_VERSION) as version:
+                    return await self._denying.change(change, version)
             case Announce():
                 async with self._in_turn(change, change.outage.node, OUTAGES_VERSION) as version:
                     return await self._announce(change.outage, change.by, version)
@@ -126,7 +139,7 @@ class Admin:
 
     @asynccontextmanager
     async def _in_turn(
-        self, change: Announce | Withdraw | SetPause | ChangeOrbits, subject: str, version_key: str
+        self, change: Announce | Withdraw | SetPause | ChangeOrbits | Deny, subject: str, version_key: str
     ) -> AsyncIterator[dict[str, bytes]]:
         """Make changes one at a time, so that each sees those before it. One that changes nothing counts too.
 

@@ -71,6 +71,7 @@ class FleetKeeper(FleetState):
             *map(changes.OutageAdded, self.outages),
             changes.LinksCancelled(self.cancelled.links, self.now_s),
             changes.FleetChanged(self.contacts.almanac.versions),
+            changes.PassesDenied(self.denied.denials),
             changes.Learned(self.performance),
             changes.SlipsRecalled(self.slips),
             changes.PlannersBehind(self.planners_are_behind),

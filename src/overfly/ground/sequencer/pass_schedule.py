@@ -1,13 +1,14 @@
-"""Tells each station which passes are booked at its antennas.
+"""Tells each station which passes are booked at its antennas, and which its owner has denied.
 
 The schedule follows from the saved plans, so a new leader has it as soon as it has read them. A station is sent its
 whole schedule whenever that changes. Its heartbeats say which version it has, and it is sent the schedule again if that
 is not the latest. That makes up for a lost message and for a restart.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from overfly.ground.network.messages import BookedPasses, Heartbeat, Message
+from overfly.model.denial import Denial
 from overfly.model.plan import BookedPass, Plan
 from overfly.model.ports import Clock
 
@@ -21,6 +22,7 @@ class PassSchedule:
         self._by_station: dict[str, dict[BookedPass, None]] = {}
         self._changes: dict[str, int] = {}
         """How often each station's schedule has changed in this term."""
+        self._denials: Sequence[Denial] = ()
         self._is_complete = False
 
     def between(self, from_s: float, until_s: float) -> tuple[BookedPass, ...]:
@@ -43,6 +45,10 @@ class PassSchedule:
     def forget(self, job: str) -> None:
         self._replace(job, ())
 
+    def deny(self, denials: Sequence[Denial]) -> None:
+        changed, self._denials = set(denials) ^ set(self._denials), denials
+        self._changed({denial.station for denial in changed})
+
     def hear(self, beat: Heartbeat) -> None:
         """Send a station its schedule if its heartbeat shows that it lacks the latest."""
         if beat.schedule < self._version(beat.station):
@@ -56,7 +62,10 @@ class PassSchedule:
             self._by_station[booked.station].pop(booked, None)
         for booked in new:
             self._by_station.setdefault(booked.station, {})[booked] = None
-        for station in sorted({booked.station for booked in set(old) ^ set(new) if booked.start_s > now_s}):
+        self._changed({booked.station for booked in set(old) ^ set(new) if booked.start_s > now_s})
+
+    def _changed(self, stations: set[str]) -> None:
+        for station in sorted(stations):
             self._changes[station] = self._changes.get(station, 0) + 1
             self._send(station)
 
@@ -67,4 +76,5 @@ class PassSchedule:
         if self._is_complete:
             now_s = self._clock.now()
             passes = tuple(booked for booked in self._by_station.get(station, ()) if booked.start_s > now_s)
-            self._tell(station, BookedPasses(self._version(station), passes))
+            denials = tuple(denial for denial in self._denials if denial.station == station)
+            self._tell(station, BookedPasses(self._version(station), passes, denials))

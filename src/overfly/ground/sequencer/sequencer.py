@@ -29,6 +29,7 @@ from overfly.ground.records.writer import FencedWriter
 from overfly.ground.sequencer.admin import Admin
 from overfly.ground.sequencer.admission.admissions import Admissions
 from overfly.ground.sequencer.committer import Committer
+from overfly.ground.sequencer.denying import Denying
 from overfly.ground.sequencer.draining import Draining
 from overfly.ground.sequencer.exchanges import Exchanges
 from overfly.ground.sequencer.fence import OrderFence
@@ -44,6 +45,7 @@ from overfly.ground.sequencer.planner_queue import PlannerQueue
 from overfly.ground.sequencer.repairs import Repairs
 from overfly.ground.sequencer.reports import JobReports
 from overfly.ground.sequencer.savings import Savings
+from overfly.ground.sequencer.schedules import ScheduleBook
 from overfly.ground.sequencer.shards import Shards
 from overfly.ground.sequencer.succession import Succession
 from overfly.ground.sequencer.vacating import Vacating
@@ -129,6 +131,7 @@ class Sequencer:
             herald,
             jobs.saved,
         )
+        self._denying = Denying(host, state, writer, passes)
         self._admin = Admin(
             host,
             state,
@@ -140,6 +143,8 @@ class Sequencer:
             self.learning,
             self.admissions,
             self._versions,
+            self._denying,
+            ScheduleBook(host, state, writer, jobs.saved),
         )
         self._acceptances = Decisions(term)
         self._budgeted = -math.inf, b""
@@ -181,6 +186,7 @@ class Sequencer:
         self._hearings.recover(hearings)
         self.writer.continue_trail(counts)
         await self._savings.recover()
+        await self._denying.recover()
         await self._recover_flight()
         for record in records:
             if (known := lives[record.key]) is None or record.key in errors:

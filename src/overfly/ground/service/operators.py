@@ -5,6 +5,7 @@ is.
 """
 
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -16,8 +17,10 @@ from overfly.ground.network.messages import (
     Announce,
     AskIncidents,
     AskOverview,
+    AskSchedules,
     ChangeFleet,
     ChangeOrbits,
+    Deny,
     GiveUpArchive,
     NoteBackup,
     SetPause,
@@ -28,10 +31,13 @@ from overfly.ground.records.schema import PAUSE, pause_of
 from overfly.ground.records.trail import search
 from overfly.ground.sequencer import manoeuvres
 from overfly.ground.sequencer.admin import FRESH_WALL_S
+from overfly.ground.sequencer.denying import read_denials
 from overfly.ground.sequencer.versions import read_versions
 from overfly.ground.service.entry_points import answered
 from overfly.model.almanac import FleetVersion
+from overfly.model.denial import Denial
 from overfly.model.errors import InputError
+from overfly.model.fields import suggestion
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future, spawn
 from overfly.model.job import Answer
@@ -41,6 +47,7 @@ from overfly.model.pause import AdmissionStatus
 from overfly.model.ports import SiteHost
 from overfly.model.preconditions import Precondition, version_of
 from overfly.model.principal import FIRST_OPERATOR, Principal
+from overfly.model.schedule import DeniedPass, date_at
 from overfly.model.timeouts import LEADER_WALL_S
 from overfly.model.trail import TrailPage, TrailQuery
 
@@ -151,6 +158,52 @@ class OperatorService:
             self._calls.ask_for_change(
                 LEADER_WALL_S, is_waiting, Withdraw, self._by_title(node), from_s, who.signature, precondition
             )
+        )
+
+    @answered
+    async def schedules(
+        self, nodes: Sequence[str], hours: float, since: str | None = None, after: str | None = None
+    ) -> Answer:
+        """Answer with a page of `Schedules`, as JSON in the answer's `body`."""
+        names = tuple({self._node_called(node): None for node in nodes})
+        return await self._calls.ask_leader(LEADER_WALL_S, AskSchedules, names, hours, since, after)
+
+    @answered
+    async def denials(self) -> list[DeniedPass]:
+        date = partial(date_at, self._fleet.epoch)
+        ahead = (one for one in await read_denials(self._host.records) if one.until_s > self.now_s)
+        return [DeniedPass(one.station, date(one.from_s), date(one.until_s), one.satellite) for one in ahead]
+
+    @answered
+    async def deny(
+        self,
+        denied: DeniedPass,
+        who: Principal = FIRST_OPERATOR,
+        is_waiting: IsWaiting = always_waiting,
+        precondition: Precondition = None,
+        *,
+        is_withdrawn: bool = False,
+    ) -> Answer:
+        """Validate a denial of passes, and have the leader record or withdraw it."""
+        fleet, satellite = self._fleet, denied.satellite and self._by_title(denied.satellite)
+        from_s, until_s = ((date - fleet.epoch).total_seconds() for date in (denied.start, denied.end))
+        if denied.station not in (stations := [station.name for station in fleet.stations]):
+            raise InputError(
+                f"station: there is no {denied.station!r}; {suggestion(denied.station, stations)}"
+            )
+        if satellite is not None and (satellite not in fleet.index or satellite in stations):
+            raise InputError(f"satellite: there is no {satellite!r}; give a name such as {fleet.names[0]!r}")
+        if (
+            not (is_withdrawn or max(from_s, self.now_s) < until_s <= self.now_s + _DECADE_S)
+            or from_s < -_DECADE_S
+        ):
+            now = f"{date_at(fleet.epoch, self.now_s):%Y-%m-%dT%H:%M:%SZ}"
+            raise InputError(
+                f"end: must be after `start` and after now, which is {now}, and both within ten years"
+            )
+        denial = Denial(denied.station, from_s, until_s, satellite)
+        return await self._calls.ask_for_change(
+            LEADER_WALL_S, is_waiting, Deny, denial, is_withdrawn, who.signature, precondition
         )
 
     @property

@@ -20,7 +20,7 @@ from overfly.ground.shard.runner import JobRunner
 from overfly.ground.shard.stations import ToldStations
 from overfly.ground.shard.submissions import Submissions
 from overfly.ground.stream import messages as said
-from overfly.ground.stream.changes import AnyChange, FleetChanged, TermChanged
+from overfly.ground.stream.changes import AnyChange, FleetChanged, PassesDenied, TermChanged
 from overfly.ground.stream.link import Link
 from overfly.ground.term import Term
 from overfly.ground.uplink import CommandRouter
@@ -58,7 +58,7 @@ class Shard:
 
     def _apply(self, change: AnyChange) -> None:
         change.apply(self.state)
-        if isinstance(change, FleetChanged):
+        if isinstance(change, FleetChanged | PassesDenied):
             self.jobs.tell_in_turns(self.jobs.controllers, events.OrbitsChanged())
         if isinstance(change, TermChanged):  # That comes with every heartbeat.
             clock = self.state.repeat_clock

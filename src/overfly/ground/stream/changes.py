@@ -12,6 +12,7 @@ from overfly.ground.estimation.slips import Slips
 from overfly.model.almanac import FleetVersion
 from overfly.model.codec import Message
 from overfly.model.contact import StandingLink
+from overfly.model.denial import Denial
 from overfly.model.history import Revision
 from overfly.model.job import JobRecord
 from overfly.model.messages import MissedContact, Telemetry
@@ -122,6 +123,14 @@ class OutageRemoved(Change[None], frozen=True):
         state.outages.remove(self.outage)
 
 
+class PassesDenied(Change[None], frozen=True):
+    denials: tuple[Denial, ...]
+    """All that the records have."""
+
+    def apply(self, state: FleetState) -> None:
+        state.denied.set(self.denials)
+
+
 class LinksCancelled(Change[None], frozen=True):
     links: tuple[StandingLink, ...]
     at_s: float
@@ -180,6 +189,7 @@ AnyChange = (
     | OutageAdded
     | OutageRemoved
     | LinksCancelled
+    | PassesDenied
     | FleetChanged
     | Learned
     | SlipsRecalled

@@ -1,0 +1,69 @@
+"""Records the passes that stations' owners deny, and tells the shards and the stations."""
+
+from msgspec.structs import asdict, replace
+
+from overfly.ground.network.messages import Deny
+from overfly.ground.records.schema import VERSION
+from overfly.ground.records.writer import FencedWriter
+from overfly.ground.sequencer.keeper import FleetKeeper
+from overfly.ground.sequencer.pass_schedule import PassSchedule
+from overfly.ground.stream.changes import PassesDenied
+from overfly.model import codec
+from overfly.model.denial import MAX_DENIALS, Denial
+from overfly.model.job import Answer
+from overfly.model.ports import Records, SiteHost
+from overfly.model.trail import Act
+
+_DENIALS = f"{VERSION}denied-passes"
+"""With this prefix they are in every backup."""
+_KEPT_S = 6 * 3600
+"""A denial is kept so long after its end, since it may yet have to explain a missed pass or a broken plan."""
+
+
+async def read_denials(records: Records) -> list[Denial]:
+    return codec.decode(entry.value, list[Denial]) if (entry := await records.get(_DENIALS)) else []
+
+
+class Denying:
+    def __init__(
+        self, host: SiteHost, state: FleetKeeper, writer: FencedWriter, passes: PassSchedule
+    ) -> None:
+        self._host, self._state, self._writer, self._passes = host, state, writer, passes
+
+    async def recover(self) -> None:
+        nodes = self._state.fleet.index.keys() | {None}
+        self._follow(
+            [one for one in await read_denials(self._host.records) if {one.station, one.satellite} <= nodes]
+        )
+
+    async def change(self, asked: Deny, also: dict[str, bytes]) -> Answer:
+        """Add a denial or withdraw it, in one write with `also`. Either is safe to repeat."""
+        now_s, denial = self._state.now_s, asked.denial
+        denials = [one for one in self._state.denied.denials if one.until_s + _KEPT_S > now_s]
+        others = [one for one in denials if replace(one, at_s=denial.at_s) != denial]
+        is_known = len(others) < len(denials)
+        if is_known != asked.is_withdrawn or len(others) >= MAX_DENIALS:
+            await self._writer.write(also)
+            if asked.is_withdrawn:
+                return Answer(
+                    404, reason="there is no such denial; `overfly schedule denials` lists them all"
+                )
+            return (
+                Answer(200) if is_known else Answer(409, reason=f"{MAX_DENIALS} denials stand; withdraw some")
+            )
+        denials = others if is_known else [*others, replace(denial, at_s=now_s)]
+        detail = f"passes of {denial.satellite or 'all'} from {denial.from_s:.15g} to {denial.until_s:.15g} s"
+        act = Act(
+            now_s, asked.by, "outage_withdrawn" if is_known else "outage_planned", denial.station, detail
+        )
+        await self._writer.enact(act, also | {_DENIALS: codec.encode(denials)})
+        self._follow(denials)
+        return Answer(200 if is_known else 201)
+
+    def _follow(self, denials: list[Denial]) -> None:
+        """A new leader logs them all again, since the last may have died between a write and its event."""
+        if (known := set(self._state.denied.denials)) != set(denials):
+            for one in (one for one in denials if one not in known):
+                self._host.log("passes_denied", **asdict(one))
+            self._state.publish(PassesDenied(tuple(denials)))
+            self._passes.deny(denials)

@@ -1,0 +1,20 @@
+"""Passes that a station's owner has denied."""
+
+from overfly.model.codec import Extensible
+
+MAX_DENIALS = 1000
+
+
+class Denial(Extensible, frozen=True):
+    """Denies the whole of each pass over `station` that overlaps this time: those of `satellite`, or else all."""
+
+    station: str
+    from_s: float
+    until_s: float
+    satellite: str | None = None
+    at_s: float = 0.0
+    """When it was made. What had been sent by then is not lost."""
+
+    def covers(self, satellite: str, station: str, start_s: float, end_s: float) -> bool:
+        is_named = station == self.station and self.satellite in (None, satellite)
+        return is_named and self.from_s < end_s and start_s < self.until_s

@@ -24,7 +24,6 @@ WITHIN_ONE_NODE = (
     "desk.worker",
     "orders.limited_worker",
     "runtime.node.desk_process",
-    "ground.stream",
     "runtime.supervision",
     "runtime.node.records_proxy",
     "runtime.node.step_processes",

@@ -52,9 +52,9 @@ def test_a_winner_that_is_slow_to_take_over_is_not_deposed(
 ) -> None:
     stage, recover = led(tmp_path), Leader.recover
 
-    async def slowly(leader: Leader) -> None:
+    async def slowly(leader: Leader, previous_term: int) -> None:
         await sleep(stage.world.machines[leader.state.site], needs_wall_s * WALL_S)
-        await recover(leader)
+        await recover(leader, previous_term)
 
     monkeypatch.setattr(Leader, "recover", slowly)
     stage.strike("reboot", stage.leader(), for_s=30_000)
@@ -75,11 +75,11 @@ def test_a_winner_that_cannot_go_on_is_replaced_as_promptly_as_a_leader(
     stage, recover = led(tmp_path), Leader.recover
     cluster, answers = stage.world.cluster, stage.world.cluster.answers
 
-    async def after_many_reads(leader: Leader) -> None:
+    async def after_many_reads(leader: Leader, previous_term: int) -> None:
         for _ in range(240):
             await stage.world.machines[leader.state.site].records.get(LEADER)
             await sleep(stage.world.machines[leader.state.site], WALL_S / 4)
-        await recover(leader)
+        await recover(leader, previous_term)
 
     with monkeypatch.context() as patch:
         patch.setattr(Leader, "recover", after_many_reads)

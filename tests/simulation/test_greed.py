@@ -14,6 +14,7 @@ from overfly.dtn.store import Store
 from overfly.dtn.wire.bundles import Codec, WireError
 from overfly.ground import computing, station
 from overfly.ground.network import messages as msg
+from overfly.ground.network import outbox
 from overfly.ground.products import transfer
 from overfly.ground.turns import LOOKUPS_AT_ONCE
 from overfly.imaging import encoding
@@ -169,7 +170,7 @@ def test_a_label_cannot_have_any_length() -> None:
 
 
 def test_messages_that_wait_have_a_limit_in_bytes(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    for module in (forwarding, station):
+    for module in (forwarding, outbox):
         monkeypatch.setattr(module, "WAITING_BYTES", 3 * MB)
     stage = Stage(tmp_path, chain())
     stage.run(1)

@@ -14,7 +14,7 @@ from overfly.ground.uplink import Uplinks
 from overfly.model.codec import Message
 from overfly.model.messages import Release
 from overfly.model.outage import PlannedOutage
-from overfly.simulation.shards import SimulatedShard
+from overfly.simulation.shards import SimulatedShard, SimulatedStream
 from tests.simulation.stage import Stage, chain, early_and_late_capture
 from tests.simulation.test_moves import CROWD, crowded
 from tests.simulation.test_outages import answer
@@ -32,20 +32,20 @@ def nine_jobs(folder: Path) -> Stage:
 
 
 def owner(stage: Stage, key: str) -> SimulatedShard:
-    return stage.ground_control.sequencer.shards.of(key).process
+    return stage.ground_control.sequencer.shards.of(key).process.shard
 
 
 def once_sent(patch: Patch, kind: type, act: Callable[[SimulatedShard], None]) -> list[SimulatedShard]:
     """Call `act` with the first shard that is sent such a message, before it arrives. Return a list for that shard."""
-    send, found = SimulatedShard.send, []
+    send, found = SimulatedStream.send, []
 
-    def send_and_act(shard: SimulatedShard, message: Message) -> None:
-        send(shard, message)
-        if kind_of(message) is kind and not found:
+    def send_and_act(stream: SimulatedStream, message: Message) -> None:
+        send(stream, message)
+        if (shard := stream.shard) and kind_of(message) is kind and not found:
             found.append(shard)
             act(shard)
 
-    patch.setattr(SimulatedShard, "send", send_and_act)
+    patch.setattr(SimulatedStream, "send", send_and_act)
     return found
 
 
@@ -162,7 +162,7 @@ def test_a_new_shard_knows_all_that_the_others_do_of_the_fleet(tmp_path: Path) -
     assert answer(stage, stage.world.machines[stage.leader()].core.operators.announce(outage)).code == 201
     stage.strike_shard(stage.shards()[0])
     stage.until("shard_replaced")
-    while any(shard._down._on_the_way or shard._up._on_the_way for shard in stage.shards()):
+    while any(shard.stream.down._on_the_way or shard.stream.up._on_the_way for shard in stage.shards()):
         stage.run(0.1)
     for shard in stage.shards():
         # The last part has the times of the term, which for a new shard begins later.

@@ -129,7 +129,15 @@ def test_no_controller_can_reach_anything_mutable_of_the_sequencers(tmp_path: Pa
     stage.until("replanned")
     leader, site = stage.ground_control, stage.world.machines[stage.leader()].core
     tables = (part for name, part in vars(leader.state.contacts).items() if name not in ("almanac", "_whole"))
-    given = (*stage.shards(), *leader.sequencer.shards, site, site.host, *tables, site.fleet)
+    given = (
+        *stage.shards(),
+        stage.shards()[0].stream,
+        *leader.sequencer.shards,
+        site,
+        site.host,
+        *tables,
+        site.fleet,
+    )
     stops = {
         *map(id, given),
         id(site.host.records),

@@ -9,6 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from overfly.ground.computing import ComputingStation
+from overfly.ground.jobs.controller import State
 from overfly.ground.records.archive import Archive
 from overfly.ground.records.schema import (
     HEAD,
@@ -35,6 +36,7 @@ from overfly.resources.timelines import FLAGS, SUNK
 from overfly.satellite.core import SatelliteCore
 from overfly.satellite.worker import Worker
 from overfly.simulation.machine import Machine
+from overfly.simulation.shards import SimulatedShard
 from overfly.simulation.world import World
 from tests.swarm.copies import CopyBound
 
@@ -135,16 +137,33 @@ class Invariants:
     def _watch_shards(self, machine: Machine) -> None:
         """Check that only a key's owner has a controller for it, and that no job stays without one."""
         sequencer, followed = machine.core.leader.sequencer, set()
-        for shard in machine.shards.running:
+        streams = [owner.process for owner in sequencer.shards]
+        for shard in (shard for shard in _shards(machine) if shard.stream in streams):
             for key in shard.core.jobs.controllers:
                 followed.add(key)
-                if sequencer.shards.of(key).process is not shard:
+                if sequencer.shards.of(key).process is not shard.stream:
                     self._flag("one-controller", f"{key} has a controller in a shard that does not own it")
+            self._watch_controllers(shard)
         unfollowed = sequencer.jobs.saved.keys() - followed
         self._unfollowed = Counter({key: self._unfollowed[key] + 1 for key in unfollowed})
         for key in sorted(unfollowed):
             if self._unfollowed[key] > CHECKS_TO_REPLACE:
                 self._flag("one-controller", f"{key} has no controller")
+
+    def _watch_controllers(self, shard: SimulatedShard) -> None:
+        """Check that a controller which can act, and is not writing, has its job just as the records do.
+
+        It would not if another controller had written the job since.
+        """
+        cluster, jobs = self._world.cluster, shard.core.jobs
+        if jobs._put_off is not None or shard.stream.term != cluster.get(LEADER).revision:
+            return
+        for key, job in jobs.controllers.items():
+            if job.state in (State.FOLLOWING, State.COLLECTING, State.PLANNING):
+                entry = cluster.get(LIVE + key)
+                saved = entry and (self.records[key], decode_live(entry.value).plan.revision)
+                if saved != (job.record, job.live.plan.revision):
+                    self._flag("one-controller", f"the controller of {key} has not seen its latest write")
 
     def _watch_commit(
         self, expect: Mapping[str, int], put: Mapping[str, bytes], delete: Sequence[str]
@@ -309,7 +328,7 @@ def _memory(machine: Machine) -> dict[str, object]:
     memory["mentions"] = core._repeat_s
     if isinstance(core, SiteCore) and core.leader:
         timelines = core.leader.sequencer.committer.ledger.timelines
-        shards = [shard.core for shard in machine.shards.running]
+        shards = [shard.core for shard in _shards(machine)]
         memory["admissions"] = [key for shard in shards for key in shard.submissions.open]
         memory["unsaved plans"] = core.leader.sequencer.committer.unsaved
         memory["reservations"] = ["in the ledger"] * bool(timelines.busy.any() or timelines.level.any())
@@ -319,6 +338,12 @@ def _memory(machine: Machine) -> dict[str, object]:
         memory["places in the queue"] = core.leader.sequencer.admissions.intake._all.of_sender
         memory["held jobs"] = [key for shard in shards for key in shard.jobs._movable.held]
     return memory
+
+
+def _shards(machine: Machine) -> list[SimulatedShard]:
+    """Return the shards that run at any site of this machine's fleet."""
+    sites = (machine.shards.machines[site] for site in machine.core.fleet.sites)
+    return [shard for site in sites if site.alive for shard in site.shards.running.values()]
 
 
 def _equal(a: Ledger, b: Ledger) -> bool:

@@ -87,6 +87,7 @@ class Nemesis:
             self._world.timeline.at(round(rng.uniform(0, span_s), 1), rng.choice(targets))
         trial.busy_until_s = max(trial.busy_until_s, span_s)
         trial.listeners.append(self._on_event)
+        trial.offer = lambda fault: self.offer(fault) if fault.node else trial.inject(fault)
 
     def churn(self, rate: float) -> None:
         """Also take down this share of the satellites each hour. In one run of four, half of them go down at once."""

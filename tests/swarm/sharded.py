@@ -1,4 +1,7 @@
-"""Plays any trial with one to four shards, whose messages are encoded and take time, and kills and freezes them."""
+"""Plays any trial with one to four shards, whose messages are encoded and take time, and kills and freezes them.
+
+It also reboots, pauses and cuts off the sequencer's site, a shard's site, or both at once.
+"""
 
 from functools import partial
 from random import Random
@@ -7,7 +10,8 @@ from unittest.mock import patch
 
 from overfly.ground.stream import messages as said
 from overfly.model.codec import Message
-from overfly.simulation.shards import SimulatedShard
+from overfly.simulation.shards import SimulatedShard, SimulatedStream
+from overfly.workloads.faults import Fault
 from tests.swarm.trial import Trial
 
 SPAN_S = 7200
@@ -24,6 +28,8 @@ MOMENTS = (
     said.Replied,
 )
 """A shard may be struck just as one of these is sent to it."""
+SITE_MOMENTS = (*MOMENTS, said.AskAccount, said.Begin, said.Reported)
+SITE_FAULTS_WALL_S = (0.3, 0.9, 1.2, 2.5, 6, 25)
 
 
 def kind_of(message: Message) -> type:
@@ -32,13 +38,14 @@ def kind_of(message: Message) -> type:
 
 
 def sharded(seed: int, base: type[Trial]) -> type[Trial]:
-    rng = Random(f"{seed} shards")
+    rng, for_sites = Random(f"{seed} shards"), Random(f"{seed} shards' sites")
 
     class ShardedTrial(base):
         def __init__(self, *given: Any, policy: str = "", **more: Any) -> None:
             self._delay_wall_s = rng.choice(DELAYS_WALL_S)
             super().__init__(*given, policy=f"{policy}\nshards.count = {rng.randint(1, 4)}", **more)
             self._aimed = rng.choices(MOMENTS, k=rng.choice((0, 1, 3, 8)))
+            self._aimed_at_sites = for_sites.choices(SITE_MOMENTS, k=for_sites.choice((0, 2, 5, 12)))
             for _ in range(rng.choice((0, 0, 1, 3))):
                 self.world.timeline.at(rng.uniform(0, SPAN_S), self._strike_any)
             self.busy_until_s = max(self.busy_until_s, SPAN_S)
@@ -48,20 +55,35 @@ def sharded(seed: int, base: type[Trial]) -> type[Trial]:
             self.world.stream_delay_wall_s = lambda: rng.uniform(0, self._delay_wall_s)
 
         def judge(self) -> Any:
-            send = SimulatedShard.send
+            send = SimulatedStream.send
 
-            def send_and_strike(shard: SimulatedShard, message: Message) -> None:
-                send(shard, message)
+            def send_and_strike(stream: SimulatedStream, message: Message) -> None:
+                send(stream, message)
                 chance = 0.7 if (kind := kind_of(message)) in (said.Move, said.Hold) else 0.15
-                if kind in self._aimed and rng.random() < chance:
+                if (shard := stream.shard) and kind in self._aimed and rng.random() < chance:
                     self._aimed.remove(kind)
                     after_s = rng.choice((0, 0, 1, 3)) * self._delay_wall_s * shard.speed
                     self.world.timeline.after(after_s, partial(self._strike, shard))
+                if shard and kind in self._aimed_at_sites and for_sites.random() < 2 * chance:
+                    self._aimed_at_sites.remove(kind)
+                    after_s = for_sites.choice((0, 0, 1, 3)) * self._delay_wall_s * shard.speed
+                    self.world.timeline.after(after_s, partial(self._strike_sites, shard.name))
 
-            with patch.object(SimulatedShard, "send", send_and_strike):
+            with patch.object(SimulatedStream, "send", send_and_strike):
                 outcome = super().judge()
             outcome.figures["shards lost"] = sum(event["event"] == "shard_lost" for event in self.events)
+            resumed = (event for event in self.events if event["event"] == "shard_resumed")
+            outcome.figures["controllers kept"] = sum(event["kept"] for event in resumed)
             return outcome
+
+        def _strike_sites(self, shards_site: str) -> None:
+            both = sorted({self.leader(), shards_site})
+            for site in for_sites.choice(([self.leader()], [self.leader()], [shards_site], both)):
+                for_s = round(for_sites.choice(SITE_FAULTS_WALL_S) * self.world.timeline.speed, 1)
+                if (kind := for_sites.choice(("reboot", "pause", "isolate"))) == "isolate":
+                    self.offer(Fault(self.now_s, kind, nodes=(site,), for_s=for_s))
+                else:
+                    self.offer(Fault(self.now_s, kind, site, for_s=for_s))
 
         def _strike_any(self) -> None:
             if shards := self.shards():

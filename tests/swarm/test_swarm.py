@@ -94,6 +94,7 @@ def test_every_promise_holds_while_shards_die_and_freeze(first: int) -> None:
     results = [play(FIRST_SHARDED + seed) for seed in range(first, first + BATCH)]
     assert {result.seed: result.problems[:3] for result in results if result.problems} == {}
     assert sum(result.figures["shards lost"] for result in results) > 0
+    assert sum(result.figures["controllers kept"] for result in results) > 0
 
 
 def test_every_promise_holds_with_shards_at_a_low_speed() -> None:

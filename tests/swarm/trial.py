@@ -139,6 +139,8 @@ class Trial:
         self.world.planning_delay_s = planning_delay_s
         self.faults: list[Fault] = []
         self._cuts: list[tuple[Fault, Cut]] = []
+        self.offer: Callable[[Fault], None] = lambda _: None
+        """Injects a fault if the trial has a nemesis, and that finds it within what the promises cover."""
         self.events: list[Event] = []
         self.listeners: list[Callable[[Event], None]] = [raise_internal_error]
         self.busy_until_s = max(workload[-1].at_s, noise.until_s if noise else 0, *(s.from_s for s in shifts))
@@ -273,7 +275,10 @@ class Trial:
         return entry.value.decode() if entry else self.world.fleet.sites[0]
 
     def shards(self) -> list[SimulatedShard]:
-        return self.world.machines[self.leader()].shards.running
+        leader = self.world.machines[self.leader()].core.leader
+        owners = leader.sequencer.shards if leader else ()
+        found = (self.world.machines[owner.seat.site].shards.running.get(owner.seat) for owner in owners)
+        return list(filter(None, found))
 
     def records(self) -> list[JobRecord]:
         """Return the latest record of every job, archived or not."""

@@ -152,13 +152,13 @@ class Election:
                 entry is not None
             ):  # Count the old leader as faulty even if its heartbeats went on: its API process may have been stuck.
                 self._membership.first_tries.trouble(holder)
-            await self._become_leader(term)
+            await self._become_leader(term, seen)
 
-    async def _become_leader(self, term: int) -> None:
+    async def _become_leader(self, term: int, previous_term: int) -> None:
         leader, self.recovering_term = self._make_leader(term), term
         self._send_heartbeat()
         try:
-            await leader.recover()
+            await leader.recover(previous_term)
         except Unavailable:
             self.recovering_term, self.terms_ended = 0, self.terms_ended + 1
             self._outreach_wall_s = min(2 * self._outreach_wall_s, HUNG_WALL_S)

@@ -28,12 +28,12 @@ class Leader:
         self.sequencer = self._make_sequencer()
         self.state, self.term = self.sequencer.state, self.sequencer.state.term
 
-    async def recover(self) -> None:
+    async def recover(self, previous_term: int) -> None:
         try:
-            await self.sequencer.recover()
+            await self.sequencer.recover(previous_term)
         except OtherRoster:
             self._start_over()
-            await self.recover()
+            await self.recover(previous_term)
         except Unavailable:
             self.term.resign()
             raise

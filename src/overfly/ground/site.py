@@ -1,6 +1,5 @@
 """A control site: a station that also holds the job records, answers clients, and may be elected to lead."""
 
-from collections.abc import Callable
 from functools import partial
 
 from msgspec.structs import replace
@@ -29,7 +28,6 @@ from overfly.ground.shard.shard import Shard
 from overfly.ground.site_parts import SiteParts
 from overfly.ground.station import StationCore
 from overfly.ground.turns import Lookups
-from overfly.model.codec import Message
 from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
 from overfly.model.future import spawn
@@ -181,6 +179,7 @@ class SiteCore(StationCore):
             beat,
             jobs=len(self.leader.sequencer.jobs.saved),
             undecided_s=self.leader.sequencer.shards.undecided_s,
+            taken_s=self.leader.sequencer.shards.taken_s - max(self.membership.unread()),
             stood_s=tuple(owner.stood_s for owner in self.leader.sequencer.shards),
         )
         return replace(beat, term=term, down=detector.down, claim=term, suspicions=detector.suspicions())
@@ -227,11 +226,9 @@ def site_core(host: SiteHost, fleet: Fleet, contacts: ContactPlan) -> SiteCore:
     return (ComputingSite if host.name in fleet.working_stations else SiteCore)(host, fleet, contacts)
 
 
-def shard_core(
-    host: ShardHost, fleet: Fleet, contacts: ContactPlan, send: Callable[[Message], None]
-) -> Shard:
-    """Return the core of one shard of a site that leads. `send` takes its messages to that site."""
-    return Shard(host, fleet, contacts, send)
+def shard_core(host: ShardHost, fleet: Fleet, contacts: ContactPlan) -> Shard:
+    """Return the core of one shard, which waits to be attached to a sequencer."""
+    return Shard(host, fleet, contacts)
 
 
 def station_core(host: StationHost, fleet: Fleet, contacts: ContactPlan) -> StationCore:

@@ -1,7 +1,6 @@
 """A ground station's logic: it relays control bundles, points for booked passes, and holds what is downlinked."""
 
 import math
-from collections import deque
 from functools import partial
 from itertools import groupby
 
@@ -14,6 +13,7 @@ from overfly.ground.network import messages as msg
 from overfly.ground.network.border import vetted
 from overfly.ground.network.calls import Calls
 from overfly.ground.network.membership import Membership, Places
+from overfly.ground.network.outbox import Outbox
 from overfly.ground.network.repeat_clock import ToldClocks
 from overfly.ground.products.parts import output_of
 from overfly.ground.products.store import ProductStore
@@ -27,7 +27,6 @@ from overfly.model.job import Answer, Delivery
 from overfly.model.messages import Holding, MissedContact
 from overfly.model.plan import BookedPass, Output
 from overfly.model.ports import StationHost
-from overfly.model.real_sizes import WAITING_BYTES
 from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, SILENT_WALL_S
 from overfly.model.vetting import Implausible
 
@@ -35,7 +34,6 @@ REPEATS_PER_WALL_S = 20
 """A station repeats no more reports than this. Otherwise a backlog would keep the leader too busy to clear it."""
 FORWARD_AGAIN_S = 1800
 """Any message may be lost, so a station forwards all that it holds again this often."""
-MAX_UNSENT = 5000
 FRESH_S = 5.0
 """A piece that was sent no longer ago than this can still be durable in time, wherever it has waited."""
 AHEAD_S = 10
@@ -57,9 +55,7 @@ class StationCore(Agent):
         )
         self._denials = StationDenials(host, contacts, self.links)
         self._schedule = msg.BookedPasses((0, 0), ())
-        self._unsent: deque[bytes] = deque()
-        """The latest messages for a leader that have come while there was none, encoded."""
-        self._unsent_bytes = 0
+        self._for_leader = Outbox(host, lambda leader, encoded: host.tell(leader, encoded))
         self._is_asking_for_budgets = False
         self._repeat_s: dict[str, float] = {}
         """When to report on each job again."""
@@ -125,6 +121,7 @@ class StationCore(Agent):
                     self.leader_changed()
                 if message is self.membership.lead:
                     self._put_off_repeats(message)
+                    self._for_leader.forget_taken(message)
             case msg.BookedPasses() if message.version > self._schedule.version:
                 known, self._schedule = set(self._schedule.passes), message
                 self._denials.follow(message.denials)
@@ -177,15 +174,13 @@ class StationCore(Agent):
         return booked in self._schedule.passes and not is_denied
 
     def leader_changed(self) -> None:
-        """Send a new leader the messages queued while there was none, and a report on each job with pieces here."""
+        """Send a new leader the messages that it may lack, and a report on each job with pieces here."""
         if self.membership.leader != self.host.name:
             # A plain station's heartbeats go only to the leader, so none would show that its clock was put right.
             self.membership.ahead &= set(self.fleet.sites)
         self.send_heartbeat()
-        if (leader := self.membership.leader) is not None:
-            while self._unsent:
-                self.host.tell(leader, self._unsent.popleft())
-            self._unsent_bytes = 0
+        if self.membership.leader and (lead := self.membership.lead):
+            self._for_leader.send_again(lead)
         self._to_report_holdings.add(self.store.jobs)
 
     async def _release_job(self, ended: msg.Ended) -> None:
@@ -239,13 +234,7 @@ class StationCore(Agent):
         self._tell_leader(msg.Alarm(self.host.name, "damaged", [self.host.name], [], self.host.now()))
 
     def _tell_leader(self, message: msg.Message) -> None:
-        if (leader := self.membership.leader) is not None:
-            self.tell(leader, message)
-        else:
-            self._unsent.append(encoded := msg.encode(message))
-            self._unsent_bytes += len(encoded)
-            while len(self._unsent) > MAX_UNSENT or self._unsent_bytes > WAITING_BYTES:
-                self._unsent_bytes -= len(self._unsent.popleft())
+        self._for_leader.add(msg.encode(message), self.membership.lead if self.membership.leader else None)
 
     def _forward(self, pieces: list[Held], also: tuple[str, ...] = (), *, is_new: bool = False) -> None:
         """Send pieces to their job's two product sites, and `also` to those."""

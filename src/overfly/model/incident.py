@@ -4,6 +4,8 @@ from typing import Literal
 
 from msgspec import Struct
 
+from overfly.model.codec import Extensible
+
 MAX_LISTED = 500
 """The most incidents in one answer."""
 
@@ -14,7 +16,7 @@ Other incidents are `over` from the start. One is `withdrawn` if it turns out to
 """
 
 
-class Failure(Struct, frozen=True):
+class Failure(Extensible, frozen=True):
     """Something that one node noticed go wrong. It is the evidence for an incident."""
 
     kind: str

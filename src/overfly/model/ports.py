@@ -5,7 +5,7 @@ A core is single-threaded. The driver never calls into it from inside one of the
 
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, suppress
-from typing import Literal, Protocol
+from typing import Literal, NamedTuple, Protocol
 
 from msgspec import Struct
 
@@ -496,20 +496,40 @@ class ShardHost(NamedClock, Protocol):
     def behind_s(self) -> float:
         """For how long messages from the sequencer may have waited to be read."""
 
+    def end(self) -> None:
+        """End this shard."""
 
-ShardLoss = Literal["died", "frozen"]
+
+ShardLoss = Literal["died", "frozen", "unreachable", "stuck"]
+
+
+class Seat(NamedTuple):
+    """Names one shard for all its life: the site at which it runs, and the term and epoch in which it was started."""
+
+    site: str
+    term: int
+    epoch: int
 
 
 class ShardProcess(Protocol):
     def send(self, message: Message, /) -> None:
-        """Send a message of the stream. The call never blocks, and does nothing once the shard has ended."""
+        """Send a message of the stream. The call never blocks, and does nothing once the stream has ended."""
 
-    def end(self) -> None: ...
+    def leave(self) -> None:
+        """End the stream, and leave the shard running."""
+
+    def end(self) -> None:
+        """End the stream, and the shard too if it can be reached and no later term has summoned it."""
 
 
 class ShardProcesses(Protocol):
-    def start(self, hear: Callable[[Message], None], lost: Callable[[ShardLoss], None]) -> ShardProcess:
-        """Start a shard, whose messages go to `hear`. Messages can be sent to it at once."""
+    def summon(
+        self, seat: Seat, term: int, hear: Callable[[Message], None], lost: Callable[[ShardLoss], None]
+    ) -> ShardProcess:
+        """Open a stream to a shard, whose messages go to `hear`. It is started first if its seat is of this `term`.
+
+        Messages can be sent to it at once. `lost` is never called before this returns.
+        """
 
 
 class Publisher(Protocol):

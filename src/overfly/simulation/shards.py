@@ -1,10 +1,12 @@
-"""Simulated processes for the shards of a site that leads. They pause and die with their site, and also by themselves.
+"""Simulated processes for the shards of a site. They pause and die with their site, and also by themselves.
 
 Their messages are passed by a call, unless the stream is given a delay. They are then encoded, as between processes.
+A stream between two sites breaks if a message cannot cross. Its ends notice that a little later.
 """
 
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
 from functools import partial
 
 from overfly.contacts.plan import ContactPlan
@@ -13,13 +15,13 @@ from overfly.ground.stream.messages import ToSequencer, ToShard
 from overfly.model import codec
 from overfly.model.codec import Message
 from overfly.model.fleet import Fleet
-from overfly.model.ports import ShardLoss
+from overfly.model.ports import Seat, ShardLoss
 from overfly.model.timeouts import CALL_WALL_S
 from overfly.simulation.machine import Machine
 
 
 class Pipe:
-    """One direction of a stream. No message overtakes another, whatever their delays."""
+    """One direction of a stream, which leads to `machine`. No message overtakes another, whatever their delays."""
 
     def __init__(self, machine: Machine, delay_wall_s: Callable[[], float] | None, kinds: object) -> None:
         self._machine, self._delay_wall_s, self._kinds = machine, delay_wall_s, kinds
@@ -27,10 +29,16 @@ class Pipe:
 
     def carry(self, message: Message, deliver: Callable[[Message], None]) -> None:
         if self._delay_wall_s is None:
-            deliver(message)
+            self.at_once(partial(deliver, message))
         else:
             copy = codec.decode_bare(codec.encode_bare(message), self._kinds)
             self.then(partial(deliver, copy), self._delay_wall_s())
+
+    def at_once(self, arrive: Callable[[], None]) -> None:
+        if self._machine.running and not self._on_the_way:
+            arrive()
+        else:
+            self.then(arrive)
 
     def then(self, arrive: Callable[[], None], delay_wall_s: float = 0) -> None:
         machine = self._machine
@@ -38,30 +46,82 @@ class Pipe:
         machine.at(machine.now() + delay_wall_s * machine.speed, lambda: self._on_the_way.popleft()())
 
 
-class SimulatedShard:
-    """Both a shard's host, and its site's handle on it."""
-
-    behind_s = 0.0
+class SimulatedStream:
+    """A sequencer's handle on one shard."""
 
     def __init__(
-        self, shards: "SimulatedShards", hear: Callable[[Message], None], lost: Callable[[ShardLoss], None]
+        self,
+        caller: "SimulatedShards",
+        site: Machine,
+        term: int,
+        hear: Callable[[Message], None],
+        lost: Callable[[ShardLoss], None],
     ) -> None:
-        self._shards, self._machine, self._lost = shards, (machine := shards.machine), lost
+        self._caller, self._site, self.term, self._hear, self._lost = caller, site, term, hear, lost
+        self.down = Pipe(site, caller.delay_wall_s, ToShard)
+        self.up = Pipe(caller.machine, caller.delay_wall_s, ToSequencer)
+        self.shard: SimulatedShard | None = None
+        self._is_broken = False
+
+    def send(self, message: Message) -> None:
+        if self.is_whole():
+            self.down.carry(message, lambda arrived: self._to_shard(lambda shard: shard.receive(arrived)))
+
+    def reply(self, message: Message) -> None:
+        if self.is_whole():
+            self.up.carry(message, self._take)
+
+    def leave(self) -> None:
+        self._close(SimulatedShard.detach)
+
+    def end(self) -> None:
+        self._close(SimulatedShard.end)
+
+    def lose(self, how: ShardLoss, after_wall_s: float = 0) -> None:
+        self.up.then(lambda: self._lost(how), after_wall_s)
+
+    def is_whole(self) -> bool:
+        """Return whether a message can cross. If not, none ever will."""
+        here, there, reaches = self._caller.machine, self._site, self._caller.reaches
+        if self._is_broken or here is there:
+            return not self._is_broken
+        if not (
+            here.alive and there.alive and reaches(here.name, there.name) and reaches(there.name, here.name)
+        ):
+            self._is_broken = True
+            self.lose("unreachable", CALL_WALL_S)
+            self.down.then(partial(self._to_shard, SimulatedShard.detach), CALL_WALL_S)
+        return not self._is_broken
+
+    def _close(self, last: Callable[["SimulatedShard"], None]) -> None:
+        self._hear, self._lost = lambda _: None, lambda _: None
+        if self.is_whole():
+            self.down.then(partial(self._to_shard, last))
+
+    def _to_shard(self, act: Callable[["SimulatedShard"], None]) -> None:
+        if self.shard and self.shard.stream is self:
+            act(self.shard)
+
+    def _take(self, message: Message) -> None:
+        self._hear(message)
+        if costs := self._caller.machine.costs:
+            self._caller.machine.charge(costs.from_shard_ms)
+
+
+class SimulatedShard:
+    """A shard's host."""
+
+    behind_s = 0.0
+    stream: SimulatedStream
+
+    def __init__(self, shards: "SimulatedShards", seat: Seat) -> None:
+        self._shards, self._machine, self.seat = shards, (machine := shards.machine), seat
         self.name, self.sealing_key = machine.name, machine.sealing_key
-        self._down, self._up = (Pipe(machine, shards.delay_wall_s, kinds) for kinds in (ToShard, ToSequencer))
         self._is_alive, self._frozen_s = True, 0.0
-        self._deferred: list[Callable[[], None]] | None = None
+        self._deferred: list[Callable[[], object]] | None = None
         """What it will do when it thaws, if it is frozen."""
         self._busy_until_s = 0.0
-
-        def take(message: Message) -> None:
-            hear(message)
-            if machine.costs:
-                machine.charge(machine.costs.from_shard_ms)
-
-        self.core = shard_core(
-            self, shards.fleet, shards.contacts, lambda message: self._up.carry(message, take)
-        )
+        self.core = shard_core(self, shards.fleet, shards.contacts)
 
     @property
     def speed(self) -> float:
@@ -77,25 +137,33 @@ class SimulatedShard:
     def at(self, time_s: float, callback: Callable[[], None]) -> None:
         self._machine.at(time_s, partial(self._call, callback))
 
-    def send(self, message: Message) -> None:
-        self._down.carry(message, lambda arrived: self._call(lambda: self.core.link.receive(arrived)))
+    def attach(self, stream: SimulatedStream) -> None:
+        self.stream, stream.shard = stream, self
+        self._call(lambda: self.core.attach(stream.reply))
+
+    def detach(self) -> None:
+        self._call(lambda: self.core.detach())
+
+    def receive(self, message: Message) -> None:
+        self._call(lambda: self.core.link.receive(message))
 
     def end(self) -> None:
         """A frozen shard outlives this, as one would that its site cannot reach. Only its epoch then stops it."""
-        self._shards.running.remove(self)
+        self._shards.running.pop(self.seat, None)
+        self.stream.lose("died")
         if self._deferred is None:
             self._stop()
 
     def kill(self) -> None:
-        self._is_alive = False
-        self._up.then(partial(self._lost, "died"))
+        self.end()
+        self._stop()
 
     def freeze(self, for_s: float) -> None:
         if self._is_alive and self._deferred is None:
             self._deferred = []
             self._machine.at(self.now() + for_s, partial(self._thaw, for_s))
             if for_s > (notice_s := CALL_WALL_S * self.speed):
-                self._machine.at(self.now() + notice_s, partial(self._lost, "frozen"))
+                self._machine.at(self.now() + notice_s, lambda: self.stream.lose("frozen"))
 
     def _thaw(self, after_s: float) -> None:
         self._frozen_s, self.behind_s = self._frozen_s + after_s, after_s
@@ -103,16 +171,17 @@ class SimulatedShard:
             if self._is_alive:
                 callback()
         self._deferred, self.behind_s = None, 0.0
-        if self not in self._shards.running:
+        if self.seat not in self._shards.running:
             self._stop()
 
     def _stop(self) -> None:
         """Let go of the core, since a timer that is still set keeps this host in memory."""
-        self._is_alive, self._lost = False, lambda _: None
-        self.core.term.resign()
-        del self.core
+        if self._is_alive:
+            self._is_alive = False
+            self.core.term.resign()
+            del self.core
 
-    def _call(self, callback: Callable[[], None]) -> None:
+    def _call(self, callback: Callable[[], object]) -> None:
         if (costs := self._machine.costs) is None:
             return self._run(callback)
         came_s = self.now()
@@ -124,20 +193,40 @@ class SimulatedShard:
 
         self._machine.at(self._busy_until_s, run_in_turn)
 
-    def _run(self, callback: Callable[[], None]) -> None:
+    def _run(self, callback: Callable[[], object]) -> None:
         if self._deferred is not None:
             self._deferred.append(callback)
         elif self._is_alive:
             callback()
 
 
+@dataclass(eq=False)
 class SimulatedShards:
-    def __init__(
-        self, machine: Machine, fleet: Fleet, contacts: ContactPlan, delay_wall_s: Callable[[], float] | None
-    ) -> None:
-        self.machine, self.fleet, self.contacts, self.delay_wall_s = machine, fleet, contacts, delay_wall_s
-        self.running: list[SimulatedShard] = []
+    """The shards that run at one site, and its way to those at any site."""
 
-    def start(self, hear: Callable[[Message], None], lost: Callable[[ShardLoss], None]) -> SimulatedShard:
-        self.running.append(shard := SimulatedShard(self, hear, lost))
-        return shard
+    machine: Machine
+    fleet: Fleet
+    contacts: ContactPlan
+    delay_wall_s: Callable[[], float] | None
+    machines: Mapping[str, Machine]
+    reaches: Callable[[str, str], bool]
+    running: dict[Seat, SimulatedShard] = field(default_factory=dict)
+
+    def summon(
+        self, seat: Seat, term: int, hear: Callable[[Message], None], lost: Callable[[ShardLoss], None]
+    ) -> SimulatedStream:
+        site = self.machines[seat.site]
+        assert isinstance(site.shards, SimulatedShards)
+        stream = SimulatedStream(self, site, term, hear, lost)
+        if stream.is_whole():
+            stream.down.at_once(partial(site.shards.answer, seat, stream))
+        return stream
+
+    def answer(self, seat: Seat, stream: SimulatedStream) -> None:
+        if seat.term == stream.term:
+            self.running[seat] = SimulatedShard(self, seat)
+        elif seat in self.running and self.running[seat].stream.term < stream.term:
+            self.running[seat].stream.lose("unreachable")
+        else:
+            return stream.lose("died")
+        self.running[seat].attach(stream)

@@ -36,9 +36,12 @@ class Terrestrial:
     def _are_on_one_side(self, a: str, b: str) -> bool:
         return not self.isolated or all((a in side) == (b in side) for side in self.isolated)
 
-    def tell(self, sender: str, station: str, message: bytes) -> None:
+    def reaches(self, sender: str, station: str) -> bool:
         is_cut = self.cuts and any((sender, station) in cut.links for cut in self.cuts)
-        if is_cut or not self._are_on_one_side(sender, station):
+        return not is_cut and self._are_on_one_side(sender, station)
+
+    def tell(self, sender: str, station: str, message: bytes) -> None:
+        if not self.reaches(sender, station):
             return
         machine = self._machines[station]
         hear = partial(machine.hear, sender, message)

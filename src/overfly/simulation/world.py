@@ -162,7 +162,14 @@ class World:
             machine.planners = SimulatedPlanners(
                 machine, self.fleet, self.replicas, self.plan_ms, self.planning_delay_s
             )
-            machine.shards = SimulatedShards(machine, self.fleet, self.contacts, self.stream_delay_wall_s)
+            machine.shards = SimulatedShards(
+                machine,
+                self.fleet,
+                self.contacts,
+                self.stream_delay_wall_s,
+                self.machines,
+                self.terrestrial.reaches,
+            )
             machine.core = site_core(machine, fleet, contacts)
         elif self.fleet.is_station(name):
             machine.core = station_core(machine, fleet, contacts)

@@ -5,19 +5,24 @@ import copy
 import socket
 from collections.abc import Awaitable, Callable
 from contextlib import ExitStack, suppress
+from functools import partial
 from typing import Any
 
 import pytest
 import uvloop
+from msgspec import Raw
 
 from overfly.aio.bridge import awaited
+from overfly.aio.rpc import Channel
+from overfly.model import codec
 from overfly.model.errors import Unavailable
 from overfly.model.plan import Plan, Reservations
 from overfly.model.refusals import Refusal
 from overfly.runtime.layout import lay_out_locally
+from overfly.runtime.migrations import lending as earlier
 from overfly.runtime.node.lending import Borrower, Lender
 from overfly.runtime.node.planners import PlannerPool, start_fork_server
-from overfly.runtime.node.terrestrial import Terrestrial
+from overfly.runtime.node.terrestrial import OFFER, Terrestrial
 from overfly.security.rejections import Rejections
 from tests.credentials import identity_of
 from tests.fleets import small
@@ -34,7 +39,7 @@ class Site:
         self.events: list[str] = []
         self.pool = PlannerPool(fork_server, self._log, lambda: None)
         self.borrower = Borrower(self.pool, lambda _: self.is_cut, self._log)
-        network.on_offer = self.borrower.hear
+        network.on_stream[OFFER] = self.borrower.hear
         network.start(lambda *_: None)
 
     async def replicas(self) -> set[Plan | Refusal]:
@@ -59,7 +64,8 @@ class Hosts:
         self.first, self.second = (Site(network, fork_server) for network in networks[:2])
         self.lent = PlannerPool(fork_server, lambda *_, **__: None, lambda: None)
         tasks += map(
-            asyncio.create_task, (self.lent.run(WORKERS), Lender(self.lent, networks[2].offer).run(names))
+            asyncio.create_task,
+            (self.lent.run(WORKERS), Lender(self.lent, partial(networks[2].open, OFFER)).run(names)),
         )
 
     def borrow(self, site: Site, *, is_apart: bool = True) -> Site:
@@ -159,7 +165,7 @@ def test_a_plain_station_may_not_lend() -> None:
         hosts.sites.remove(hosts.lender)
         site = hosts.borrow(hosts.first)
         await until(lambda: len(hosts.rejected) > 2)
-        assert set(hosts.rejected) == {"a plain station may not lend planners"} and not site.events
+        assert set(hosts.rejected) == {"a plain station has no planners or shards"} and not site.events
 
     with_hosts(scenario)
 
@@ -171,3 +177,21 @@ def test_a_leader_that_can_start_no_worker_borrows_even_on_its_own_host() -> Non
         assert await site.replicas() == {saying("a")}
 
     with_hosts(scenario)
+
+
+def test_a_leader_of_the_last_release_can_still_borrow_a_worker() -> None:
+    async def main() -> None:
+        near, far = [await asyncio.open_unix_connection(sock=end) for end in socket.socketpair()]
+        new_pool = partial(PlannerPool, fork_server, lambda *_, **__: None, lambda: None)
+        lending = asyncio.create_task(earlier.lend_one_worker(new_pool, "oregon", *far))
+        leader = Channel[Any](near, earlier.Ready | earlier._Result | earlier._Raised)
+        assert isinstance(await leader.receive(), earlier.Ready)
+        leader.send(earlier._Apply([Reservations("a", b"a")]))
+        leader.send(earlier._Solve(Raw(codec.encode(request("k")))))
+        assert (await leader.receive()).proposal.answer == saying("a")
+        leader.close()
+        await lending
+
+    planner: Any = EchoPlanner()
+    with start_fork_server(planner) as fork_server:
+        uvloop.run(asyncio.wait_for(main(), 60))

@@ -1,16 +1,15 @@
-"""The stream between a site and a shard loses nothing. No request on it has a timeout, so a job would wait for ever."""
+"""The stream between a site and a shard loses nothing."""
 
 import asyncio
 import socket
 from pathlib import Path
-from unittest.mock import Mock
 
 import pytest
 
-from overfly.ground.stream.messages import LetGo, NodeChanged, ToSequencer
+from overfly.ground.stream.messages import LetGo, NodeChanged, ToSequencer, ToShard
 from overfly.model.codec import Message, UnknownKind
 from overfly.runtime.clock import MissionClock
-from overfly.runtime.node.shard_process import Ping, ShardProcessHost
+from overfly.runtime.node.shard_messages import Ping
 from overfly.runtime.node.shard_stream import ShardStream
 
 
@@ -19,22 +18,21 @@ class Stranger(Message, frozen=True):
 
 
 def heard_by_a_shard(folder: Path, batch: list[Message]) -> list[Message]:
-    MissionClock.create(folder / "clock", 1, 0)
-    shard = ShardProcessHost(Mock(secret=b"secret", folders=Mock(clock=folder / "clock")), "oregon")
-    site, heard = ShardStream(shard, ToSequencer), list[Message]()
+    clock, heard = MissionClock.create(folder / "clock", 1, 0), list[Message]()
+    site, shard = ShardStream(clock, ToSequencer), ShardStream(clock, ToShard | Ping)
 
     async def carry() -> None:
         near, far = socket.socketpair()
         for message in batch:
             site.send(message)
-        sending = asyncio.create_task(site.run(near, heard.append))
+        sending = asyncio.create_task(site.run(await asyncio.open_unix_connection(sock=near), heard.append))
         await asyncio.to_thread(far.recv, 1, socket.MSG_PEEK)
         site.close()
         await sending
         try:
-            await shard.stream.run(far, heard.append)
+            await shard.run(await asyncio.open_unix_connection(sock=far), heard.append)
         finally:
-            shard.stream.close()
+            shard.close()
 
     asyncio.run(carry())
     return heard

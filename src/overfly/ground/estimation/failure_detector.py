@@ -83,6 +83,8 @@ class FailureDetector:
         self._back_s = {name: since_s + policy.expected_back_s for name, since_s in down.items()}
         """When each node that is down, and has not been given up, is expected back."""
         self._broken: frozenset[BrokenContact] = frozenset()
+        self.changes = 0
+        """How many missed contacts and signs of life have been weighed."""
         for name, miss in suspicions:
             self._node(name).misses.append(miss)
             self.suspected[name] = None
@@ -98,6 +100,11 @@ class FailureDetector:
             evidence, Evidence
         )
 
+    def verdicts(self) -> set[tuple[str, float, float]]:
+        """Return each known outage, as its node, its start and its end."""
+        over = ((name, *outage) for name, node in self._nodes.items() for outage in node.outages)
+        return {*over, *((name, since_s, math.inf) for name, since_s in self.down.items())}
+
     def suspicions(self) -> tuple[tuple[str, Miss], ...]:
         """Return each miss against a node that is not down yet. In a sparse fleet, the next may be an hour away."""
         return tuple(
@@ -112,6 +119,7 @@ class FailureDetector:
 
         Return the nodes about whose outages this changes the verdict.
         """
+        self.changes += 1
         peer, observer = self._node(miss.peer), self._node(witness)
         peer.troubled_s = max(peer.troubled_s, miss.at_s)
         observer.troubled_s = max(observer.troubled_s, miss.at_s)
@@ -138,7 +146,7 @@ class FailureDetector:
         is_repeat = miss.is_alone and any(
             (old.witness, old.alone_since_s) == (witness, new.alone_since_s) for old in peer.misses
         )
-        if len(peer.misses) < _MISSES_KEPT and not is_repeat:
+        if len(peer.misses) < _MISSES_KEPT and not is_repeat and new not in peer.misses:
             peer.misses.append(new)
         return [miss.peer] if self._judge(miss.peer) else []
 
@@ -148,6 +156,7 @@ class FailureDetector:
         Return whether this shows that it has restarted, or is back after being down.
         """
         node, notice_s = self._node(name), self._policy.notice_s
+        self.changes += 1
         has_restarted = boot_s > node.boot_s
         if not has_restarted and at_s <= node.heard_s:
             return False

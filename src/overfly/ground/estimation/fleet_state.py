@@ -35,23 +35,28 @@ class FleetState:
         self, host: NamedClock, fleet: Fleet, contacts: ContactPlan, membership: Stations, term: Term
     ) -> None:
         self._host = host
-        self.site = host.name
-        """The control site that holds this estimate."""
+        self.term_number = 0
         self.fleet, self.contacts, self.membership, self.term = fleet, contacts, membership, term
         self.detector = FailureDetector(fleet.policy.detection, {})
-        self.outages = Outages(fleet)
-        self.denied = DeniedPasses(contacts)
-        self.cancelled = CancelledLinks(self.denied)
         self.orbits = OrbitReview(fleet, contacts)
-        self.stores = StoreReports()
         self.performance = Performance()
         """How steps and links have been seen to perform. It is replaced, never changed, as telemetry comes in."""
         self.slips = Slips()
-        self.charges = Charges()
         self.planners_are_behind = False
         self.repeat_clock = RepeatClock(host.now())
         self.notes = JobNotes(host)
         """What the jobs of one shard note for each other. It is the only part that they write."""
+        self.begin_again(host.name)
+
+    def begin_again(self, site: str) -> None:
+        """Forget the parts that a new sequencer, at `site`, builds up by single changes."""
+        self.site = site
+        """The sequencer's site, which hears the stations and sends the commands."""
+        self.sites = frozenset((site, self._host.name))
+        """That site, and the one that holds this estimate."""
+        self.denied = DeniedPasses(self.contacts)
+        self.outages, self.cancelled = Outages(self.fleet), CancelledLinks(self.denied)
+        self.stores, self.charges = StoreReports(), Charges()
 
     @property
     def now_s(self) -> float:

@@ -101,6 +101,8 @@ class Heartbeat(codec.Message, frozen=True):
     """How much time each shard's clock of repeats has lost: see `repeat_clock.py`."""
     is_drained: bool = False
     """Whether the sender knows that it is leaving the fleet, and holds no job's data."""
+    taken_s: float = math.inf
+    """Until when the leader's shards have taken in what the stations sent: see `outbox.py`."""
 
 
 class Versions(codec.Message, frozen=True):

@@ -13,8 +13,8 @@ from typing import TypeVar
 from overfly.ground.bugs import RemoteBug
 from overfly.ground.sequencer.shards import Owner, Shards
 from overfly.ground.stream import messages as said
+from overfly.ground.stream.link import in_time
 from overfly.ground.term import Term
-from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.plan import Plan, PlanRequest
 from overfly.model.ports import Clock
@@ -66,13 +66,5 @@ class Holds:
 
     async def _in_time(self, replies: Iterable[Future[_Result]]) -> list[_Result]:
         """Return the results that come within a heartbeat."""
-        until_s, results = self._clock.now() + BEAT_WALL_S * self._clock.speed, []
-        for reply in replies:
-            if not reply.done:
-                over: Future[None] = Future()
-                reply.when_done(partial(over.resolve, None))
-                self._clock.at(until_s, partial(over.resolve, None))
-                await over
-            with suppress(Unavailable):
-                results += [reply.result()] if reply.done else []
-        return results
+        until_s = self._clock.now() + BEAT_WALL_S * self._clock.speed
+        return [result for reply in replies if (result := await in_time(self._clock, until_s, reply))]

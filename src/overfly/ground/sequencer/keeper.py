@@ -31,7 +31,7 @@ class FleetKeeper(FleetState):
         super().__init__(host, fleet, contacts, membership, Term(host.now(), on_change=self._send_term))
         if lead := membership.lead:
             self.detector = FailureDetector(fleet.policy.detection, lead.down, lead.suspicions)
-        self._shards = shards
+        self._shards, self.term_number = shards, shards.term
         self._news = StationNews()
         self._stores: dict[str, changes.StoreReported] = {}
         self.behind: dict[str, int] = {}
@@ -64,8 +64,9 @@ class FleetKeeper(FleetState):
         """Return the messages that make a new replica equal to the others."""
         self.tell_of_stations()
         return [
+            changes.SequencerChanged(self.site),
             self._news,
-            changes.EvidenceRecalled(self.detector.evidence()),
+            changes.EvidenceRecalled.of(self),
             *self._stores.values(),
             *(changes.StoreJudged(node, is_overfull=True) for node in sorted(self.stores.overfull)),
             *map(changes.OutageAdded, self.outages),

@@ -85,10 +85,9 @@ class LiveJobs:
         shards.hear(said.Unfollow, self._unfollow)
 
     def inherit(self, record: JobRecord, live: LiveJob, *, is_logged: bool) -> None:
-        """Take on a job of an earlier term, and hand it to its shard."""
+        """Take on a job of an earlier term. `succession.py` hands it to its shard."""
         self._follow(record, live)
         self.saved[record.key].is_logged = is_logged
-        self._shards.of(record.key).send(said.Inherited(record, live, is_logged))
 
     async def settle(self, heir: Owner) -> None:
         """Take back the plans that the shard before `heir` has not saved, and finish the writes that it has begun."""

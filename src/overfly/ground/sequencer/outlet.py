@@ -1,6 +1,6 @@
 """Does all that a shard does to the world, other than writing the records: it logs, signs and sends.
 
-So a shard has no keys, files or connections, and nothing that it does takes effect once its epoch is over.
+So nothing that a shard does takes effect once its epoch is over, wherever it runs.
 """
 
 from functools import partial
@@ -12,6 +12,7 @@ from overfly.ground.sequencer.live_jobs import LiveJobs
 from overfly.ground.sequencer.shards import Owner, Shards
 from overfly.ground.stream import messages as said
 from overfly.ground.uplink import Uplinks
+from overfly.model.future import Future
 from overfly.model.ports import Host
 
 
@@ -19,15 +20,23 @@ class Outlet:
     def __init__(
         self, host: Host, shards: Shards, uplinks: Uplinks, fence: OrderFence, jobs: LiveJobs
     ) -> None:
-        self._host, self._uplinks, self._jobs = host, uplinks, jobs
+        self._host, self._shards, self._uplinks, self._fence, self._jobs = host, shards, uplinks, fence, jobs
+        self._last_fenced: Future[None] = Future()
+        self._last_fenced.resolve(None)
         for kind in get_args(said.Deed):
             shards.hear(kind, self._do)
-        shards.hear(said.Fenced, lambda word: fence.add(partial(self._do_fenced, shards.of(word.key), word)))
+        shards.hear(said.Fenced, self._put_behind_fence)
+        shards.serve(said.AwaitDeeds, lambda _: self._last_fenced)
 
-    def _do_fenced(self, owner: Owner, fenced: said.Fenced) -> None:
+    def _put_behind_fence(self, fenced: said.Fenced) -> None:
+        self._last_fenced = Future()
+        self._fence.add(partial(self._do_fenced, self._shards.of(fenced.key), fenced, self._last_fenced))
+
+    def _do_fenced(self, owner: Owner, fenced: said.Fenced, done: Future[None]) -> None:
         if owner.is_open:
             for deed in fenced.deeds:
                 self._do(deed)
+        done.resolve(None)
 
     def _do(self, deed: said.Deed) -> None:
         match deed:

@@ -46,6 +46,7 @@ from overfly.ground.sequencer.repairs import Repairs
 from overfly.ground.sequencer.reports import JobReports
 from overfly.ground.sequencer.savings import Savings
 from overfly.ground.sequencer.schedules import ScheduleBook
+from overfly.ground.sequencer.seats import Seats
 from overfly.ground.sequencer.shards import Shards
 from overfly.ground.sequencer.succession import Succession
 from overfly.ground.sequencer.vacating import Vacating
@@ -53,7 +54,6 @@ from overfly.ground.sequencer.versions import Versions
 from overfly.ground.sequencer.vitals import Vitals, vitals_of
 from overfly.ground.sequencer.watch import FleetWatch
 from overfly.ground.site_parts import SiteParts
-from overfly.ground.stream import messages as said
 from overfly.ground.stream.changes import OutageAdded
 from overfly.ground.uplink import CommandRouter, Uplinks
 from overfly.ground.workers import shards_wanted
@@ -84,7 +84,7 @@ class Sequencer:
     def __init__(self, site: SiteParts, term: int) -> None:
         host, fleet, contacts, router, membership, registry, tell = site
         self._host, self._registry = host, registry
-        self.shards = shards = Shards(host, shards_wanted(fleet))
+        self.shards = shards = Shards(host, term, shards_wanted(fleet))
         self.state = state = FleetKeeper(host, fleet, contacts, membership, shards)
         self.term = state.term
         self.writer = writer = FencedWriter(host.records, term)
@@ -109,7 +109,8 @@ class Sequencer:
         fence = OrderFence(state, writer)
         self._outlet = Outlet(host, shards, uplinks, fence, jobs)
         self.reports = JobReports(site, self.term, shards, jobs, uplinks, fence, self.admissions.has_turn)
-        self._succession = Succession(host, state, shards, jobs, self.admissions)
+        seats = Seats(state, shards, host.records, writer)
+        self._succession = Succession(host, state, shards, seats, jobs, self.admissions)
         self._hearings = Hearings(state, writer)
         herald = Herald(host, state, uplinks, tell)
         self._versions = Versions(
@@ -149,16 +150,17 @@ class Sequencer:
         self._acceptances = Decisions(term)
         self._budgeted = -math.inf, b""
 
-    async def recover(self) -> None:
+    async def recover(self, previous_term: int) -> None:
         """Rebuild the ledger from the records, and hand the live jobs to their shards.
 
         This comes before any planning, so that no resource is reserved twice.
 
-        This waits for nothing but the records, so it either makes progress or raises `Unavailable`. The election
-        relies on that. An exception about one job costs that job alone: see `unfollowed.py`.
+        This waits for nothing but the records, and briefly for the shards, so it either makes progress or raises
+        `Unavailable`. The election relies on that.
+        An exception about one job costs that job alone: see `unfollowed.py`.
         """
-        self._succession.start()
         await self._versions.recover()
+        await self._succession.start(previous_term)
         lives: dict[str, LiveJob | None] = {}
         errors: dict[str, Bug] = {}
         async for entry in read_all(self._host.records, LIVE, JOBS_PER_READ):
@@ -195,10 +197,11 @@ class Sequencer:
                 self.jobs.inherit(record, known, is_logged=record.ended and record.key not in unlogged)
             if len(self.jobs.saved) % JOBS_PER_TURN == 0:
                 await next_turn(self._host)
+        await self._succession.gather()
         self.term.begin(self._host.now())
         self.passes.begin()
         self._versions.begin()
-        self.shards.send_all(said.Begin())
+        self._succession.begin()
         self.term.spawn(self.watch.watch)
         self.term.spawn(partial(self._vacating.watch, self._overstays.review))
         self.term.spawn(self.learning.watch)

@@ -148,7 +148,7 @@ class Admitting:
             unseen_s=unseen.in_all_s,
             held_up_by=unseen.held_up_by,
             revisions=(revision,),
-            planned_by=self._host.name,
+            planned_by=self._state.site,
             waits_for_captures=times.waits_for_captures,
             put_off_s=times.put_off_s,
             seal=seal_of(self._host, job.key),

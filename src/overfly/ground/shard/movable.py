@@ -12,7 +12,7 @@ from overfly.ground.jobs.controller import JobController
 from overfly.ground.jobs.events import Event
 from overfly.ground.records.schema import MAX_MOVED_BYTES, encode
 from overfly.ground.stream import messages as said
-from overfly.ground.stream.link import Link
+from overfly.ground.stream.link import Handlers
 
 T = TypeVar("T")
 
@@ -20,15 +20,15 @@ T = TypeVar("T")
 class MovableJobs:
     def __init__(
         self,
-        link: Link,
+        handlers: Handlers,
         controllers: Mapping[str, JobController],
         log_error: Callable[[JobController, Exception], None],
     ) -> None:
         self._controllers, self._log_error = controllers, log_error
         self.held: dict[str, list[Event]] = {}
         """The jobs that are held, each with the events that have come for it meanwhile."""
-        link.serve(said.AskMoves, self._requests)
-        link.serve(said.Hold, self._hold)
+        handlers.serve(said.AskMoves, self._requests)
+        handlers.serve(said.Hold, self._hold)
 
     async def _requests(self, asked: said.AskMoves) -> said.Requests:
         movable = filter(None, map(self._may_move, asked.keys))

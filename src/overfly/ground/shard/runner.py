@@ -2,9 +2,12 @@
 
 An exception about one job costs that job alone: see `ground/bugs.py`, `JobController.survive`, and
 `sequencer/unfollowed.py` if the job has no controller.
+
+A job is *settled* if no write of it is under way, and all its deeds are known to have been done. When a stream ends,
+only the settled jobs keep their controllers. The others are inherited from the records, like those of a lost shard.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import partial
 
 from overfly.ground.bugs import Bug, RemoteBug
@@ -13,12 +16,12 @@ from overfly.ground.estimation.stores import RoomTaken
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs import actions as act
 from overfly.ground.jobs import events
-from overfly.ground.jobs.controller import JobController
+from overfly.ground.jobs.controller import JobController, State
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.shard.dependents import Dependents
 from overfly.ground.shard.movable import MovableJobs
 from overfly.ground.stream import messages as said
-from overfly.ground.stream.link import Link
+from overfly.ground.stream.link import Handlers, Link
 from overfly.ground.turns import InTurns
 from overfly.ground.uplink import CommandRouter
 from overfly.model.errors import Unavailable
@@ -27,34 +30,76 @@ from overfly.model.job import JobRecord
 from overfly.model.messages import Report, Telemetry
 from overfly.model.ports import Clock
 
+_DEEDS = (act.SendToSatellite, act.SendToStation, act.Log, act.LogFailure, act.IfStillLeading)
+_NOT_WRITING = (State.FOLLOWING, State.COLLECTING, State.PLANNING)
+
 
 class JobRunner:
-    def __init__(self, host: Clock, state: FleetState, link: Link, router: CommandRouter) -> None:
-        self._host, self._state, self._link, self._router = host, state, link, router
+    link: Link
+    """The stream to the present sequencer."""
+
+    def __init__(self, host: Clock, state: FleetState, handlers: Handlers, router: CommandRouter) -> None:
+        self._host, self._state, self._router = host, state, router
         self.controllers: dict[str, JobController] = {}
-        self._movable = MovableJobs(link, self.controllers, self._log_error)
+        self._movable = MovableJobs(handlers, self.controllers, self._log_error)
         self._dependents = Dependents()
         self._to_tell = InTurns(host, self._tell)
         self._endings: dict[str, Future[JobRecord]] = {}
         self._cancelled_by: dict[str, str] = {}
         self._repairs: dict[str, act.RequestPlan] = {}
         """What each job that waits for the planners has asked for."""
-        link.hear(said.Inherited, lambda job: self._add(job.record, job.live, is_logged=job.is_logged))
-        link.hear(
-            said.Begin, lambda _: self.tell_in_turns(self.controllers, events.Started(is_inherited=True))
-        )
-        link.hear(said.NodeChanged, lambda word: self.node_changed(word.node))
-        link.hear(
+        self._acted: dict[str, int] = {}
+        """The jobs with deeds that may not have been done, each with the round of its latest."""
+        self._round = 0
+        self._put_off: list[Callable[[], None]] | None = []
+        """The events that have come while there was no sequencer. It is None while there is one."""
+        self._to_catch_up = InTurns[Callable[[], None]](host, lambda handle: handle())
+        handlers.hear(said.Inherited, lambda job: self._add(job.record, job.live, is_logged=job.is_logged))
+        handlers.hear(said.Begin, self._begin)
+        handlers.hear(said.NodeChanged, lambda word: self.node_changed(word.node))
+        handlers.hear(
             said.OutageAnnounced, lambda word: self._tell_dependents(word.node, events.OutageAnnounced())
         )
-        link.hear(said.Move, self._move)
-        link.hear(RoomTaken, lambda word: self._tell((word.key, word)))
-        link.hear(said.LetGo, lambda word: self._let_go(word.keys))
-        link.serve(said.AskRepair, self._plan_request)
+        handlers.hear(said.Move, self._move)
+        handlers.hear(RoomTaken, lambda word: self._tell((word.key, word)))
+        handlers.hear(said.LetGo, lambda word: self._let_go(word.keys))
+        handlers.serve(said.AskRepair, self._plan_request)
+
+    async def await_deeds(self) -> None:
+        """Find out that the deeds so far have been done."""
+        if self._acted:
+            self._round = begun = self._round + 1
+            await self.link.ask(said.AwaitDeeds())
+            self._acted = {key: latest for key, latest in self._acted.items() if latest >= begun}
+
+    def stand_still(self) -> None:
+        """Drop the jobs that are not settled, and put off the others' events until a sequencer says `Begin`."""
+        self._put_off = self._put_off or []
+        writing = (key for key, job in self.controllers.items() if job.state not in _NOT_WRITING)
+        self._let_go(list(self._movable.held))
+        self.drop({*writing, *self._acted, *self._cancelled_by} & self.controllers.keys())
+        self._acted.clear()
+
+    def drop(self, keys: Iterable[str]) -> None:
+        for key in keys:
+            self._dependents.forget(key)
+            self._cancelled_by.pop(key, None)
+            self._repairs.pop(key, None)
+            del self.controllers[key], self._endings[key]
+
+    def _begin(self, word: said.Begin) -> None:
+        self.drop(word.gone)
+        inherited = dict.fromkeys(key for key, job in self.controllers.items() if job.state is State.NEW)
+        for outage in self._state.outages:  # Its announcement may have been lost with a sequencer.
+            resumed = (key for key in self._dependents.jobs(outage.node) if key not in inherited)
+            self.tell_in_turns(resumed, events.OutageAnnounced())
+        put_off, self._put_off = self._put_off or [], None
+        self.tell_in_turns(inherited, events.Started(is_inherited=True))
+        self._to_catch_up.add(put_off)
 
     async def admit(self, record: JobRecord, live: LiveJob) -> None:
         """Save a new job, and start it."""
-        await self._link.ask(said.Save(record, live))
+        await self.link.ask(said.Save(record, live))
         if controller := self._add(record, live):
             self.handle(controller, events.Started())
 
@@ -75,7 +120,7 @@ class JobRunner:
                 self._state, self._router, record, live, is_logged=is_logged, telemetry=telemetry
             )
         except Exception as error:
-            self._link.send(said.Unfollow(record.key, Bug.of(error)))
+            self.link.send(said.Unfollow(record.key, Bug.of(error)))
             return None
         self._dependents.add(record.key, live.relied_on)
         self.controllers[record.key] = controller
@@ -89,7 +134,7 @@ class JobRunner:
     def reported(self, controller: JobController, telemetry: Telemetry, report: Report) -> None:
         report = controller.credence.of_report(telemetry.node, report)
         if failures := controller.telemetry.new_failures(telemetry, report, self._host.now()):
-            self._link.send(said.Evidence(report.job, failures, controller.record.submitted_s))
+            self.link.send(said.Evidence(report.job, failures, controller.record.submitted_s))
         self._dependents.add(report.job, (telemetry.node,))
         self.handle(controller, events.Reported(telemetry, report))
 
@@ -117,7 +162,11 @@ class JobRunner:
     def handle(self, controller: JobController, event: events.Event) -> None:
         if self.controllers.get(key := controller.record.key) is not controller:
             return  # It has been closed or replaced, and this is one of its timers.
-        if (waiting := self._movable.held.get(key)) is not None:
+        if isinstance(event, events.Started) and controller.state is not State.NEW:
+            return  # An earlier sequencer had handed the job over too, and was lost before its turn came.
+        if self._put_off is not None:
+            self._put_off.append(partial(self.handle, controller, event))
+        elif (waiting := self._movable.held.get(key)) is not None:
             waiting.append(event)
         else:
             self._perform_all(controller, self._actions_for(controller, event))
@@ -128,11 +177,11 @@ class JobRunner:
         except Exception as error:
             self._log_error(controller, error)
             if isinstance(event, events.Planned | events.Moved):
-                self._link.send(said.Revert(controller.record.key))
+                self.link.send(said.Revert(controller.record.key))
             return controller.survive(error)
 
     def _log_error(self, controller: JobController, error: Exception) -> None:
-        self._link.send(said.Erred(controller.record.key, Bug.of(error)))
+        self.link.send(said.Erred(controller.record.key, Bug.of(error)))
 
     def _perform_all(self, controller: JobController, actions: Iterable[act.Action]) -> None:
         for action in actions:
@@ -140,23 +189,25 @@ class JobRunner:
 
     def _perform(self, controller: JobController, action: act.Action) -> None:
         key, spawn = controller.record.key, self._state.term.spawn
+        if isinstance(action, _DEEDS):
+            self._acted[key] = self._round
         match action:
             case act.SetTimer():
                 fire = partial(self.handle, controller, events.TimerFired(action.serial))
                 self._state.term.at(self._host, action.at_s, fire)
             case act.SendToSatellite() | act.SendToStation() | act.Log():
-                self._link.send(_deed(key, action))
+                self.link.send(_deed(key, action))
             case act.IfStillLeading():
-                self._link.send(said.Fenced(key, tuple(_deed(key, fenced) for fenced in action.actions)))
+                self.link.send(said.Fenced(key, tuple(_deed(key, fenced) for fenced in action.actions)))
             case act.LogFailure():
                 first_try_s = controller.record.submitted_s - controller.live.unseen_s
-                self._link.send(
+                self.link.send(
                     said.Log(
                         "failure",
                         {"kind": action.kind, "about": action.about, "jobs": [key], **action.fields},
                     )
                 )
-                self._link.send(
+                self.link.send(
                     said.SetBack(key, action.kind, tuple(action.about), first_try_s, self._host.now())
                 )
             case act.AnswerCancellations():
@@ -186,11 +237,11 @@ class JobRunner:
         self, controller: JobController, asked: act.RequestPlan | act.ExtendStorage
     ) -> Future[said.Outcome]:
         if isinstance(asked, act.ExtendStorage):
-            return self._link.ask(said.ExtendStorage(asked.progress, asked.until_s))
+            return self.link.ask(said.ExtendStorage(asked.progress, asked.until_s))
         # The looks that a job may settle for stay where they are, and would only stay longer without a plan.
         keeps_looks = controller.live.job.if_cloudy == "deliver_best" and bool(controller.telemetry.cloudy)
         self._repairs[key := controller.record.key] = asked
-        return self._link.ask(
+        return self.link.ask(
             said.PlanRepair(key, asked.terms.by_s, asked.is_trial, controller.is_set_back or keeps_looks)
         )
 
@@ -214,7 +265,7 @@ class JobRunner:
 
     async def _save(self, controller: JobController, save: act.Save) -> None:
         try:
-            await self._link.ask(said.Save(save.record, save.live))
+            await self.link.ask(said.Save(save.record, save.live))
         except Unavailable:
             return self._start_again(controller)
         if save.live:
@@ -223,6 +274,8 @@ class JobRunner:
 
     def _start_again(self, old: JobController) -> None:
         """Go back to a job's saved plan, since its new one has been taken back. What has been reported is kept."""
+        if self.controllers.get(old.record.key) is not old:
+            return  # Its stream has ended.
         if controller := self._add(old.record, old.live, telemetry=old.telemetry):
             self.handle(controller, events.Started(is_inherited=True))
             if old.record.key in self._cancelled_by:
@@ -232,17 +285,14 @@ class JobRunner:
         record = controller.record
         if isinstance(action, act.SaveEnd):
             record, by = action.history.record, self._cancelled_by.get(record.key, "")
-            await self._link.ask(said.SaveEnd(action.history, action.earliest_due_s, by))
+            await self.link.ask(said.SaveEnd(action.history, action.earliest_due_s, by))
         else:
-            await self._link.ask(said.MarkLogged(record.key))
+            await self.link.ask(said.MarkLogged(record.key))
         self.handle(controller, events.Saved(record, controller.live))
 
     async def _close(self, key: str) -> None:
-        if (await self._link.ask(said.Close(key))).is_yes:
-            self._dependents.forget(key)
-            self._cancelled_by.pop(key, None)
-            self._repairs.pop(key, None)
-            del self.controllers[key], self._endings[key]
+        if (await self.link.ask(said.Close(key))).is_yes:
+            self.drop([key])
 
 
 def _deed(key: str, action: act.Action) -> said.Deed:

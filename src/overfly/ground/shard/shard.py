@@ -1,7 +1,9 @@
-"""Builds a shard for one epoch, passes the nodes' reports to its jobs, and answers calls about them.
+"""Builds a shard, passes the nodes' reports to its jobs, and answers calls about them.
 
-A shard has a clock, the contact plan and its stream to the sequencer. Its `FleetState` is a replica, which only the
+A shard has a clock, the contact plan and its stream to a sequencer. Its `FleetState` is a replica, which only the
 sequencer's changes alter. It has no ledger, no records and no network.
+
+Without a sequencer its jobs stand still. It may be attached to the next one, and ends if none comes.
 """
 
 from collections.abc import Callable
@@ -20,8 +22,8 @@ from overfly.ground.shard.runner import JobRunner
 from overfly.ground.shard.stations import ToldStations
 from overfly.ground.shard.submissions import Submissions
 from overfly.ground.stream import messages as said
-from overfly.ground.stream.changes import AnyChange, FleetChanged, PassesDenied, TermChanged
-from overfly.ground.stream.link import Link
+from overfly.ground.stream.changes import AnyChange, EvidenceRecalled, FleetChanged, PassesDenied, TermChanged
+from overfly.ground.stream.link import Handlers, Link
 from overfly.ground.term import Term
 from overfly.ground.uplink import CommandRouter
 from overfly.model import codec
@@ -30,37 +32,75 @@ from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
 from overfly.model.job import Answer
 from overfly.model.ports import ShardHost
+from overfly.model.timeouts import HUNG_WALL_S, PATIENCE_WALL_S, STUCK_WALL_S
 
 
 class Shard:
-    def __init__(
-        self,
-        host: ShardHost,
-        fleet: Fleet,
-        contacts: ContactPlan,
-        to_sequencer: Callable[[codec.Message], None],
-    ) -> None:
+    def __init__(self, host: ShardHost, fleet: Fleet, contacts: ContactPlan) -> None:
         self._host = host
         self.term, contacts = Term(host.now()), contacts.following(Almanac())
         fleet = contacts.almanac.living(fleet)
-        self.link = link = Link(self.term, to_sequencer)
+        self._handlers = handlers = Handlers()
         stations = ToldStations(host, fleet)
         self.state = state = FleetState(host, fleet, contacts, stations, self.term)
-        self.jobs = JobRunner(host, state, link, CommandRouter(Router(fleet, contacts), state))
-        self.submissions = Submissions(host, state, link, Admitting(host, state, link, self.jobs).decide)
+        self.jobs = JobRunner(host, state, handlers, CommandRouter(Router(fleet, contacts), state))
         for kind in get_args(AnyChange):
-            link.hear(kind, self._apply)
-        link.hear(StationNews, stations.take)
-        link.hear(said.Reported, self._reported)
-        link.hear(msg.StationReport, self._station_reported)
+            handlers.hear(kind, self._apply)
+        handlers.hear(EvidenceRecalled, self._recall)
+        handlers.hear(StationNews, stations.take)
+        handlers.hear(said.Reported, self._reported)
+        handlers.hear(msg.StationReport, self._station_reported)
+        handlers.serve(said.Call, self._answer)
+        handlers.serve(said.AskAccount, self._account)
+        self._begin_stream(lambda _: None)
+        self._unled_wall_s = 0.0
+        self._end_if_unled()
+
+    def attach(self, to_sequencer: Callable[[codec.Message], None]) -> Link:
+        """Begin a stream to a sequencer, in place of any other. Return the link that must receive its messages."""
+        self.detach()
+        self._begin_stream(to_sequencer)
+        return self.link
+
+    def detach(self) -> None:
+        self.jobs.stand_still()
+        self.link.close()
+
+    def _begin_stream(self, to_sequencer: Callable[[codec.Message], None]) -> None:
+        """Submissions end with their stream, since their turns do."""
+        host, state = self._host, self.state
+        self.link = self.jobs.link = link = Link(self.term, to_sequencer, self._handlers)
+        self.submissions = Submissions(host, state, link, Admitting(host, state, link, self.jobs).decide)
         link.hear(msg.HungUp, self.submissions.hung_up)
-        link.serve(said.Call, self._answer)
+
+    def _end_if_unled(self) -> None:
+        """Looks are counted, and not seconds, so that a pause of this shard is held against nobody."""
+        if self._unled_wall_s > HUNG_WALL_S:
+            return self._host.end()
+        self._unled_wall_s += STUCK_WALL_S
+        self.term.at(self._host, self._host.now() + self.state.wall(STUCK_WALL_S), self._end_if_unled)
+
+    async def _account(self, _: said.AskAccount) -> said.Account:
+        if self._host.now() > self.term.confirmed_s + self.state.wall(PATIENCE_WALL_S):
+            # The stations may not have kept all news for so long.
+            self.jobs.drop(list(self.jobs.controllers))
+        jobs = (said.Followed(job.record, job.live.plan.revision) for job in self.jobs.controllers.values())
+        return said.Account(tuple(jobs), EvidenceRecalled.of(self.state))
+
+    def _recall(self, change: EvidenceRecalled) -> None:
+        """Take in a sequencer's evidence, and tell the jobs of what this shard had not heard."""
+        before = self.state.detector.verdicts()
+        change.apply(self.state)
+        for node in sorted({node for node, _, _ in before ^ self.state.detector.verdicts()}):
+            self.jobs.node_changed(node)
 
     def _apply(self, change: AnyChange) -> None:
         change.apply(self.state)
         if isinstance(change, FleetChanged | PassesDenied):
             self.jobs.tell_in_turns(self.jobs.controllers, events.OrbitsChanged())
         if isinstance(change, TermChanged):  # That comes with every heartbeat.
+            self._unled_wall_s = 0
+            self.term.spawn(self.jobs.await_deeds)
             clock = self.state.repeat_clock
             clock.count(self._host.now(), is_behind=self.state.is_behind)
             self.link.send(said.Undecided(self.submissions.undecided_s, self._host.behind_s, clock.stood_s))

@@ -42,11 +42,27 @@ class TermChanged(Change[None], frozen=True):
         term.confirmed_s, term.resumed_s, term.hearings_s = self.confirmed_s, self.resumed_s, self.hearings_s
 
 
+class SequencerChanged(Change[None], frozen=True):
+    """A sequencer's first change. The next ones tell all that it knows."""
+
+    site: str
+
+    def apply(self, state: FleetState) -> None:
+        state.begin_again(self.site)
+
+
 class EvidenceRecalled(Change[None], frozen=True):
     evidence: bytes
+    position: tuple[int, int]
+    """A term, and how many changes to the evidence had been made in it. Later evidence includes all earlier."""
+
+    @classmethod
+    def of(cls, state: FleetState) -> "EvidenceRecalled":
+        return cls(state.detector.evidence(), (state.term_number, state.detector.changes))
 
     def apply(self, state: FleetState) -> None:
         state.detector.recall(self.evidence)
+        state.term_number, state.detector.changes = self.position
 
 
 class Blamed(Change[None], frozen=True):
@@ -178,6 +194,7 @@ class PlannersBehind(Change[None], frozen=True):
 
 AnyChange = (
     TermChanged
+    | SequencerChanged
     | EvidenceRecalled
     | Blamed
     | Heard

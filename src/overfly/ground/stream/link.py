@@ -2,10 +2,13 @@
 
 Messages arrive whole, once and in the order in which they were sent, and may take any time. A *notice* has no reply. A
 `Request` gets one, which fails with `Unavailable` if the other end cannot be sure, no longer leads or is lost, and with
-`RemoteBug` if it has met a bug.
+`RemoteBug` if it has met a bug. No single request times out, since a late reply would then be lost. Instead the
+sequencer ends a stream that is stuck.
 """
 
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from functools import partial
 from itertools import count
 from typing import Any, TypeVar
 
@@ -16,7 +19,9 @@ from overfly.ground.term import Term
 from overfly.model.codec import Message
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future, spawn
+from overfly.model.ports import Clock
 
+_Any = TypeVar("_Any")
 _Notice = TypeVar("_Notice", bound=Message)
 _Request = TypeVar("_Request", bound=Request[Any])
 _Result = TypeVar("_Result", bound=Result)
@@ -45,6 +50,9 @@ class Link(Handlers):
         self.is_open = True
         self._serial = count()
         self._pending: dict[int, Future[Any]] = {}
+        self._age_wall_s = 0.0
+        self._owed: dict[int, float] = {}
+        """The other end's requests that have no reply yet, and the link's age by which each must have one."""
 
     def send(self, message: Message) -> None:
         if self.is_open:
@@ -58,6 +66,11 @@ class Link(Handlers):
         else:
             reply.fail(Unavailable())
         return reply
+
+    def is_stuck_after(self, wall_s: float) -> bool:
+        """Count more time in which this end was running. Return whether it has now kept a request waiting too long."""
+        self._age_wall_s += wall_s
+        return bool(self._owed) and min(self._owed.values()) < self._age_wall_s
 
     def close(self) -> None:
         """Send and take nothing more, and fail the requests that have no reply."""
@@ -82,6 +95,7 @@ class Link(Handlers):
 
     async def _reply(self, asked: Asked) -> None:
         reply = Replied(asked.call, is_unsure=True)
+        self._owed[asked.call] = self._age_wall_s + asked.request.patience_wall_s
         try:
             reply = Replied(asked.call, await self._handlers[_tag(asked.request)](asked.request))
         except Deposed:
@@ -90,7 +104,20 @@ class Link(Handlers):
             pass
         except Exception as error:
             reply = Replied(asked.call, bug=Bug.of(error))
+        del self._owed[asked.call]
         self.send(reply)
+
+
+async def in_time(clock: Clock, until_s: float, reply: Future[_Any]) -> _Any | None:
+    """Return a request's result, or None if it has none by `until_s`."""
+    if not reply.done:
+        over: Future[None] = Future()
+        reply.when_done(partial(over.resolve, None))
+        clock.at(max(until_s, clock.now()), partial(over.resolve, None))
+        await over
+    with suppress(Unavailable):
+        return reply.result() if reply.done else None
+    return None
 
 
 def _tag(message: Message | type[Message]) -> object:

@@ -3,7 +3,7 @@
 Every write, plan, telecommand and event passes through the sequencer, in the order of its shard's stream.
 """
 
-from typing import TYPE_CHECKING, Any, Generic, TypeVar, Union
+from typing import TYPE_CHECKING, Any, ClassVar, Generic, TypeVar, Union
 
 from overfly.ground.bugs import Bug
 from overfly.ground.estimation.stores import RoomTaken
@@ -11,7 +11,7 @@ from overfly.ground.network import messages as msg
 from overfly.ground.network.stations import StationNews
 from overfly.ground.network.tickets import Ticket
 from overfly.ground.records.schema import LiveJob
-from overfly.ground.stream.changes import AnyChange
+from overfly.ground.stream.changes import AnyChange, EvidenceRecalled
 from overfly.model.codec import Message
 from overfly.model.history import JobHistory
 from overfly.model.incident import Failure
@@ -20,6 +20,7 @@ from overfly.model.messages import Telecommand, Telemetry
 from overfly.model.plan import CommandRoute, Plan, PlanRequest, Progress
 from overfly.model.principal import Principal
 from overfly.model.refusals import Refusal
+from overfly.model.timeouts import HUNG_WALL_S
 
 # Results
 
@@ -49,12 +50,33 @@ class Requests(Message, frozen=True):
     requests: tuple[PlanRequest, ...]
 
 
-Result = Verdict | Outcome | Answered | Found | Requests | None
+class Followed(Message, frozen=True):
+    """A job as its controller last saw it saved."""
+
+    record: JobRecord
+    revision: int
+
+
+class Account(Message, frozen=True):
+    """What a shard has kept from the term before: its settled jobs, and its evidence about failed nodes."""
+
+    jobs: tuple[Followed, ...]
+    evidence: EvidenceRecalled
+
+
+Result = Account | Verdict | Outcome | Answered | Found | Requests | None
 _Result = TypeVar("_Result", bound=Result)
 
 
 class Request(Message, Generic[_Result], frozen=True):
     """A message that is answered with a result of the given type."""
+
+    patience_wall_s: ClassVar[float] = HUNG_WALL_S
+    """If the sequencer has not answered for this long, the stream is stuck."""
+
+
+QUEUED_WALL_S = 30 * HUNG_WALL_S
+"""The patience of a request that queues for the planners."""
 
 
 # From a shard, about a new job
@@ -72,6 +94,7 @@ class TakeTurn(Request[Verdict | Answered], frozen=True):
     The verdict is no, at once, if the queue is full. A try whose ticket has been overtaken gets its answer instead.
     """
 
+    patience_wall_s: ClassVar[float] = QUEUED_WALL_S
     key: str
     who: Principal
     is_urgent: bool
@@ -94,6 +117,7 @@ class EndTurn(Message, frozen=True):
 class PlanJob(Request[Outcome | Answered], frozen=True):
     """Asks for the first plan of a job whose turn it is. The shard must then `Save` it or `Revert` it."""
 
+    patience_wall_s: ClassVar[float] = QUEUED_WALL_S
     job: Job
     start_s: float
     due_s: float
@@ -134,6 +158,7 @@ class Undecided(Message, frozen=True):
 class PlanRepair(Request[Outcome], frozen=True):
     """Asks for a new plan that delivers by `by_s`. Once a planner is free, the sequencer sends `AskRepair`."""
 
+    patience_wall_s: ClassVar[float] = QUEUED_WALL_S
     key: str
     by_s: float
     is_trial: bool
@@ -205,6 +230,10 @@ class Fenced(Message, frozen=True):
     deeds: tuple[Deed, ...]
 
 
+class AwaitDeeds(Request[None], frozen=True):
+    """Is answered once all the deeds that came before it have been done."""
+
+
 class SetBack(Message, frozen=True):
     """Says that the nodes in `about` have set a job back, by a cause that has struck since `from_s`."""
 
@@ -238,8 +267,12 @@ class Unfollow(Message, frozen=True):
 # From the sequencer
 
 
+class AskAccount(Request[Account], frozen=True):
+    """A new sequencer's first message to a shard of the term before."""
+
+
 class Inherited(Message, frozen=True):
-    """Hands over a job of an earlier term. Its controller waits for `Begin`."""
+    """Hands over a job as it is saved. It gets a new controller, which waits for `Begin`."""
 
     record: JobRecord
     live: LiveJob
@@ -248,6 +281,9 @@ class Inherited(Message, frozen=True):
 
 class Begin(Message, frozen=True):
     """Says that the ledger has been rebuilt, and that every inherited job has been handed over."""
+
+    gone: tuple[str, ...] = ()
+    """The jobs in the shard's account that the records do not have."""
 
 
 class Call(Request[Answered], frozen=True):

@@ -42,6 +42,7 @@ _LEVELS = {
     ),
     "shard_lost": "error",
     "shard_replaced": "info",
+    "shard_resumed": "info",
 }
 _ERROR_KINDS = (
     "crash",

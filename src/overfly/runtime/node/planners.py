@@ -393,6 +393,7 @@ class PlannerPool:
         finally:
             for watch in watching:
                 watch.cancel()
+            channel.close()
         self._spares = [spare for spare in self._spares if spare is not worker]
         if worker.is_dismissed:
             return self._requeue(worker)

@@ -42,6 +42,7 @@ from overfly.runtime.etcd.owner import Owner
 from overfly.runtime.joiners import HostVersions
 from overfly.runtime.layout import Deployment
 from overfly.runtime.migrations.folders import upgrade_files
+from overfly.runtime.migrations.lending import BORROWING, lend_one_worker
 from overfly.runtime.node.disk_errors import DISK_ERROR, ending_for_disk_errors
 from overfly.runtime.node.lending import Borrower, Lender, sites_apart
 from overfly.runtime.node.planners import PlannerPool, start_fork_server
@@ -53,11 +54,13 @@ from overfly.runtime.node.ports import (
     crash_on_loop_errors,
 )
 from overfly.runtime.node.records_proxy import RecordsProxy
-from overfly.runtime.node.shard_process import prepare_shards
+from overfly.runtime.node.shard_process import ShardProcessHost
 from overfly.runtime.node.shards import ForkedShards
 from overfly.runtime.node.site_folder import check_site, name_site
 from overfly.runtime.node.stand_in import start_stand_in
 from overfly.runtime.node.step_processes import StepProcesses, fork_step_processes
+from overfly.runtime.node.summoner import Summoner
+from overfly.runtime.node.terrestrial import FROM_SHARD, OFFER, SUMMONS
 from overfly.runtime.overrun import OverrunWatch
 from overfly.runtime.stats import NodeStats, Stat
 from overfly.runtime.supervision import raise_priority
@@ -101,7 +104,7 @@ class NodeProcess:
             # Every job depends on a control site, so give sites a higher CPU priority than satellites.
             raise_priority()
             fork_server = start_fork_server(
-                planner, prepare_shards(self._deployment, self._name, self._contacts)
+                planner, ShardProcessHost(self._deployment, self._name, self._contacts).run
             )
             # Only a cluster marks its sites as new. On one host the clock waits for them, so any delay is a fault.
             is_new = note_first_start(folder / RECORDS_FOLDER)
@@ -150,8 +153,12 @@ class NodeProcess:
             await asyncio.open_unix_connection(sock=api_process), host.witness.note_commit
         )
         host.listeners.append(self._note_loss)
-        host.planners = pool = PlannerPool(fork_server, host.log, partial(self._count, Stat.WORKER_CRASHES))
-        host.shards = self._shards = ForkedShards(host, fork_server, partial(self._count, Stat.LAGS))
+        new_pool = partial(PlannerPool, fork_server, host.log, partial(self._count, Stat.WORKER_CRASHES))
+        host.planners = pool = new_pool()
+        host.network.on_stream[BORROWING] = partial(lend_one_worker, new_pool)
+        self._shards = ForkedShards(host, fork_server, partial(self._count, Stat.LAGS))
+        host.shards = summoner = Summoner(host)
+        host.network.on_stream |= {SUMMONS: self._shards.answer, FROM_SHARD: summoner.answer}
         await _or_crash(
             host,
             self._hear_api_process(proxy, host),
@@ -197,8 +204,10 @@ class NodeProcess:
             return other in sites and host.link_faults.cut(self._name, other)
 
         borrower = Borrower(pool, is_cut_from, host.log)
-        lender = Lender(pool, host.network.offer, lambda site: core.claims_term or is_cut_from(site))
-        host.network.on_offer = borrower.hear
+        lender = Lender(
+            pool, partial(host.network.open, OFFER), lambda site: core.claims_term or is_cut_from(site)
+        )
+        host.network.on_stream[OFFER] = borrower.hear
         await self._start(host, core)
         await asyncio.gather(
             self._beat(host, core),

@@ -1,54 +1,51 @@
-"""The process of one shard. It ends with its stream, and has nothing to clean up."""
+"""The process of one shard. It calls each sequencer that summons it, ends with its site, and cleans nothing up."""
 
+import asyncio
 import os
 import socket
 import sys
 import traceback
 from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
 from typing import NoReturn
 
 import uvloop
 
-from overfly.aio.rpc import Message
+from overfly.aio.rpc import Channel, Message
 from overfly.contacts.plan import ContactPlan
 from overfly.ground.site import shard_core
-from overfly.ground.stream.messages import Log, ToShard
+from overfly.ground.stream.messages import ToShard
 from overfly.model.timeouts import BEAT_WALL_S, ROUND_WALL_S
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.layout import Deployment
 from overfly.runtime.node.ports import crash_on_loop_errors
+from overfly.runtime.node.shard_messages import Crashed, Lagged, Overran, Ping, Started, Summons
 from overfly.runtime.node.shard_stream import ShardStream
+from overfly.runtime.node.terrestrial import FROM_SHARD, open_stream
 from overfly.runtime.overrun import OverrunWatch
+from overfly.runtime.radio.link_faults import LinkFaults
+from overfly.security.identity import Identity
+from overfly.security.rejections import Rejections
 from overfly.security.trust import sealing_key
 
 
-class Started(Message, frozen=True):
-    """A shard's first message."""
-
-    pid: int
-
-
-class Lagged(Message, frozen=True):
-    """Says that the shard's timers have been late, by so many of the governor's rounds."""
-
-    rounds: float
-
-
-class Ping(Message, frozen=True):
-    """A shard sends this straight back."""
-
-
-class Crashed(Message, frozen=True):
-    """The last message of a shard that has met a bug."""
-
-    error: str
-
-
 class ShardProcessHost:
-    def __init__(self, deployment: Deployment, site: str) -> None:
+    """It is made before the shard is forked, which then opens no file. So a full disk cannot stop a shard."""
+
+    def __init__(self, deployment: Deployment, site: str, contacts: ContactPlan) -> None:
         self.name, self.sealing_key = site, sealing_key(deployment.secret)
+        self._fleet, self._contacts = deployment.fleet, contacts
         self.clock = MissionClock.open(deployment.folders.clock)
-        self.stream = ShardStream(self.clock, ToShard | Ping)
+        identity = Identity(deployment.credentials, site, Rejections(lambda *_, **__: None))
+        assert identity.calling  # That reads the keys.
+        self._call = partial(open_stream, identity, deployment.layout.addresses("terrestrial"), FROM_SHARD)
+        self._link_faults = LinkFaults(deployment.folders.link_faults, deployment.fleet)
+        self._site = ShardStream(self.clock, Summons | Ping)
+        self._sequencer = ShardStream(self.clock, ToShard)
+        self._peers_frozen_s = 0.0
+        """For how long earlier sequencers were paused."""
+        self._following: asyncio.Task[None] | None = None
 
     @property
     def speed(self) -> float:
@@ -56,13 +53,13 @@ class ShardProcessHost:
 
     @property
     def frozen_s(self) -> float:
-        """A shard hears nothing while its site is paused, so that counts too."""
-        return self.clock.frozen_s + self.stream.peer_frozen_s
+        """A shard hears nothing while its sequencer is paused, so that counts too."""
+        return self.clock.frozen_s + self._peers_frozen_s + self._sequencer.peer_frozen_s
 
     @property
     def behind_s(self) -> float:
         """The sequencer says something at every heartbeat, so a longer silence shows that it is behind."""
-        return max(self.stream.lag_s, self.now() - self.stream.sent_s - BEAT_WALL_S * self.speed)
+        return max(self._sequencer.lag_s, self.now() - self._sequencer.sent_s - BEAT_WALL_S * self.speed)
 
     def now(self) -> float:
         return self.clock.now()
@@ -70,51 +67,68 @@ class ShardProcessHost:
     def at(self, time_s: float, callback: Callable[[], None]) -> None:
         self.clock.at(time_s, callback)
 
+    def end(self) -> None:
+        os._exit(0)
+
     def crash(self, error: BaseException) -> NoReturn:
         try:
             print(f"A shard of {self.name} crashed at {self.now():.1f} s:", file=sys.stderr)
             traceback.print_exception(error)
             sys.stderr.flush()
-            self.stream.send(Crashed(repr(error)))
-            self.stream.flush()
+            self._site.send(Crashed(repr(error)))
+            self._site.flush()
         finally:
             os._exit(1)
 
+    def run(self, connection: socket.socket) -> None:
+        """Become a shard, in a forked process that has this connection to its site."""
+        uvloop.run(self._run(connection))
 
-def prepare_shards(
-    deployment: Deployment, site: str, contacts: ContactPlan
-) -> Callable[[socket.socket], None]:
-    """Return what a forked process calls to become a shard. It opens no file, so a full disk cannot stop it."""
-    host, fleet = ShardProcessHost(deployment, site), deployment.fleet
-    stream = host.stream
-
-    def report(lag_s: float, jobs: list[str]) -> None:
-        stream.send(
-            Log("failure", {"kind": "overrun", "about": [site], "jobs": jobs, "lag_s": round(lag_s, 1)})
-        )
-
-    def count(rounds: float) -> None:
-        stream.send(Lagged(rounds))
-
-    def watch_backlog() -> None:
-        """A queue makes no timer late, so it is counted as a lag by itself."""
-        if stream.lag_s > fleet.policy.queue.slow_clock_backlog_s:
-            count(1)
-        host.at(host.now() + ROUND_WALL_S * host.speed, watch_backlog)
-
-    async def run(connection: socket.socket) -> None:
-        crash_on_loop_errors(host.crash)
-        stream.send(Started(os.getpid()))
+    async def _run(self, connection: socket.socket) -> None:
+        crash_on_loop_errors(self.crash)
+        site, fleet = self._site, self._fleet
+        site.send(Started(os.getpid()))
         try:
-            core = shard_core(host, fleet, contacts, stream.send)
-            host.clock.notice_freezes(ROUND_WALL_S)
-            jobs, has_slots = core.jobs.controllers.keys, site in fleet.working_stations
-            OverrunWatch(host.clock, fleet.settings, jobs, report, count, on_ground=True, has_slots=has_slots)
-            watch_backlog()
-            await stream.run(
-                connection, lambda word: (stream.send if isinstance(word, Ping) else core.link.receive)(word)
+            self._core = core = shard_core(self, fleet, self._contacts)
+            self.clock.notice_freezes(ROUND_WALL_S)
+            OverrunWatch(
+                self.clock,
+                fleet.settings,
+                core.jobs.controllers.keys,
+                lambda lag_s, jobs: site.send(Overran(lag_s, jobs)),
+                lambda rounds: site.send(Lagged(rounds)),
+                on_ground=True,
+                has_slots=self.name in fleet.working_stations,
             )
+            self._watch_backlog()
+            await site.run(await asyncio.open_unix_connection(sock=connection), self._hear_site)
         except Exception as error:
-            host.crash(error)
+            self.crash(error)
 
-    return lambda connection: uvloop.run(run(connection))
+    def _watch_backlog(self) -> None:
+        """A queue makes no timer late, so it is counted as a lag by itself."""
+        if self._sequencer.is_open and self._sequencer.lag_s > self._fleet.policy.queue.slow_clock_backlog_s:
+            self._site.send(Lagged(1))
+        self.at(self.now() + ROUND_WALL_S * self.speed, self._watch_backlog)
+
+    def _hear_site(self, word: Message) -> None:
+        if not isinstance(word, Summons):
+            return self._site.send(word)
+        if self._following:
+            self._following.cancel()
+        self._sequencer.close()
+        self._following = asyncio.create_task(self._follow(word))
+
+    async def _follow(self, summons: Summons) -> None:
+        self._peers_frozen_s += self._sequencer.peer_frozen_s
+        is_cut = partial(self._link_faults.cut, self.name, summons.leader)
+        self._sequencer = stream = ShardStream(self.clock, ToShard, is_cut)
+        try:
+            link = self._core.attach(stream.send)
+            with suppress(OSError):
+                connection = await self._call(summons.leader)
+                Channel(connection, None).send(summons)
+                await stream.run(connection, link.receive)
+            self._core.detach()
+        except Exception as error:
+            self.crash(error)

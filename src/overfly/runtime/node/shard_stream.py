@@ -1,27 +1,29 @@
-"""Carries the stream between a site and one of its shards over a socket, with one write for each turn of the loop.
+"""Carries a stream between a site and a shard over a connection, with one write for each turn of the loop.
 
 Nothing is ever skipped. A message that cannot be read raises, and so ends the process, which is then replaced.
 """
 
 import asyncio
-import socket
+import math
 from collections.abc import Callable
 from typing import Any
 
 from msgspec import Raw
 
-from overfly.aio.rpc import Channel, Message
+from overfly.aio.rpc import Channel, Message, Streams
 from overfly.model import codec
 from overfly.model.ports import NodeClock
 
 _Batch = tuple[float, float, Raw]
+_DRIFT = 0.002
+"""The least time that a batch seems to take may grow by this share of the time that passes."""
 
 
 class ShardStream:
     """One end. Each batch bears its sender's time, and for how long that has been paused since the stream began."""
 
-    def __init__(self, clock: NodeClock, receives: Any) -> None:
-        self._clock, self._kinds = clock, list[receives]
+    def __init__(self, clock: NodeClock, receives: Any, is_cut: Callable[[], bool] = bool) -> None:
+        self._clock, self._kinds, self._is_cut = clock, list[receives], is_cut
         self._channel: Channel[_Batch] | None = None
         self._unsent: list[Raw] = []
         self.is_open = True
@@ -31,6 +33,8 @@ class ShardStream:
         self._frozen_before_s = clock.frozen_s
         self.lag_s = 0.0
         """For how long the latest batch had waited to be read."""
+        self._least_s = math.inf
+        """How long a batch seems to take that does not wait: the network's delay, and the difference of two clocks."""
 
     def send(self, message: Message) -> None:
         if self.is_open:
@@ -38,13 +42,16 @@ class ShardStream:
             if len(self._unsent) == 1:
                 asyncio.get_running_loop().call_soon(self.flush)
 
-    async def run(self, connection: socket.socket, hear: Callable[[Message], None]) -> None:
-        """Pass each message that comes to `hear`, until either end has closed the stream."""
-        self._channel = channel = await Channel[_Batch].open(connection, _Batch)
+    async def run(self, connection: Streams, hear: Callable[[Message], None]) -> None:
+        """Pass each message that comes to `hear`, until either end has closed the stream or a fault has cut it."""
+        self._channel = channel = Channel[_Batch](connection, _Batch)
         self.flush()
-        while self.is_open and (batch := await channel.receive()):
-            self.sent_s, self.peer_frozen_s, messages = batch
-            self.batches, self.lag_s = self.batches + 1, max(0.0, self._clock.now() - self.sent_s)
+        while self.is_open and (batch := await channel.receive()) and not self._is_cut():
+            sent_s, self.peer_frozen_s, messages = batch
+            now_s = self._clock.now()
+            self._least_s = min(now_s - sent_s, self._least_s + _DRIFT * (now_s - self.sent_s - self.lag_s))
+            self.batches, self.sent_s = self.batches + 1, sent_s + self._least_s
+            self.lag_s = now_s - self.sent_s
             for message in codec.decode_bare(memoryview(messages), self._kinds):
                 hear(message)
         self.close()

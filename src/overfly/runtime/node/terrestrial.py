@@ -7,8 +7,8 @@
 - A plain station may have been taken over. So its messages have a largest size, only one long one is gathered at a
   time, and it has only a few connections. The newest always wins, since an older one may be dead.
 - Both ends drop a connection as soon as they find that a fault has cut them apart.
-- A connection may instead become a two-way stream, which is how a site is offered planner workers, and how it asks a
-  station how far the job records had got. A host that only plans may call to make its offer, and any host
+- A connection may instead become a two-way stream, which is how a site is offered planner workers, reaches its shards,
+  and asks a station how far the job records had got. A host that only plans may call to make its offer, and any host
   to fetch the contact plan.
 """
 
@@ -22,7 +22,8 @@ from functools import partial
 
 from overfly.aio.frames import LENGTH_BYTES, frame, read_frame
 from overfly.aio.rpc import Streams
-from overfly.model.timeouts import CALL_WALL_S, POLL_WALL_S
+from overfly.model import codec
+from overfly.model.timeouts import CALL_WALL_S, POLL_WALL_S, SILENT_WALL_S
 from overfly.runtime.etcd.witnesses import Witness
 from overfly.runtime.radio.context import tell
 from overfly.security.identity import Address, Handler, Identity
@@ -39,15 +40,12 @@ MAX_CONNECTIONS = 8
 TURN_WALL_S = 0.003
 """How long the messages on one of them may keep the loop in one turn. The rest wait in the socket."""
 
-_USER_TIMEOUT_WALL_MS = 3000
-"""How long sent data may go unacknowledged before the connection is dropped (the TCP user timeout, RFC 5482).
-
-Without it, TCP's exponential backoff would keep a connection silent long after a partition has healed.
-"""
 _SERVICE = "terrestrial"
-OFFER = b"planners"
+OFFER, SUMMONS, FROM_SHARD = (codec.encode([purpose]) for purpose in ("planners", "summons", "shard"))
+"""The purposes of a control site's streams. A release that lacks one skips it, as a message of an unknown kind."""
 CONTACTS = b"contacts"
 _WITNESS = b"witness"
+_PURPOSE_BYTES = 16
 
 
 class _Peer:
@@ -69,6 +67,17 @@ def _write(writer: asyncio.StreamWriter, message: bytes) -> None:
     for start in range(0, max(len(message), 1), LONG_BYTES):
         if not writer.is_closing():
             writer.write((b"" if start else length) + message[start : start + LONG_BYTES])
+
+
+def drop_if_unacknowledged(writer: asyncio.StreamWriter, wall_s: float) -> None:
+    """Have a connection dropped if sent data goes unacknowledged for so long (the TCP user timeout, RFC 5482).
+
+    Without it, TCP's exponential backoff would keep a connection silent long after a partition has healed.
+    """
+    if not writer.is_closing():
+        writer.get_extra_info("socket").setsockopt(
+            socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, round(1000 * wall_s)
+        )
 
 
 async def _call(identity: Identity, addresses: Mapping[str, Address], station: str) -> Streams:
@@ -109,7 +118,8 @@ class Terrestrial:
         """Each station's connection for short messages, and that for long ones."""
         self.long_bytes = Counter[str]()
         """How many bytes of long messages have come from each station, whether or not their message is whole."""
-        self.on_offer: Handler | None = None
+        self.on_stream: dict[bytes, Handler] = {}
+        """Who takes the streams of each purpose."""
         self.has_retired: Callable[[str], bool] = lambda _: False
         self.on_contacts: Handler | None = None
         self.witness: Witness | None = None
@@ -125,7 +135,7 @@ class Terrestrial:
         return not self.has_retired(str(caller)) and (
             caller in self._addresses
             or self.on_contacts is not None
-            or (self.on_offer is not None and is_planning_host(str(caller)))
+            or (OFFER in self.on_stream and is_planning_host(str(caller)))
         )
 
     def tell(self, station: str, message: bytes) -> None:
@@ -146,15 +156,12 @@ class Terrestrial:
             if peer.task is None:
                 peer.task = asyncio.create_task(self._keep(peer, station))
 
-    async def offer(self, site: str) -> Streams:
-        """Open a stream to a site's `on_offer`. Raises OSError if the site cannot be reached."""
-        return await self._open(site, OFFER)
-
     async def call_witness(self, station: str) -> Streams:
         """Open a stream to a station's `witness`. Raises OSError if the station cannot be reached."""
-        return await self._open(station, _WITNESS)
+        return await self.open(_WITNESS, station)
 
-    async def _open(self, station: str, purpose: bytes) -> Streams:
+    async def open(self, purpose: bytes, station: str) -> Streams:
+        """Open a stream to a station's `on_stream`. Raises OSError if the station cannot be reached."""
         if self._cut(self._name, station):
             raise ConnectionRefusedError
         return await open_stream(self._identity, self._addresses, purpose, station)
@@ -168,9 +175,8 @@ class Terrestrial:
                 peer.clear()
                 await asyncio.sleep(POLL_WALL_S)
                 continue
+            drop_if_unacknowledged(peer.writer, 3 * SILENT_WALL_S)
             if not peer.writer.is_closing():
-                connection = peer.writer.get_extra_info("socket")
-                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _USER_TIMEOUT_WALL_MS)
                 while peer.waiting:
                     _write(peer.writer, peer.waiting.popleft())
             peer.clear()
@@ -216,9 +222,7 @@ class Terrestrial:
         if sender not in self._addresses:
             purpose = None
             with suppress(TimeoutError):
-                purpose = await asyncio.wait_for(
-                    read_frame(reader, max(len(OFFER), len(CONTACTS))), CALL_WALL_S
-                )
+                purpose = await asyncio.wait_for(read_frame(reader, _PURPOSE_BYTES), CALL_WALL_S)
             if purpose == CONTACTS and self.on_contacts:
                 return await self.on_contacts(sender, reader, writer)
             if not is_planning_host(sender):
@@ -227,7 +231,7 @@ class Terrestrial:
                 return self._identity.reject(
                     _SERVICE, sender, "a host that only plans may only offer planners"
                 )
-            return await self._hear_offer(sender, reader, writer)
+            return await self._take_stream(OFFER, sender, (reader, writer))
         callers = self._callers[sender]
         callers.append(reader)
         if len(callers) > MAX_CONNECTIONS and sender not in self._sites:
@@ -238,13 +242,11 @@ class Terrestrial:
             if reader in callers:
                 callers.remove(reader)
 
-    async def _hear_offer(
-        self, sender: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
-    ) -> None:
+    async def _take_stream(self, purpose: bytes, sender: str, streams: Streams) -> None:
         if sender not in self._sites and not is_planning_host(sender):
-            self._identity.reject(_SERVICE, sender, "a plain station may not lend planners")
-        elif self.on_offer is not None:
-            await self.on_offer(sender, reader, writer)
+            self._identity.reject(_SERVICE, sender, "a plain station has no planners or shards")
+        elif purpose in self.on_stream:
+            await self.on_stream[purpose](sender, *streams)
 
     async def _take_messages(
         self, sender: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
@@ -261,8 +263,8 @@ class Terrestrial:
                 return
             if message == CONTACTS:
                 return await self.on_contacts(sender, reader, writer) if self.on_contacts else None
-            if message == OFFER:
-                return await self._hear_offer(sender, reader, writer)
+            if len(message) <= _PURPOSE_BYTES and message in self.on_stream:
+                return await self._take_stream(message, sender, (reader, writer))
             # An exception in the core must crash the node, and not just this task.
             if sender in self._sites:
                 asyncio.get_running_loop().call_soon(self._hear, sender, message)

@@ -13,6 +13,7 @@ from overfly.model.errors import OverflyError
 NAMES = (
     "main_job",
     "overload",
+    "change_of_leader",
     "paper_day",
     "cloud",
     "alternatives",

@@ -72,7 +72,9 @@ async def _play(deployment: Deployment, held: ExitStack, args: argparse.Namespac
             await supervisor.kill(leader)
             killed_s = supervisor.clock.now()
             waits = await _waits_wall_s(url, deployment.token, [smallest | {"key": key} for key in own])
-            print(f"Without {leader}, the shards admitted after {', '.join(f'{wait:.2f}' for wait in waits)} s.")
+            print(
+                f"Without {leader}, the shards admitted after {', '.join(f'{wait:.2f}' for wait in waits)} s."
+            )
             _show_events(folders, killed_s)
             await supervisor.revive(leader)
 

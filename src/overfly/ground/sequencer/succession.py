@@ -109,12 +109,12 @@ class Succession:
             return
         state = self._state
         self._host.log("shard_lost", **lost.for_log(), how=how)
-        self._note_lost_tries(lost)
         self._seats.avoid(lost.seat.site)
         heir = self._shards.start(lost.number, state.term, self._seats.site_for(lost.number))
         heir.undecided_s = lost.undecided_s
         if not self._has_begun:
             return lost.close()
+        self._note_lost_tries(lost)
         heir.brief(state.so_far())
         self._seats.record()
         lost.close()

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.contacts.plan import ContactPlan
-from overfly.contacts.routes import Router
+from overfly.contacts.routes import HOP_CHARGE_S, Router
 from overfly.model.fleet import GROUND
 from tests.fleets import kestrel, kestrel_contacts, small, small_contacts
 
@@ -108,3 +108,21 @@ def test_a_cone_loses_no_way_up_in_a_large_fleet():
     arrival_s = router.from_ground(1234.5, avoid).arrival_s
     for name in set(kestrel().names) - avoid - {station.name for station in kestrel().stations}:
         assert router.to_satellite(name, 1234.5, avoid).route[-1].end_s == arrival_s[kestrel().index[name]]
+
+
+def test_ways_up_through_a_cone_can_be_flown_and_cost_no_more_in_all():
+    rng, router = random.Random(1), Router(kestrel(), kestrel_contacts())
+    avoid = set(rng.sample(kestrel().names, 40))
+    names = [satellite.name for satellite in kestrel().satellites if satellite.name not in avoid]
+    ways = [router.to_satellite(name, 1234.5, avoid) for name in names]
+    for way in ways:
+        sender, ready_s = way.station, 1234.5
+        for hop in way.route:
+            assert sender not in avoid and hop.start_s >= ready_s
+            assert kestrel_contacts().around(sender, hop.to, hop.start_s, hop.end_s + GUARDS.command_guard_s)
+            sender, ready_s = hop.to, hop.end_s + GUARDS.hop_guard_s
+
+    def cost_s(some):
+        return sum(way.route[-1].end_s + HOP_CHARGE_S * len(way.route) for way in some)
+
+    assert cost_s(ways) <= cost_s(map(router.from_ground(1234.5, avoid).command_route, names))

@@ -15,6 +15,7 @@ from functools import lru_cache
 import numpy as np
 from numpy.typing import NDArray
 
+from overfly.contacts.cone import mark_cone
 from overfly.contacts.frontier import new_frontier
 from overfly.contacts.plan import MAX_LOOKAHEAD_S, ContactPlan, SearchTable
 from overfly.contacts.search import (
@@ -26,7 +27,6 @@ from overfly.contacts.search import (
     EVERY_SATELLITE,
     MARK,
     UNREACHED,
-    mark_cone,
     search,
 )
 from overfly.contacts.table import tabulate
@@ -35,11 +35,6 @@ from overfly.model.plan import CommandRoute, Hop, Route
 from overfly.orbits.kernel import Floats
 
 HOP_CHARGE_S = 15.0
-_FIRST_CONE_S, _LAST_CONE_S = 150, 2400
-"""The shortest and longest time spans for which a command's route is sought only among nodes near its destination.
-
-If the longest finds no route, the whole fleet is searched. See `search.mark_cone`.
-"""
 _NOBODY = np.empty(0, np.int64)
 
 
@@ -145,28 +140,24 @@ class Router:
     def _search_cone(self, goal: int, at_s: float, avoided: NDArray[np.int64]) -> bool:
         """Search for the best route from the ground to `goal`, using only the nodes that can reach `goal` soon.
 
-        The time allowed grows until it is sure to include the best route. Return whether that route was found, in
-        which case `_trace` can read it.
+        The cone grows until it is sure to include the best route. Return whether that route was found, in which case
+        `_trace` can read it.
         """
-        labels, span_s = self._labels, _FIRST_CONE_S
+        labels, cost_s = self._labels, float(at_s)
         first, peer, start_s, end_s, _, _, longest_s = self._near_table(at_s).contacts
-        while span_s <= _LAST_CONE_S:
+        while True:
             labels.searches += 1
-            by_s = at_s + span_s
-            grounded = mark_cone(
+            by_s = mark_cone(
                 first, peer, start_s, end_s, longest_s,
                 self._command_guards, len(self._fleet.satellites), avoided, labels.numbers, labels.times,
-                labels.searches, goal, float(at_s), float(by_s),
+                labels.searches, goal, float(at_s), cost_s,
             )  # fmt: skip
-            if not grounded or goal != self._search(
-                ANY_STATION, goal, at_s, by_s, 0, avoided, labels.searches
-            ):
-                span_s *= 2
+            if by_s == math.inf:
+                return False
+            if goal != self._search(ANY_STATION, goal, at_s, by_s, 0, avoided, labels.searches):
+                cost_s = 2 * by_s - at_s
             elif (cost_s := labels.times[goal, COST_S]) <= by_s:
                 return True
-            else:
-                span_s = math.ceil(cost_s - at_s)
-        return False
 
     def _search(
         self,

@@ -3,12 +3,7 @@
 Nodes are settled in order of arrival time plus a cost per hop. Two things keep a short search cheap. A settled node's
 contacts are read only a few minutes ahead at a time. And each node's label carries the number of the search that
 wrote it, so the labels need no clearing between searches.
-
-A search that starts from every station would cover half the fleet before it reached one particular satellite. So a
-backward search first marks that satellite's *cone*: the few nodes from which a control bundle could reach it soon.
 """
-
-import heapq
 
 import numpy as np
 from numpy.typing import NDArray
@@ -121,52 +116,3 @@ def search(
 @kernel
 def _key(span_s: float) -> int:
     return int(span_s / _ROUNDING_S)
-
-
-@kernel
-def mark_cone(
-    first: Ints,
-    peer: Ints,
-    start_s: Floats,
-    end_s: Floats,
-    longest_s: float,
-    guards: Floats,
-    satellites: int,
-    avoided: NDArray[np.int64],
-    labels: NDArray[np.int64],
-    times: Floats,
-    number: int,
-    goal: int,
-    at_s: float,
-    by_s: float,
-) -> bool:
-    """Search backward from `goal` for the nodes from which a control bundle could reach it between `at_s` and `by_s`.
-
-    Set each such node's CONE to `number`, and its LATEST_S to the latest time at which the bundle may arrive at that
-    node. Return whether a station is among them.
-
-    The search reads a node's outgoing contacts as if they were incoming. That is valid because the two directions of
-    a contact differ only in rate, and a control bundle's transmission time is taken to be zero.
-    """
-    for node in avoided:
-        labels[node, CONE], times[node, LATEST_S] = number, np.inf
-    labels[goal, CONE], times[goal, LATEST_S] = number, by_s
-    queue, grounded = [(-by_s, goal)], goal >= satellites
-    while queue:
-        key, node = heapq.heappop(queue)
-        if -key != times[node, LATEST_S] or node >= satellites:
-            continue
-        for row in range(
-            first_row_from(start_s, first[node], first[node + 1], at_s - longest_s), first[node + 1]
-        ):
-            opens_s = start_s[row] + guards[OPEN_GUARD_S]
-            if opens_s > -key:
-                break
-            sender, leaves_s = np.int64(peer[row]).item(), min(-key, end_s[row] - guards[CLOSE_GUARD_S])
-            latest_s = leaves_s - (guards[HOP_GUARD_S] if sender < satellites else 0.0)
-            is_later = labels[sender, CONE] != number or latest_s > times[sender, LATEST_S]
-            if is_later and opens_s <= leaves_s and at_s <= latest_s:
-                labels[sender, CONE], times[sender, LATEST_S] = number, latest_s
-                grounded |= sender >= satellites
-                heapq.heappush(queue, (-latest_s, sender))
-    return grounded

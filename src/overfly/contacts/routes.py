@@ -105,12 +105,12 @@ class Router:
         """Return the route that gets a command from any station to satellite `name` first, or None if there is none."""
         if name in avoid:
             return None
-        node, avoided = self._fleet.index[name], self._numbers(avoid)
-        if self._search_cone(node, at_s, avoided) or node == self._search(
-            ANY_STATION, node, at_s, math.inf, 0, avoided
-        ):
-            return CommandRoute(*self._trace(node))
-        return None
+        node = self._fleet.index[name]
+        return CommandRoute(*self._trace(node)) if self._search_up(node, at_s, self._numbers(avoid)) else None
+
+    def word_s(self, node: int, at_s: float) -> float:
+        """Return when the route `to_satellite` would arrive at the node of this number, or else infinity."""
+        return self._labels.times.item(node, ARRIVAL_S) if self._search_up(node, at_s, _NOBODY) else math.inf
 
     def from_ground(
         self, at_s: float, avoid: Collection[str] = (), until_s: float | None = None, size_mb: float = 0
@@ -136,6 +136,11 @@ class Router:
         if near is None or not near.from_s <= at_s < near.renew_s or near.digest != self._plan.almanac.digest:
             near = self._near = self._plan.near(at_s)
         return near
+
+    def _search_up(self, node: int, at_s: float, avoided: NDArray[np.int64]) -> bool:
+        if self._search_cone(node, at_s, avoided):
+            return True
+        return node == self._search(ANY_STATION, node, at_s, math.inf, 0, avoided)
 
     def _search_cone(self, goal: int, at_s: float, avoided: NDArray[np.int64]) -> bool:
         """Search for the best route from the ground to `goal`, using only the nodes that can reach `goal` soon.

@@ -27,17 +27,19 @@ def ended_by_delivery(rows: Rows, problem: Problem, delivery_s: int) -> Rows:
     """Return `rows`, with each reservation of storage ending once its data is sure to have gone."""
     policy, is_open_ended = problem.policy.transfers, rows[:, tl.FLAGS] & tl.UNTIL_JOB_ENDS > 0
     nodes, ends_s = problem.ledger.resources.node[rows[:, tl.RESOURCE]], rows[:, tl.END].astype(float)
-    if not _may_wait_without_a_fault(problem.graph.job):
-        word = Router(problem.fleet, problem.contacts).from_ground(delivery_s + policy.vacate_s)
-        spare = problem.fleet.settings.spare_storage_share
-        is_small = is_open_ended & (rows[:, tl.PARTS] * (1 - spare) <= tl.FULL * spare)
-        ends_s[is_small] = np.ceil(word.arrival_s[nodes[is_small]])
     is_intermediate = is_open_ended & (rows[:, tl.PURPOSE] == tl.HOLD_INTERMEDIATE)
     ends_s[is_intermediate] = delivery_s + policy.release_s
     left_s = _left_s(rows, nodes)
     is_relayed = is_open_ended & (rows[:, tl.PURPOSE] == tl.RELAY) & (left_s > 0)
     ends_s[is_relayed] = left_s[is_relayed] + policy.relay_s
     rows[is_intermediate | is_relayed, tl.FLAGS] &= ~tl.UNTIL_JOB_ENDS
+    if not _may_wait_without_a_fault(problem.graph.job):
+        router, spare = Router(problem.fleet, problem.contacts), problem.fleet.settings.spare_storage_share
+        is_small = rows[:, tl.PARTS] * (1 - spare) <= tl.FULL * spare
+        awaits_word = is_open_ended & is_small & ~is_intermediate & ~is_relayed
+        holders, places = np.unique(nodes[awaits_word], return_inverse=True)
+        word_s = [router.word_s(node, delivery_s + policy.vacate_s) for node in holders.tolist()]
+        ends_s[awaits_word] = np.ceil(word_s)[places]
     rows[:, tl.END] = np.clip(ends_s, rows[:, tl.START] + 1, rows[:, tl.END])
     return rows
 

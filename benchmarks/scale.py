@@ -1,6 +1,7 @@
 """Simulates and checks Kestrel at 1, 3 and 10 times its satellites, stations and jobs, and plots the figures.
 
 python -m benchmarks scale run FOLDER --times 1 3 10
+python -m benchmarks scale run FOLDER --times 1 10 --hours 24                a whole day of both
 python -m benchmarks scale run FOLDER --times 10 --hours 24 --part 11 16     only those hours' jobs of a whole day
 python -m benchmarks scale waits FOLDER/x10/record                           by hour, even while it runs
 python -m benchmarks scale plot FOLDER docs/images/scale.png
@@ -22,6 +23,7 @@ from typing import Any
 
 from benchmarks.harness import EXAMPLES, add_hours, add_part, add_seed, minutes, print_table
 from overfly.model.fleet_file import load_fleet
+from overfly.processes.usage import Usage
 from overfly.runs.events import read_events
 from overfly.runs.record import EVENTS_FOLDER, WORKLOAD
 from overfly.simulation.run import simulate
@@ -35,8 +37,8 @@ KESTREL_JOBS_AN_HOUR = 9000 / 24
 
 def measure(
     folder: Path, times: int, hours: float, part: tuple[float, float], seed: int, cores: int | None
-) -> bool:
-    """Simulate one size, save its figures, and return whether every promise held.
+) -> dict[str, Any]:
+    """Simulate and check one size, and save and return its figures.
 
     Only the jobs that arrive between the two hours of `part` are played.
     """
@@ -56,10 +58,18 @@ def measure(
     with ProcessPoolExecutor(1) as apart:  # So that its memory is free again for the check.
         figures = apart.submit(simulate_aloud, Scenario(fleet_path, jobs, faults, record), cores).result()
     print(figures, flush=True)
+    usage = Usage()
+    usage.start_sampling()
     checked = subprocess.run([sys.executable, "-m", "overfly", "check", record], check=False)
-    figures |= {"satellites": len(fleet.satellites), "promises_held": checked.returncode == 0}
+    usage.stop_sampling()
+    figures |= {
+        "satellites": len(fleet.satellites),
+        "check_wall_s": round(usage.wall_s),
+        "check_memory_mb": round(usage.peak_memory_mb),
+        "promises_held": checked.returncode == 0,
+    }
     (here / "figures.json").write_text(json.dumps(figures, indent=2))
-    return checked.returncode == 0
+    return figures
 
 
 def simulate_aloud(scenario: Scenario, cores: int | None) -> dict[str, object]:
@@ -150,5 +160,11 @@ def run(args: argparse.Namespace) -> bool:
     if args.command == "waits":
         print_waits(args.record)
         return True
-    held = [measure(args.folder, times, args.hours, args.part, args.seed, args.cores) for times in args.times]
-    return all(held)
+    sizes = [
+        measure(args.folder, times, args.hours, args.part, args.seed, args.cores) for times in args.times
+    ]
+    print_table(
+        ("", *(f"x{times}" for times in args.times)),
+        ([name, *(str(size[name]) for size in sizes)] for name in sizes[0]),
+    )
+    return all(size["promises_held"] for size in sizes)

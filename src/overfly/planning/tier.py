@@ -74,6 +74,9 @@ class Tier:
         self._number = number
         self.breadth = min(1, problem.policy.search.reference_satellites / problem.satellites) ** 0.35
         """It is under 1 in a dense fleet, where each route search costs more and good options are many."""
+        if self.breadth < 1 and not self.is_thorough:
+            # Nearly every later contact would lead to another node, and a search would so cover the fleet.
+            self.net = self.net._replace(longest_wait_s=int(self.horizon_s * self.breadth**1.5))
         self.expect(problem.now_s)
 
     @property

@@ -69,6 +69,8 @@ class Network(NamedTuple):
 
     One whose goal is on the ground goes on until it has some route.
     """
+    longest_wait_s: int
+    """No route waits longer than this at a relay for a contact to open."""
     tree: Ints
     """The result of the last search: a row for each node, with its arrival time and the hop that reached it."""
     reached: Ints
@@ -107,6 +109,7 @@ def network_for(problem: Problem, start_s: int, end_s: int) -> Network:
             repoint_s=max(1, math.ceil(problem.fleet.ground_link.repoint_s)),
         ),
         max_nodes=NEVER,
+        longest_wait_s=NEVER,
         tree=np.full((problem.ground + 1, PAID + 1), NEVER),
         reached=np.zeros(problem.ground + 2, np.int64),
         frontier=new_frontier(problem.ground + 1),

@@ -263,12 +263,13 @@ def search(
         if goal == EVERYWHERE and settled % _NODES_PER_CEILING == 0:
             ceiling = max(_worst_key(tree, usable[:satellites], 0), landing_bound)
         low = first_row_from(opens_s, first[node], first[node + 1], free_s - table.longest_s)
+        leave_by_s = min(limit_s, free_s + net.longest_wait_s) if is_relay else limit_s
         for c in range(low, first[node + 1]):
             if closes_s[c] <= free_s:
                 continue
             from_s = max(free_s, int(opens_s[c]) + net.open_guard_s)
             least = lateness(from_s, enough_s) + paid_s
-            if from_s >= limit_s or least >= min(bound, ceiling):
+            if from_s >= leave_by_s or least >= min(bound, ceiling):
                 break
             is_pass = peers[c] >= satellites
             peer = ground if is_pass and not has_lines else peers[c]

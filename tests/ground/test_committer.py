@@ -1,13 +1,15 @@
 """A change to the plans takes effect whole or not at all, and only on the plans that it was made for."""
 
+import pytest
 from msgspec.structs import replace
 
 from overfly.ground.sequencer.committer import Committer
 from overfly.ground.term import Term
 from overfly.model.plan import Plan, PlanChange, Reservations
+from overfly.resources.timelines import FULL
 from tests.fleets import small, small_contacts
 from tests.ground.one_job import PLAN
-from tests.resources.test_ledger import LINK, reserve
+from tests.resources.test_ledger import LINK, STORE, reserve
 
 
 class Replicas(list[list[Reservations]]):
@@ -73,3 +75,18 @@ def test_an_unsaved_change_is_taken_back_whole() -> None:
     assert committer.commit(change) and sorted(committer.revert("a")) == ["a", "c"]
     assert committer.ledger.held == before and not any(map(committer.is_current, change.plans))
     assert committer.commit(change)
+
+
+@pytest.mark.parametrize(("share", "fits"), [(0.3, True), (0.7, False)])
+def test_a_store_that_an_unsaved_change_has_freed_takes_only_what_fits_either_way(
+    share: float, fits: bool
+) -> None:
+    def storing(job: str, share: float) -> Plan:
+        return replace(plan(job, 1, 0), reservations=reserve(job, (STORE, 0, 900, int(share * FULL))))
+
+    committer, *_ = with_two_jobs()
+    assert committer.commit(PlanChange(storing("c", 0.5)))
+    committer.note_saved(["c"])
+    assert committer.commit(PlanChange(plan("c", 2, 300)))
+    assert committer.commit(PlanChange(storing("d", share))) == fits
+    assert committer.ledger.held.keys() == set("abcd" if fits else "abc")

@@ -88,7 +88,7 @@ class Committer:
         return self._revisions.get(plan.job) == plan.revision
 
     def may_need_unsaved(self, change: Sequence[Reservations]) -> bool:
-        """Return whether `change` uses a resource at a time for which an unsaved change has replaced a reservation.
+        """Return whether `change` might not fit beside the reservations that unsaved changes have replaced.
 
         Flight limits tie a satellite's resources and times together, so with those the same node is enough.
         """
@@ -103,7 +103,20 @@ class Committer:
                 return True
         new = rows[:, None]
         is_then = (new[..., tl.START] < old_rows[:, tl.END]) & (old_rows[:, tl.START] < new[..., tl.END])
-        return bool((is_then & (new[..., tl.RESOURCE] == old_rows[:, tl.RESOURCE])).any())
+        shared = old_rows[(is_then & (new[..., tl.RESOURCE] == old_rows[:, tl.RESOURCE])).any(axis=0)]
+        return len(shared) > 0 and not self._has_room_beside(change, shared)
+
+    def _has_room_beside(self, change: Sequence[Reservations], shared: tl.Rows) -> bool:
+        """Return whether the `shared` reservations are all of levels that hold both them and `change`.
+
+        The repairs after one fault nearly always share some store, and nearly always one that has room.
+        """
+        if not shared[:, tl.PARTS].all():
+            return False
+        with self.ledger.supposing([*change, self.ledger.pack("", shared)]):
+            level, first_bin = self.ledger.timelines.level, self.ledger.timelines.first_bin
+            rows = tl.from_array(shared)
+            return all(tl.has_room(level, first_bin, row.resource, row.start_s, row.end_s, 0) for row in rows)
 
     def _is_next(self, plan: Plan) -> bool:
         latest = self._revisions.get(plan.job)

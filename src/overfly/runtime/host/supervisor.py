@@ -209,7 +209,7 @@ class Supervisor:
         command = [
             sys.executable,
             "-m",
-            "overfly.runtime.host.fork_server",
+            "overfly.runtime.host.fork_server_main",
             str(theirs.fileno()),
             str(os.getpid()),
         ]

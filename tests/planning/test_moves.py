@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from overfly.model.fleet import Fleet
 from overfly.model.job import Job
 from overfly.model.plan import InTheWay, Movable, Plan, PlanRequest, Proposal
+from overfly.planning.bargains import Bargains
 from overfly.planning.headroom import Admission
 from overfly.planning.moves import Proposer
 from overfly.resources import timelines as tl
@@ -117,3 +118,33 @@ def test_no_job_is_moved_that_would_lose_its_time_to_retake(
 ) -> None:
     monkeypatch.setattr("overfly.planning.moves.keeps_time_to_retake", lambda *_: False)
     assert not crowd.move(slack_s=8 * HOUR_S).moved
+
+
+def test_a_choice_among_the_jobs_in_the_way_moves_only_a_few_and_gives_valid_plans(crowd: Crowd) -> None:
+    others = tuple(crowd.request(key, 8 * HOUR_S) for key in crowd.survey.in_the_way[:5])
+    proposal = crowd.propose(
+        replace(URGENT, moves=InTheWay(others, crowd.unaided.delivery_s, is_choice=True))
+    )
+    Crowd(small()).check(proposal, 8 * HOUR_S)
+    assert len(proposal.moved) <= small().policy.moves.max_for_gain
+
+
+@pytest.mark.parametrize(
+    ("urgent_min", "routine_min", "is_taken"),
+    [
+        pytest.param((42, 38), (25, 40), True, id="a quick job stays quick"),
+        pytest.param((42, 38), (55, 70), False, id="a job becomes slow for one that is quick enough"),
+        pytest.param((58, 54), (55, 70), True, id="a job becomes slow for one that is slow"),
+        pytest.param((42, 38), (90, 200), False, id="a slow job loses hours"),
+    ],
+)
+def test_a_bargain_is_taken_only_if_the_urgent_job_gains_more_than_the_other_loses(
+    crowd: Crowd, urgent_min: tuple[int, int], routine_min: tuple[int, int], is_taken: bool
+) -> None:
+    key = crowd.survey.in_the_way[0]
+    old, moved = (replace(crowd.plans[key], delivery_s=60 * minutes) for minutes in routine_min)
+    other = crowd.request(key, HOUR_S)
+    other = replace(other, progress=replace(other.progress, plan=old))
+    bargains = Bargains(small().policy.moves, 38 * 60, URGENT, InTheWay((other,), 60 * urgent_min[0]))
+    plan = replace(crowd.unaided.plan, delivery_s=60 * urgent_min[1])
+    assert bargains.offer((key,), plan, [moved]) == is_taken

@@ -5,7 +5,7 @@ knows only the reservations of other jobs, so it answers with the jobs that are 
 again with their plans. The worker takes the slots, and plans the displaced steps again with the search that repairs
 plans. A job that cannot make way keeps its slots, and the urgent job is planned around it.
 
-A job that has a plan already moves only the few that are most in its way. One that would be refused may move more.
+A job that has a plan already moves only a few, if that is worth it (`bargains.py`). Any other may move more.
 Jobs whose commands are still held back are planned again from nothing, also among themselves: see `waiting.py`.
 
 A job makes way only if all of these hold:
@@ -42,8 +42,10 @@ from overfly.model.plan import (
     Reservations,
 )
 from overfly.model.refusals import Obstacle, Refusal
+from overfly.planning.bargains import Bargains
 from overfly.planning.patience import Patience
 from overfly.planning.planner import Planner
+from overfly.planning.problem.prices import FIRST_LATENCY_S
 from overfly.planning.problem.reopen import without_steps
 from overfly.planning.standings import keeps_time_to_retake
 from overfly.planning.waiting import is_better, is_waiting
@@ -83,7 +85,7 @@ class Proposer:
             case Movable(slack_s):
                 return self._survey(request, slack_s)
             case InTheWay() as in_the_way:
-                return self._with_moves(request, in_the_way)
+                return (self._choose if in_the_way.is_choice else self._with_moves)(request, in_the_way)
         if request.regroup is not None:
             return self._regroup((request, *request.regroup))
         return Proposal.of(self._plan(request))
@@ -135,7 +137,7 @@ class Proposer:
         if not (displaced := self._displaced_by(best)):
             return self._if_it_fits(request, best)
         if unaided_s < math.inf:
-            most = sorted(displaced, key=lambda job: -displaced[job].total())[: self._policy.max_for_gain]
+            most = sorted(displaced, key=lambda job: -displaced[job].total())[: self._policy.choices]
             return replace(
                 NO_GAIN,
                 in_the_way=tuple(most[: self._policy.max_jobs]),
@@ -153,11 +155,30 @@ class Proposer:
                 jobs |= dict.fromkeys(step.owner for step in beside if step.owner in slack_s)
         return replace(NO_GAIN, in_the_way=tuple(jobs)[: self._policy.max_jobs])
 
+    def _choose(self, request: PlanRequest, in_the_way: InTheWay) -> Proposal:
+        """Return the best bargain among the jobs `in_the_way`, if there is one."""
+        others, best = {other.job.key: other for other in in_the_way.requests}, NO_GAIN
+        typical_s = self.ledger.demand.latency_s(request.now_s, FIRST_LATENCY_S)
+        bargains = Bargains(self._policy, typical_s, request, in_the_way)
+        for choice in bargains.choices(list(self._current_plans(in_the_way))):
+            plan = self._plan_over(request, choice, in_the_way.unaided_s)
+            if plan is None or not bargains.may_be_best(plan, self._displaced_by(plan)):
+                continue
+            answers = self._make_way(plan, others).values()
+            moved = [answer for answer in answers if isinstance(answer, Plan)]
+            proposal = self._if_it_fits(request, plan, *moved) if len(moved) == len(answers) else NO_GAIN
+            if proposal.plan and bargains.offer(choice, plan, moved):
+                best = proposal
+        return best
+
+    def _current_plans(self, in_the_way: InTheWay) -> dict[str, Plan]:
+        plans = (other.progress.plan for other in in_the_way.requests if other.progress)
+        return {plan.job: plan for plan in plans if self.ledger.held.get(plan.job) == plan.reservations}
+
     def _with_moves(self, request: PlanRequest, in_the_way: InTheWay) -> Proposal:
         """Return a plan that displaces some of the jobs `in_the_way`, with their new plans, if that gains enough."""
         others = {other.job.key: other for other in in_the_way.requests}
-        current = (other.progress.plan for other in in_the_way.requests if other.progress)
-        movable = {plan.job: plan for plan in current if self.ledger.held.get(plan.job) == plan.reservations}
+        movable = self._current_plans(in_the_way)
         for _ in range(self._policy.rounds):
             if (plan := self._plan_over(request, movable, in_the_way.unaided_s)) is None:
                 break

@@ -27,7 +27,7 @@ def replan(search: Search, problem: Problem, progress: Progress) -> Plan | Refus
     residual = ResidualPlan(problem, progress)
     answer = search.plan(problem, residual)
     answer = _made_again(search, problem, residual, answer) or answer
-    if isinstance(answer, Refusal) or problem.request.aim == "make_way":
+    if isinstance(answer, Refusal):
         return answer
     return _afresh(search, problem, progress, answer) or answer
 

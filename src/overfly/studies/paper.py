@@ -125,9 +125,8 @@ class _Desk:
         if not survey.in_the_way:
             return survey
         others = tuple(map(self._request, survey.in_the_way))
-        return self._proposer.propose(
-            replace(request, moves=InTheWay(others, request.to_beat_s), lost=survey.sketch)
-        )
+        in_the_way = InTheWay(others, request.to_beat_s, is_choice=request.aim == "improve")
+        return self._proposer.propose(replace(request, moves=in_the_way, lost=survey.sketch))
 
     def _request(self, key: str) -> PlanRequest:
         job, plan, start_s, _ = standing = self._under_way[key].standing

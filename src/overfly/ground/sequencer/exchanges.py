@@ -10,6 +10,8 @@ an exchange that fails, or is lost with its leader, changes nothing.
 """
 
 from collections.abc import Iterator
+from dataclasses import dataclass, field
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -34,6 +36,15 @@ _ASKS = 4
 """A job that is busy, as with a write of its status, is asked this often whether it is free for a new plan."""
 
 
+@dataclass
+class _Exchange:
+    """What is known of one urgent job's exchange so far."""
+
+    in_the_way: tuple[str, ...] = ()
+    lost: dict[str, LostPlan | None] = field(default_factory=dict)
+    """The latest plan that was made for each job, which the next try mends."""
+
+
 class Exchanges:
     def __init__(self, host: SiteHost, state: FleetState, planners: PlannerQueue, jobs: LiveJobs) -> None:
         self._host, self._state, self._planners, self._jobs = host, state, planners, jobs
@@ -48,7 +59,7 @@ class Exchanges:
         """Return how to plan an urgent job that must have a plan: unaided if it can be, or else by moving others."""
         if job.priority != "urgent" or not self._policy.moves.max_jobs:
             return None
-        moving_others, refused = self._moving_others(), None
+        moving_others, refused = partial(self._moving_others, _Exchange()), None
 
         async def propose(request: PlanRequest) -> Proposal:
             nonlocal refused
@@ -112,7 +123,7 @@ class Exchanges:
             del self._urgent[key := free[0]]
             self._sought.add(key)
             for _ in range(_SURVEYS):
-                if not self._may_gain(key) or await self._seek(key, self._moving_others()):
+                if not self._may_gain(key) or await self._seek_bargain(key):
                     break
             self._sought.remove(key)
         self._seekers -= 1
@@ -144,32 +155,43 @@ class Exchanges:
             self._jobs.log_bug(key, Bug.of(error))
         return True
 
-    def _moving_others(self) -> Propose:
-        """Return a function that asks a worker who is in a job's way, and then for the plans of them all.
+    async def _seek_bargain(self, key: str) -> bool:
+        """Choose who is to make way for an urgent job, and then move them. Return False if that could not be settled.
 
-        If those lose a conflict, they are mended.
+        The choice takes so long that its plans would be out of date. To make them again is quick.
         """
-        in_the_way: tuple[str, ...] = ()
-        lost: dict[str, LostPlan | None] = {}
+        exchange = _Exchange()
 
-        async def propose(request: PlanRequest) -> Proposal:
-            nonlocal in_the_way
-            ask = self._host.planners.plan
-            if not in_the_way:
-                survey = await ask(replace(request, moves=movable(self._standings(), self._policy)))
-                if not (in_the_way := survey.in_the_way):
-                    return survey
-                lost[request.job.key] = survey.sketch
-            requests = {one.job.key: one for one in (request, *await self._requests(in_the_way, request))}
-            own, *others = (replace(one, lost=lost.get(key)) for key, one in requests.items())
-            if not others:
-                return NO_GAIN
-            proposal = await ask(replace(own, moves=InTheWay(tuple(others), request.to_beat_s)))
-            for plan in proposal.moved:
-                lost[plan.job] = LostPlan.of(requests[plan.job].job, plan)
-            return proposal
+        async def choose(request: PlanRequest) -> Proposal:
+            proposal = await self._moving_others(exchange, request, is_choice=True)
+            exchange.in_the_way = tuple(plan.job for plan in proposal.moved)
+            return NO_GAIN if proposal.moved else proposal
 
-        return propose
+        is_settled = await self._seek(key, choose)
+        if is_settled and exchange.in_the_way and self._may_gain(key):
+            return await self._seek(key, partial(self._moving_others, exchange))
+        return is_settled
+
+    async def _moving_others(
+        self, exchange: _Exchange, request: PlanRequest, *, is_choice: bool = False
+    ) -> Proposal:
+        """Ask a worker who is in a job's way, unless that is known, and then for the plans of them all."""
+        ask = self._host.planners.plan
+        if not exchange.in_the_way:
+            survey = await ask(replace(request, moves=movable(self._standings(), self._policy)))
+            if not survey.in_the_way:
+                return survey
+            exchange.in_the_way, exchange.lost[request.job.key] = survey.in_the_way, survey.sketch
+        requests = {
+            one.job.key: one for one in (request, *await self._requests(exchange.in_the_way, request))
+        }
+        own, *others = (replace(one, lost=exchange.lost.get(key)) for key, one in requests.items())
+        if not others:
+            return NO_GAIN
+        proposal = await ask(replace(own, moves=InTheWay(tuple(others), request.to_beat_s, is_choice)))
+        for plan in filter(None, (proposal.plan, *proposal.moved)):
+            exchange.lost[plan.job] = LostPlan.of(requests[plan.job].job, plan)
+        return proposal
 
     async def _requests(self, keys: tuple[str, ...], own: PlanRequest) -> tuple[PlanRequest, ...]:
         """Return a request for each of these jobs that is free to move, with what `own` knows of the fleet."""

@@ -43,6 +43,7 @@ def test_every_contact_is_legal_by_the_new_orbits(shape: str, seconds: float, fr
     contacts = [Contact(*row, 0) for row in plan.rows(from_s, from_s + SPAN_S)]
     audit = SimpleNamespace(
         fleet=fleet,
+        hardware=lambda node, _: fleet.capabilities[node],
         record=SimpleNamespace(contacts=contacts),
         stations={station.name for station in fleet.stations},
         flag=lambda _, message: flagged.append(message),

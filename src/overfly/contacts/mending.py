@@ -29,7 +29,7 @@ from overfly.contacts.table import ContactTable, senders
 from overfly.contacts.terminals import COLUMNS, END, KBPS, LANE_A, LANE_B, START, A, B
 from overfly.contacts.thinning import REACH_S
 from overfly.contacts.tuning import Tuning
-from overfly.model.almanac import FIRST_VERSION, Almanac
+from overfly.model.almanac import FIRST_VERSION, PUBLISHED_S, Almanac
 from overfly.model.fleet import Fleet, Station
 from overfly.orbits.earth import ground_point
 from overfly.orbits.ephemeris import Ephemeris, Propagator, tracks_km
@@ -37,7 +37,6 @@ from overfly.orbits.kernel import Floats, Ints, kernel
 
 NOTICE_S = 1800
 """No contact is added that begins sooner than this after its version does, since word must reach both ends."""
-PUBLISHED_S = 10 * 86400
 _FAR_KM = 50
 _ELEVATION_MARGIN_KM = 0.1
 """It allows for interpolation, and is less than a new pass has, so that the smallest shifts trim nothing."""

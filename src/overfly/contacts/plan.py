@@ -1,8 +1,9 @@
 """The contact plan: the schedule of all crosslinks and passes, for any time and any version of the fleet.
 
 The first version's plan follows from the fleet file alone. A version's plan is *published* for `PUBLISHED_S` ahead: the
-next version keeps all of it that is still legal (see `mending.py`). For later times each version mends the first
-version's plan instead, so that the work for a block does not grow with the fleet's age.
+next version keeps all of it that is still legal (see `mending.py`). For later times each version mends the plan of
+the last one that changed the roster, or of the first. So the work for a block does not grow with each refresh, and a
+node that has lost its disk still knows some of its contacts.
 
 The plan comes in blocks of time. Given a cache folder, each block or table is written there once, and all processes map
 that one file into memory. A running fleet has them made ahead of need: see `runtime/shipping`.
@@ -26,7 +27,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from overfly.contacts.blocks import BlockPlanner
-from overfly.contacts.mending import PUBLISHED_S, BlockMender
+from overfly.contacts.mending import BlockMender
 from overfly.contacts.parcels import stem_of
 from overfly.contacts.table import (
     ContactTable,
@@ -41,7 +42,7 @@ from overfly.contacts.table import (
 from overfly.contacts.thinning import REACH_S, thinned
 from overfly.contacts.tuning import Tuning
 from overfly.model import codec
-from overfly.model.almanac import FIRST_DIGEST, FIRST_VERSION, Almanac
+from overfly.model.almanac import FIRST_DIGEST, FIRST_VERSION, PUBLISHED_S, Almanac
 from overfly.model.contact import BrokenContact, Contact
 from overfly.model.fleet import Fleet
 from overfly.model.plan import Hop
@@ -238,8 +239,11 @@ class ContactPlan:
         number = self.almanac.number_at(start_s)
         if number == FIRST_VERSION or self.as_of(FIRST_VERSION).around(node, peer, start_s, end_s):
             return FIRST_VERSION
-        while self.as_of(number - 1).around(node, peer, start_s, end_s):
-            number -= 1
+        for version in self.almanac.with_nodes:
+            if version.number <= number and self.as_of(version.number).around(node, peer, start_s, end_s):
+                return version.number
+        while (earlier := self.as_of(number - 1)).around(node, peer, start_s, end_s):
+            number = earlier.almanac.latest
         return number
 
     def closes_s(self, sender: str, hop: Hop) -> float:
@@ -355,7 +359,7 @@ class ContactPlan:
 
     def _mended(self, block: int, almanac: Almanac) -> ContactTable:
         is_published = block * self._block_s < almanac.versions[-1].from_s + PUBLISHED_S
-        basis = almanac.latest - 1 if is_published else FIRST_VERSION
+        basis = almanac.numbers[-2] if is_published else almanac.up_to(almanac.latest - 1).roster_number
         first, start_s = self.as_of(FIRST_VERSION), block * self._block_s
         before = first.blocks(start_s - REACH_S, start_s) if block else [self._planner.plan(-1)]
         view, earlier = self.following(almanac), self.as_of(basis)

@@ -9,7 +9,7 @@ from contextlib import suppress
 from functools import cached_property
 
 from overfly.model import codec
-from overfly.model.almanac import FIRST_VERSION, Almanac, FleetVersion, basis_of
+from overfly.model.almanac import Almanac, FleetVersion, basis_of
 from overfly.model.errors import Unreadable
 from overfly.model.fleet import Fleet
 from overfly.model.messages import NewVersions
@@ -25,8 +25,8 @@ class AlmanacKeeper:
         self._heard_s: dict[int, float] = {}
 
     def heard_s(self, number: int) -> float:
-        """Return since when this node has had a version, or infinity if it has not."""
-        return self._heard_s.get(number, math.inf)
+        """Return since when this node has had a version or a later one, or infinity if it has not."""
+        return min((heard_s for kept, heard_s in self._heard_s.items() if kept >= number), default=math.inf)
 
     def load(self) -> None:
         disk = self._host.disk
@@ -34,8 +34,9 @@ class AlmanacKeeper:
             heard_s, checksum = codec.decode(label, tuple[float, int])
             with suppress(Unreadable):
                 data = disk.get(_VERSIONS, key) or b""
-                if int(key) == self._kept.latest + 1 and self._checksum(data) == checksum:
+                if self._checksum(data) == checksum:
                     self._kept.hear([codec.decode(data, FleetVersion)])
+                if self._kept.latest == int(key):
                     self._note(int(key), heard_s)
                     continue
             disk.delete(_VERSIONS, key)
@@ -53,7 +54,7 @@ class AlmanacKeeper:
         if self.heard_s(word.latest + 1) < word.since_s:
             heard = heard.up_to(word.latest)  # The records have been restored from before that version.
         heard.settle(word.settled_s)
-        self._take(heard)
+        self._take(heard.pruned())
         self.keep()
 
     def keep(self) -> None:
@@ -61,17 +62,17 @@ class AlmanacKeeper:
         almanac, disk, now_s = self._almanac, self._host.disk, self._host.now()
         if almanac.stamp == self._kept.stamp:
             return
-        shared = max(map(almanac.number_of, self._kept.digests), default=FIRST_VERSION)
-        for version in self._kept.after(shared):
-            disk.delete(_VERSIONS, _key(version))
-            del self._heard_s[version.number]
-        for version in almanac.after(shared):
-            self._note(version.number, now_s)
-        for version in almanac.versions:
-            if version.number > shared or version.settled_s != self._kept.settled_s.get(version.number):
+        written = {version.number: version for version in self._kept.versions}
+        for number in sorted(self._heard_s.keys() - almanac.numbers):
+            disk.delete(_VERSIONS, _key(number))
+            del self._heard_s[number]
+        for version, digest in zip(almanac.versions, almanac.digests[1:], strict=True):
+            if digest not in self._kept.digests:
+                self._note(version.number, now_s)
+            if version != written.get(version.number):
                 data = codec.encode(version)
                 label = codec.encode((self._heard_s[version.number], self._checksum(data)))
-                disk.put(_VERSIONS, _key(version), label, data)
+                disk.put(_VERSIONS, _key(version.number), label, data)
         disk.sync()
         self._kept.set(almanac.versions)
 
@@ -88,5 +89,5 @@ class AlmanacKeeper:
         self._host.log("fleet_heard", version=number, heard_s=heard_s)
 
 
-def _key(version: FleetVersion) -> str:
-    return f"{version.number:08}"
+def _key(number: int) -> str:
+    return f"{number:08}"

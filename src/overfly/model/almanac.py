@@ -3,15 +3,18 @@
 Version 1 is the fleet file that the fleet was started with. Each later version names the satellites that have new
 orbits, the nodes that join, leave or have other hardware, and the time from which they do. `roster.py` has the rules
 for nodes.
+
+A version's contact plan is *published* for `PUBLISHED_S`. Once that is over, a version that only gave new orbits no
+longer matters by itself, and is *squashed* into a later one. So the numbers of an almanac's versions may have gaps.
 """
 
 import hashlib
 import math
 import struct
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import UTC, datetime
-from functools import cache, cached_property
+from functools import cached_property, lru_cache
 from itertools import accumulate, pairwise
 from typing import Any
 
@@ -27,6 +30,8 @@ FIRST_VERSION = 1
 FIRST_DIGEST = 0
 """The digest of an almanac that has only the first version."""
 
+PUBLISHED_S = 10 * 86_400
+_KEPT_S = PUBLISHED_S + 86_400
 _ROSTERS_KEPT = 32
 _NUMBERS = (
     "inclination_deg",
@@ -56,6 +61,8 @@ class FleetVersion(Extensible, frozen=True, dict=True):
     nodes: RosterChange | None = None
     settled_s: float | None = None
     """When the nodes that it takes away really retire. This alone is filled in later, and is no part of the digest."""
+    squashed: tuple[int, int] | None = None
+    """If it stands for earlier versions too: the number of the one that it now follows, and the almanac's digest."""
 
     @classmethod
     def of(
@@ -104,6 +111,10 @@ class FleetVersion(Extensible, frozen=True, dict=True):
         return cls(
             event["version"], event["at_s"], from_s, *orbits, event["by"], nodes, event.get("settled_s")
         )
+
+    @property
+    def follows(self) -> int:
+        return self.squashed[0] if self.squashed else self.number - 1
 
     @cached_property
     def touched(self) -> frozenset[str]:
@@ -154,16 +165,17 @@ class Almanac:
     def set(self, versions: Sequence[FleetVersion]) -> None:
         self.versions = tuple(versions)
         """Every version but the first, in order."""
-        self.digests = tuple(accumulate((v.digest for v in versions), _chained, initial=FIRST_DIGEST))
+        self.digests = tuple(accumulate(versions, _digest_with, initial=FIRST_DIGEST))
         """For each version from the first on, a hash of that one and all before it."""
-        self.digest, self.latest = self.digests[-1], len(self.digests)
+        self.numbers = (FIRST_VERSION, *(version.number for version in versions))
+        self.digest, self.latest = self.digests[-1], self.numbers[-1]
         self.with_nodes = tuple(version for version in versions if version.nodes)
         self.settled_s = {v.number: v.settled_s for v in self.with_nodes if v.settled_s is not None}
         self.stamp = self.digest + len(self.settled_s)
         """What a node tells ground control of its almanac."""
         self.roster_number = self.with_nodes[-1].number if self.with_nodes else FIRST_VERSION
         """The latest version that has changed the roster."""
-        self._roster_key = self.digests[self.roster_number - FIRST_VERSION], *self.settled_s.items()
+        self._roster_key = self.digest_of(self.roster_number), *self.settled_s.items()
         if self._living:
             self._living.become(self.roster(self._living))
 
@@ -205,23 +217,49 @@ class Almanac:
         A fleet that is restored from a backup may give a number out twice. The version that is heard then replaces the
         other, and all that came after that.
         """
-        known = self.versions
         for version in versions:
-            place = version.number - FIRST_VERSION - 1
-            if place == len(known) or (0 <= place < len(known) and version.digest != known[place].digest):
-                known = (*known[:place], version)
-        if known is not self.versions:
-            self.set(known)
+            if (
+                version.follows in self.numbers
+                and _digest_with(self.digest_of(version.follows), version) not in self.digests
+            ):
+                self.set((*self.versions[: self._count_to(version.follows)], version))
+
+    def pruned(self) -> "Almanac":
+        """Return this almanac without the versions that had ceased to matter when the latest was handed in."""
+        last_old = self.number_at(self.versions[-1].at_s - _KEPT_S) if self.versions else FIRST_VERSION
+        kept, orbits = list[FleetVersion](), dict[str, Elements]()
+        for version in self.up_to(last_old).versions:
+            orbits |= {elements.name: elements for elements in version.elements()}
+            if version.nodes or version.number == last_old:
+                whole, follows = (
+                    FleetVersion.of(0, 0, 0, orbits.values()),
+                    kept[-1].number if kept else FIRST_VERSION,
+                )
+                squashed = (
+                    None if follows == version.number - 1 else (follows, self.digest_of(version.number))
+                )
+                kept.append(
+                    replace(version, satellites=whole.satellites, orbits=whole.orbits, squashed=squashed)
+                )
+                orbits.clear()
+        return Almanac((*kept, *self.after(last_old)))
 
     def after(self, number: int) -> tuple[FleetVersion, ...]:
-        return self.versions[number - FIRST_VERSION :]
+        return self.versions[self._count_to(number) :]
 
     def up_to(self, number: int) -> "Almanac":
-        return Almanac(self.versions[: number - FIRST_VERSION])
+        return Almanac(self.versions[: self._count_to(number)])
+
+    def digest_of(self, number: int) -> int:
+        """Return the digest of the versions up to this one."""
+        return self.digests[self._count_to(number)]
+
+    def _count_to(self, number: int) -> int:
+        return bisect_right(self.numbers, number) - 1
 
     def number_of(self, digest: int) -> int:
         """Return up to which version an almanac with this digest is known to agree with this one."""
-        return FIRST_VERSION + (self.digests.index(digest) if digest in self.digests else 0)
+        return self.numbers[self.digests.index(digest)] if digest in self.digests else FIRST_VERSION
 
     def number_by(self, stamp: int) -> int:
         """As `number_of`, for a `stamp`."""
@@ -233,13 +271,13 @@ class Almanac:
 
     def digest_at(self, time_s: float) -> int:
         """Return the digest of the versions that have begun by a time."""
-        return self.digests[self.number_at(time_s) - FIRST_VERSION] if self.versions else FIRST_DIGEST
+        return self.digest_of(self.number_at(time_s)) if self.versions else FIRST_DIGEST
 
     def plan_digest_at(self, time_s: float) -> int:
         """As `digest_at`, with each version that has changed the roster, by which all contact tables are numbered."""
         if not self.versions:
             return FIRST_DIGEST
-        return self.digests[max(self.number_at(time_s), self.roster_number) - FIRST_VERSION]
+        return self.digest_of(max(self.number_at(time_s), self.roster_number))
 
     def spans(self, start_s: float, end_s: float) -> Iterator[tuple[float, float]]:
         """Cut a span of time into parts, in each of which one version holds."""
@@ -299,7 +337,11 @@ def _pack(elements: Elements) -> bytes:
     return _PACKED.pack(elements.epoch.timestamp(), *(getattr(elements, name) for name in _NUMBERS))
 
 
-@cache
+def _digest_with(before: int, version: FleetVersion) -> int:
+    return version.squashed[1] if version.squashed else _chained(before, version.digest)
+
+
+@lru_cache(maxsize=4096)
 def _chained(before: int, digest: int) -> int:
     return _hash(before, digest)
 

@@ -258,11 +258,12 @@ class _Versions:
         """If a later version has added a contact, return when, and each end that pointed for it with its peer."""
         if (number := self._plan.added_in(*row[:4])) == FIRST_VERSION:
             return None
+        since = range(number, self._plan.almanac.latest + 1)  # A later version may stand for this one too.
         a, b, decided_s = row[0], row[1], row[2] - self._plan.fleet.pointing_s
         return self._committed_s.get(number, math.inf), [
             (node, peer)
             for node, peer in ((a, b), (b, a))
-            if any(heard_s < decided_s <= until_s for heard_s, until_s in self._heard[node, number])
+            if any(heard_s < decided_s <= until_s for n in since for heard_s, until_s in self._heard[node, n])
         ]
 
 

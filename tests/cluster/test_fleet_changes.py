@@ -1,0 +1,94 @@
+"""Nodes that join and retire on real processes: in a run, under `overfly up`, and on a new host of a cluster."""
+
+from pathlib import Path
+
+from overfly.audit.check import check
+from overfly.audit.verdict import Rule
+from overfly.client import Client
+from overfly.model.overview import Overview
+from overfly.runtime.cluster.file import read_cluster
+from overfly.workloads.faults import Fault
+from overfly.workloads.workload import Submission, write_workload
+from tests.cluster.fleets import PATIENCE_WALL_S, events, eventually, overfly, three_site_fleet
+from tests.cluster.hosts import NAMES, command, hosts_in
+from tests.cluster.test_hosts import SPEED
+from tests.cluster.test_run import JOBS, play
+from tests.cluster.test_up import up
+from tests.fleets import JOB, small
+from tests.new_orbits import Shift, write_changing_fleet
+
+NEW, OLD = str(len(small().satellites)), "5"
+LIMA = {"name": "lima", "lat": -12, "lon": -77, "antennas": 2}
+CHANGE = Shift(300, 600, {}, {"0": 700}, [OLD], LIMA, {"satellites": ["1"], "capture_s": 8})
+
+
+def changing_fleet(folder: Path) -> tuple[Path, Path]:
+    return write_changing_fleet(folder, three_site_fleet(folder).read_text(), [CHANGE])
+
+
+def are_heard(operator: Client) -> bool:
+    """Tell whether the leader has had word from both new nodes, which are the last satellite and the last station."""
+    heard_s = operator._ask(Overview, "GET", "/v1/fleet/overview").heard_s
+    return len(heard_s) == len(small().names) + 2 and None not in (heard_s[int(NEW)], heard_s[-1])
+
+
+def test_a_run_has_nodes_join_and_retire_under_load(tmp_path: Path) -> None:
+    fleet, changes = changing_fleet(tmp_path)
+    summary = play(tmp_path, [Fault(900, "dropout", NEW, for_s=300)], "--changes", str(changes), fleet=fleet)
+    assert (summary["delivered"], summary["crashes"]) == (JOBS, 0)
+    assert [event["node"] for event in events(tmp_path / "out", "started")].count(NEW) == 2
+
+
+def test_nodes_that_have_joined_outlast_a_restart_and_a_restore(tmp_path: Path) -> None:
+    (fleet, _), data = changing_fleet(tmp_path), tmp_path / "data"
+    with up(fleet, data) as first, Client.from_folder(data, retry_for_s=PATIENCE_WALL_S) as operator:
+        assert operator.change_fleet(tmp_path / "version-2.toml", dry_run=True).joining == (NEW, "lima")
+        command("fleet", "change", tmp_path / "version-2.toml", "--from", "+1", "--data", data)
+        eventually(lambda: operator.fleet_versions().versions[0].settled_s is not None, first.launcher)
+        assert "has been retired" in command("fleet", "change", fleet, "--data", data, fails=True)
+        first.launcher.terminate()
+        assert first.launcher.wait(PATIENCE_WALL_S) == 0
+    with up(fleet, data) as second, Client.from_folder(data, retry_for_s=PATIENCE_WALL_S) as operator:
+        eventually(lambda: are_heard(operator), second.launcher)
+        command("backup", tmp_path / "backup", "--data", data)
+    command("restore", tmp_path / "backup", "--fleet", fleet, "--data", data := tmp_path / "restored")
+    with up(fleet, data) as third, Client.from_folder(data, retry_for_s=PATIENCE_WALL_S) as operator:
+        eventually(lambda: are_heard(operator), third.launcher)
+
+
+def test_a_host_joins_and_a_satellite_retires_under_load(tmp_path: Path) -> None:
+    def others_files() -> dict[Path, bytes]:
+        paths = (path for name in NAMES for path in (hosts.bundles / "hosts" / name).rglob("*"))
+        return {path: path.read_bytes() for path in paths if path.is_file()}
+
+    jobs = [Submission(200 * i, JOB | {"key": f"job-{i}"}) for i in range(8)]
+    write_workload(workload := tmp_path / "jobs.jsonl", jobs)
+    second, played = tmp_path / "version-2.toml", tmp_path / "played"
+    with hosts_in(tmp_path) as hosts:
+        hosts.fleet, _ = changing_fleet(tmp_path)
+        hosts.init(SPEED)
+        hosts.start(*NAMES)
+        hosts.await_serving()
+        files, nodes = others_files(), sum(hosts.status(name)["nodes"] for name in NAMES)
+        address = read_cluster(hosts.bundles / "cluster.toml").hosts[0].address + "0"
+        assert "cluster add-host" in command("fleet", "change", second, "--data", hosts.bundles, fails=True)
+        command("cluster", "add-host", hosts.bundles, f"new={address}", "--fleet", second)
+        hosts.start("new")
+        with (
+            overfly("play", hosts.bundles, "--workload", workload, "--out", played, "--linger", 0) as load,
+            hosts.client() as operator,
+        ):
+            eventually(lambda: any(operator.jobs()), load)
+            command("fleet", "change", second, "--from", "+1", "--data", hosts.bundles)
+            assert load.wait(PATIENCE_WALL_S) == 0
+            eventually(lambda: are_heard(operator))
+            assert {job.status for job in operator.jobs()} == {"delivered"}
+        eventually(lambda: sum(hosts.status(name)["nodes"] for name in NAMES) == nodes - 1)
+        assert others_files() == files
+        assert [hosts.status(name)["crashes"] for name in (*NAMES, "new")] == [0] * 4
+        hosts.stop(*NAMES, "new")
+    parts = (tmp_path / name / "record" for name in (*NAMES, "new"))
+    command("merge", hosts.bundles, played, *parts, "--out", out := tmp_path / "out")
+    assert (
+        not {Rule.CONTACT, Rule.TERMINALS, Rule.CAPTURE, Rule.STORAGE, Rule.EVENTS} & check(out).counts.keys()
+    )

@@ -1,0 +1,135 @@
+"""Nodes that join, leave or get other hardware while jobs run."""
+
+import csv
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from overfly.audit.check import check
+from overfly.audit.verdict import Rule
+from overfly.ground.network import messages as msg
+from overfly.model.almanac import OrbitsChanged
+from overfly.workloads.changes import read_changes
+from tests.new_orbits import Shift
+from tests.simulation.stage import Stage, chain
+from tests.simulation.test_new_orbits import AT_S, CROWD, last_camera, planned, touched
+from tests.simulation.test_outages import answer, service
+
+LIMA = {"name": "lima", "lat": -12, "lon": -77, "antennas": 2}
+STREAM = [chain(f"j{i}", lon=-170 + 29 * i % 340) for i in range(30)]
+
+
+def contacts_of(folder: Path, node: str) -> list[dict[str, str]]:
+    rows = csv.DictReader((folder / "record" / "contacts.csv").read_text().splitlines())
+    return [row for row in rows if node in (row["a"], row["b"])]
+
+
+def retired_s(stage: Stage) -> float:
+    return stage.all("fleet_changed")[-1]["from_s"]
+
+
+def test_nodes_that_join_are_put_to_work_and_no_job_is_touched(tmp_path: Path) -> None:
+    shift = Shift(AT_S, 1000, {}, {str(i): 700 for i in range(4)}, station=LIMA)
+    stage = Stage(tmp_path, *STREAM, shape="dense", gap_s=400, shifts=[shift])
+    figures = stage.keeps_every_promise().figures
+    assert figures["delivered"] == figures["admitted"] > len(STREAM) / 2
+    assert stage.all("failure") == stage.all("replanned") == []
+    assert {event["node"] for event in stage.all("captured")} & {"24", "25", "26", "27"}
+    assert stage.all("stored", node="lima")
+
+
+def test_a_satellite_is_drained_by_its_time_and_only_its_jobs_are_planned_again(tmp_path: Path) -> None:
+    jobs = [*CROWD, chain("later", not_before_s=20_000)]
+    camera = planned(tmp_path, *jobs)[1]["later"].tasks[0].node
+    stage = Stage(tmp_path, *jobs, shape="crowded", shifts=[Shift(AT_S, 9000, {}, leaving=[camera])])
+    figures = stage.keeps_every_promise().figures
+    assert (figures["delivered"], figures["late"], retired_s(stage)) == (len(jobs), 0, 9000)
+    assert {event["job"] for event in stage.all("replanned")} == {"later"}
+    assert max(float(row["end_s"]) for row in contacts_of(tmp_path, camera)) <= 9000
+
+
+def test_a_removal_is_put_off_until_the_satellite_is_empty_and_outlasts_a_leader(tmp_path: Path) -> None:
+    _, plans = planned(tmp_path, *CROWD)
+    key, camera = last_camera(plans)
+    at_s = plans[key].tasks[0].end_s + 1
+    stage = Stage(tmp_path, *CROWD, shape="crowded", shifts=[Shift(at_s, at_s, {}, leaving=[camera])])
+    stage.until("fleet_changed")
+    stage.strike("dropout", stage.leader(), for_s=600)
+    assert stage.keeps_every_promise().figures["delivered"] == len(CROWD)
+    assert retired_s(stage) > stage.all("released", node=camera)[-1]["t"] > at_s
+
+
+def test_a_satellite_that_is_lost_for_good_can_be_retired(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(), shape="dense", shifts=[Shift(AT_S, 1000, {}, leaving=["7"])])
+    stage.strike("dropout", "7")
+    stage.keeps_every_promise()
+    assert stage.ground_control.state.fleet.retired.keys() == {"7"}
+    assert stage.ground_control.state.down() == {}
+
+
+def test_a_station_that_has_retired_is_rejected_and_not_missed(tmp_path: Path) -> None:
+    shifts = [Shift(100, 100, {}, station=LIMA), Shift(6000, 9000, {}, leaving=["lima"])]
+    stage = Stage(tmp_path, *STREAM, shape="dense", gap_s=400, shifts=shifts)
+    stage.run(20_000)
+    site, lima = (stage.world.machines[name].core for name in (stage.leader(), "lima"))
+    assert site.read("lima", msg.encode(lima.heartbeat())) is None
+    assert [event["why"] for event in stage.all("rejected")][-1] == "it is not in the fleet"
+    stage.keeps_every_promise()
+
+
+def test_a_satellite_that_has_joined_outlasts_the_loss_of_its_disk(tmp_path: Path) -> None:
+    shifts = [Shift(100, 100, {}, {"0": 700}), Shift(3000, 5000, {"24": 720})]
+    stage = Stage(tmp_path, chain(), shape="dense", shifts=shifts)
+    stage.run(6000)
+    stage.strike("dropout", "24", for_s=600)
+    stage.keeps_every_promise()
+    assert stage.all("fleet_heard", node="24", version=3)[-1]["heard_s"] > 6600
+
+
+@pytest.mark.parametrize(
+    ("keys", "takes_something"),
+    [
+        ({"storage_mb": 20_000}, False),
+        ({"storage_mb": 90_000, "capture_s": 5, "speedup": 3, "max_off_nadir_deg": 70}, False),
+        ({"capture_s": 40}, True),
+        ({"speedup": 0.5}, True),
+        ({"max_off_nadir_deg": 25}, True),
+        ({"terminals": 1}, True),
+    ],
+)
+def test_all_satellites_get_other_hardware(
+    tmp_path: Path, keys: dict[str, float], takes_something: bool
+) -> None:
+    shift = Shift(3000, 3300, {}, variant={"satellites": ["*"], **keys})
+    stage = Stage(tmp_path, *STREAM, shape="dense", gap_s=200, shifts=[shift])
+    figures = stage.keeps_every_promise().figures
+    assert figures["delivered"] == figures["admitted"] > len(STREAM) / 2
+    assert bool(touched(stage)) == takes_something
+
+
+def test_a_dry_run_names_the_nodes_and_the_jobs(tmp_path: Path) -> None:
+    _, plans = planned(tmp_path, *CROWD)
+    key, camera = last_camera(plans)
+    stage = Stage(
+        tmp_path, *CROWD, shape="crowded", shifts=[Shift(9000, 9000, {}, {"0": 700}, [camera], LIMA)]
+    )
+    stage.run(AT_S)
+    (change,) = read_changes(tmp_path / "changes.jsonl", stage.world.fleet)
+    draft = msgspec.structs.replace(change.draft, from_s=AT_S)
+    said = answer(stage, service(stage).change_orbits(draft, is_dry_run=True))
+    foreseen = msgspec.json.decode(said.body, type=OrbitsChanged)
+    assert (foreseen.joining, foreseen.leaving) == (("48", "lima"), (camera,))
+    assert key in foreseen.jobs and set(foreseen.jobs) < plans.keys()
+    assert stage.all("fleet_changed") == []
+
+
+def test_the_check_finds_a_contact_out_of_service(tmp_path: Path) -> None:
+    stage = Stage(
+        tmp_path, chain(not_before_s=5000), shape="dense", shifts=[Shift(100, 3000, {}, {"0": 700}, ["7"])]
+    )
+    stage.keeps_every_promise()
+    with (tmp_path / "record" / "contacts.csv").open("a") as file:
+        file.write("7,8,2900,3100,1,0,\n0,24,2900,3100,1,0,100\n")
+    found = [v.message for v in check(tmp_path / "record").violations if v.rule == Rule.CONTACT]
+    assert sum("is not in the fleet at that time" in message for message in found) == 2

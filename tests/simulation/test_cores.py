@@ -85,6 +85,20 @@ def test_the_record_is_the_same_as_in_one_process(tmp_path: Path, seed: int, pro
     assert check(tmp_path / "spread" / "record").violations == []
 
 
+@pytest.mark.parametrize("shards", [1, 3])
+def test_shards_on_cores_of_their_own_leave_the_same_record(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, shards: int
+) -> None:
+    monkeypatch.setattr("overfly.simulation.run.STEPPED_FROM_SATELLITES", 0)
+    satellites = len(fleet_of(SHAPE).satellites)
+    monkeypatch.setattr("overfly.ground.workers._SATELLITES_FOR_ONE_SHARD", satellites / (shards - 0.5) ** 2)
+    others = set(psutil.Process().children())
+    spread = record_of(tmp_path / "spread", 0, Processes(1, 2, forks_shards=True))
+    assert spread == record_of(tmp_path / "alone", 0, Processes())
+    assert check(tmp_path / "spread" / "record").violations == []
+    assert set(psutil.Process().children()) <= others
+
+
 def test_the_world_varies_alike_in_any_number_of_processes(tmp_path: Path) -> None:
     variation = Variation(1, (0.9, 1.3), (0.8, 1.2), (0.8, 1))
     spread = record_of(tmp_path / "spread", 0, Processes(1, 2), variation=variation)

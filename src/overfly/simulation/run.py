@@ -12,7 +12,7 @@ from tempfile import TemporaryDirectory
 from typing import NamedTuple
 
 from overfly.contacts.plan import ContactPlan
-from overfly.ground.workers import workers_wanted
+from overfly.ground.workers import shards_wanted, workers_wanted
 from overfly.imaging.imager import check_ops
 from overfly.imaging.registry import not_installed
 from overfly.model.almanac import Almanac
@@ -32,6 +32,7 @@ from overfly.simulation.injector import Injector
 from overfly.simulation.noise import Noise
 from overfly.simulation.partitions import Partitions, ShardLogs, shard_count
 from overfly.simulation.replicas import ForkedReplicas
+from overfly.simulation.stepped_shards import SteppedShard
 from overfly.simulation.timeline import NOMINAL_SPEED
 from overfly.simulation.world import World
 from overfly.workloads.changes import read_changes, versions_of
@@ -43,7 +44,7 @@ STRIDE_S = 120
 CONTACTS_AHEAD_S = 4 * 3600
 """A background process precomputes contacts up to this long after the last job's start. Most runs end before then."""
 MAX_PARTITIONS = 12
-MAX_PLANNERS = 6
+MIN_PLANNERS, MAX_PLANNERS = 6, 10
 """With `MAX_PARTITIONS` satellite processes and this many planners, more of either would not speed up a run.
 
 The one process that simulates the ground stations is then the bottleneck.
@@ -54,6 +55,8 @@ MIN_SHARDS = 8
 A smaller fleet has too little work in each tick to repay the cost of synchronizing processes.
 """
 SPINS = 20_000
+STEPPED_FROM_SATELLITES = 1000
+"""From this size on, ground control's shards can have processes of their own: see `stepped_shards.py`."""
 
 
 class Processes(NamedTuple):
@@ -63,6 +66,8 @@ class Processes(NamedTuple):
     partitions: int = 0
     spins: int = 0
     """How often a process polls the barrier before it sleeps. Polling helps only if every process has its own core."""
+    forks_shards: bool = False
+    """Whether ground control's shards get processes, if the fleet is large enough."""
 
     @classmethod
     def fitting(cls, fleet: Fleet, cores: int) -> "Processes":
@@ -72,8 +77,16 @@ class Processes(NamedTuple):
         if (shards := shard_count(fleet)) < MIN_SHARDS:
             return cls(min(cores - 1, workers_wanted(fleet)))
         shards_each = math.ceil(shards / min(MAX_PARTITIONS, cores // 2))
-        planners, partitions = min(cores - 1, MAX_PLANNERS), math.ceil(shards / shards_each)
-        return cls(planners, partitions, SPINS if cores > planners + partitions else 0)
+        planners, partitions = (
+            min(cores - 1, max(cores // 3, MIN_PLANNERS), MAX_PLANNERS),
+            math.ceil(shards / shards_each),
+        )
+        others = planners + partitions + (shards_wanted(fleet) if _has_stepped_shards(fleet) else 0)
+        return cls(planners, partitions, SPINS if cores > others else 0, forks_shards=True)
+
+
+def _has_stepped_shards(fleet: Fleet) -> bool:
+    return len(fleet.satellites) >= STEPPED_FROM_SATELLITES
 
 
 def simulate(
@@ -178,6 +191,9 @@ class Simulation:
         if processes.partitions:
             partitions = Partitions(world, self.injector, self.record, processes.partitions, processes.spins)
             self._partitions = forked.enter_context(closing(partitions))
+        if _has_stepped_shards(world.fleet) and world.stream_delay_wall_s is None:
+            world.new_shard = partial(SteppedShard, timeline=world.timeline, is_forked=processes.forks_shards)
+            forked.callback(world.end_shards)
         world.start()
         self.analysts.start()
         spawn(self._operator.work())

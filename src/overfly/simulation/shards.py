@@ -72,7 +72,7 @@ class SimulatedStream:
             self.up.carry(message, self._take)
 
     def leave(self) -> None:
-        self._close(SimulatedShard.detach)
+        self._close(lambda shard: shard.detach())
 
     def end(self) -> None:
         self._close(SimulatedShard.end)
@@ -90,7 +90,7 @@ class SimulatedStream:
         ):
             self._is_broken = True
             self.lose("unreachable", CALL_WALL_S)
-            self.down.then(partial(self._to_shard, SimulatedShard.detach), CALL_WALL_S)
+            self.down.then(partial(self._to_shard, lambda shard: shard.detach()), CALL_WALL_S)
         return not self._is_broken
 
     def _close(self, last: Callable[["SimulatedShard"], None]) -> None:
@@ -121,7 +121,7 @@ class SimulatedShard:
         self._deferred: list[Callable[[], object]] | None = None
         """What it will do when it thaws, if it is frozen."""
         self._busy_until_s = 0.0
-        self.core = shard_core(self, shards.fleet, shards.contacts)
+        self._start()
 
     @property
     def speed(self) -> float:
@@ -174,6 +174,9 @@ class SimulatedShard:
         if self.seat not in self._shards.running:
             self._stop()
 
+    def _start(self) -> None:
+        self.core = shard_core(self, self._shards.fleet, self._shards.contacts)
+
     def _stop(self) -> None:
         """Let go of the core, since a timer that is still set keeps this host in memory."""
         if self._is_alive:
@@ -210,6 +213,7 @@ class SimulatedShards:
     delay_wall_s: Callable[[], float] | None
     machines: Mapping[str, Machine]
     reaches: Callable[[str, str], bool]
+    new_shard: Callable[["SimulatedShards", Seat], SimulatedShard]
     running: dict[Seat, SimulatedShard] = field(default_factory=dict)
 
     def summon(
@@ -224,7 +228,7 @@ class SimulatedShards:
 
     def answer(self, seat: Seat, stream: SimulatedStream) -> None:
         if seat.term == stream.term:
-            self.running[seat] = SimulatedShard(self, seat)
+            self.running[seat] = self.new_shard(self, seat)
         elif seat in self.running and self.running[seat].stream.term < stream.term:
             self.running[seat].stream.lose("unreachable")
         else:

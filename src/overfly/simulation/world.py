@@ -15,6 +15,7 @@ from overfly.model.fleet import Fleet
 from overfly.model.future import Future, spawn
 from overfly.model.job import Answer
 from overfly.model.plan import PlanRequest
+from overfly.model.ports import Seat
 from overfly.model.principal import FIRST_OPERATOR, Principal
 from overfly.model.variation import EXACT, Variation
 from overfly.runs.calls import Call
@@ -29,7 +30,7 @@ from overfly.simulation.plug_ins import SimulatedPlugIns
 from overfly.simulation.radios import Radios
 from overfly.simulation.records import Cluster, SiteRecords
 from overfly.simulation.replicas import InlineReplicas, Replicas
-from overfly.simulation.shards import SimulatedShards
+from overfly.simulation.shards import SimulatedShard, SimulatedShards
 from overfly.simulation.terrestrial import MAX_DELAY_S, Terrestrial
 from overfly.simulation.timeline import NOMINAL_SPEED, Timeline
 from overfly.workloads.changes import FleetChange
@@ -68,6 +69,7 @@ class World:
         """How long the next message between a sequencer and a shard takes, if any time. Set it before the start."""
         self.costs: Costs | None = None
         """What ground control's work costs, if it takes any time. Set it before the start."""
+        self.new_shard: Callable[[SimulatedShards, Seat], SimulatedShard] = SimulatedShard
         self.replicas: Replicas = InlineReplicas(fleet.first, contacts)
         self.plug_ins = SimulatedPlugIns(fleet, self.timeline)
         self.radios = Radios(fleet, contacts, self.timeline, self.machines, self.randomness, variation)
@@ -92,6 +94,13 @@ class World:
         if name in self.fleet.sites:
             self.cluster.restarted(name)
         machine.core.start()
+
+    def end_shards(self) -> None:
+        for site in self.machines.keys() & self.fleet.sites:
+            shards = self.machines[site].shards
+            assert isinstance(shards, SimulatedShards)
+            for shard in list(shards.running.values()):
+                shard.kill()
 
     def call(self, site: str, call: Call) -> Future[Answer | None]:
         """Send a client's API `call` to `site`.
@@ -169,6 +178,7 @@ class World:
                 self.stream_delay_wall_s,
                 self.machines,
                 self.terrestrial.reaches,
+                self.new_shard,
             )
             machine.core = site_core(machine, fleet, contacts)
         elif self.fleet.is_station(name):

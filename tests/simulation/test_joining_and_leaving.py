@@ -10,6 +10,7 @@ from overfly.audit.check import check
 from overfly.audit.verdict import Rule
 from overfly.ground.network import messages as msg
 from overfly.model.almanac import OrbitsChanged
+from overfly.model.trail import TrailQuery
 from overfly.workloads.changes import read_changes
 from tests.new_orbits import Shift
 from tests.simulation.stage import Stage, chain
@@ -133,3 +134,28 @@ def test_the_check_finds_a_contact_out_of_service(tmp_path: Path) -> None:
         file.write("7,8,2900,3100,1,0,\n0,24,2900,3100,1,0,100\n")
     found = [v.message for v in check(tmp_path / "record").violations if v.rule == Rule.CONTACT]
     assert sum("is not in the fleet at that time" in message for message in found) == 2
+
+
+@pytest.mark.parametrize("shape", ["crowded", "dense"])
+def test_the_new_term_sets_back_no_job_that_comes_or_lands_meanwhile(tmp_path: Path, shape: str) -> None:
+    jobs = [chain(f"j{i}", lon=-170 + 29 * i % 340, size_mb=100) for i in range(150)]
+    shifts = [Shift(at_s, at_s, {}, {"0": at_s}) for at_s in (900, 1200, 1500)]
+    stage = Stage(tmp_path, *jobs, shape=shape, gap_s=10, shifts=shifts)
+    stage.keeps_every_promise()
+    assert len(stage.all("elected")) == 1 + len(shifts)
+
+
+def test_each_version_is_in_the_trail_and_old_ones_leave_the_records(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("overfly.contacts.plan.PUBLISHED_S", 3600)
+    monkeypatch.setattr("overfly.model.almanac._KEPT_S", 11 * 3600)
+    shifts = [Shift(hour * 3600, hour * 3600, {"3": hour / 10}) for hour in (1, 2, 3, 15)]
+    stage = Stage(tmp_path, chain(), shape="sparse", shifts=shifts)
+    stage.run(16 * 3600)
+    stage.strike("dropout", "3", for_s=600)
+    stage.keeps_every_promise()
+    trail = answer(stage, service(stage).trail(TrailQuery(("fleet_changed",))))
+    assert [entry.subject for entry in trail.entries] == [f"version {number}" for number in (5, 4, 3, 2)]
+    assert [one.version for one in answer(stage, service(stage).fleet_versions()).versions] == [4, 5]
+    assert {machine.core.almanac.numbers for machine in stage.world.machines.values()} == {(1, 4, 5)}

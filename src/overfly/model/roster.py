@@ -125,6 +125,10 @@ def change_to(wanted: RosterChange, running: Fleet) -> RosterChange | None:
                 raise InputError(
                     f"`{key}` of {node} cannot change while it serves; leave it as it was, or give the node a new name"
                 )
+        if keys.get("terminals", 0) > old.get(node, keys).get("terminals", 0):
+            raise InputError(
+                f"`terminals` of {node} can only fall while it serves; give at most {old[node]['terminals']}"
+            )
     leaving = tuple(node for node in old if node not in new and node not in running.leaving)
     for node in (*leaving, *(new.keys() - old.keys())):
         if (old | new)[node].get("control"):

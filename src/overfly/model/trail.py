@@ -33,7 +33,7 @@ FixedAction = Literal[
     "restored",
     "loss_accepted",
 ]
-Action = Literal[FixedAction, "product_deleted", "expiry_changed", "destinations_changed"]
+Action = Literal[FixedAction, "product_deleted", "fleet_changed", "expiry_changed", "destinations_changed"]
 TOPIC_OF: dict[str, Topic] = {
     "token_added": "tokens",
     "token_revoked": "tokens",
@@ -47,6 +47,7 @@ TOPIC_OF: dict[str, Topic] = {
     "restored": "backups",
     "loss_accepted": "backups",
     "product_deleted": "deletions",
+    "fleet_changed": "settings",
     "expiry_changed": "settings",
     "destinations_changed": "settings",
 }

@@ -116,7 +116,7 @@ def _parse_fault(raw: dict[str, object], place: str, fleet: Fleet) -> Fault:
     if not isolate and fault.node not in fleet.index:
         found = "is missing" if fault.node is None else f"{shown(raw['node'])} is not in the fleet"
         raise InputError(f"{place}: `node` {found}; {suggestion(fault.node, fleet.names)}")
-    for name in (name for name in (str(fault.node), *fault.nodes) if fault.at < fleet.joined.get(name, 0)):
+    if fault.at < fleet.joined.get(name := str(fault.node), 0):
         raise InputError(
             f"{place}: {name} joins the fleet only at {fleet.joined[name]:g} s; give a later `at`"
         )

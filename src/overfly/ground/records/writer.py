@@ -24,13 +24,14 @@ from overfly.ground.records.schema import (
     encode,
     pack,
 )
+from overfly.ground.records.trail import entries_after
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future, spawn
 from overfly.model.history import JobHistory
 from overfly.model.job import JobRecord
 from overfly.model.plan import Reservations
 from overfly.model.ports import Entry, Records
-from overfly.model.trail import TOPICS, Act, count_in, records_of
+from overfly.model.trail import TOPICS, Act, AnyEntry, count_in, count_key, records_of
 
 BATCH_KEYS, BATCH_BYTES = 2000, 1_000_000
 """The limits of one batch of writes. A larger write goes alone, and `MAX_PLAN_BYTES` keeps it within etcd's limit."""
@@ -126,6 +127,14 @@ class FencedWriter:
     async def enact_if(self, act: Act, put: dict[str, bytes], read: Entry) -> None:
         """As `enact`, for a change that rests on the entry `read`, which other sites write too."""
         await self._write(_Write(put | self._entry(act), expect={read.key: read.revision}))
+
+    async def change_settings(
+        self, acts: Sequence[AnyEntry], put: dict[str, bytes], delete: tuple[str, ...]
+    ) -> None:
+        """As `enact`, for the topic `settings`, which other sites write too."""
+        count = await self._records.get(key := count_key("settings")) if acts else None
+        expect = {key: count.revision if count else 0} if acts else {}
+        await self._commit(put | entries_after(count, acts), delete, expect)
 
     async def write_in_order(self, put: dict[str, bytes], delete: tuple[str, ...]) -> None:
         """As `write`, for a reservation. It must not be stored before the plan that has freed its room."""

@@ -36,6 +36,7 @@ from overfly.model.job import Answer
 from overfly.model.plan import Plan
 from overfly.model.ports import Records, SiteHost, next_turn, sleep
 from overfly.model.roster import RosterChange
+from overfly.model.trail import AnyEntry
 from overfly.orbits.doubts import ages_days, out_of_orbit
 from overfly.orbits.lru import LruCache
 
@@ -96,6 +97,9 @@ class Versions:
             self._state.term.resign()
             self._state.contacts.almanac.set(versions)
             raise OtherRoster
+        # A leader may have died between committing or settling the latest versions and logging them.
+        settled_s = max((one.settled_s or 0 for one in versions), default=0)
+        self._log([one for one in versions if one.at_s == versions[-1].at_s or one.settled_s == settled_s])
         if versions or self._state.contacts.almanac.versions:
             self._follow(versions)
         self._planned = await manoeuvres.read_planned(self._host.records, self._state.fleet)
@@ -216,11 +220,18 @@ class Versions:
     async def _commit(self, after: Almanac, planned: list[FleetVersion], also: dict[str, bytes]) -> None:
         fleet, before = self._state.fleet, self._state.contacts.almanac
         known, settled = before.latest, after.settled_s.keys() - before.settled_s.keys()
-        changed = [one for one in after.versions if one.number > known or one.number in settled]
-        put = {f"{_prefix(fleet)}{one.number:08}": codec.encode(one) for one in changed}
+        changed, after = (
+            [one for one in after.versions if one.number > known or one.number in settled],
+            after.pruned(),
+        )
+        put = {
+            _key(fleet, one.number): codec.encode(one) for one in after.versions if one not in before.versions
+        }
+        delete = tuple(_key(fleet, number) for number in before.numbers if number not in after.numbers)
         if planned != self._planned:
             put[manoeuvres.key_of_planned(fleet)] = codec.encode(planned)
-        await self._writer.write(also | put)
+        await self._writer.change_settings([_act_of(one) for one in after.after(known)], also | put, delete)
+        self._log(changed)
         self._planned = planned
         self._await_manoeuvre()
         if self._needs_new_term(after):
@@ -260,13 +271,11 @@ class Versions:
                 await next_turn(self._host)
         return touched
 
-    def _follow(self, versions: Sequence[FleetVersion]) -> None:
-        last_settled_s = max((one.settled_s or 0 for one in versions), default=0)
-        # A leader may have died between committing the latest versions and logging them.
-        for version in (
-            one for one in versions if one.at_s == versions[-1].at_s or one.settled_s == last_settled_s
-        ):
+    def _log(self, versions: Sequence[FleetVersion]) -> None:
+        for version in (version for version in versions if not version.squashed):
             self._host.log("fleet_changed", **version.for_log())
+
+    def _follow(self, versions: Sequence[FleetVersion]) -> None:
         self._host.publisher.follow(versions, self._state.term.since_s)
         self._host.planners.follow(versions)
         self._state.publish(FleetChanged(tuple(versions)))
@@ -274,3 +283,22 @@ class Versions:
 
 def _prefix(fleet: Fleet) -> str:
     return f"{VERSION}{basis_of(fleet)}/"
+
+
+def _key(fleet: Fleet, number: int) -> str:
+    return f"{_prefix(fleet)}{number:08}"
+
+
+def _act_of(version: FleetVersion) -> AnyEntry:
+    nodes = version.nodes or RosterChange()
+    parts = {
+        "new orbits": version.satellites,
+        "joining": nodes.joining,
+        "leaving": nodes.leaving,
+        "other hardware": nodes.refitted,
+    }
+    detail = (
+        f"from {version.from_s:.15g} s",
+        *(f"{what}: {len(names)}" for what, names in parts.items() if names),
+    )
+    return AnyEntry(version.at_s, version.by, "fleet_changed", f"version {version.number}", ", ".join(detail))

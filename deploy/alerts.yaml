@@ -74,6 +74,14 @@ groups:
           summary: "The disk of {{ $labels.instance }} has only {{ $value | humanizePercentage }} free."
           runbook: docs/alerts.md#overflydiskfilling
 
+      - alert: OverflyDiskFull
+        expr: max by (job) (overfly_disks_full) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: A control site's disk is full, and every new job is refused.
+          runbook: docs/alerts.md#overflydiskfull
+
       - alert: OverflyBackupOld
         expr: max by (job) (overfly_backup_age_seconds) > 26 * 3600
         for: 10m

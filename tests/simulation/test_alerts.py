@@ -4,6 +4,7 @@ Simulated sites are scraped once a minute. `promtool` then runs the shipped rule
 """
 
 import json
+import math
 import re
 import shutil
 import subprocess
@@ -15,6 +16,8 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from overfly.api.metrics import Metrics
+from overfly.model.ports import Room
+from overfly.simulation.machine import Machine
 from tests.fleets import EXAMPLES
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_outages import answer, service
@@ -135,6 +138,34 @@ def test_what_an_operator_has_neglected_raises_alerts(tmp_path: Path, disk: Simp
     (prometheus := Prometheus(stage, tmp_path)).watch(70)
     assert prometheus.most("backup_age_seconds") == pytest.approx(stage.now_s - backed_up_s)
     prometheus.has_fired("BackupOld", "AdmissionPaused", "DiskFilling")
+
+
+def test_a_filling_disk_stops_admission_with_an_alert_until_it_has_room_again(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=3600))
+    stage.until("booked")
+    first, *_, filling = stage.world.fleet.sites
+    product_bytes = 1e6 * stage.plan("a").tasks[-1].size_mb / stage.world.fleet.settings.byte_scale
+    spare_bytes = {filling: 1.5 * product_bytes}
+    monkeypatch.setattr(
+        Machine, "room", lambda it: Room(math.inf, math.inf, spare_bytes.get(it.name, math.inf))
+    )
+    stage.run(120)
+    refusal = stage.ask(first, "submit", "b", chain("b"))
+    assert (refusal.code, refusal.limit) == (
+        409,
+        "paused",
+    ) and f"disk of {filling} has no room" in refusal.reason
+    (prometheus := Prometheus(stage, tmp_path)).watch(10)
+    assert answer(stage, service(stage).admission()).full_disks == (filling,)
+    spare_bytes[filling] *= 2
+    stage.run(120)
+    assert answer(stage, service(stage).admission()).full_disks == ()
+    assert stage.ask(first, "submit", "b", chain("b")).code == 201
+    spare_bytes[filling] = 0
+    stage.until("delivered", job="a")
+    prometheus.has_fired("DiskFull")
 
 
 def test_rules_and_panels_use_real_metrics_and_each_alert_says_what_to_do(tmp_path: Path) -> None:

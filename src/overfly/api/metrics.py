@@ -77,6 +77,11 @@ class _Vitals(Collector):
                 "Satellites that have not confirmed the latest orbits.",
                 vitals.satellites_behind,
             ),
+            (
+                "disks_full",
+                "Control sites whose full disks have stopped admission.",
+                len(self._site.full_disks()),
+            ),
             ("admission_paused", "1 while an operator has paused admission.", vitals.is_paused),
         ]
         try:

@@ -37,8 +37,9 @@ def status(address: FleetAddress, as_json: AsJson = False) -> None:
 
 
 def _show(client: "Client", admission: AdmissionStatus, as_json: bool) -> None:
+    full = f"No job is admitted until the disk of {', '.join(admission.full_disks)} has room again."
     if (paused := admission.pause) is None:
-        return show(admission, "The fleet admits jobs.", as_json)
+        return show(admission, full if admission.full_disks else "The fleet admits jobs.", as_json)
     show(
         admission,
         f"Admission is paused since {mission_text(paused.since_s, client)}, by {paused.by}: "

@@ -1,5 +1,6 @@
 """A control site: a station that also holds the job records, answers clients, and may be elected to lead."""
 
+import math
 from functools import partial
 
 from msgspec.structs import replace
@@ -34,6 +35,7 @@ from overfly.model.future import spawn
 from overfly.model.job import Answer
 from overfly.model.performance import Comparison
 from overfly.model.ports import ShardHost, SiteHost, StationHost
+from overfly.model.timeouts import SILENT_WALL_S
 
 
 class SiteCore(StationCore):
@@ -44,6 +46,7 @@ class SiteCore(StationCore):
         self.archive = Archive(host, fleet, self.membership, self.calls, self.report_damage)
         self.registry = Registry(host, self.archive)
         self._lookups = Lookups()
+        self._spare_bytes, self._measured_s = math.inf, -math.inf
         catalogue = Catalogue(host.records, self.archive)
         self._removals = Removals(host, self.membership, self.registry)
         self._reaper = Reaper(host, self.archive, self.products.discard)
@@ -52,7 +55,7 @@ class SiteCore(StationCore):
         self.service = JobService(
             host, fleet, self.membership, self.calls, self.products, self.registry, catalogue, self._removals
         )
-        self.operators = OperatorService(host, fleet, self.calls)
+        self.operators = OperatorService(host, fleet, self.calls, _full_disks=self.full_disks)
         self.scrubber = Scrubber(host, self.membership, self.products, self.registry, self._raise_alarm)
         parts = SiteParts(host, fleet, contacts, self.router, self.membership, self.registry, self.tell)
         make_leader = partial(Leader, parts)
@@ -168,8 +171,14 @@ class SiteCore(StationCore):
         ):
             self.calls.reply(message, UNSURE)
 
+    def full_disks(self) -> tuple[str, ...]:
+        """Return the control sites for whose disks the leader has stopped admission."""
+        return self.membership.lead.full_disks if self.membership.lead else ()
+
     def heartbeat(self) -> msg.Heartbeat:
-        beat = replace(super().heartbeat(), reach=self.membership.reach)
+        if (now_s := self.host.now()) >= self._measured_s + SILENT_WALL_S * self.host.speed:
+            self._spare_bytes, self._measured_s = self.host.room().spare_bytes, now_s
+        beat = replace(super().heartbeat(), reach=self.membership.reach, spare_bytes=self._spare_bytes)
         if self.leader is None:
             return replace(
                 beat, claim=self._election.recovering_term, heard_claim=self._election.heard_claim()
@@ -178,6 +187,7 @@ class SiteCore(StationCore):
         beat = replace(
             beat,
             jobs=len(self.leader.sequencer.jobs.saved),
+            full_disks=self.leader.sequencer.admissions.full_disks(),
             undecided_s=self.leader.sequencer.shards.undecided_s,
             taken_s=self.leader.sequencer.shards.taken_s - max(self.membership.unread()),
             stood_s=tuple(owner.stood_s for owner in self.leader.sequencer.shards),

@@ -26,7 +26,9 @@ class Pause(Extensible, frozen=True):
     reason: str
 
 
-class AdmissionStatus(Struct, frozen=True):
-    """Whether the fleet admits jobs. It does unless there is a `pause`."""
+class AdmissionStatus(Struct, frozen=True, omit_defaults=True):
+    """Whether the fleet admits jobs. It does unless there is a `pause`, or a disk is full."""
 
     pause: Pause | None
+    full_disks: tuple[str, ...] = ()
+    """The control sites whose disks have no room for more products than those of the jobs under way."""

@@ -3,6 +3,7 @@
 A core is single-threaded. The driver never calls into it from inside one of the core's own calls.
 """
 
+import math
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, suppress
 from typing import Literal, NamedTuple, Protocol
@@ -164,6 +165,8 @@ class Room(Struct, frozen=True):
 
     disk_bytes: float
     memory_bytes: float
+    spare_bytes: float = math.inf
+    """How much of the disk new products may take. It leaves a reserve for the job records and the logs."""
 
 
 class MakerKeys(Struct, frozen=True):

@@ -8,6 +8,7 @@ import pytest
 
 from overfly.model.errors import Unavailable
 from overfly.runtime.node.disk import LARGE_BYTES, DiskReader, SqliteDisk, copy_synced, corrupt, holds
+from overfly.runtime.node.ports import spare_bytes
 
 SIZES = pytest.mark.parametrize("size", [100, LARGE_BYTES + 1])
 
@@ -124,3 +125,16 @@ def test_an_error_in_reading_a_blob_is_not_passed_off_as_its_bytes(
         patch.setattr(Path, "read_bytes", fail)
         disk.get("a", "k")
     assert disk.get("a", "k") == bytes(LARGE_BYTES + 1)
+
+
+def test_the_room_of_deleted_rows_counts_as_spare_until_the_disk_itself_is_nearly_full(
+    tmp_path: Path,
+) -> None:
+    disk = SqliteDisk(tmp_path)
+    for key in "abc":
+        disk.put("a", key, b"", bytes(100_000))
+    assert spare_bytes(20_000_000, 900_000, disk.reusable_bytes()) == -100_000
+    for key in "abc":
+        disk.delete("a", key)
+    assert spare_bytes(20_000_000, 900_000, disk.reusable_bytes()) > 190_000
+    assert spare_bytes(20_000_000, 400_000, 10**9) < 0

@@ -50,6 +50,7 @@ class Membership:
         """When each station was last heard, oldest first."""
         self._boot_s: dict[str, float] = {}
         self._behind: set[str] = set()
+        self._spare_bytes: dict[str, float] = {}
         self._cannot_keep: dict[str, tuple[str, ...] | str] = {}
         """The products for which each site has given up its place, if it has for any."""
         self.lagging: set[str] = set()
@@ -106,6 +107,7 @@ class Membership:
         if beat.is_repeat:
             self._busy_s.setdefault(beat.station, deque(maxlen=REPEATS_KEPT)).append(now_s)
         (self._behind.add if beat.is_repair_behind else self._behind.discard)(beat.station)
+        self._spare_bytes[beat.station] = beat.spare_bytes
         self._cannot_keep.pop(beat.station, None)
         if beat.cannot_keep and beat.station in self._sites:
             self._cannot_keep[beat.station] = beat.cannot_keep
@@ -284,6 +286,12 @@ class Membership:
     def behind_with_repairs(self) -> list[str]:
         """Return the sites that are up, and need more of the lines for the products that they must fetch."""
         return [site for site in self._sites if site in self._behind and self.hears(site)]
+
+    def without_room_for(self, size_bytes: float) -> tuple[str, ...]:
+        """Return the control sites that are up, and whose disks cannot take products of that real size."""
+        return tuple(
+            s for s in self._sites if self._spare_bytes.get(s, math.inf) <= size_bytes and self.hears(s)
+        )
 
     def sites_leader_last(self) -> list[str]:
         """Return the control sites that are up. The leader comes last, since it is the busiest."""

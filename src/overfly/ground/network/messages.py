@@ -103,6 +103,10 @@ class Heartbeat(codec.Message, frozen=True):
     """Whether the sender knows that it is leaving the fleet, and holds no job's data."""
     taken_s: float = math.inf
     """Until when the leader's shards have taken in what the stations sent: see `outbox.py`."""
+    spare_bytes: float = math.inf
+    """How much of the sender's disk new products may take, if it is a control site."""
+    full_disks: tuple[str, ...] = ()
+    """The control sites for whose disks the leader has stopped admission."""
 
 
 class Versions(codec.Message, frozen=True):

@@ -135,7 +135,7 @@ class Admin:
                     pause = await self._set_pause(change.reason, change.by, version)
                 if pause is not None:  # Answer once the jobs that were being planned have been decided.
                     await self._admissions.settled()
-                return Answer(200, body=json.encode(AdmissionStatus(pause)))
+                return Answer(200, body=json.encode(AdmissionStatus(pause, self._admissions.full_disks())))
 
     @asynccontextmanager
     async def _in_turn(

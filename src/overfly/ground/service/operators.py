@@ -5,7 +5,7 @@ is.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -65,6 +65,7 @@ class OperatorService:
     _calls: Calls
     _overview: Future[Answer] = field(default_factory=Future)
     _asked_s: float = -math.inf
+    _full_disks: Callable[[], tuple[str, ...]] = tuple
 
     def overview(self) -> Future[Answer]:
         """Answer with the leader's `Overview`, as JSON in the answer's `body`."""
@@ -91,7 +92,7 @@ class OperatorService:
 
     @answered
     async def admission(self) -> AdmissionStatus:
-        return AdmissionStatus(pause_of(await self._host.records.get(PAUSE)))
+        return AdmissionStatus(pause_of(await self._host.records.get(PAUSE)), self._full_disks())
 
     def set_pause(
         self,

@@ -37,6 +37,7 @@ from overfly.runtime.node.database import (
     DAMAGE_FOUND,
     DATABASE,
     ERRORS,
+    PAGE_BYTES,
     ROW,
     SMALL_CACHE,
     TABLES,
@@ -229,6 +230,11 @@ class SqliteDisk:
             self._structure.step()
             if stop_waiting(self._folder, self._has_room):
                 raise Damaged(HAS_ROOM)
+
+    def reusable_bytes(self) -> int:
+        """Return the room that deleted rows have left in the database, which new rows take first."""
+        with self._guard:
+            return int(self._db.execute("PRAGMA freelist_count").fetchone()[0]) * PAGE_BYTES
 
     def close(self) -> None:
         """Close the disk. What was not synced is lost, as it is when a node is killed."""

@@ -47,6 +47,14 @@ from overfly.security.trust import sealing_key
 
 _STORE_S, _STORE_WALL_S = 10.0, 0.25
 """The mission time and the wall time allowed for making a received piece durable. The longer of the two applies."""
+_RESERVE_SHARE, _RESERVE_BYTES = 0.05, 1e9
+"""No job is admitted whose product might leave less of a control site's disk free. The smaller of the two applies."""
+
+
+def spare_bytes(size_bytes: int, free_bytes: int, reusable_bytes: int) -> float:
+    """Return how much of a disk new products may take. Room within the database makes up half the reserve at most."""
+    reserve_bytes = min(_RESERVE_SHARE * size_bytes, _RESERVE_BYTES)
+    return free_bytes + min(reusable_bytes, reserve_bytes / 2) - reserve_bytes
 
 
 def store_deadline_s(clock: Clock, closes_s: float) -> float:
@@ -151,10 +159,11 @@ class ProcessHost:
 
     def room(self) -> Room:
         try:
-            disk_bytes = shutil.disk_usage(self._folder).free
+            size_bytes, _, disk_bytes = shutil.disk_usage(self._folder)
         except OSError:
-            disk_bytes = 0  # The disk has gone. Its scrub will find that, and raise the alarm.
-        return Room(disk_bytes, psutil.virtual_memory().available)
+            size_bytes = disk_bytes = 0  # The disk has gone. Its scrub will find that, and raise the alarm.
+        spare = spare_bytes(size_bytes, disk_bytes, self.disk.reusable_bytes())
+        return Room(disk_bytes, psutil.virtual_memory().available, spare)
 
     def store_deadline_s(self, closes_s: float) -> float:
         return store_deadline_s(self, closes_s)

@@ -44,6 +44,7 @@ class _Reserved(NamedTuple):
     owner: str
     seconds: _Seconds
     captures: list[_Capture]
+    product_mb: int
 
 
 class Usage:
@@ -63,6 +64,8 @@ class Usage:
         self._captures: defaultdict[tuple[int, int], set[_Capture]] = defaultdict(set)
         """The captures by their satellite and the bin in which they begin."""
         self._longest_capture_s = 0
+        self.products_mb = 0
+        """The modelled size of the products of all the jobs that have a plan."""
 
     def data_of(self, job: Job) -> int:
         """Return how many MB a job counts as."""
@@ -130,6 +133,7 @@ class Usage:
         return Use(own_s, all_s)
 
     def _add(self, reserved: _Reserved, sign: int) -> None:
+        self.products_mb += sign * reserved.product_mb
         for totals in (self._own[reserved.owner], self._all):
             for key, seconds in reserved.seconds.items():
                 if total := totals.pop(key, 0) + sign * seconds:
@@ -155,4 +159,5 @@ class Usage:
                 _Capture(int(resources.node[camera]), start_s, end_s, plan.job, owner)
                 for camera, start_s, end_s in captures
             ],
+            round(plan.tasks[-1].size_mb),
         )

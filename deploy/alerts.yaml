@@ -82,6 +82,14 @@ groups:
           summary: A control site's disk is full, and every new job is refused.
           runbook: docs/alerts.md#overflydiskfull
 
+      - alert: OverflyStoreFailing
+        expr: max by (job) (overfly_store_failing) == 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: The object store takes no products, and may not be serving the earlier ones.
+          runbook: docs/alerts.md#overflystorefailing
+
       - alert: OverflyBackupOld
         expr: max by (job) (overfly_backup_age_seconds) > 26 * 3600
         for: 10m

@@ -22,6 +22,7 @@ from tests.fleets import EXAMPLES
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_outages import answer, service
 from tests.simulation.test_trail import BO, depose
+from tests.swarm.removing import OBJECT_STORE, with_settings
 
 ROOT = EXAMPLES.parent
 RULES = ROOT / "deploy" / "alerts.yaml"
@@ -166,6 +167,16 @@ def test_a_filling_disk_stops_admission_with_an_alert_until_it_has_room_again(
     spare_bytes[filling] = 0
     stage.until("delivered", job="a")
     prometheus.has_fired("DiskFull")
+
+
+def test_an_object_store_that_fails_raises_an_alert(tmp_path: Path) -> None:
+    with with_settings(OBJECT_STORE):
+        stage = Stage(tmp_path, chain())
+    stage.world.bucket.is_down = True
+    stage.until("store_failing")
+    (prometheus := Prometheus(stage, tmp_path)).watch(10)
+    assert prometheus.most("store_failing") == 1
+    prometheus.has_fired("StoreFailing")
 
 
 def test_rules_and_panels_use_real_metrics_and_each_alert_says_what_to_do(tmp_path: Path) -> None:

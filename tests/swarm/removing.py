@@ -1,14 +1,16 @@
 """Plays any trial while owners delete products and an operator changes the policy of expiry, and strikes just then.
 
 It holds that only those two remove a product, that it then answers 410 at every site for good, that its key stays
-taken, and that in the end no disk has a byte of it.
+taken, and that in the end no disk has a byte of it. Some fleets keep three copies, and some an object store that fails.
 """
 
 import math
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import AbstractContextManager
 from functools import partial
 from random import Random
 from typing import Any
+from unittest.mock import patch
 
 from overfly.ground.products.parts import products_in
 from overfly.ground.records.schema import EXPIRY, HEAD, TOMBSTONE, head_of, policy_of
@@ -20,11 +22,23 @@ from overfly.model.principal import FIRST_OPERATOR
 from overfly.model.timeouts import FROZEN_WALL_S
 from overfly.runs.calls import Call
 from overfly.workloads.faults import Fault
+from tests.swarm import trial as trials
 from tests.swarm.trial import Event, Outcome, Trial
 
 SPAN_S = 3 * 3600
 KEPT_S = (None, 60, 900, 3600)
 DELETED_AFTER_S = (0, 1, 30, 300, 3000)
+OBJECT_STORE = (
+    'product_store = { endpoint = "http://127.0.0.1:1", bucket = "simulated", keys_file = "/none" }'
+)
+
+
+def with_settings(lines: str) -> AbstractContextManager[object]:
+    """Open a block in which a new trial's fleet has these lines in its table `[overfly]`."""
+    text_of = trials.text_of
+    return patch.object(
+        trials, "text_of", lambda shape: text_of(shape).replace("[overfly]", f"[overfly]\n{lines}")
+    )
 
 
 def removing(seed: int, base: type[Trial]) -> type[Trial]:
@@ -32,7 +46,12 @@ def removing(seed: int, base: type[Trial]) -> type[Trial]:
 
     class RemovingTrial(base):
         def __init__(self, *given: Any, **more: Any) -> None:
-            super().__init__(*given, **more)
+            with with_settings(rng.choice(("", "", "product_copies = 3", OBJECT_STORE))):
+                super().__init__(*given, **more)
+            for is_down, at_s in zip(
+                (True, False) * 2, sorted(rng.sample(range(SPAN_S - 3600), 4)), strict=True
+            ):
+                self.world.timeline.at(at_s, partial(setattr, self.world.bucket, "is_down", is_down))
             self._watch = RemovalWatch(self)
             self._deleted_share, self._strikes = rng.choice((0.2, 0.6, 1)), rng.choice((0, 1, 3))
             self.listeners.append(self._hear)
@@ -129,6 +148,11 @@ class RemovalWatch:
     def _leftovers(self) -> Iterator[str]:
         long_ago_s = self._trial.now_s - FROZEN_WALL_S * self._world.timeline.speed
         is_settled = all(fault.at + (fault.for_s or 0) < long_ago_s for fault in self._trial.faults)
+        kept = (
+            it.delivery for it in self._trial.records() if self.removed_s.get(it.key, math.inf) >= long_ago_s
+        )
+        if is_settled and len(self._world.bucket.objects) > sum(it.part_count for it in kept if it):
+            yield "removal: the object store still has a removed product"
         for site in self._world.fleet.sites:
             machine = self._world.machines[site]
             for key in products_in(machine.disk.labels) if machine.running and is_settled else ():

@@ -156,6 +156,11 @@ class Metrics:
                 "1 if this site holds its whole share of the archive and of the products.",
                 lambda: site.scrubber.has_share,
             ),
+            (
+                "store_failing",
+                "1 while this site cannot upload its products.",
+                lambda: bool(site.uploader.trouble),
+            ),
             ("mission_time_seconds", "The mission clock.", site.host.now),
             ("speed", "Mission seconds per second.", lambda: site.host.speed),
             (

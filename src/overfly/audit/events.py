@@ -171,6 +171,10 @@ class Delivered(JobEvent):
     """The time from the job's start until ground control began to write the delivery to its records."""
 
 
+class Uploaded(JobEvent):
+    """A site has found the job's product whole in the fleet's object store."""
+
+
 class Failed(JobEvent):
     reason: str | None = None
 
@@ -235,7 +239,7 @@ class ReadAgain(PieceEvent, tag="read_again"):
 Event = (
     Started | FleetChanged | Failure | Incident | Fault | Booked | Ordered | Replanned | Delivered | Failed
     | Captured | Computed | Saved | Superseded | Stored | Kept | Released | SetAside | ReadAgain
-    | PassesDenied | RemovalAsked
+    | PassesDenied | RemovalAsked | Uploaded
 )  # fmt: skip
 
 

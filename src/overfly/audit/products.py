@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from overfly.audit.context import Audit
 from overfly.audit.custody import gap_after, gap_named, overdue
-from overfly.audit.events import Captured, Computed, Delivered, Output
+from overfly.audit.events import Captured, Computed, Delivered, Output, Uploaded
 from overfly.audit.holdings import Part, Traces, assumed_holders
 from overfly.audit.job_log import JobLog
 from overfly.audit.tolerance import SKEW_S
@@ -74,9 +74,11 @@ class Products:
         decided_s = delivered_s if accepted.wait_s is None else log.start_s + accepted.wait_s
         decided_s = min(max(decided_s, delivered_s - SKEW_S), delivered_s)
         gone_s = removable_s(audit, log)
-        if wrong := self._wrong_copies(on_ground, decided_s, delivered_s, accepted.node, gone_s):
+        uploads_s = [event.t for event in log.all(Uploaded) if audit.fleet.settings.product_store]
+        needed_s = min([gone_s, *uploads_s])
+        if wrong := self._wrong_copies(on_ground, decided_s, delivered_s, accepted.node, needed_s):
             audit.flag(Rule.GROUND_COPIES, f"job {log.key}: the product {wrong}")
-        survives = all(part.holders(audit.record.end_s) for part in on_ground)
+        survives = uploads_s or all(part.holders(audit.record.end_s) for part in on_ground)
         if not fetches and survives and gone_s == math.inf and not audit.ends_without_control:
             audit.flag(Rule.VANISHED, f"job {log.key}: delivered at {accepted.t:.1f} s, but never fetched")
 

@@ -177,7 +177,7 @@ def _fill(
 ) -> Restored:
     """Write the backup's job archive, initial records and products into the control sites' `folders`.
 
-    Every site gets the whole archive and the records. Each product goes to two sites.
+    Every site gets the whole archive and the records. Each product goes to the sites at which it belongs.
     """
     kept, dropped = _choose_tokens(backup.tokens(), keep_tokens)
     sites = _Sites(fleet, {site: SqliteDisk(folder) for site, folder in folders.items()}, since)
@@ -282,7 +282,7 @@ class _Sites:
             return
         for site in product_sites_in_order(
             record.key, self._fleet.sites, self._fleet.sites, record.delivery.sites
-        )[:2]:
+        )[: self._fleet.settings.product_copies]:
             with path.open("rb") as file:
                 if not put_product(self._disks[site], record.key, record.delivery, file.read):
                     raise OverflyError(

@@ -34,6 +34,7 @@ class Since:
         self._saved = {record.key: record for record in backup.records()}
         self._deleted = {record.job_id: record.removed for record in self._saved.values() if record.removed}
         self.horizon = backup.manifest.horizon
+        self._has_store = fleet.settings.product_store is not None
         self._removers: set[Path] = set()
         """The folders and logs that show a removal which the backup does not."""
         self._homes = left.homes_of_logs()
@@ -127,7 +128,7 @@ class Since:
                 (its for its in self._products.get(record.job_id, ()) if is_own(its, history)), None
             )
             is_whole = self._has(record.delivery) if record.delivery else record.ended or product is not None
-            is_whole |= record.ended and record.job_id in self._removed
+            is_whole |= record.ended and (record.job_id in self._removed or self._has_store)
             if is_whole and self._restores_endings:
                 self.ended_later.append(key)
                 yield carried_over(history, product, now_s)

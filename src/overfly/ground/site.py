@@ -13,6 +13,8 @@ from overfly.ground.network import messages as msg
 from overfly.ground.network.calls import UNSURE
 from overfly.ground.products.scrubber import Scrubber
 from overfly.ground.products.sweep import sweep_for_ever
+from overfly.ground.products.uploader import Uploader
+from overfly.ground.products.uploads import Uploads
 from overfly.ground.records.archive import Archive
 from overfly.ground.records.archiver import Archiver
 from overfly.ground.records.catalogue import Catalogue
@@ -51,6 +53,8 @@ class SiteCore(StationCore):
         self._removals = Removals(host, self.membership, self.registry)
         self._reaper = Reaper(host, self.archive, self.products.discard)
         self.products.is_removed = self._reaper.is_removed
+        self.products.uploads = Uploads(host.objects, host.disk) if host.objects else None
+        self.uploader = Uploader(host, self.products, self.registry)
         self.expiry = ExpiryService(self._removals)
         self.service = JobService(
             host, fleet, self.membership, self.calls, self.products, self.registry, catalogue, self._removals
@@ -145,6 +149,7 @@ class SiteCore(StationCore):
             ).work()
         )
         spawn(self.scrubber.work())
+        spawn(self.uploader.work())
         spawn(sweep_for_ever(self.host, self.products, self.archive))
 
     def jobs(self) -> list[str]:

@@ -16,6 +16,7 @@ from msgspec.structs import asdict, force_setattr, replace
 from overfly.model.artifact import Artifact
 from overfly.model.fields import LARGEST, Latitude, Longitude, NonNegative, Positive, Table, Text
 from overfly.model.policy import Policy
+from overfly.model.product_store import ProductStoreSettings
 
 GROUND = "ground"
 """The address that means "any ground station". No node may have this name."""
@@ -346,6 +347,12 @@ class Settings(Table, frozen=True):
     """A GeoTIFF, or a folder of dated ones, to cut captures from in place of synthetic scenes."""
     scene: tuple[SceneKeys, ...] = ()
     """What the scenes do not say of themselves."""
+    product_copies: Annotated[int, Meta(ge=2)] = 2
+    """How many control sites keep each product. It is delivered once two have it, and the others fetch it then."""
+    # An object store frees the sites' disks of products. It is off since it needs a server and its keys. Give it when
+    # the products to be kept outgrow the disks. See `journal/object-store.md`.
+    product_store: ProductStoreSettings | None = None
+    """Where products move to after their delivery."""
 
     def is_large(self, output_mb: float) -> bool:
         """Return whether an output's real bytes are too many to hold in memory at once."""

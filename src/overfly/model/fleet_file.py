@@ -220,6 +220,11 @@ def _parse(text: str, beside: Path | str, place: str) -> Fleet:
         raise InputError(f"{place}: the name `{name}` {why}; give each shell and station a name of its own")
     _check_hardware(fleet, place)
     settings, chosen = fleet.settings, raw.get("overfly", {})
+    if "product_copies" in chosen and settings.product_copies > len(fleet.sites):
+        raise InputError(
+            f"{place}, [overfly]: `product_copies` is {settings.product_copies}, but only the {len(fleet.sites)} "
+            "control sites keep products; lower it"
+        )
     if "imagery" in chosen and isinstance(beside, Path):
         scenes = scenes_at(beside / settings.imagery, f"{place}, [overfly]")
         fleet = replace(fleet, scenes=tuple(str(scene.absolute()) for scene in scenes))

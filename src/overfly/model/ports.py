@@ -311,6 +311,22 @@ class Records(Protocol):
         """
 
 
+class ObjectStore(Protocol):
+    """Named bytes on a server that all control sites share. A call fails with `Unavailable` after a bounded time."""
+
+    @property
+    def url(self) -> str: ...
+
+    def put(self, name: str, data: bytes) -> Future[None]: ...
+
+    def get(self, name: str) -> Future[bytes | None]:
+        """Return the bytes that were put, or None if they are absent or have been damaged."""
+
+    def has(self, name: str) -> Future[bool]: ...
+
+    def delete(self, name: str) -> Future[None]: ...
+
+
 class Planners(Protocol):
     """The pool of planner workers. Each has its own replica of the ledger, and receives changes to it in order."""
 
@@ -561,6 +577,10 @@ class SiteHost(StationHost, Protocol):
 
     @property
     def records(self) -> Records: ...
+
+    @property
+    def objects(self) -> ObjectStore | None:
+        """The store in which the fleet keeps its products, if it has one."""
 
     @property
     def planners(self) -> Planners: ...

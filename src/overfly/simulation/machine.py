@@ -15,7 +15,17 @@ from overfly.ground.station import StationCore
 from overfly.model.almanac import Almanac
 from overfly.model.bundles import Bundle
 from overfly.model.contact import Contact
-from overfly.model.ports import Computer, Gauge, MakerKeys, Planners, PlugIns, Records, Room, ShardProcesses
+from overfly.model.ports import (
+    Computer,
+    Gauge,
+    MakerKeys,
+    ObjectStore,
+    Planners,
+    PlugIns,
+    Records,
+    Room,
+    ShardProcesses,
+)
 from overfly.model.timeouts import BEAT_WALL_S, ROUND_WALL_S
 from overfly.runs.overruns import OverrunReports, log_overrun, tolerance_s
 from overfly.simulation.costs import Costs
@@ -57,6 +67,7 @@ class _HeldBack(list[tuple[float, str, str, Mapping[str, object]]]):
 class Machine:
     core: Agent
     records: Records
+    objects: ObjectStore | None = None
     planners: Planners
     shards: ShardProcesses
     plug_ins: PlugIns

@@ -25,6 +25,7 @@ from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.gauge import MemoryGauge
 from overfly.simulation.machine import Events, Machine
 from overfly.simulation.noise import Noise, Randomness
+from overfly.simulation.object_store import Bucket, SimulatedObjectStore
 from overfly.simulation.planners import SimulatedPlanners
 from overfly.simulation.plug_ins import SimulatedPlugIns
 from overfly.simulation.radios import Radios
@@ -60,6 +61,7 @@ class World:
         self.randomness = Randomness(self.timeline, seed, noise)
         self.nodes: Sequence[str] = fleet.names
         """The nodes that this process runs. The stations must all be in one process."""
+        self.bucket = Bucket()
         self.machines: dict[str, Machine] = {}
         self._gauges = {satellite.name: MemoryGauge() for satellite in fleet.satellites}
         self.plan_ms: list[float] = []
@@ -180,6 +182,8 @@ class World:
                 self.terrestrial.reaches,
                 self.new_shard,
             )
+            if (store := self.fleet.settings.product_store) is not None:
+                machine.objects = SimulatedObjectStore(machine, self.bucket, store.url)
             machine.core = site_core(machine, fleet, contacts)
         elif self.fleet.is_station(name):
             machine.core = station_core(machine, fleet, contacts)

@@ -49,6 +49,8 @@ class Membership:
         self._heard_s = dict.fromkeys((station.name for station in fleet.stations), -math.inf)
         """When each station was last heard, oldest first."""
         self._boot_s: dict[str, float] = {}
+        self.copies = fleet.settings.product_copies
+        """How many sites keep each product."""
         self._behind: set[str] = set()
         self._spare_bytes: dict[str, float] = {}
         self._cannot_keep: dict[str, tuple[str, ...] | str] = {}
@@ -254,14 +256,14 @@ class Membership:
     def product_sites(self, job: str, chosen: Sequence[str] = ()) -> list[str]:
         """Return the product sites that are up, in order of preference for `job`.
 
-        The first two should hold its product. The sites that its plan has `chosen` for that come first, and those
+        The first `copies` should hold its product. The sites that its plan has `chosen` for that come first, and those
         that cannot keep it last.
         """
         return self._in_order(job, self.live_product_sites(), chosen)
 
     def usual_sites(self, job: str, chosen: Sequence[str] = ()) -> list[str]:
-        """Return the two sites at which the product of `job` belongs while all are up."""
-        return self._in_order(job, self._sites, chosen)[:2]
+        """Return the sites at which the product of `job` belongs while all are up."""
+        return self._in_order(job, self._sites, chosen)[: self.copies]
 
     def places(self) -> Places:
         return Places(self.live_product_sites(), dict(self._cannot_keep), self.woke_s)

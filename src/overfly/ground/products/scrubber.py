@@ -1,6 +1,6 @@
 """The scrubber: a control site's background check and repair of the products that belong at it.
 
-A product belongs at the first two of its sites, in the order that `Membership.product_sites` gives. Each control site
+A product belongs at the first few of its sites, in the order that `Membership.product_sites` gives. Each control site
 verifies the products that belong at it, and fetches those that it lacks. So a lost copy is replaced without any list of
 copies to maintain. A site that cannot receive a product, or read it back, says so, and the next site takes its place.
 It keeps trying, and gets its place back when it succeeds.
@@ -201,7 +201,7 @@ class Scrubber:
                 shelf.read(key, delivery, index)
                 if index:
                     await next_turn(self._host)
-            if not (shelf.has(key, delivery) or self._products.is_removed(key, delivery)):
+            if not self._products.is_kept(key, delivery):
                 return self._mend_soon(key, delivery)
         self._note(key, delivery, None)
 
@@ -230,8 +230,8 @@ class Scrubber:
 
     async def _mend(self, key: str, delivery: Delivery) -> bool:
         """Try once to get a good copy of a product that belongs here. Return False to try again soon."""
-        absence, places, census = None, self._membership.places(), self._products.census
-        if key in self._given_up and await census.absence(key, delivery) is None:
+        absence, places = None, self._membership.places()
+        if key in self._given_up and await self._products.absence(key, delivery) is None:
             self._given_up.pop(key, None)
         if self._belongs_here(key, delivery):
             if await self._products.ensure_copy(key, delivery, is_on_record=True):
@@ -239,7 +239,7 @@ class Scrubber:
             elif (is_removed := await self._is_removed(key)) is None:
                 return False
             elif not is_removed:
-                absence = await census.absence(key, delivery)
+                absence = await self._products.absence(key, delivery)
                 # Stop trying only if no site has come or gone meanwhile. One that comes later starts a new round.
                 if absence is None or self._sites_have_changed() or places != self._places:
                     return False
@@ -277,4 +277,4 @@ class Scrubber:
 
     def _belongs_here(self, key: str, delivery: Delivery) -> bool:
         sites = self._membership.product_sites(key, delivery.sites)
-        return self._host.name in sites[:2] or self._products.cannot_keep(key)
+        return self._host.name in sites[: self._membership.copies] or self._products.cannot_keep(key)

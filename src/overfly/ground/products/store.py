@@ -8,6 +8,7 @@ checksum.
 import hashlib
 import math
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from itertools import islice
 from typing import Literal
 
@@ -15,11 +16,13 @@ from overfly.dtn.store import Store
 from overfly.ground.network.calls import Calls
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Fetch, ReplicateProduct
-from overfly.ground.products.census import Census
+from overfly.ground.products.census import Absence, Census
 from overfly.ground.products.fetcher import Fetcher
 from overfly.ground.products.loose import LoosePieces
 from overfly.ground.products.parts import Fault, parts_of
 from overfly.ground.products.shelf import Shelf
+from overfly.ground.products.uploads import Uploads
+from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future
 from overfly.model.job import Answer, Delivery
@@ -48,6 +51,8 @@ class ProductStore:
         self.census = Census(host.name, fleet.sites, membership, calls)
         self.is_removed: Callable[[str, Delivery], bool] = lambda _key, _delivery: False
         """A control site tells through this whether it knows a product to be removed. It then takes no copy of it."""
+        self.uploads: Uploads | None = None
+        """A control site sets this if the fleet keeps its products in an object store."""
         self.has_lost_one = False
         """Set when a product fails a read, so that the scrubber starts a round."""
         self._securing: dict[tuple[str, str], Future[bool]] = {}
@@ -77,6 +82,40 @@ class ProductStore:
             return data
         return self.loose.read(key, delivery, part) if is_to_keep or self.loose.make(key, delivery) else None
 
+    async def read_anywhere(self, key: str, delivery: Delivery, part: int) -> bytes | None:
+        """Return one part of a product for a client: from this site, from another, or from the object store."""
+        if (data := self.read(key, delivery, part)) is not None:
+            return data
+        if fetched := await self.fetcher.for_client(key, delivery, part):
+            return fetched.data
+        with suppress(Unavailable):
+            return await self.uploads.read(key, delivery, part) if self.uploads else None
+        return None
+
+    async def absence(self, key: str, delivery: Delivery) -> Absence | None:
+        """As `Census.absence`. The object store is asked last, since products only ever move from the sites to it."""
+        absence = await self.census.absence(key, delivery)
+        if absence is not None and await self._is_uploaded(key, delivery) is not False:
+            self.census.forget(key)
+            return None
+        return absence
+
+    def is_kept(self, key: str, delivery: Delivery) -> bool:
+        """Return whether this site has a good copy of a product, or knows that it needs none."""
+        is_safe = self.shelf.has(key, delivery) or (self.uploads and self.uploads.is_noted(key, delivery))
+        return bool(is_safe) or self.is_removed(key, delivery)
+
+    def leave_to_store(self, key: str, delivery: Delivery) -> None:
+        """Release this site's copy of a product that the object store has."""
+        self._host.log("uploaded", job=key)
+        self.shelf.discard(key, delivery)
+
+    async def _is_uploaded(self, key: str, delivery: Delivery) -> bool | None:
+        """Return whether an object store has the product, or None if it does not answer."""
+        with suppress(Unavailable):
+            return self.uploads is not None and await self.uploads.find(key, delivery)
+        return None
+
     def answer(self, request: Fetch) -> Answer:
         """Answer another site. A count includes the parts that merely cannot be read just now."""
         key, delivery = request.key, request.delivery
@@ -99,6 +138,8 @@ class ProductStore:
         """Delete a product that the records have removed."""
         self.shelf.discard(key, delivery)
         self.forget_troubles(key)
+        if self.uploads is not None:
+            await self.uploads.delete(key, delivery)
 
     def forget_troubles(self, key: str) -> None:
         self.census.forget(key)
@@ -106,6 +147,8 @@ class ProductStore:
 
     async def ensure_copy(self, key: str, delivery: Delivery, *, is_on_record: bool = False) -> bool:
         """Make sure that this station has an intact copy of the product, and return whether it does.
+
+        One in the object store will do, if the station has none of its own.
 
         What is missing or bad is fetched from other sites. Another product under the same key is replaced only if
         `delivery` `is_on_record`, that is, if it was read from the records here. Concurrent calls share one result.
@@ -116,18 +159,22 @@ class ProductStore:
             return await securing
         self._securing[name] = Future()
         self.accept(key, delivery)
-        if is_intact := await self._secure(key, delivery):
+        is_lacking = self.uploads is not None and self.shelf.entry(key) is None
+        is_uploaded = is_lacking and await self._is_uploaded(key, delivery)
+        if is_uploaded and self.shelf.entry(key) is None:
+            self.leave_to_store(key, delivery)  # A copy may have been begun here.
+        if is_intact := is_uploaded or await self._secure(key, delivery):
             self.fetcher.stalls.keys.pop(key, None)
         self._securing.pop(name).resolve(is_intact)
         return is_intact
 
     async def is_kept_twice(self, key: str, delivery: Delivery) -> bool:
-        """Ask the job's two product sites to verify or fetch its product.
+        """Ask the job's product sites to verify or fetch its product.
 
-        Return whether both now have an intact copy.
+        Return whether two of them now have an intact copy.
         """
-        sites = self._membership.product_sites(key, delivery.sites)[:2]
-        return sum([await self._secure_at(site, key, delivery) for site in sites]) == 2
+        sites = self._membership.product_sites(key, delivery.sites)[: self._membership.copies]
+        return sum([await self._secure_at(site, key, delivery) for site in sites]) >= 2
 
     async def _secure_at(self, site: str, key: str, delivery: Delivery) -> bool:
         if site == self._host.name:

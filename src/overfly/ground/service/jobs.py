@@ -188,14 +188,9 @@ class JobService:
         return replace(found, changes=tuple(change for change in found.changes if who.may_see(change.job)))
 
     async def part(self, record: JobRecord, index: int) -> bytes | None:
-        """Return one part of a product, from this site or another."""
+        """Return one part of a product, wherever it is."""
         assert record.delivery is not None
-        data = self._products.read(record.key, record.delivery, index)
-        if data is None and (
-            fetched := await self._products.fetcher.for_client(record.key, record.delivery, index)
-        ):
-            data = fetched.data
-        return data
+        return await self._products.read_anywhere(record.key, record.delivery, index)
 
     async def why_no_product(self, record: JobRecord) -> Answer:
         """Return an answer that explains why the job's product cannot be read.
@@ -203,7 +198,7 @@ class JobService:
         Unless it has just been removed, the code is 503, since restoring a backup may bring even a lost one back.
         """
         assert record.delivery is not None
-        absence = await self._products.census.absence(record.key, record.delivery)
+        absence = await self._products.absence(record.key, record.delivery)
         try:
             if (latest := await self._registry.record(record.key)) and latest.removed:
                 return _gone(latest)

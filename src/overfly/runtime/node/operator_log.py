@@ -40,6 +40,9 @@ _LEVELS = {
     **dict.fromkeys(
         ("failed", "planner_died", "planner_hung", "planner_frozen", "etcd_join_failed"), "error"
     ),
+    "store_failing": "error",
+    "store_working": "info",
+    "product_deleted": "info",
     "shard_lost": "error",
     "shard_replaced": "info",
     "shard_resumed": "info",

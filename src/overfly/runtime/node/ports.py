@@ -20,7 +20,16 @@ from overfly.imaging.computer import OnBoardComputer
 from overfly.model.bundles import Bundle
 from overfly.model.contact import Contact
 from overfly.model.inventory import Damaged
-from overfly.model.ports import Clock, Planners, PlugIns, Records, Room, ShardProcesses, Witnessing
+from overfly.model.ports import (
+    Clock,
+    ObjectStore,
+    Planners,
+    PlugIns,
+    Records,
+    Room,
+    ShardProcesses,
+    Witnessing,
+)
 from overfly.model.real_sizes import message_bytes
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.etcd.witnesses import SatelliteWitness, Witness
@@ -260,6 +269,11 @@ class SiteProcessHost(StationProcessHost):
         self.sealing_key = sealing_key(deployment.secret)
         self.publisher = NoticePublisher(self, contacts)
         self.network.on_contacts = Depot(Stock(contacts)).serve
+        self.objects: ObjectStore | None = None
+        if (store := deployment.fleet.settings.product_store) is not None:
+            from overfly.runtime.node.object_store import S3ObjectStore  # its threads do not survive a fork
+
+            self.objects = S3ObjectStore(store)
 
 
 def crash_on_loop_errors(crash: Callable[[BaseException], NoReturn]) -> None:

@@ -1,0 +1,23 @@
+"""The table `[overfly.product_store]` of the fleet file. It has no secret, since that file is copied into records."""
+
+from typing import Annotated
+
+from msgspec import Meta
+
+from overfly.model.fields import Table
+
+
+class ProductStoreSettings(Table, frozen=True):
+    """An S3-compatible store in which products are kept."""
+
+    endpoint: Annotated[str, Meta(pattern=r"^https?://[^/@?#\s]+$")]
+    """The server's scheme, host and port."""
+    bucket: Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]*$")]
+    keys_file: Annotated[str, Meta(pattern="^/")]
+    """The absolute path, on each control site's host, of a file in the format of `~/.aws/credentials`."""
+    prefix: Annotated[str, Meta(pattern=r"^([A-Za-z0-9_-]+(/[A-Za-z0-9_-]+)*)?$")] = ""
+    region: Annotated[str, Meta(pattern=r"^[A-Za-z0-9_-]+$")] = "us-east-1"
+
+    @property
+    def url(self) -> str:
+        return f"{self.endpoint}/{self.bucket}/{self.prefix}"

@@ -1,0 +1,57 @@
+"""An object store in memory, which all the control sites share, and which can be taken out of service."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+from typing import TypeVar
+
+from overfly.model.errors import Unavailable
+from overfly.model.future import Future
+from overfly.model.ports import Clock
+from overfly.model.timeouts import POLL_WALL_S
+
+T = TypeVar("T")
+
+
+@dataclass
+class Bucket:
+    objects: dict[str, bytes] = field(default_factory=dict)
+    is_down: bool = False
+
+
+@dataclass(eq=False)
+class SimulatedObjectStore:
+    """One site's connection to the bucket. A call may take effect although its answer is lost."""
+
+    _clock: Clock
+    _bucket: Bucket
+    url: str
+
+    def put(self, name: str, data: bytes) -> Future[None]:
+        return self._call(lambda objects: objects.update({name: data}))
+
+    def get(self, name: str) -> Future[bytes | None]:
+        return self._call(lambda objects: objects.get(name))
+
+    def has(self, name: str) -> Future[bool]:
+        return self._call(lambda objects: name in objects)
+
+    def delete(self, name: str) -> Future[None]:
+        def delete(objects: dict[str, bytes]) -> None:
+            objects.pop(name, None)
+
+        return self._call(delete)
+
+    def _call(self, act: Callable[[dict[str, bytes]], T]) -> Future[T]:
+        result, clock = Future[T](), self._clock
+
+        def cross(then: Callable[[], None]) -> None:
+            def arrive() -> None:
+                if self._bucket.is_down:
+                    return result.fail(Unavailable("the object store fails"))
+                then()
+
+            clock.at(clock.now() + POLL_WALL_S * clock.speed, arrive)
+
+        cross(lambda: cross(partial(result.resolve, act(self._bucket.objects))))
+        return result

@@ -1,0 +1,76 @@
+"""Products in a real S3 server."""
+
+import asyncio
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+import tomli_w
+from msgspec.structs import asdict, replace
+
+from overfly.aio.bridge import awaited
+from overfly.model.errors import Unavailable
+from overfly.model.ports import PRODUCTS
+from overfly.runtime.node.disk import holds
+from overfly.runtime.node.object_store import S3ObjectStore
+from tests.cluster.fleets import events, eventually, three_site_fleet
+from tests.cluster.test_catalogue import answer
+from tests.cluster.test_desk import PORTS, assert_no_bugs, command, connect, terms
+from tests.cluster.test_up import up
+from tests.s3 import KEY_ID, SECRET, Server, s3_server, write_keys
+
+
+@pytest.fixture
+def server() -> Iterator[Server]:
+    with s3_server() as running:
+        yield running
+
+
+def test_an_object_comes_back_only_as_it_was_put_and_no_error_tells_the_keys(
+    server: Server, tmp_path: Path
+) -> None:
+    async def scenario() -> None:
+        store = S3ObjectStore(server.settings)
+        await awaited(store.put("a", data := bytes(6_000_000)))
+        assert await awaited(store.has("a")) and await awaited(store.get("a")) == data
+        server.store.put("a", b"other", attributes=server.store.get("a").attributes)
+        assert await awaited(store.get("a")) is None
+        for _ in range(2):
+            await awaited(store.delete("a"))
+        assert not await awaited(store.has("a")) and await awaited(store.get("a")) is None
+
+        write_keys(str(tmp_path / "wrong"), f"not-{SECRET}")
+        (tmp_path / "garbled").write_text(f"{KEY_ID} {SECRET}")
+        for name in ("wrong", "garbled", "missing"):
+            with pytest.raises(Unavailable) as failure:
+                await awaited(
+                    S3ObjectStore(replace(server.settings, keys_file=str(tmp_path / name))).get("a")
+                )
+            assert KEY_ID not in str(failure.value) and SECRET not in str(failure.value)
+
+    asyncio.run(scenario())
+
+
+def test_a_product_moves_to_the_store_once_that_works_and_is_served_saved_and_deleted(
+    server: Server, tmp_path: Path
+) -> None:
+    fleet_file = three_site_fleet(tmp_path, "[overfly.product_store]", tomli_w.dumps(asdict(server.settings)))
+    write_keys(server.settings.keys_file, f"not-{SECRET}")
+    with up(fleet_file, data := tmp_path / "data") as fleet, connect(data) as client:
+        assert client.wait(client.order("mosaic", PORTS.geoms[0], terms("a")).key).status == "delivered"
+        eventually(lambda: events(data, "store_failing"))
+        product = client.product("a")
+        write_keys(server.settings.keys_file)
+        eventually(lambda: not any(holds(folder, PRODUCTS) for folder in (data / "disks/nodes").iterdir()))
+        assert [bytes(server.store.get(name).bytes()) for name in server.names()] == [product]
+        headers = {"Authorization": f"Bearer {fleet.token}", "Range": "bytes=10-"}
+        for url in fleet.urls:
+            assert answer("GET", f"{url}/v1/jobs/a/product", headers=headers).content == product[10:]
+        assert [item["id"] for item in client.search()] == ["a"]
+        command("backup", tmp_path / "backup", "--data", data)
+        assert [path.read_bytes() for path in tmp_path.glob("backup/products/*")] == [product]
+        client.delete_product("a")
+        eventually(lambda: not server.names())
+        assert_no_bugs(data)
+    written = b"".join(path.read_bytes() for path in tmp_path.rglob("*") if path.is_file())
+    assert KEY_ID.encode() not in written and SECRET.encode() not in written

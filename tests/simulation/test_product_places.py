@@ -1,0 +1,69 @@
+"""Products on more than two disks, and in an object store."""
+
+from pathlib import Path
+
+import pytest
+
+from overfly.model.errors import InputError
+from tests.simulation.stage import Stage, chain
+from tests.simulation.test_archive import until_archived
+from tests.simulation.test_removals import core, holders, remove
+from tests.swarm.removing import OBJECT_STORE, with_settings
+
+
+def test_three_copies_outlast_the_loss_of_two_disks_twice(tmp_path: Path) -> None:
+    with with_settings("product_copies = 3"):
+        stage = Stage(tmp_path, chain())
+    stage.until("delivered")
+    stage.run(60)
+    for _ in range(2):
+        assert len(holders(stage)) >= 3
+        stage.strike("dropout", *holders(stage)[:2], for_s=100)
+        stage.run(1800)
+    assert {stage.ask(site, "product", "a").code for site in stage.world.fleet.sites} == {200}
+    stage.keeps_every_promise()
+
+
+@pytest.mark.parametrize("copies", [1, 6])
+def test_too_few_or_too_many_copies_are_refused(tmp_path: Path, copies: int) -> None:
+    with with_settings(f"product_copies = {copies}"), pytest.raises(InputError, match="product_copies"):
+        Stage(tmp_path, chain())
+
+
+@pytest.fixture
+def stage(tmp_path: Path) -> Stage:
+    with with_settings(OBJECT_STORE):
+        return Stage(tmp_path, chain())
+
+
+def test_a_product_in_the_store_outlasts_both_its_sites_disks(stage: Stage) -> None:
+    until_archived(stage)
+    stage.run(300)
+    (product,) = stage.world.bucket.objects.values()
+    stage.strike("dropout", *core(stage).membership.usual_sites("a"), for_s=100)
+    stage.run(1800)
+    assert holders(stage) == [] and all(core(stage, number).scrubber.has_share for number in range(5))
+    assert {stage.ask(site, "product", "a").body for site in stage.world.fleet.sites} == {product}
+    stage.world.bucket.is_down = True
+    assert "just now" in stage.ask(stage.leader(), "product", "a").reason
+    stage.world.bucket.is_down = False
+    stage.keeps_every_promise()
+
+
+def test_an_outage_of_the_store_only_puts_off_an_upload_and_a_deletion(stage: Stage) -> None:
+    bucket = stage.world.bucket
+    bucket.is_down = True
+    stage.until("store_failing")
+    stage.run(3600)
+    assert len(holders(stage)) == 2 and stage.ask(stage.leader(), "product", "a").code == 200
+    bucket.is_down = False
+    stage.run(300)
+    assert holders(stage) == [] and len(bucket.objects) == 1
+    bucket.is_down = True
+    remove(stage, "deleted")
+    stage.run(3600)
+    assert stage.ask(stage.leader(), "product", "a").code == 410
+    bucket.is_down = False
+    stage.run(300)
+    assert bucket.objects == {}
+    stage.keeps_every_promise()

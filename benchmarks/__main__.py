@@ -19,6 +19,7 @@ NAMES = (
     "alternatives",
     "scale",
     "weeks",
+    "year",
     "full_size",
     "cloud_mask",
     "many_machines",

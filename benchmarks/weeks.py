@@ -18,6 +18,8 @@ import numpy as np
 from benchmarks.harness import add_fleet, add_seed, print_table
 from overfly.audit.check import check
 from overfly.contacts.plan import ContactPlan
+from overfly.ground.records.schema import EXPIRY, encode
+from overfly.model.expiry import ExpiryPolicy
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
 from overfly.model.ports import PIECES, PRODUCTS
@@ -79,8 +81,9 @@ def sample(world: World) -> dict[str, float]:
     }
 
 
-def play(scenario: Scenario, days: int, seed: int) -> list[Counter[str]]:
+def play(scenario: Scenario, days: int, seed: int, keep_days: float | None) -> list[Counter[str]]:
     simulation = Simulation(scenario, seed)
+    simulation.world.cluster.commit({}, {EXPIRY: encode(ExpiryPolicy(keep_days, keep_days))}, ())
     timeline, means = simulation.world.timeline, []
     simulation.start()
     for day in range(days):
@@ -100,6 +103,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_seed(parser, 0)
     parser.add_argument("--days", type=int, default=7)
     parser.add_argument("--jobs-a-day", type=int, default=300)
+    parser.add_argument("--keep-days", type=float, help="products and jobs expire after so many days")
 
 
 def run(args: argparse.Namespace) -> bool:
@@ -110,7 +114,7 @@ def run(args: argparse.Namespace) -> bool:
         write_workload(scenario.workload_path, make_workload(args.seed, jobs, hours, max_tiles=6))
         write_faults(folder / "faults.jsonl", make_churn(load_fleet(args.fleet), args.seed, hours))
         with infrequent_gc():
-            means = play(scenario, args.days, args.seed)
+            means = play(scenario, args.days, args.seed, args.keep_days)
         rows = [
             (name + " (grows by design)" * (name in GROW_BY_DESIGN), *(f"{day[name]:,.0f}" for day in means))
             for name in means[0]

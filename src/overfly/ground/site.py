@@ -11,6 +11,7 @@ from overfly.ground.election import Election
 from overfly.ground.leader import Leader
 from overfly.ground.network import messages as msg
 from overfly.ground.network.calls import UNSURE
+from overfly.ground.products.checked import CheckedSegments
 from overfly.ground.products.scrubber import Scrubber
 from overfly.ground.products.sweep import sweep_for_ever
 from overfly.ground.products.uploader import Uploader
@@ -60,7 +61,10 @@ class SiteCore(StationCore):
             host, fleet, self.membership, self.calls, self.products, self.registry, catalogue, self._removals
         )
         self.operators = OperatorService(host, fleet, self.calls, _full_disks=self.full_disks)
-        self.scrubber = Scrubber(host, self.membership, self.products, self.registry, self._raise_alarm)
+        checked = CheckedSegments(host.disk, fleet, self.archive)
+        self.scrubber = Scrubber(
+            host, self.membership, self.products, self.registry, checked, self._raise_alarm
+        )
         parts = SiteParts(host, fleet, contacts, self.router, self.membership, self.registry, self.tell)
         make_leader = partial(Leader, parts)
         self._election = Election(host, fleet, self.membership, make_leader, lambda: self.send_heartbeat())

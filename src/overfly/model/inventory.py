@@ -87,9 +87,15 @@ class Inventory:
         if self.total != total:
             raise Damaged("rows are missing")
 
+    def buckets(self) -> list[str]:
+        return list(self._buckets)
+
+    def count_ranges(self) -> int:
+        return sum(map(len, self._buckets.values()))
+
     def starts(self) -> Iterator[tuple[str, str]]:
         """Yield the bucket and the first key of each range. Rows may be added and removed meanwhile."""
-        for bucket in list(self._buckets):
+        for bucket in self.buckets():
             start: str | None = ""
             while start is not None:
                 yield bucket, start
@@ -105,6 +111,7 @@ class Inventory:
         keys.rows += 1
         keys.total += row.checksum
         self.total += row.checksum
+        self._changed(row.bucket, keys)
         return keys.rows >= 2 * RANGE_ROWS
 
     def remove(self, row: Row) -> None:
@@ -113,9 +120,9 @@ class Inventory:
         keys.total -= row.checksum
         self.total -= row.checksum
         if keys.start and not (keys.rows or keys.total):
-            ranges = self._buckets[row.bucket]
-            place = bisect_right(ranges, row.key, key=_start_of) - 1
-            ranges[place - 1].end = ranges.pop(place).end
+            self._drop(row.bucket, keys)
+        else:
+            self._changed(row.bucket, keys)
 
     def confirm(self, bucket: str, keys: KeyRange, rows: Sequence[Row]) -> None:
         """Raise `Damaged` unless `rows` are exactly the rows of the range `keys`, in order.
@@ -130,5 +137,18 @@ class Inventory:
             upper = rows[RANGE_ROWS:]
             split = KeyRange(upper[0].key, keys.end, len(upper), sum(row.checksum for row in upper))
             keys.end, keys.rows, keys.total = split.start, RANGE_ROWS, keys.total - split.total
-            ranges = self._buckets[bucket]
-            ranges.insert(bisect_right(ranges, split.start, key=_start_of), split)
+            self._changed(bucket, keys)
+            self._insert(bucket, split)
+
+    def _changed(self, bucket: str, keys: KeyRange) -> None:
+        """Keep a range that has been changed. In memory, that takes nothing more."""
+
+    def _insert(self, bucket: str, keys: KeyRange) -> None:
+        ranges = self._buckets[bucket]
+        ranges.insert(bisect_right(ranges, keys.start, key=_start_of), keys)
+
+    def _drop(self, bucket: str, keys: KeyRange) -> None:
+        """Give the keys of an empty range to the range before it."""
+        ranges = self._buckets[bucket]
+        place = bisect_right(ranges, keys.start, key=_start_of) - 1
+        ranges[place - 1].end = ranges.pop(place).end

@@ -14,6 +14,7 @@ product's checksum. Its own label says so, since a salvage may lose any other ro
 import hashlib
 from collections.abc import Callable, Iterable
 from enum import Enum, auto
+from itertools import islice
 from typing import NamedTuple, Protocol
 
 import google_crc32c
@@ -84,6 +85,10 @@ def place_of(key: str, delivery: Delivery, index: int) -> tuple[str, str]:
 def entry_of(disk: Rows, key: str) -> Delivery | None:
     label = disk.label(PRODUCTS, key)
     return None if label is None else codec.decode(label, Delivery)
+
+
+def entries_after(disk: Disk, key: str, most: int) -> dict[str, Delivery]:
+    return {key: codec.decode(label, Delivery) for key, label in islice(disk.labels(PRODUCTS, key), most)}
 
 
 def products_in(labels: Callable[[str], Iterable[tuple[str, bytes]]]) -> dict[str, Delivery]:

@@ -6,8 +6,8 @@ copies to maintain. A site that cannot receive a product, or read it back, says 
 It keeps trying, and gets its place back when it succeeds.
 
 A round only looks for what is lacking. It reads the products of the jobs that are still in the records, and the
-archive's new segments. The whole archive is checked only when a site takes or leaves a place, since products then
-belong elsewhere, or when one is doubted. That check reads no product, which is left to `sweep.py`.
+archive's new segments. The whole archive is checked only when another site leaves its place, since more products then
+belong here: see `checked.py`. That check reads no product, which is left to `sweep.py`.
 
 What a round finds lacking is mended several products at a time, and each is tried again until it is here or missing. So
 neither a lost message nor a slow copy holds up the others.
@@ -30,6 +30,7 @@ from msgspec import Struct
 from overfly.ground.network.membership import Membership, Places
 from overfly.ground.network.messages import Alarm
 from overfly.ground.products.census import Absence
+from overfly.ground.products.checked import CheckedSegments
 from overfly.ground.products.parts import parts_of
 from overfly.ground.products.store import ProductStore
 from overfly.ground.records.registry import Registry
@@ -72,6 +73,7 @@ class Scrubber:
     _membership: Membership
     _products: ProductStore
     _registry: Registry
+    _checked: CheckedSegments
     _report: Callable[[Alarm], None]
     missing: dict[str, Absence] = field(default_factory=dict)
     short_of_a_copy: set[str] = field(default_factory=set)
@@ -135,6 +137,13 @@ class Scrubber:
             if not self._lacking or host.now() >= report_s:
                 report_s = host.now() + FROZEN_WALL_S * host.speed
                 self._report_missing()
+            if self.has_share and not (self._lacking or self.short_of_a_copy or self.incomplete_segments):
+                self._checked.note(self._sites_up(), self._counted)
+
+    def _sites_up(self) -> list[str]:
+        """Return the sites that decide this one's share. There are none while any site has given up a place."""
+        name, places = self._host.name, self._membership.places()
+        return list(places.live_sites) if name in places.live_sites and not places.cannot_keep else []
 
     def _sites_have_changed(self) -> bool:
         return self._membership.places() != self._places
@@ -182,9 +191,18 @@ class Scrubber:
                 if self._jobs_to_check % JOBS_PER_TURN == 0:
                     await next_turn(self._host)
             await self._registry.archive.follow(head)
+            for key in dict.fromkeys((*self._products.shelf.doubted(), *sorted(self.short_of_a_copy))):
+                if key not in self._given_up and (record := self._registry.archive.record(key)):
+                    await self._check(head.horizon.shown(record), reading=False)
+                    await next_turn(self._host)
+            if self.incomplete_segments:
+                checked = self._checked.count(self._sites_up())
+                self.incomplete_segments = {number for number in self.incomplete_segments if number > checked}
             for number in sorted(self.incomplete_segments, reverse=True):
                 for filed in (await self._registry.archive.segment(number)).jobs:
                     await self._check(head.horizon.shown(filed.record), reading=False)
+                if self._sites_have_changed():
+                    return False
                 self.incomplete_segments.remove(number)
                 await sleep(self._host, REST_WALL_S * self._host.speed)
         except Unavailable:

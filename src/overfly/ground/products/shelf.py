@@ -18,10 +18,15 @@ from overfly.ground.products.loose import LoosePieces
 from overfly.ground.products.parts import Fault, Label, is_same, output_of, parts_of, place_of
 from overfly.model import codec
 from overfly.model.bundles import Piece
+from overfly.model.future import spawn
 from overfly.model.job import Delivery
 from overfly.model.plan import Output
-from overfly.model.ports import PRODUCTS, UNCLAIMED, Host
+from overfly.model.ports import DAMAGE, PRODUCTS, UNCLAIMED, Host, sleep
+from overfly.model.timeouts import REST_WALL_S
 
+MAX_LOADED = 20_000
+"""A site with so many products starts without waiting to log the rest, unless its disk has just been salvaged."""
+_LOGGED_PER_TURN = 32
 _DOUBTED = "doubted products"
 _REASONS = {
     Fault.CORRUPT: "A product did not match its checksum.",
@@ -46,12 +51,27 @@ class Shelf:
         """Log what is on the disk as `kept`, and doubt each product that is not whole and checked."""
         disk = self._host.disk
         self._doubted = {key for key, _ in disk.labels(_DOUBTED)}
-        for key, delivery in parts.products_in(disk.labels).items():
+        if len(found := parts.entries_after(disk, "", MAX_LOADED)) < MAX_LOADED or disk.label(DAMAGE, DAMAGE):
+            found = parts.products_in(disk.labels)
+        else:
+            spawn(self._log_kept_after(max(found)))
+        for key, delivery in found.items():
             labels = self._log_parts("kept", key, delivery)
             if len(labels) < delivery.part_count or any(label.is_unchecked for label in labels.values()):
                 self._mark(key)
         for key in list(self._store.jobs):
             self.release_pieces(key)
+
+    async def _log_kept_after(self, key: str) -> None:
+        while True:
+            await sleep(self._host, REST_WALL_S * self._host.speed)
+            if not (found := parts.entries_after(self._host.disk, key, _LOGGED_PER_TURN)):
+                return
+            for key, delivery in found.items():
+                self._log_parts("kept", key, delivery)
+
+    def doubted(self) -> list[str]:
+        return sorted(self._doubted)
 
     def entry(self, key: str) -> Delivery | None:
         """Return the product that has been whole here under `key`, whether or not it is doubted now."""

@@ -190,6 +190,9 @@ class Archive:
 
     async def _match(self, era: Era) -> None:
         """Count the segments on the disk that the records vouch for, and set aside those that must go."""
+        if not self._has_counted and era_in(self._disk.labels) == era and await self._is_count_vouched_for():
+            self.count, self.era, self._has_counted = count_in(self._disk.label), era, True
+            return
         entries = read_all(self._host.records, DIGEST, _DIGESTS_PER_READ)
         digests = digests_in([(entry.key, entry.value) async for entry in entries])
         here = {number: summary.digest for number, summary in summaries_in(self._disk.labels).items()}
@@ -210,6 +213,19 @@ class Archive:
                 f"Segment {min(others)} of the archive was not the one that the records name, so this disk may be "
                 "another fleet's. All such segments were set aside."
             )
+
+    async def _is_count_vouched_for(self) -> bool:
+        """Return whether the last segment on this disk is counted, and is the one that the records name.
+
+        Each was held against the records when it was counted, and within an era they change no digest. So if the last
+        is theirs then all are, and a start need not read the others.
+        """
+        count = count_in(self._disk.label)
+        last, beyond = _summary_in(self._disk, count), next(self._disk.labels(SEGMENTS, _name(count)), None)
+        if last is None or last.digest in (GIVEN_UP, UNVOUCHED) or beyond is not None:
+            return False
+        vouched = await self._host.records.get(digest_key(count))
+        return vouched is not None and vouched.value == last.digest
 
     def _set_aside(self, number: int) -> None:
         """Take a segment out of the archive, and keep its bytes."""

@@ -116,6 +116,11 @@ class State:
         return self._entries.get(key)
 
     def changed(self, prefix: str, since: int) -> list[Entry]:
+        if (
+            not since
+        ):  # The records keep a digest of each segment of the archive, which this need not go through.
+            keys = map(self._keys.__getitem__, range(bisect_left(self._keys, prefix), len(self._keys)))
+            return [self._entries[key] for key in takewhile(lambda key: key.startswith(prefix), keys)]
         newer = takewhile(lambda entry: entry.revision > since, reversed(self._entries.values()))
         return sorted((entry for entry in newer if entry.key.startswith(prefix)), key=lambda entry: entry.key)
 

@@ -1,7 +1,10 @@
 """The files of a node's disk, the tables in its database, and which of SQLite's errors mean damage."""
 
 import sqlite3
+from collections.abc import Sequence
 from pathlib import Path
+
+from overfly.model.inventory import Damaged, Row
 
 DATABASE = "disk.sqlite"
 WAL = DATABASE + "-wal"
@@ -80,3 +83,16 @@ def open_from_outside(folder: Path, mode: str = "ro", timeout_s: float = 0) -> s
 
 def tables_of(db: sqlite3.Connection) -> tuple[str, ...]:
     return tuple(sql for (sql,) in db.execute("SELECT sql FROM sqlite_master WHERE type = 'table'"))
+
+
+def row_at(db: sqlite3.Connection, bucket: str, key: str) -> Row | None:
+    """Return a verified row. None does not show that there is no such row, since damage may hide it."""
+    fields = db.execute(f"SELECT {ROW} FROM blobs WHERE bucket = ? AND key = ?", (bucket, key)).fetchone()
+    return None if fields is None else verified_row(fields, bucket, key)
+
+
+def verified_row(fields: Sequence[object], bucket: str, key: str) -> Row:
+    row = Row._make(fields)
+    if row[:2] != (bucket, key) or not row.is_intact():
+        raise Damaged("a row does not match its checksum")
+    return row

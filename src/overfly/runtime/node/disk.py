@@ -9,6 +9,8 @@
   rows missing, which nodes can recover from.
 - SQLite's own structure has no checksums: its links between pages, and the table's copy of each key, which a
   read by the index never sees. `PRAGMA integrity_check` covers those, at opening and repeatedly after that.
+- A large disk is not read through when it is opened, since it stores its inventory (`stored_inventory.py`). Its
+  structure and its sums are then checked in the background, which also removes the files that no row names.
 - The database is not locked exclusively, so other processes can read it, or inject damage, while its node runs.
   `DiskReader`, `holds`, `corrupt` and `copy_synced` do that, and never wait for the node.
 """
@@ -26,6 +28,8 @@ from contextlib import closing, nullcontext, suppress
 from itertools import islice
 from pathlib import Path
 from typing import Literal, NoReturn
+
+import numpy as np
 
 from overfly.model.errors import Unavailable, Unreadable
 from overfly.model.inventory import Damaged, Inventory, KeyRange, Row
@@ -46,15 +50,21 @@ from overfly.runtime.node.database import (
     connect,
     is_damage,
     open_from_outside,
+    row_at,
     tables_of,
+    verified_row,
 )
 from overfly.runtime.node.salvage import room_mb, salvage
+from overfly.runtime.node.stored_inventory import StoredInventory
 
 LARGE_BYTES = 256 * 1024
 """Blobs larger than this are stored in files of their own.
 
 SQLite would write them twice, to its log and then to the database, which costs more than a file's two extra syncs.
 """
+
+MAX_RANGES_IN_MEMORY = 4096
+"""A disk with more key ranges than this is large. Verifying the rows of so many takes about a second."""
 
 _FILES_AT_ONCE = 16
 """The most files that `sync` deletes itself. More go to a thread, since freeing a gigabyte can take over a second."""
@@ -68,7 +78,7 @@ A database with N times this many pages is checked once in N steps, so larger on
 _CHECKS_PER_READ_AGAIN = 8
 """Unreadable sectors are tried again with one integrity check in this many, since a device may labour over each."""
 _ONE = "FROM blobs WHERE bucket = ? AND key = ?"
-_WITHOUT_DATA, _WITH_DATA = f"SELECT {ROW} {_ONE}", f"SELECT {ROW}, CAST(data AS BLOB) {_ONE}"
+_WITH_DATA = f"SELECT {ROW}, CAST(data AS BLOB) {_ONE}"
 
 
 def _raise(finding: str) -> NoReturn:
@@ -112,6 +122,8 @@ class SqliteDisk:
             self._inventory, self._commits, named = _verify_all(folder)
         with self._guard:
             self._db = connect(folder / DATABASE)
+        if isinstance(self._inventory, StoredInventory):
+            self._inventory.db = self._db
         self._counter = os.open(folder / COMMITS, os.O_WRONLY | os.O_CREAT, 0o600)
         self._checkpointed = 0
         """The count of commits when the log was last emptied."""
@@ -126,15 +138,19 @@ class SqliteDisk:
             raise OSError("another process is reading its database, and does not finish")
         self._count_commits()
         self._unnamed: list[str] = []
-        self._unlink([path.name for path in self._files.iterdir() if path.name not in named])
+        self._prefix = secrets.token_hex(4)
+        """How the names of the files begin that are written from now on."""
+        if named is not None:
+            self._unlink([path.name for path in self._files.iterdir() if path.name not in named])
         self._inodes = self._inodes_now()
         self._to_scrub: Iterator[tuple[str, str]] = iter(())
-        self._structure = _StructureCheck(folder)
+        self._structure = _StructureCheck(folder, self._prefix if named is None else None)
+        self._store_large_inventory()
 
     def put(self, bucket: str, key: str, label: bytes, data: bytes) -> None:
         file = None
         if len(data) > LARGE_BYTES:
-            file = secrets.token_hex(16)
+            file = self._prefix + secrets.token_hex(12)
             with self._guard:
                 write_durably(self._files / file, data)
         row = Row.of(bucket, key, label, file)
@@ -158,7 +174,7 @@ class SqliteDisk:
             if found is None:
                 self._confirm_absence(bucket, key)
                 return None
-            if (row := _verified(found[:-1], bucket, key)).file is None:
+            if (row := verified_row(found[:-1], bucket, key)).file is None:
                 return bytes(found[-1] or b"")
         try:
             return (self._files / row.file).read_bytes()
@@ -187,15 +203,15 @@ class SqliteDisk:
                 self._db.execute(f"DELETE {_ONE}", (bucket, key))
 
     def buckets(self) -> list[str]:
-        return [bucket for bucket, start in self._inventory.starts() if not start]
+        return self._inventory.buckets()
 
     def labels(self, bucket: str, after: str = "") -> Iterator[tuple[str, bytes]]:
         # Read one whole key range at a time. A half-read cursor would keep SQLite from reusing its log.
         start: str | None = after
         while start is not None:
-            keys, low = self._inventory.range_of(bucket, start), start
-            start = keys.end
             with self._guard:
+                keys, low = self._inventory.range_of(bucket, start), start
+                start = keys.end
                 rows = self._read(self._db, bucket, keys)
             yield from ((row.key, row.label) for row in rows if row.key > after and row.key >= low)
 
@@ -214,6 +230,7 @@ class SqliteDisk:
         The rows are read as they would be after a restart: through a new connection, which opens the files by name and
         has no cache.
         """
+        self._store_large_inventory()
         self.sync()
         with self._guard:
             if self._inodes_now() != self._inodes:
@@ -242,6 +259,13 @@ class SqliteDisk:
         self._db.close()
         os.close(self._counter)
 
+    def _store_large_inventory(self) -> None:
+        whole = self._inventory
+        if not isinstance(whole, StoredInventory) and whole.count_ranges() > MAX_RANGES_IN_MEMORY:
+            with self._guard:
+                self._inventory, self._to_scrub = StoredInventory.written(self._db, whole), iter(())
+            self._commit()
+
     def _fail(self, error: Exception) -> NoReturn:
         if not (isinstance(error, Damaged) or is_damage(error)):
             self.on_error(error)
@@ -252,7 +276,7 @@ class SqliteDisk:
 
     def _find(self, bucket: str, key: str) -> Row | None:
         """Return a verified row, or None only if there really is no such row."""
-        if (row := _row_at(self._db, bucket, key)) is None:
+        if (row := row_at(self._db, bucket, key)) is None:
             self._confirm_absence(bucket, key)
         return row
 
@@ -278,7 +302,7 @@ class SqliteDisk:
         If damage has hidden the row from SQLite, it stays in the inventory, so the next read of its range detects the
         loss.
         """
-        if (row := _row_at(self._db, bucket, key)) is not None:
+        if (row := row_at(self._db, bucket, key)) is not None:
             self._inventory.remove(row)
             if row.file is not None:
                 self._unnamed.append(row.file)
@@ -309,6 +333,8 @@ class SqliteDisk:
     def _commit(self) -> None:
         self._commits += 1
         with self._guard:
+            if isinstance(self._inventory, StoredInventory):
+                self._inventory.seal()
             totals = (self._commits, str(self._inventory.total))
             self._db.execute("UPDATE totals SET commits = ?, checksum = ?", totals)
             self._db.commit()
@@ -336,8 +362,9 @@ class SqliteDisk:
 class _StructureCheck:
     """Checks the structure of an open database repeatedly. It runs on a thread, since it reads every page."""
 
-    def __init__(self, folder: Path) -> None:
-        self._folder, self._thread = folder, ThreadPoolExecutor(1)
+    def __init__(self, folder: Path, new_prefix: str | None) -> None:
+        """For a disk that was opened without being read through, `new_prefix` is how its new files' names begin."""
+        self._folder, self._new_prefix, self._thread = folder, new_prefix, ThreadPoolExecutor(1)
         self._running: Future[int] | None = None
         self._steps_to_wait = 0
         self._checks = 0
@@ -355,7 +382,10 @@ class _StructureCheck:
         self._checks += 1
         if self._checks % _CHECKS_PER_READ_AGAIN == 0 and read_again(self._folder):
             raise Damaged(READ_AGAIN)
-        return _check_structure(self._folder)
+        pages = _check_structure(self._folder)
+        if self._checks == 1 and self._new_prefix is not None:
+            _finish_opening(self._folder, self._new_prefix)
+        return pages
 
     def close(self) -> None:
         self._thread.shutdown()
@@ -373,18 +403,35 @@ def _check_structure(folder: Path) -> int:
         return int(db.execute("PRAGMA page_count").fetchone()[0])
 
 
+def _finish_opening(folder: Path, new_prefix: str) -> None:
+    """Check that no row of a large disk is missing, and remove the files from before it was opened that none names."""
+    with closing(open_from_outside(folder, timeout_s=30)) as db:
+        db.execute("BEGIN")
+        # Each half of the checksums is added up by itself, so that SQLite's integers do not overflow.
+        high, low = db.execute("SELECT sum(checksum >> 28), sum(checksum & 0xfffffff) FROM blobs").fetchone()
+        if (high << 28) + low != _totals_of(db)[1]:
+            raise Damaged("rows are missing")
+        rows = db.execute(f"SELECT {ROW} FROM blobs WHERE file IS NOT NULL")
+        named = np.sort(np.fromiter((hash(verified_row(row, row[0], row[1]).file) for row in rows), np.int64))
+    with os.scandir(folder / BLOBS) as entries:
+        for name in (entry.name for entry in entries if not entry.name.startswith(new_prefix)):
+            if named.searchsorted(hash(name)) == named.searchsorted(hash(name), "right"):
+                (folder / BLOBS / name).unlink(missing_ok=True)
+
+
 def is_sound(folder: Path) -> bool:
     """Return whether a stopped node's disk can be read as it is, and has been written to. Its data is not changed."""
     with suppress(Damaged, OSError, *ERRORS):
-        _, commits, _ = _verify_all(folder)
+        _, commits, _ = _verify_all(folder, even_if_large=True)
         return commits > 0
     return False
 
 
-def _verify_all(folder: Path) -> tuple[Inventory, int, set[str]]:
+def _verify_all(folder: Path, *, even_if_large: bool = False) -> tuple[Inventory, int, set[str] | None]:
     """Verify every row of the disk in `folder`, and raise `Damaged` if anything is wrong.
 
     Return the inventory of rows, the number of commits, and the names of the blob files that rows refer to.
+    Of a large disk only the seal of its inventory is verified, and no names are returned.
     """
     if (folder / DAMAGE_FOUND).exists():
         finding = read_if_readable(folder / DAMAGE_FOUND) or b"it failed a check"
@@ -392,12 +439,10 @@ def _verify_all(folder: Path) -> tuple[Inventory, int, set[str]]:
     counter = read_if_readable(folder / COMMITS) if (folder / COMMITS).exists() else b""
     if counter is None or counter[:8] != counter[8:]:
         raise Damaged("its count of commits is garbled")
-    files = {path.name for path in (folder / BLOBS).iterdir()}
     if not (folder / DATABASE).exists() or not (folder / DATABASE).stat().st_size:
-        if files or any(counter):
+        if any((folder / BLOBS).iterdir()) or any(counter):
             raise Damaged("its database is missing")
         return Inventory((), 0), 0, set()
-    _check_structure(folder)
     named: set[str | None] = {None}
 
     def noting_file(fields: sqlite3.Row) -> Row:
@@ -406,9 +451,13 @@ def _verify_all(folder: Path) -> tuple[Inventory, int, set[str]]:
 
     with closing(open_from_outside(folder, timeout_s=30)) as db:
         tables = tables_of(db)
-        commits, total = _totals_of(db) if tables or files else (0, 0)
+        commits, total = _totals_of(db) if tables or any((folder / BLOBS).iterdir()) else (0, 0)
         if commits < int.from_bytes(counter[:8]):
             raise Damaged("its latest writes are missing")
+        if tables and not even_if_large and (stored := StoredInventory.found_in(db, total)):
+            return stored, commits, None
+        _check_structure(folder)
+        files = {path.name for path in (folder / BLOBS).iterdir()}
         rows = db.execute(f"SELECT {ROW} FROM blobs ORDER BY bucket, key") if tables else ()
         inventory = Inventory(map(noting_file, rows), total)
         if named - files != {None}:
@@ -423,18 +472,6 @@ def _totals_of(db: sqlite3.Connection) -> tuple[int, int]:
             case [(int(commits), str(total))] if 0 <= commits < 1 << 62 and total.isdecimal():
                 return commits, int(total)
     raise Damaged("its tables are garbled")
-
-
-def _row_at(db: sqlite3.Connection, bucket: str, key: str) -> Row | None:
-    fields = db.execute(_WITHOUT_DATA, (bucket, key)).fetchone()
-    return None if fields is None else _verified(fields, bucket, key)
-
-
-def _verified(fields: Sequence[object], bucket: str, key: str) -> Row:
-    row = Row._make(fields)
-    if row[:2] != (bucket, key) or not row.is_intact():
-        raise Damaged("a row does not match its checksum")
-    return row
 
 
 def _note_damage(folder: Path, error: Exception) -> str:
@@ -465,7 +502,7 @@ class DiskReader:
         """Return a label, or None if it is absent, or if the disk is missing, damaged or locked."""
         try:
             self._db = self._db or open_from_outside(self._folder)
-            row = _row_at(self._db, bucket, key)
+            row = row_at(self._db, bucket, key)
         except (Damaged, *ERRORS):
             self._db = None  # The node will put a new database in its place.
             return None
@@ -482,7 +519,7 @@ def read_labels(folder: Path, bucket: str, *, may_skip: bool = False) -> list[tu
         with closing(open_from_outside(folder, timeout_s=1)) as db:
             for (key,) in db.execute("SELECT key FROM blobs WHERE bucket = ?", (bucket,)).fetchall():
                 with suppress(Damaged) if may_skip else nullcontext():
-                    if row := _row_at(db, bucket, key):
+                    if row := row_at(db, bucket, key):
                         labels.append((row.key, row.label))
             return labels
     except (Damaged, *ERRORS) as error:
@@ -493,7 +530,7 @@ def read_data(folder: Path, bucket: str, key: str) -> bytes | None:
     """Return a synced blob's data from a node's disk, or None if it is absent or cannot be read."""
     try:
         with closing(open_from_outside(folder, timeout_s=1)) as db:
-            if (row := _row_at(db, bucket, key)) is None:
+            if (row := row_at(db, bucket, key)) is None:
                 return None
             if row.file is not None:
                 return (folder / BLOBS / row.file).read_bytes()

@@ -24,6 +24,7 @@ nav:
   - Running it:
       - docs/operations.md
       - docs/orbits.md
+      - docs/storage.md
       - docs/alerts.md
       - docs/security.md
   - How it works:

@@ -1,8 +1,8 @@
 """Keeps a site's index of products up to date with the stream of changes.
 
 - A search waits until the index has every change from before it began, so it misses no product.
-- A product's item comes from its first bytes. If no site can send those just now, it is listed as a *sketch*, with the
-  place and time that its job's history gives, and is completed later.
+- A product's item comes from its first bytes, which one desk reads for all (`sharing.py`). If no site can send those
+  just now, it is listed as a *sketch*, with the place and time that its job's history gives, and is completed later.
 """
 
 import asyncio
@@ -19,6 +19,7 @@ import msgspec
 from shapely.errors import ShapelyError
 
 from overfly.desk.catalogue.index import Index, Item, Listing, Search
+from overfly.desk.catalogue.sharing import shared_item
 from overfly.desk.desk import Desk
 from overfly.imaging.footprints import footprint
 from overfly.model.errors import Unavailable
@@ -81,7 +82,9 @@ class CatalogueKeeper:
                 continue
             ended = {change.job.key: change.job for change in batch.changes if change.job.ended}
             delivered = [key for key, job in ended.items() if job.delivery and not job.removed]
-            listings = await asyncio.gather(*(self._listing(key, CALL_WALL_S) for key in delivered))
+            listings = await asyncio.gather(
+                *(self._listing(key, CALL_WALL_S, is_new=not batch.more) for key in delivered)
+            )
             news = dict.fromkeys(ended) | dict(zip(delivered, listings, strict=True))
             await self._in_thread(partial(index.update, news, batch.cursor))
             await self._in_thread(partial(index.expire, batch.expired_before_s))
@@ -104,16 +107,22 @@ class CatalogueKeeper:
 
         return await asyncio.get_running_loop().run_in_executor(self._thread, guarded)
 
-    async def _listing(self, key: str, patience_wall_s: float) -> Listing | None:
+    async def _listing(self, key: str, patience_wall_s: float, *, is_new: bool = False) -> Listing | None:
         """Return what the index is to have of a delivered job. There is nothing if its place cannot be known."""
         async with self._reading:
             history, item, is_sketch = await self._ground.history(key), None, False
+            if history is None or history.record.removed or history.is_thinned:
+                return None
+
+            async def read() -> Item | None:
+                return await asyncio.wait_for(self._ground.item(key), patience_wall_s)
+
             try:
-                item = await asyncio.wait_for(self._ground.item(key), patience_wall_s)
+                item = await (
+                    shared_item(self._desk.books.records, history.record.job_id, read) if is_new else read()
+                )
             except (Unavailable, TimeoutError):
                 is_sketch = True
-        if history is None or history.record.removed or history.is_thinned:
-            return None
         op = history.job.step[history.job.product].op
         collection = op if op in self._ground.fleet.resolution_m else OTHER
         item = (item or self._sketch(history)) | {"collection": collection}

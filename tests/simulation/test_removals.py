@@ -14,6 +14,7 @@ from overfly.model.listing import Query
 from overfly.model.ports import SEGMENTS
 from overfly.model.principal import FIRST_OPERATOR, Principal
 from overfly.model.trail import TrailQuery
+from overfly.simulation.disk import MemoryDisk
 from tests.simulation.stage import STEP_S, Stage, chain
 from tests.simulation.test_accepted_loss import lose_the_records
 from tests.simulation.test_archive import ADA, at_desk, until_archived
@@ -100,10 +101,28 @@ def test_it_stays_gone_after_its_segment_is_mended_and_after_the_records_are_los
     assert_gone(stage, how)
     for site in stage.world.fleet.sites:
         stage.world.machines[site].disk.sync()
-    lose_the_records(stage)
+    disks = {site: stage.world.machines[site].disk.after_crash() for site in stage.world.fleet.sites}
+    lose_the_records(stage, disks | {core(stage).host.name: MemoryDisk()})
     stage.world.timeline.run_until(stage.now_s + 3600)
     assert_gone(stage, how)
     assert result(stage, core(stage).expiry.status()).policy.products_days is None
+
+
+def test_a_tombstone_outlasts_the_loss_of_its_jobs_segment_while_an_old_disk_has_the_product(
+    tmp_path: Path,
+) -> None:
+    stage = Stage(tmp_path, chain())
+    until_archived(stage)
+    disks = {site: stage.world.machines[site].disk.after_crash() for site in holders(stage)}
+    remove(stage, "deleted")
+    stage.run(3600)
+    disks = {site: stage.world.machines[site].disk.after_crash() for site in stage.world.fleet.sites} | disks
+    for disk in disks.values():
+        disk.delete(SEGMENTS, next(disk.labels(SEGMENTS))[0])
+        disk.sync()
+    lose_the_records(stage, disks)
+    stage.world.timeline.run_until(stage.now_s + 3600)
+    assert {stage.ask(site, "product", "a").code for site in disks} == {410} and holders(stage) == []
 
 
 def test_a_station_that_was_away_gives_up_its_pieces_and_hands_them_to_no_site(tmp_path: Path) -> None:

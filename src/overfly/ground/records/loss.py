@@ -28,6 +28,7 @@ from overfly.ground.records.schema import (
     LEADER,
     LIVE,
     SEGMENT,
+    TOMBSTONE,
     UNLOGGED,
     Head,
     digest_key,
@@ -81,7 +82,7 @@ def records_after_loss(
     before = codec.decode(old[HEAD], Head) if HEAD in old else Head()
     chosen = _Chosen(old, before, home, sites)
     sealed = (Segment.verified(old[name]) for name in old if name.startswith(SEGMENT))
-    held = {segment.number: segment.keys for segment in sealed if segment} | chosen.keys
+    held = {segment.number: segment.keys + segment.deleted for segment in sealed if segment} | chosen.keys
     archived, count = {key for keys in held.values() for key in keys}, max([before.count, *held])
     era = next_era([before.era, *(site.era for site in sites.values())], unix_s)
 
@@ -98,7 +99,7 @@ def records_after_loss(
             own = next((product for product in products if is_own(product, history)), None)
             records |= entries_of(carried_over(history, own, now_s))
     for key, product in sorted(chosen.products.items()):
-        if JOB + key not in records and key not in archived:
+        if JOB + key not in records and TOMBSTONE + key not in records and key not in archived:
             records |= entries_of(found_again(JobId(key, product.era), product, now_s))
     detail = "every other token was revoked, and the latest entries before this one may be lost"
     return appending(Act(now_s, FIRST_OPERATOR.signature, "loss_accepted", detail=detail), records)
@@ -120,7 +121,7 @@ class _Chosen:
         self.horizon = reduce(Horizon.merged, horizons, head.horizon)
         self.digests = digests_in(entry for entry in old.items() if entry[1] != UNVOUCHED)
         self.keys: dict[int, tuple[str, ...]] = {}
-        """The keys in each segment that has jobs, if a disk has it."""
+        """The keys in each segment that has jobs or tombstones, if a disk has it."""
         on_disks = (pair for site in disks.values() for pair in site.products.items())
         self.products = dict(sorted(on_disks, key=lambda pair: pair[1].era))
         """The product of each key's latest job."""
@@ -140,7 +141,9 @@ class _Chosen:
         """Add a disk's segments, and return True, unless it has any that this era leaves out."""
         own = {number: summary.digest for number, summary in site.segments.items()}
         digests = own | self.digests if site.era == self._era else self.digests
-        with_jobs = {number: summary.keys for number, summary in site.segments.items() if summary.keys}
+        with_jobs = {
+            number: keys for number, its in site.segments.items() if (keys := its.keys + its.deleted)
+        }
         if site.era > self._era or any(digests.get(number) != own[number] for number in with_jobs):
             return False
         self.digests, self.keys = digests, self.keys | with_jobs

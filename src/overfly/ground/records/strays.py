@@ -21,7 +21,7 @@ from itertools import islice
 from overfly.ground.network.messages import StationReport
 from overfly.ground.records.archive import Archive
 from overfly.ground.records.carrying_over import entries_of, found_again
-from overfly.ground.records.schema import HEAD, JOB, TAKEN_IN, head_of
+from overfly.ground.records.schema import HEAD, JOB, TAKEN_IN, TOMBSTONE, head_of
 from overfly.model import codec
 from overfly.model.bundles import SEAL_BYTES
 from overfly.model.errors import Unavailable
@@ -85,11 +85,13 @@ def expect_products_back(disk: Disk) -> None:
 
 async def _write_again(host: SiteHost, archive: Archive, jobs: Mapping[JobId, Delivery | None]) -> None:
     """Write a record for each of these jobs that is neither in the records nor in the archive."""
-    head, *entries = await host.records.get_many([HEAD, *(JOB + job.key for job in jobs)])
+    head, *entries = await host.records.get_many(
+        [HEAD, *(kind + job.key for job in jobs for kind in (JOB, TOMBSTONE))]
+    )
     await archive.follow(head_of(head))
     expect, put = {HEAD: head.revision if head else 0}, dict[str, bytes]()
-    for job, entry in zip(jobs, entries, strict=True):
-        if entry is None and archive.record(job.key) is None:
+    for job, entry, tombstone in zip(jobs, entries[::2], entries[1::2], strict=True):
+        if not (entry or tombstone) and archive.record(job.key) is None:
             expect[JOB + job.key] = 0
             put |= entries_of(found_again(job, jobs[job], host.now()))
     if put and await host.records.commit(expect, put) is None:

@@ -15,6 +15,7 @@ from overfly.simulation.noise import Noise
 from overfly.simulation.run import infrequent_gc
 from overfly.simulation.timeline import NOMINAL_SPEED
 from overfly.workloads.workload import MAX_TAIL_S, Submission, run_limit_s
+from tests.swarm.denying import denying
 from tests.swarm.exchanges import exchange_trial
 from tests.swarm.fleets import (
     ALL_SHAPES,
@@ -88,6 +89,8 @@ FIRST_LAGGING = 2_000_000_000
 """Likewise, with stations that lag."""
 FIRST_REMOVING = 100_000_000_000
 """Likewise, with products that are deleted and expire."""
+FIRST_DENYING = 10_000_000_000_000
+"""Likewise, with passes that are denied and schedules that are followed."""
 LOW_SPEEDS = (30, 10, 30, 10, 30, 10, 3, 1)
 """Seeds take these in turn. The lowest are rare, since a seed's cost is that of its heartbeats."""
 BRIEF_DURATIONS_WALL_S = (0.3, 0.9, 1.2, 2.5, 6, 25)
@@ -116,6 +119,9 @@ def play(seed: int, folder: Path | None = None, new_trial: type[Trial] = Trial) 
     if folder is None:
         with tempfile.TemporaryDirectory() as scratch:
             return play(seed, Path(scratch), new_trial)
+    if seed >= FIRST_DENYING:
+        result = play(seed - FIRST_DENYING, folder, denying(seed, new_trial))
+        return result._replace(seed=seed, setting=f"{result.setting}, denials")
     if seed >= FIRST_REMOVING:
         result = play(seed - FIRST_REMOVING, folder, removing(seed, new_trial))
         return result._replace(seed=seed, setting=f"{result.setting}, removals")

@@ -18,7 +18,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from functools import lru_cache, partial
-from itertools import count, permutations
+from itertools import count
 from pathlib import Path
 from typing import NamedTuple
 
@@ -27,6 +27,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from overfly.contacts.blocks import BlockPlanner
+from overfly.contacts.broken import without_contacts
 from overfly.contacts.mending import BlockMender
 from overfly.contacts.parcels import stem_of
 from overfly.contacts.table import (
@@ -34,7 +35,6 @@ from overfly.contacts.table import (
     is_intact,
     join,
     map_table,
-    rows_between,
     senders,
     widened,
     write_table,
@@ -286,19 +286,7 @@ class ContactPlan:
 
     def _load_unbroken(self, span: Span) -> ContactTable:
         table, index = self._whole._tables.get(span, self._load), self.fleet.index
-        end_s = table.end_s.copy()
-        for contact in self._broken:
-            if contact.denied_s is not None:
-                ends = index.get(contact.witness, -1), index[contact.peer]
-                rows = rows_between(table, len(index), *ends, contact.denied_s, contact.end_s)
-                end_s[rows] = table.start_s[rows]
-                continue
-            for sender, peer in permutations((index[contact.witness], index[contact.peer])):
-                rows = np.arange(table.first[sender], table.first[sender + 1])
-                rows = rows[(table.peer[rows] == peer) & (end_s[rows] == contact.end_s)]
-                end_s[rows] = table.start_s[rows]
-        end_s.flags.writeable = False
-        return table._replace(end_s=end_s)
+        return without_contacts(table, [(index[c.witness], index[c.peer], c.end_s) for c in self._broken])
 
     def near(self, at_s: float) -> SearchTable:
         """Return a table of the contacts from `at_s` to at least two hours later, which suffices for most routes."""

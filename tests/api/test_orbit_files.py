@@ -124,7 +124,7 @@ def fleet(tmp_path: Path) -> Fleet:
 @pytest.mark.parametrize(
     ("old", "new", "saying"),
     [
-        ("capture_s = 15", "capture_s = 15\nsettle_s = 1", "`settle_s` of 0 cannot change"),
+        ("down_mbps = 400", "down_mbps = 300", "`ground_link` differs"),
         ("lat = 78.23", "lat = 78", "`lat` of svalbard cannot change"),
         ("oregon", "utah", "oregon is a control site"),
         ("2027-01-04", "2027-01-05", "`epoch` differs"),

@@ -97,6 +97,7 @@ def test_a_satellite_that_has_joined_outlasts_the_loss_of_its_disk(tmp_path: Pat
         ({"speedup": 0.5}, True),
         ({"max_off_nadir_deg": 25}, True),
         ({"terminals": 1}, True),
+        ({"slew_deg_per_s": 0.5, "settle_s": 20}, True),
     ],
 )
 def test_all_satellites_get_other_hardware(
@@ -159,3 +160,10 @@ def test_each_version_is_in_the_trail_and_old_ones_leave_the_records(
     assert [entry.subject for entry in trail.entries] == [f"version {number}" for number in (5, 4, 3, 2)]
     assert [one.version for one in answer(stage, service(stage).fleet_versions()).versions] == [4, 5]
     assert {machine.core.almanac.numbers for machine in stage.world.machines.values()} == {(1, 4, 5)}
+
+
+def test_more_antennas_take_no_line_between_stations_from_a_job(tmp_path: Path) -> None:
+    shifts = [Shift(AT_S, AT_S, {}, station={"name": name, "antennas": 4}) for name in ("svalbard", "oregon")]
+    stage = Stage(tmp_path, *CROWD, shape="ground-crowded", shifts=shifts)
+    stage.keeps_every_promise()
+    assert touched(stage) == set()

@@ -16,6 +16,7 @@ _REFITS = (
     {"capture_s": 25},
     {"speedup": 0.5},
     {"speedup": 2},
+    {"slew_deg_per_s": 0.5},
     {"max_off_nadir_deg": 30},
     {"storage_mb": 70_000},
 )

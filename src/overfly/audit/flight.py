@@ -18,7 +18,7 @@ from overfly.audit.figures import Figures
 from overfly.audit.geometry import SPHERE_KM, Floats, Orbits, angle_deg, ground_points
 from overfly.audit.job_log import JobLog
 from overfly.audit.verdict import Rule
-from overfly.model.fleet import Power
+from overfly.model.fleet import Camera, Power
 from overfly.model.job import Step
 
 _ROUNDING_S = 0.01
@@ -44,7 +44,7 @@ FlightWork = _Capture | Computed
 
 def flight_work(audit: Audit, log: JobLog) -> list[FlightWork]:
     """Return the job's captures and steps for `check_flight`, if the fleet has any limits."""
-    if not (audit.fleet.longest_turn_s or audit.fleet.power):
+    if not (_ever_turns(audit) or audit.fleet.power):
         return []
     steps = log.job.step if log.job else {}
     return [*(_Capture(e, steps[e.step]) for e in log.all(Captured) if e.step in steps), *log.all(Computed)]
@@ -61,7 +61,7 @@ def check_flight(audit: Audit, work: Sequence[FlightWork]) -> Figures:
         elif (event := done.event).aim is None or (event.node, event.start) not in shared:
             shared.update([(event.node, event.start)] if event.aim else ())
             captures[event.node].append(done)
-    if fleet.longest_turn_s:
+    if _ever_turns(audit):
         spare_s = [_check_turns(audit, orbits, s.name, captures[s.name]) for s in fleet.satellites]
         figures["turn_least_spare_s"] = _least(spare_s)
     if fleet.power:
@@ -72,24 +72,35 @@ def check_flight(audit: Audit, work: Sequence[FlightWork]) -> Figures:
     return figures
 
 
+def _ever_turns(audit: Audit) -> bool:
+    return bool(audit.fleet.first.longest_turn_s) or any(version.nodes for version in audit.record.versions)
+
+
+def _camera(audit: Audit, event: Captured) -> Camera:
+    return audit.hardware(event.node, event.start).camera or Camera(0, 0)
+
+
 def _least(values: list[float]) -> float | None:
     return least if (least := min(values)) < np.inf else None
 
 
 def _check_turns(audit: Audit, orbits: Orbits, satellite: str, captures: list[_Capture]) -> float:
     """Check each turn of one satellite, and return the least time that any had to spare."""
-    camera = audit.fleet.capabilities[satellite].camera
-    if camera is None or not camera.longest_turn_s or len(captures) < 2:
-        return np.inf
     captures.sort(key=lambda capture: capture.event.start)
+    cameras = [_camera(audit, event) for event, _ in captures]
+    if not any(camera.longest_turn_s for camera in cameras[1:]):
+        return np.inf
+    capture_s, settle_s, deg_per_s = np.array(
+        [(c.capture_s, c.settle_s, c.slew_deg_per_s) for c in cameras]
+    ).T
     start_s, lat, lon = np.array(
         [(event.start, *(event.aim or (step.lat, step.lon))) for event, step in captures]
     ).T
     node, targets = np.full(len(captures), audit.fleet.index[satellite]), ground_points(lat, lon)[0]
-    end_s = start_s + camera.capture_s
+    end_s = start_s + capture_s
     first, last = (orbits.inertial(targets - orbits.positions(node, t), t) for t in (start_s, end_s))
     turns_deg, gaps_s = angle_deg(last[:-1], first[1:]), start_s[1:] - end_s[:-1]
-    needs_s = camera.settle_s + turns_deg / camera.slew_deg_per_s
+    needs_s = settle_s[1:] + turns_deg / deg_per_s[1:]
     for (before, after), turn_deg, gap_s, need_s in zip(
         pairwise(captures), turns_deg, gaps_s, needs_s, strict=True
     ):
@@ -115,9 +126,9 @@ def _loads(
             loads[name].append(_Load(contact.start_s, contact.end_s, watts))
     for name, node in nodes.items():
         if power := node.power:
-            capture_s = node.camera.capture_s if node.camera else 0
             loads[name] += (
-                _Load(e.start, e.start + capture_s, power.capture_w) for e, _ in captures.get(name, ())
+                _Load(e.start, e.start + _camera(audit, e).capture_s, power.capture_w)
+                for e, _ in captures.get(name, ())
             )
             loads[name] += (_Load(step.start, step.t, power.compute_w) for step in steps.get(name, ()))
     return loads

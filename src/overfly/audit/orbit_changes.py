@@ -45,7 +45,11 @@ def _keeps_to_its_start(event: FleetChanged, version: FleetVersion) -> bool:
 def _has_lost_hardware(audit: Audit, node: str, version: FleetVersion) -> bool:
     def figures(time_s: float) -> tuple[float, ...]:
         has = audit.hardware(node, time_s)
-        camera = (has.camera.max_off_nadir_deg, -has.camera.capture_s) if has.camera else (0, -math.inf)
+        camera = (
+            (has.camera.max_off_nadir_deg, -has.camera.capture_s, *has.camera.agility)
+            if has.camera
+            else (0, -math.inf)
+        )
         return has.antennas, has.terminals, has.speedup, *camera
 
     return any(map(lt, figures(version.from_s), figures(math.nextafter(version.from_s, -1))))

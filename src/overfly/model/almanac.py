@@ -118,8 +118,8 @@ class FleetVersion(Extensible, frozen=True, dict=True):
 
     @cached_property
     def touched(self) -> frozenset[str]:
-        """The nodes that join, leave or have other hardware."""
-        return frozenset((*self.nodes.hardware, *self.nodes.leaving) if self.nodes else ())
+        """The nodes that join or have other hardware."""
+        return frozenset(self.nodes.hardware if self.nodes else ())
 
     @property
     def is_unsettled(self) -> bool:
@@ -297,7 +297,7 @@ class Almanac:
         return replace(roster, satellites=tuple(self.elements_at(one, time_s) for one in roster.satellites))
 
     def has_moved(self, node: str, since: int) -> bool:
-        """Return whether any version after `since` has changed a node's orbit, its hardware or its service."""
+        """Return whether any version after `since` has changed a node's orbit or its hardware."""
         return any(node in version.touched or version.elements_of(node) for version in self.after(since))
 
     @property

@@ -253,6 +253,11 @@ class Camera(Struct, frozen=True):
     frame_km: float = TILE_KM
 
     @property
+    def agility(self) -> tuple[float, ...]:
+        """What decides which captures can go together. Of each figure, more is better."""
+        return self.slew_deg_per_s, -self.settle_s, self.frame_km
+
+    @property
     def longest_turn_s(self) -> float:
         """Captures that lie further apart than this have time for any turn."""
         return self.settle_s + 180 / self.slew_deg_per_s

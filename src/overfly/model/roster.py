@@ -22,7 +22,14 @@ MOST_JOINED = 10_000
 Keys = dict[str, Any]
 """One node's hardware, as the keys of its `[[station]]` or of a `[[variant]]` that gives them all."""
 
-_MEANWHILE: dict[str, Callable[[Any, Any], Any]] = {"storage_mb": min, "capture_s": max, "speedup": min}
+_MEANWHILE: dict[str, Callable[[Any, Any], Any]] = {
+    "storage_mb": min,
+    "capture_s": max,
+    "speedup": min,
+    "settle_s": max,
+    "frame_km": min,
+    "slew_deg_per_s": lambda old, new: min(old or new, new or old),
+}
 """For each of these keys, which of the old and the new value plans count on while the change is unsettled."""
 _KEPT_AT_MOST = ("terminals", "antennas", "camera", "max_off_nadir_deg")
 """The roster keeps the most that a node has had of these. The contact plan and the sky know when it has less."""
@@ -149,6 +156,7 @@ def change_to(wanted: RosterChange, running: Fleet) -> RosterChange | None:
 
 def hardware_of(fleet: Fleet) -> dict[str, Keys]:
     usual: Keys = {"camera": True, "processor": True, "speedup": 1, "terminals": fleet.crosslink.terminals}
+    usual["slew_deg_per_s"] = 0  # Like the lack of the key, it means that the satellite turns in no time.
     usual |= _given(asdict(fleet.satellite) | (asdict(fleet.power) if fleet.power else {}))
     nodes = dict.fromkeys((satellite.name for satellite in fleet.satellites), usual)
     for variant in fleet.variants:

@@ -5,6 +5,7 @@ Only if the gauge is lost, or may be old, does the satellite allow for the longe
 """
 
 import math
+from collections.abc import Callable
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -30,15 +31,23 @@ class _Look(NamedTuple):
 class Attitude:
     """Keeps each capture of one satellite far enough from those before it."""
 
-    def __init__(self, host: SatelliteHost, camera: Camera, sky: Sky) -> None:
-        self._host, self._camera, self._sky = host, camera, sky
-        self._known_s = host.now() + camera.longest_turn_s if host.now() >= camera.capture_s else -math.inf
+    def __init__(
+        self, host: SatelliteHost, camera_at: Callable[[float], Camera], sky: Sky, idle_s: float
+    ) -> None:
+        """The camera has taken nothing since `idle_s`."""
+        self._host, self._camera_at, self._sky = host, camera_at, sky
+        camera = self._camera
+        self._known_s = idle_s + camera.longest_turn_s if idle_s >= camera.capture_s else -math.inf
         self._looks: list[_Look] = []
         """Where captures ended within the longest turn. All count, since the latest may have been given up."""
         if (reading := host.gauge.read()) and reading.pointing:
             self._known_s = reading.pointing.known_s
             self._looks = [_Look(time_s, sight) for time_s, sight in reading.pointing.looks]
         self._record(self._looks)
+
+    @property
+    def _camera(self) -> Camera:
+        return self._camera_at(self._host.now())
 
     def begins(self, target: Target, end_s: float) -> None:
         """Note that a capture of `target` is to last until `end_s`, in case a restart cuts it short."""
@@ -84,9 +93,8 @@ class Attitude:
         return max((old.time_s + self._turn_s(old, new) - new.time_s for old in looks), default=0)
 
     def _turn_s(self, old: _Look, new: _Look) -> float:
-        return (
-            self._camera.settle_s + angle_deg(old.sight, new.sight, _DOUBT_KM) / self._camera.slew_deg_per_s
-        )
+        camera = self._camera_at(new.time_s)
+        return camera.settle_s + angle_deg(old.sight, new.sight, _DOUBT_KM) / camera.slew_deg_per_s
 
     def _look(self, target: Target, time_s: float) -> _Look:
         x, y, z = self._sky.position_km(self._host.name, time_s).tolist()

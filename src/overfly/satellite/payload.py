@@ -115,31 +115,41 @@ class Camera:
         self, host: SatelliteHost, fleet: Fleet, imager: Imager, supply: Supply, owner: CameraOwner
     ) -> None:
         self._host = host
-        camera = fleet.capabilities[host.name].camera or _NO_CAMERA
         self._fleet = fleet
         self._sky = Sky(fleet, host.true_orbits)
-        self._attitude = Attitude(host, camera, self._sky) if camera.longest_turn_s else None
+        self._attitude: Attitude | None = None
+        self._idle_s = host.now()
+        self._track_attitude()
         self._imager = imager
         self._supply = supply
         self._owner = owner
         self._retries_s: set[float] = set()
 
     def duration_s(self, task: Task) -> float:
-        return self._capture_s(self._host.now())
+        return self._hardware(self._host.now()).capture_s
 
-    def _capture_s(self, start_s: float) -> float:
-        own = self._host.true_orbits.roster(self._fleet, start_s).capabilities[self._host.name]
-        return (own.camera or _NO_CAMERA).capture_s
+    def _hardware(self, time_s: float) -> hardware.Camera:
+        return (
+            self._host.true_orbits.roster(self._fleet, time_s).capabilities[self._host.name].camera
+            or _NO_CAMERA
+        )
+
+    def _track_attitude(self) -> None:
+        """Begin to keep track of where the camera points, if turning it takes any time by now."""
+        if self._attitude is None and self._hardware(self._host.now()).longest_turn_s:
+            self._attitude = Attitude(self._host, self._hardware, self._sky, self._idle_s)
 
     def prepare(self, execution: Execution) -> Callable[[], None] | None:
         task = execution.task
         assert task.target is not None
+        self._track_attitude()
         if not (
             self._has_in_view(task, execution.start_s)
             and self._has_turned(execution)
             and self._supply.allows(execution)
         ):
             return None
+        self._idle_s = execution.end_s
         if self._attitude:
             self._attitude.begins(task.target, execution.end_s)
         execution.others = [
@@ -154,7 +164,7 @@ class Camera:
     def _has_in_view(self, task: Task, start_s: float) -> bool:
         """Return whether the target is in view. After a change of orbit it may come a moment late, or not at all."""
         host = self._host
-        if task.target is None or start_s + self._capture_s(start_s) > task.target.until_s:
+        if task.target is None or start_s + self._hardware(start_s).capture_s > task.target.until_s:
             return False
         if not host.true_orbits.versions or self._sky.sees(host.name, task.target, start_s):
             return True
@@ -257,7 +267,7 @@ class Camera:
             return {}
         turn_deg = self._attitude.turn_deg(target, start_s)
         # On a busy host the capture is logged later than it ended. The next must keep its distance from both times.
-        self._attitude.looked(target, start_s + self._capture_s(start_s))
+        self._attitude.looked(target, start_s + self._hardware(start_s).capture_s)
         self._attitude.looked(target, now_s)
         return {} if turn_deg is None else {"turn_deg": round(turn_deg, 1)}
 

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import tomli_w
 from msgspec import Struct, field
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from overfly.model.almanac import Almanac, FleetVersion
 from overfly.model.decoding import decode_toml, read_text
@@ -64,7 +64,9 @@ def write_version(first: Path, fleet: Fleet, path: Path) -> None:
     satellites = [one for one in fleet.satellites if one.name not in fleet.leaving]
     names, elements = {one.name for one in satellites}, path.with_suffix(".json")
     variants = (
-        one.given | {"satellites": sorted(names.intersection(one.satellites))} for one in fleet.variants
+        replace(one, slew_deg_per_s=one.slew_deg_per_s or None).given
+        | {"satellites": sorted(names.intersection(one.satellites))}
+        for one in fleet.variants
     )
     stations = (asdict(one).items() for one in fleet.stations if one.name not in fleet.leaving)
     tables = decode_toml(read_text(first)) | {

@@ -7,6 +7,7 @@ a plan leaves a guard time after each hop and each capture, and only what no lon
 import math
 from collections.abc import Mapping, Sequence
 from functools import lru_cache
+from operator import lt
 from typing import NamedTuple
 
 from overfly.contacts.plan import ContactPlan
@@ -107,6 +108,8 @@ class OrbitReview:
             return Loss(causes, {"nodes": [part.node], **span, "step": part.output.step})
         source, route, size_mb = part
         for sender, hop in hops_of(source, route):
+            if self._fleet.is_station(sender) and self._fleet.is_station(hop.to):
+                continue
             if (causes := moved(sender, hop.to)) and (need := self._unmet(planned_in, sender, hop, size_mb)):
                 return Loss(causes, {"nodes": [sender, hop.to], "start_s": hop.opens_s, **need})
         return None
@@ -115,11 +118,19 @@ class OrbitReview:
         """Return whether a task still fits into its slot, and a capture has its target in view."""
         hardware = self._almanac.roster(self._fleet, task.start_s).capabilities[task.node]
         slot_s = task.end_s - task.start_s + self._fleet.settings.hop_guard_s
+        planned_for = (
+            self._almanac.up_to(planned_in)
+            .roster(self._fleet, task.start_s)
+            .capabilities.get(task.node, hardware)
+        )
         if task.target is None:
-            planned_for = self._almanac.up_to(planned_in).roster(self._fleet, task.start_s).capabilities
-            is_slower = hardware.speedup < planned_for.get(task.node, hardware).speedup
-            return not is_slower or hardware.operations[task.op].duration_s(task.size_mb) <= slot_s
-        if hardware.camera is None or hardware.camera.capture_s > slot_s:
+            return (
+                hardware.speedup >= planned_for.speedup
+                or hardware.operations[task.op].duration_s(task.size_mb) <= slot_s
+            )
+        if (camera := hardware.camera) is None or camera.capture_s > slot_s:
+            return False
+        if any(map(lt, camera.agility, (planned_for.camera or camera).agility)):
             return False
         starts_s = task.start_s, task.start_s + self._fleet.settings.hop_guard_s
         return any(self.sky.sees(task.node, task.target, start_s) for start_s in starts_s)

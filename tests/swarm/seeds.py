@@ -32,6 +32,7 @@ from tests.swarm.lagging import lagging
 from tests.swarm.nemesis import COUNTS, DURATIONS_S, Nemesis
 from tests.swarm.orbits import changing_trial
 from tests.swarm.removing import removing
+from tests.swarm.roster import roster_trial
 from tests.swarm.sharded import sharded
 from tests.swarm.sharing import sharing
 from tests.swarm.trial import Trial
@@ -64,6 +65,8 @@ They play every fleet, one in four in a world that varies, and their faults are 
 WEATHER_SPAN_S = 8 * 3600
 ORBIT_SEEDS = range(80_000_000, 81_000_000)
 """In these the orbits change: see `orbits.py`."""
+ROSTER_SEEDS = range(81_000_000, 82_000_000)
+"""In these, nodes join, leave and get other hardware: see `roster.py`."""
 EXCHANGE_SEEDS = range(85_000_000, 86_000_000)
 """These have urgent, patient and waiting jobs at one place: see `exchanges.py`."""
 HARD_SEEDS = range(100_000_000, 106_000_000)
@@ -149,6 +152,8 @@ def plain_clients() -> AbstractContextManager[object]:
 
 
 def _play(seed: int, folder: Path, new_trial: type[Trial]) -> Result:
+    if seed in ROSTER_SEEDS:
+        return _judged(seed, *roster_trial(seed, folder, new_trial))
     if seed in ORBIT_SEEDS:
         return _judged(seed, *changing_trial(seed, folder, new_trial))
     if seed in EXCHANGE_SEEDS:

@@ -25,6 +25,7 @@ from tests.swarm.seeds import (
     LOW_SPEED_SEEDS,
     MIXED_SEEDS,
     ORBIT_SEEDS,
+    ROSTER_SEEDS,
     SLOW_PLAN_SEEDS,
     WEATHER_SEEDS,
     play,
@@ -73,6 +74,11 @@ def test_every_promise_and_flight_limit_holds(first: int) -> None:
 
 @pytest.mark.parametrize("first", ORBIT_SEEDS[: 2 * BATCH : BATCH])
 def test_every_promise_holds_while_orbits_change(first: int) -> None:
+    assert problems(range(first, first + BATCH)) == {}
+
+
+@pytest.mark.parametrize("first", ROSTER_SEEDS[: 2 * BATCH : BATCH])
+def test_every_promise_holds_while_nodes_join_and_leave(first: int) -> None:
     assert problems(range(first, first + BATCH)) == {}
 
 

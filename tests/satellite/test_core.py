@@ -17,19 +17,21 @@ from overfly.model.identity import JobId
 from overfly.model.messages import (
     Command,
     EndJobs,
+    Execute,
     Holding,
     Release,
+    Telemetry,
 )
 from overfly.model.plan import Hop, Output, Target, Task, Transfer
 from overfly.satellite.assignment import UNDER_WAY_S
 from overfly.satellite.booked_order import Execution
 from overfly.satellite.other_holders import Word
-from overfly.satellite.outbox import UNHURRIED_S
+from overfly.satellite.outbox import UNHURRIED_S, Outbox
 from overfly.satellite.worker import REMIND_S, SWEEP_S
 from overfly.simulation.disk import MemoryDisk
 from tests.dtn.samples import STATION, A, B, C
 from tests.pieces import cut
-from tests.satellite.bench import STORE_MB, Bench
+from tests.satellite.bench import STORE_MB, WARRANTOR, Bench
 
 EXPIRES_S = 9000
 TO_B, TO_C, DOWN = (Hop(node, opens_s=0, start_s=600, end_s=610) for node in (B, C, STATION))
@@ -471,3 +473,25 @@ def test_a_job_whose_end_is_never_heard_is_reported_again_and_at_last_expires() 
     # With no word of the other copy, it also asks for that, and offers spares.
     assert set(b.until(EXPIRES_S)) == {reminder, f"asked {C}", f"sent mask to {A}", "sent mask to troll"}
     assert b.until(EXPIRES_S + SWEEP_S) == ["released mask"]
+
+
+def test_a_command_s_second_copy_is_not_answered_but_a_later_repeat_is() -> None:
+    b, again = Bench(), Execute(WARRANTOR.warranted(B, USUAL), is_unbooked=True)
+    assert b.is_told(again) != []
+    assert b.is_told(again) == []
+    b.until(500)
+    assert any(line.startswith("reported port") for line in b.is_told(again))
+
+
+def test_telemetry_is_pressing_only_if_some_news_in_it_is() -> None:
+    b, pressing = Bench(), []
+    outbox = Outbox(
+        b, lambda _: Telemetry(B, 0, b.now(), (), ()), lambda _: pressing.append(outbox.is_pressing)
+    )
+    outbox.report_progress("port")
+    outbox.report("other")
+    b.until(10)
+    outbox.report_progress("port")
+    outbox.send_soon(UNHURRIED_S)
+    b.until(20)
+    assert pressing == [True, False]

@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
 
+from overfly.contacts.routes import Router
 from overfly.dtn.links import Links
 from overfly.model.bundles import ControlBundle
 from overfly.model.plan import Route
@@ -37,9 +38,9 @@ class Forwarder:
         self.waiting: list[ControlBundle] = []
         self._waiting_bytes = 0
 
-    def send(self, destination: str, body: bytes) -> bool:
+    def send(self, destination: str, body: bytes, router: Router | None = None) -> bool:
         """Send a message by the earliest route. Return False if the contact plan has none."""
-        route = self._links.find(destination, self._host.now(), 0.0, ())
+        route = self._links.find(destination, self._host.now(), 0.0, (), router)
         if route is not None:
             self.forward(address(self._host.name, destination, body, route))
         return route is not None

@@ -101,24 +101,31 @@ class Links:
         is_over = last is not None and last.start_s >= hop.opens_s and last.end_s <= self._host.now()
         return is_over and not self.is_cancelled(hop.to, hop.opens_s) and hop.to not in self.missed_s
 
-    def find(self, destination: str, at_s: float, size_mb: float, avoid: Collection[str]) -> Route | None:
+    def find(
+        self,
+        destination: str,
+        at_s: float,
+        size_mb: float,
+        avoid: Collection[str],
+        router: Router | None = None,
+    ) -> Route | None:
         """Return the route from this node that reaches `destination` earliest, leaving at `at_s`, or None.
 
         The route avoids the nodes in `avoid`, those that are leaving, and the peers whose contacts failed recently. If
-        no such route exists, it may pass through them.
+        no such route exists, it may pass through them. Another `router` may weigh hops against time differently.
         """
-        now_s = self._host.now()
+        now_s, router = self._host.now(), router or self._router
         suspected = {peer for peer, missed_s in self.missed_s.items() if now_s - missed_s < SUSPECT_S}
         suspected = suspected.union(avoid, self._fleet.leaving) - {destination, self._host.name}
-        route = self._first_live(destination, at_s, size_mb, suspected)
+        route = self._first_live(router, destination, at_s, size_mb, suspected)
         if route is None and suspected:
             route = self._first_live(
-                destination, at_s, size_mb, self._fleet.retired.keys() - {self._host.name}
+                router, destination, at_s, size_mb, self._fleet.retired.keys() - {self._host.name}
             )
         return route
 
     def _first_live(
-        self, destination: str, at_s: float, size_mb: float, avoid: Collection[str]
+        self, router: Router, destination: str, at_s: float, size_mb: float, avoid: Collection[str]
     ) -> Route | None:
         """Return the earliest route whose first contact has not already ended or failed, or None.
 
@@ -126,7 +133,7 @@ class Links:
         in all.
         """
         for _ in range(4):
-            route = self._router.route(self._host.name, destination, at_s, size_mb, avoid)
+            route = router.route(self._host.name, destination, at_s, size_mb, avoid)
             if not route or not self.is_gone(route[0]):
                 return route or None
             if self.is_cancelled(route[0].to, route[0].opens_s) and route[0].to != destination:

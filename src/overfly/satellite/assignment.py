@@ -17,6 +17,8 @@ UNDER_WAY_S = 1200
 class Assignment:
     reported_s: float
     """When this satellite last reported on the job to ground control or, before any report, first heard of it."""
+    commanded_s: float = -math.inf
+    """When the latest command first arrived."""
     has_reported: bool = False
     command: Command | None = None
     begins_s: float = -math.inf

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from overfly.contacts.plan import ContactPlan
+from overfly.contacts.routes import Router
 from overfly.dtn.index import Held
 from overfly.dtn.proofs import Maker
 from overfly.dtn.signatures import Signer
@@ -44,6 +45,8 @@ from overfly.satellite.worker import SWEEP_S, Worker
 
 _ALARMS = "alarms"
 _FIRST_SHOWING_S = 600
+_THRIFTY_HOP_S = 60
+"""Telemetry for which nobody waits may arrive this much later to save one hop."""
 _CHARGE_GAP_S = 300
 """In a cluster the charge is reported this often, since ground control keeps slack for all the time since."""
 
@@ -81,6 +84,7 @@ class SatelliteCore(Worker):
         )
         self._others = OtherHolders(host, fleet, self.store, self.custody, self.forwarder.send)
         self._signer = Signer(host, on_ground=False)
+        self._thrifty_router = Router(fleet, contacts, _THRIFTY_HOP_S)
         self._camera = Unit(host, Camera(host, fleet, Imager(fleet), self._supply, self))
         self._outbox.damaged_s = float(host.disk.label(_ALARMS, "damaged") or "-inf")
         self._sure = SureTime(host, longest_gap_s=2 * SWEEP_S)
@@ -157,7 +161,8 @@ class SatelliteCore(Worker):
         telemetry = replace(
             telemetry, almanac=self.almanac.stamp, is_drained=self.is_drained and not telemetry.stored_mb
         )
-        self.forwarder.send(GROUND, self._signer.sign(self.host.name, telemetry))
+        router = None if self._outbox.is_pressing else self._thrifty_router
+        self.forwarder.send(GROUND, self._signer.sign(self.host.name, telemetry), router)
 
     def timed(self, contact: Contact, rate_share: float) -> None:
         is_pass = self.fleet.is_station(contact.peer)

@@ -35,13 +35,24 @@ class Outbox:
         self.steps: deque[StepMeasurement] = deque(maxlen=MEASUREMENTS)
         self.links: deque[LinkMeasurement] = deque(maxlen=MEASUREMENTS)
         self.damaged_s = -math.inf
+        self.is_pressing = False
+        """Whether anybody waits for the next message. If not, it may take a slower route with fewer relays."""
         self._due_s = math.inf
 
     def report(self, job: str, within_s: float = TELEMETRY_DELAY_S) -> None:
         self.jobs[job] = None
         self.send_soon(within_s)
 
+    def report_progress(self, job: str) -> None:
+        """Report what ground control assumes anyway."""
+        self.jobs[job] = None
+        self._send_within(TELEMETRY_DELAY_S)
+
     def send_soon(self, within_s: float = TELEMETRY_DELAY_S) -> None:
+        self.is_pressing |= within_s < UNHURRIED_S
+        self._send_within(within_s)
+
+    def _send_within(self, within_s: float) -> None:
         if (due_s := self._clock.now() + within_s) < self._due_s:
             self._due_s = due_s
             self._clock.at(due_s, partial(self._send_if_due, due_s))
@@ -60,3 +71,4 @@ class Outbox:
         self.links.clear()
         self._due_s, self.jobs, self.missed_contacts = math.inf, {}, []
         self._send(telemetry)
+        self.is_pressing = False

@@ -112,7 +112,7 @@ class Worker(Agent):
     def obey(self, telecommand: Telecommand) -> None:
         """Carry out a telecommand, and answer it with telemetry."""
         match telecommand:
-            case Execute():
+            case Execute() if not self._is_second_copy(telecommand):
                 self._accept(telecommand.command)
             case Release():
                 self._release(telecommand)
@@ -128,6 +128,16 @@ class Worker(Agent):
             case Poll() | Loan():
                 self._outbox.send_soon()
 
+    def _is_second_copy(self, execute: Execute) -> bool:
+        """Return whether this command has only just come by another route, so that its answer is on its way."""
+        assignment = self._assignments.get(execute.command.job)
+        return (
+            execute.is_unbooked
+            and assignment is not None
+            and assignment.command == execute.command
+            and 0 <= self.host.now() - assignment.commanded_s < self.fleet.policy.detection.answer_slack_s
+        )
+
     def _accept(self, command: Command) -> None:
         """Replace the job's tasks and transfers with those in `command`, unless it is a duplicate or out of date."""
         if self._ended.refuses(command):
@@ -142,6 +152,7 @@ class Worker(Agent):
         assignment = self._assignment(command.job)
         self.host.log("ordered", job=command.job, revision=command.revision, **assignment.news_in(command))
         assignment.follow(command)
+        assignment.commanded_s = self.host.now()
         self.held_up(command.job)
         self.custody.copies.suspect(command.blamed)
         assignment.dropped.update(task.output for task in command.tasks if task.issued_s < self.boot_s)
@@ -279,7 +290,8 @@ class Worker(Agent):
     def _stored(self, task: Task, assignment: Assignment) -> None:
         output = task.output
         if self._has_done_all_like(task):
-            self._outbox.report(output.job)
+            is_news = assignment.is_off_plan or self.is_product(task)
+            (self._outbox.report if is_news else self._outbox.report_progress)(output.job)
         self._send_ready(assignment, output)
         self._processors.advance()
 

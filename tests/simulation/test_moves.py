@@ -184,7 +184,11 @@ def test_a_leader_that_dies_between_saving_a_move_and_telling_anyone_harms_no_jo
 
     stage.world.cluster.commit = commit_and_die
     stage.keeps_every_promise()
-    assert len(saved) > 1 and not moved_jobs(stage), "the old leader lived to log the moves"
+    logged = {(event["job"], event["revision"]) for event in stage.events if is_move(event)}
+    assert len(saved) > 1
+    assert logged.isdisjoint((plan.job, plan.revision) for plan in saved), (
+        "the old leader lived to log the moves"
+    )
     for plan in (plan for plan in saved if plan.job != "urgent"):
         assert stage.record(plan.job).ended_s < plan.delivery_s + 15
         assert len(stage.all("captured", job=plan.job)) == 8

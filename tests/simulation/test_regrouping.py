@@ -78,3 +78,13 @@ def test_a_job_that_has_gone_ahead_is_repaired_before_its_first_plan_would_have_
     stage.strike("dropout", stage.plan(key).tasks[0].node, for_s=7200)
     repair = stage.until("replanned", job=key, cause="plan_broken")
     assert repair["t"] < stage.all("booked", job=key)[0]["uplink_s"]
+
+
+def test_a_job_that_has_queued_keeps_its_camera_through_a_short_restart(tmp_path: Path) -> None:
+    stage = queue(tmp_path)
+    key = stage.until("ordered")["job"]
+    plan = stage.plan(key)
+    stage.strike("reboot", plan.tasks[0].node, for_s=700)
+    stage.keeps_every_promise()
+    assert stage.all("failure", jobs=[key]) and stage.all("captured", job=key, node=plan.tasks[0].node)
+    assert stage.all("delivered", job=key)[0]["t"] < plan.delivery_s + 900

@@ -13,7 +13,7 @@ from tests.swarm.trial import Trial
 START_S = 3 * 3600
 SPAN_S = 6 * 3600
 EAGER = """
-moves = { quick_s = 0, regroup_gain_s = 0, regroup_gap_s = 600, long_down_s = 100 }
+moves = { quick_s = 0, call_s = 1800, long_down_s = 100 }
 patience = { deadline_s = 21600, calm_share = 0 }
 """
 

@@ -12,20 +12,16 @@ import numpy as np
 from msgspec.structs import replace
 
 from overfly.model.fleet import Fleet
-from overfly.model.job import CAPTURE, Job
+from overfly.model.job import CAPTURE
 from overfly.model.plan import PlanRequest
-from overfly.model.policy import PatiencePolicy
 from overfly.orbits.sky import Sky
 from overfly.planning.problem.horizon import HORIZON_S
+from overfly.planning.problem.own_time import is_patient
 from overfly.resources.kinds import CAMERA
 from overfly.resources.ledger import Ledger
 
 _RUN = 8
 """Demand is measured over this many overflights in a row, which is about as many as one job chooses from."""
-
-
-def is_patient(job: Job, policy: PatiencePolicy) -> bool:
-    return job.priority == "routine" and job.deadline_s >= policy.deadline_s
 
 
 class Patience:

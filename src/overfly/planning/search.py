@@ -1,7 +1,8 @@
 """Searches with growing effort for a schedule that is in time.
 
 1. Captures with a limit on cloud get the quick tier over their clearest looks, and then over more and more of them.
-2. The quick tier searches the next hours from the head of the cameras' queue, over all looks.
+2. The quick tier searches the next hours from the job's place in the cameras' queue, over all looks. If a job that
+   gives way there has no plan, it takes the head of the queue.
 3. The thorough tiers search wider and wider. None runs if the queue alone makes the job late.
 
 Until some plan has been found, the tiers do not depend on the deadline. So if a job is refused and resubmitted with the
@@ -25,8 +26,8 @@ from overfly.planning.assembly import build_plan
 from overfly.planning.candidates.arrivals import Estimates
 from overfly.planning.candidates.clear_looks import clear_looks
 from overfly.planning.candidates.options import list_options
-from overfly.planning.candidates.overflights import Scene, scenes_of
-from overfly.planning.candidates.queue import head_of_queue
+from overfly.planning.candidates.overflights import OVERFLIGHT_S, Scene, scenes_of
+from overfly.planning.candidates.queue import Queue
 from overfly.planning.candidates.ranking import rank
 from overfly.planning.headroom import Admission, refusal_for_backlog
 from overfly.planning.placement.aggregator import ScheduleSearch
@@ -40,8 +41,7 @@ from overfly.planning.tier import Tier, Times, first_span_s
 from overfly.resources.timelines import NEVER
 from overfly.weather.forecast import Forecast
 
-_SHORT_QUEUE_S = 1200
-"""A tier's horizon allows for a wait of this long for the cameras."""
+_FOR_CAMERAS = (Obstacle.CAMERAS, Obstacle.TURNS, Obstacle.OVERFLIGHTS)
 _ESTIMATE_ERROR_S = 600
 """A search for a plan that must deliver by some time looks this much further, since its estimates may be too late."""
 
@@ -68,7 +68,14 @@ class Search:
         return self._in_tiers(problem, residual, work, scenes_of(self._sky, problem, pipelines), tiers)
 
     def _in_tiers(
-        self, problem: Problem, residual: ResidualPlan | None, work: Work, scenes: list[Scene], tiers: int
+        self,
+        problem: Problem,
+        residual: ResidualPlan | None,
+        work: Work,
+        scenes: list[Scene],
+        tiers: int,
+        *,
+        gives_way: bool = True,
     ) -> Plan | Refusal:
         """Return the plan of the first tier that meets the deadline, or else a refusal."""
         request, graph, last_s = problem.request, problem.graph, problem.last_s
@@ -82,19 +89,31 @@ class Search:
         largest_parts = problem.parts(problem.smallest_store, graph.largest_need()[1])
         admission = Admission(request, problem.ledger, problem.policy.admission, largest_parts)
         probe = Tier(problem, 0, times, admission.headroom)
-        head_s = max((head_of_queue(probe, scene, work.steps) for scene in scenes), default=0)
+        queues = (Queue(probe, scene, work.steps) for scene in scenes)
+        places = [queue.join(admission.deliver_by_s, gives_way=gives_way) for queue in queues]
+        head_s = max((place.head_s for place in places), default=0)
+        if any(place.has_reserve for place in places if place.head_s == NEVER):
+            return Refusal(Obstacle.RESERVE)
         if head_s == NEVER:
             probe.limit_s = probe.gathered_s = last_s
             return _refusal_without_plan(probe, work, times)
-        times = times._replace(queued_s=max(0, head_s - _SHORT_QUEUE_S - times.covered_s))
+        times = times.queued_until(head_s)
+        if has_given_way := any(place.from_s for place in places):
+            times = times._replace(from_s=max(times.from_s, min(p.from_s for p in places) - OVERFLIGHT_S))
         if problem.to_beat_s <= min(admission.deliver_by_s, request.start_s + request.job.deadline_s):
             times = times._replace(useful_s=math.ceil(problem.to_beat_s))
         late: list[tuple[Plan, Tier]] = []
-        for number in range(min(tiers, len(problem.policy.search.horizons_s))):
+        for number in range(tiers := min(tiers, len(problem.policy.search.horizons_s))):
             tier = Tier(problem, number, times, admission.headroom)
             plan = self._run(tier, work, scenes, residual)
+            if not plan and number == 0 < tiers - 1 and tier.gathered_s > tier.head_s + tier.horizon_s:
+                # The processors have a longer queue than the cameras, and no wider search would shorten that either.
+                tier = Tier(problem, number, times.queued_until(tier.gathered_s), admission.headroom)
+                plan = self._run(tier, work, scenes, residual)
             if plan and plan.delivery_s <= admission.deliver_by_s:
                 return refusal_for_backlog(problem, plan) or plan
+            if has_given_way:
+                return self._in_tiers(problem, residual, work, scenes, tiers, gives_way=False)
             if tier.gather_by_s < tier.limit_s:
                 return Refusal(Obstacle.NOTHING_SOONER)
             if plan:
@@ -104,7 +123,9 @@ class Search:
             if is_hopeless or (tier.is_thorough and (plan or tier.limit_s == times.last_s)):
                 break
         if not late:
-            return _refusal_without_plan(tier, work, times)
+            refusal = _refusal_without_plan(tier, work, times)
+            is_kept = refusal.cause in _FOR_CAMERAS and any(place.has_reserve for place in places)
+            return Refusal(Obstacle.RESERVE) if is_kept else refusal
         plan, tier = min(late, key=lambda tried: tried[0].delivery_s)
         cause = _why_late(plan, tier, work, times, windows_s.keys())
         return Refusal(cause, admission.earliest_deadline_s(plan.delivery_s))

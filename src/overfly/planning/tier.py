@@ -17,6 +17,8 @@ CAMERAS, PROCESSORS, STORAGE, LINKS, PASSES, LINES, TURNS, ENERGY = range(8)
 """The kinds of resource that can run short during planning, as indexes into `Tier.shortages`."""
 DOWNLINK_S = 300
 """How long a product is assumed to take to reach the ground, before its route is known."""
+SHORT_QUEUE_S = 1200
+"""A tier's horizon allows for a wait of this long for the cameras."""
 
 
 class Times(NamedTuple):
@@ -34,6 +36,17 @@ class Times(NamedTuple):
     """For at least this long after `covered_s`, the job waits in the queue for the cameras."""
     useful_s: int = NEVER
     """A plan that delivers after this is of no use, since the job has one that is as good and is in time."""
+
+    def queued_until(self, head_s: int) -> "Times":
+        return self._replace(queued_s=max(0, head_s - SHORT_QUEUE_S - self.covered_s))
+
+
+def _queued_before_s(problem: Problem) -> float:
+    """Return how long a job under way has queued for its captures, if that was long enough to be held back."""
+    request = problem.request
+    captured_s = request.progress.plan.captured_s if request.progress else 0
+    is_long = captured_s > request.start_s + problem.policy.transfers.held_back_s
+    return captured_s - request.start_s - SHORT_QUEUE_S if is_long else 0
 
 
 def first_span_s(fleet: Fleet, number: int) -> int:
@@ -71,7 +84,7 @@ class Tier:
         """
         self.gathered_s = times.covered_s
         """A first guess of when the job's tiles can be ready, once the cameras and processors have been looked at."""
-        self._number = number
+        self._number, self._queued_s = number, max(times.queued_s, _queued_before_s(problem))
         self.breadth = min(1, problem.policy.search.reference_satellites / problem.satellites) ** 0.35
         """It is under 1 in a dense fleet, where each route search costs more and good options are many."""
         if self.breadth < 1 and not self.is_thorough:
@@ -95,7 +108,7 @@ class Tier:
         self.weight = 1 / rate
         """How many seconds of this job's latency one unit of cost is worth."""
         # No search shortens the wait in the queue, so that earns none.
-        worth = marginal_cost(objective, delivery_s - (self.head_s - self.covered_s))
+        worth = marginal_cost(objective, delivery_s - self._queued_s)
         effort = (self._number + 1) * self.breadth if self.is_thorough else min(max(worth**0.5, 0.5), 2)
         self.effort = effort * self.breadth
         """A multiplier on how many options are tried. A job whose latency matters more gets more."""

@@ -75,7 +75,7 @@ def duties_of(tasks: Iterable[Task], transfers: Iterable[Transfer]) -> Duties:
 
 
 def late_uplink(draft: Draft, router: Router, duties: Duties) -> LateUplink | None:
-    """Reserve the latest safe uplink for a first plan that begins hours ahead. Return None to send its commands now.
+    """Reserve the latest safe uplink for a first plan that begins hours ahead or in a long queue, or return None.
 
     Every command must arrive with half of the lead to spare, which is the time in which a lost one is sent again, or a
     satellite that is down is replaced. The lead is doubled until that holds, as it must be in a sparse fleet.
@@ -88,7 +88,8 @@ def late_uplink(draft: Draft, router: Router, duties: Duties) -> LateUplink | No
     }
     first_s, lead_s = min(begins_s.values()), policy.uplink_lead_s
     was_held = problem.request.revision > 0
-    is_far_ahead = was_held or first_s > problem.now_s + policy.far_ahead_s
+    is_queued = draft.tier.head_s > draft.tier.covered_s
+    is_far_ahead = was_held or is_queued or first_s > problem.now_s + policy.far_ahead_s
     while is_far_ahead and first_s - lead_s > problem.now_s + (0 if was_held else lead_s):
         mark, at_s = draft.mark(), first_s - lead_s
         reach = router.from_ground(at_s, problem.request.avoid, max(begins_s.values()), problem.reach.size_mb)

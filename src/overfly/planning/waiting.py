@@ -3,33 +3,27 @@
 A job *waits* while its commands are held back: see `uplink.py`. No satellite knows of its plan, so that can be made
 again from nothing, at no risk. There are two occasions.
 
-- Jobs that wait for one place queue in the order in which they came. A *regrouping* lets a few slow, small jobs go
-  ahead of one large job, which takes their slots. Several then gain what only one loses.
+- Large jobs have stepped back in the queue for a crowded place: see `candidates/queue.py`. As the overflights that they
+  left draw near, jobs are *called forward* to take what is still free, the smallest first. Calling them no sooner keeps
+  the later overflights for small jobs and repairs, and lets each plan avoid the satellites that are down by then.
 - Shortly before its commands leave, a job gets a *last look*, if a satellite of its plan has been down for long, or if
   a newer forecast may show a clearer time.
 """
 
 import math
-from collections.abc import Collection, Iterable, Iterator, Sequence
-from itertools import islice
-from typing import NamedTuple
+from collections.abc import Collection, Iterable, Sequence
 
-from overfly.model.job import CAPTURE, Job
+from overfly.model.job import CAPTURE
 from overfly.model.plan import Plan, PlanRequest
-from overfly.model.policy import MovePolicy
+from overfly.model.policy import MovePolicy, Policy
+from overfly.planning.problem.own_time import chooses_its_look, may_be_called
 from overfly.planning.standings import Standing
 
 _SAVING_S = 120
-_PLACE_DEG, _PLACE_S = 4, 6 * 3600
-"""Jobs are taken to queue for the same cameras if their targets and their starts fall in one cell of this size."""
-_SLOWEST = 40
-"""The small jobs of a regrouping are chosen among this many of a place's slowest."""
-_LARGER_S = 1800
-"""A large job takes up to this much longer than the small ones whose slots it gets."""
-_LEAST_REGROUPINGS = 4
+_PLACE_DEG = 4
+"""Jobs are taken to queue for the same cameras if their targets fall in one cell of this size."""
 
-Group = tuple[str, ...]
-"""The keys of jobs that are to be planned again together, in this order."""
+_Cell = tuple[float, float]
 
 
 def is_waiting(plan: Plan, policy: MovePolicy, now_s: float) -> bool:
@@ -44,88 +38,61 @@ def is_better(requests: Sequence[PlanRequest], plans: Sequence[Plan], policy: Mo
     if len(plans) > 1:
         return gain_s >= policy.min_gain_s
     is_mended = not requests[0].avoid.isdisjoint(olds[0].nodes()) and gain_s > -policy.around_faults_s
-    return is_mended or (abs(gain_s) if _chooses_its_look(requests[0].job) else gain_s) >= policy.min_gain_s
-
-
-def _chooses_its_look(job: Job) -> bool:
-    return any(step.max_cloud_percent is not None for step in job.steps)
-
-
-class _Queued(NamedTuple):
-    delivery_s: float
-    tiles: int
-    key: str
-    steps_back_to_s: float
-    """It may take the slots of jobs that are delivered by this time."""
+    is_mended |= any(task.node in requests[0].avoid for task in olds[0].tasks if task.target)
+    return is_mended or (abs(gain_s) if chooses_its_look(requests[0].job) else gain_s) >= policy.min_gain_s
 
 
 class WaitingJobs:
-    """Names the groups to plan again. It is asked every `review_gap_s`."""
+    """Names the jobs to plan again. It is asked every `review_gap_s`."""
 
-    def __init__(self, policy: MovePolicy) -> None:
+    def __init__(self, policy: Policy) -> None:
         self._policy = policy
-        self._regrouped_s = self._reviewed_s = -math.inf
-        self._tried: set[str] = set()
-        """The large jobs that have been asked to step back. None is asked twice."""
+        self._reviewed_s = -math.inf
+        self._called: dict[str, tuple[_Cell, int]] = {}
+        """The jobs of the latest calls, each with its place and the revision that its plan had."""
+        self._rests_s: dict[str | _Cell, float] = {}
+        """Until when each of these jobs, and any job of these places, is not called."""
 
     def last_looks(
         self, standings: Iterable[Standing], long_down: Collection[str], now_s: float
-    ) -> list[Group]:
-        policy, since_s, self._reviewed_s = self._policy, self._reviewed_s, now_s
+    ) -> list[str]:
+        policy, since_s, self._reviewed_s = self._policy.moves, self._reviewed_s, now_s
         ahead_s = 2 * policy.review_gap_s
         return [
-            (job.key,)
+            job.key
             for job, plan, _, _ in standings
             if is_waiting(plan, policy, max(now_s, since_s + ahead_s))
             and not is_waiting(plan, policy, now_s + ahead_s)
-            if _chooses_its_look(job) or not plan.nodes().isdisjoint(long_down)
+            if chooses_its_look(job) or not plan.nodes().isdisjoint(long_down)
         ]
 
-    def regroupings(self, standings: Iterable[Standing], now_s: float) -> Iterator[Group]:
-        """Yield a bounded number of groups, from the places with the longest queues, if it is time for that."""
-        policy = self._policy
-        if now_s < self._regrouped_s + policy.regroup_gap_s:
-            return
-        self._regrouped_s = now_s
-        waiting = [one for one in standings if is_waiting(one.plan, policy, now_s + policy.regroup_gap_s)]
-        self._tried &= {one.job.key for one in waiting}
-        places: dict[tuple[float, ...], list[Standing]] = {}
-        for one in waiting:
-            target = next(step for step in one.job.steps if step.op == CAPTURE)
-            cell = target.lat // _PLACE_DEG, target.lon // _PLACE_DEG, one.start_s // _PLACE_S
-            places.setdefault(cell, []).append(one)
-        left = max(_LEAST_REGROUPINGS, int(policy.regrouped_share * len(waiting)))
-        for place in sorted(places.values(), key=lambda jobs: -sum(one.latency_s for one in jobs)):
-            queue = sorted(
-                (self._queued(one) for one in place if not _chooses_its_look(one.job)), reverse=True
-            )
-            while left and (group := self._best_group(queue)):
-                self._tried.add(group[-1])
-                queue, left = [job for job in queue if job.key not in group], left - 1
-                yield group
-            if not left:
-                return
+    def calls(self, standings: Iterable[Standing], now_s: float) -> list[str]:
+        """Return the next job of each place whose cameras may have time. Ask again once those have been planned."""
+        policy = self._policy.moves
+        near = [one for one in standings if one.start_s < now_s + policy.call_s]
+        self._learn(near, now_s)
+        queues: dict[_Cell, list[tuple[int, float, str, int]]] = {}
+        for job, plan, start_s, _ in near:
+            if not is_waiting(plan, policy, now_s) or job.key in self._rests_s:
+                continue
+            captures = [step for step in job.steps if step.op == CAPTURE]
+            cell = captures[0].lat // _PLACE_DEG, captures[0].lon // _PLACE_DEG
+            is_far_back = plan.captured_s > max(now_s, start_s) + policy.call_s
+            if cell not in self._rests_s and is_far_back and may_be_called(job, self._policy):
+                turn = len(captures), start_s - plan.delivery_s, job.key, plan.revision
+                queues.setdefault(cell, []).append(turn)
+        firsts = ((cell, min(queue)) for cell, queue in queues.items())
+        self._called = {key: (cell, revision) for cell, (_, _, key, revision) in firsts}
+        return list(self._called)
 
-    def _queued(self, standing: Standing) -> _Queued:
-        job = standing.job
-        may_step_back = job.priority == "routine" and job.key not in self._tried
-        by_s = standing.due_s - self._policy.margin_s - _LARGER_S if may_step_back else 0
-        return _Queued(standing.plan.delivery_s, sum(s.op == CAPTURE for s in job.steps), job.key, by_s)
-
-    def _best_group(self, queue: list[_Queued]) -> Group:
-        """Return the regrouping of a queue, given slowest first, that should gain most, if that is enough."""
-        earliest = {job.tiles: job for job in queue if job.steps_back_to_s > job.delivery_s}
-        best: tuple[float, Group] = self._policy.regroup_gain_s, ()
-        for large in earliest.values():
-            room, small = large.tiles, list[_Queued]()
-            slower = islice(
-                (job for job in queue if large.delivery_s < job.delivery_s <= large.steps_back_to_s), _SLOWEST
-            )
-            for job in sorted(slower, key=lambda job: (large.delivery_s - job.delivery_s) / job.tiles):
-                if job.tiles <= room and len(small) < self._policy.max_for_gain:
-                    room -= job.tiles
-                    small.append(job)
-            # The large job is then as slow as the slowest of them was.
-            gain_s = sum(job.delivery_s - large.delivery_s for job in sorted(small)[:-1])
-            best = max(best, (gain_s, tuple(job.key for job in (*small, large))))
-        return best[1]
+    def _learn(self, standings: list[Standing], now_s: float) -> None:
+        """Note what the latest calls have shown. A job's new plan tells how far its place's cameras are booked."""
+        policy = self._policy.moves
+        for job, plan, _, due_s in (one for one in standings if one.job.key in self._called):
+            cell, revision = self._called[job.key]
+            if plan.revision == revision:
+                self._rests_s |= {job.key: now_s + policy.call_s, cell: now_s + policy.review_gap_s / 2}
+            else:
+                booked_s = min(plan.captured_s - policy.call_s, now_s + policy.call_s / 2)
+                self._rests_s |= {job.key: due_s, cell: booked_s}
+        self._rests_s = {name: until_s for name, until_s in self._rests_s.items() if until_s > now_s}

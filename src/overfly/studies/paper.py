@@ -83,18 +83,16 @@ class _Desk:
         self._fleet, self._proposer, self._now_s = fleet, Proposer(fleet, contacts), now_s
         self._flight = FlightLog(fleet, contacts, self._proposer.ledger, lambda: self._now_s)
         self._under_way: dict[str, Outcome] = {}
-        self._waiting, self._review_s = WaitingJobs(fleet.policy.moves), now_s
+        self._waiting, self._review_s = WaitingJobs(fleet.policy), now_s
 
     def advance(self, now_s: float) -> None:
-        """Let time pass, and regroup the jobs that wait meanwhile."""
+        """Let time pass, and call forward the jobs that wait meanwhile."""
         while self._review_s <= now_s:
             self._end_jobs(self._review_s)
-            for group in self._waiting.regroupings(
-                [o.standing for o in self._under_way.values()], self._now_s
-            ):
-                first, *others = map(self._request, group)
-                self._commit(self._proposer.propose(replace(first, regroup=tuple(others))))
-            gap_s = self._fleet.policy.moves.regroup_gap_s
+            while keys := self._waiting.calls([o.standing for o in self._under_way.values()], self._now_s):
+                for key in keys:
+                    self._commit(self._proposer.propose(replace(self._request(key), regroup=())))
+            gap_s = self._fleet.policy.moves.review_gap_s
             self._review_s = (self._review_s if self._under_way else now_s) + gap_s
         self._end_jobs(now_s)
 

@@ -193,6 +193,8 @@ class Replanner:
         captures = sum(task.target is not None for task in live.plan.tasks)
         if is_delayed and self._may_hold(live, causes) and live.plan.delivery_s <= record.due_s:
             request = request.on(Terms(live.plan, record.due_s - live.unseen_s))
+        elif is_delayed and self._awaits_a_camera(live):
+            request = request.on(Terms(live.plan, live.plan.delivery_s + self._policy.camera_wait_s))
         elif is_delayed and live.reruns >= self._policy.max_reruns + captures - 1:
             return self._with_rescue(request, live) or GiveUp(failures.OutOfReruns(live.reruns))
         return self._on_time_first(request, record, live, estimate)
@@ -224,6 +226,18 @@ class Replanner:
         detector, made_s = self._state.detector, live.revisions[-1].at_s
         is_old_news = all(node in detector.down and detector.troubled_s(node) < made_s for node in causes)
         return bool(causes) and is_old_news and self._state.now_s < live.plan.delivery_s
+
+    def _awaits_a_camera(self, live: LiveJob) -> bool:
+        """Return whether a capture for which the job has queued is on a satellite that may well be back in time.
+
+        A repair would give its slot up, and go to the end of the queue. The next review can still do that.
+        """
+        state, policy = self._state, self._state.fleet.policy
+        queued_s = live.revisions[0].at_s + policy.transfers.held_back_s
+        from_s = max(queued_s, state.now_s + self._policy.retry_s + policy.moves.notice_s)
+        recent_s = state.now_s - policy.detection.expected_back_s
+        cameras = (task.node for task in live.plan.tasks if task.target and task.start_s > from_s)
+        return any(state.detector.down.get(node, -math.inf) > recent_s for node in cameras)
 
     def _if_room_taken(self, record: JobRecord, live: LiveJob) -> Decision:
         """Log whose data is in room that the plan needs, and request a plan without those stores.

@@ -9,6 +9,7 @@ are behind. Its jobs follow their old plans until all of them are held, and thei
 an exchange that fails, or is lost with its leader, changes nothing.
 """
 
+import math
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from functools import partial
@@ -21,12 +22,13 @@ from overfly.ground.sequencer.live_jobs import LiveJobs
 from overfly.ground.sequencer.planner_queue import PlannerQueue, Propose
 from overfly.ground.sequencer.triage import Priority
 from overfly.model.errors import Unavailable
+from overfly.model.future import Future
 from overfly.model.job import Job
 from overfly.model.plan import NO_GAIN, InTheWay, LostPlan, PlanRequest, Proposal
 from overfly.model.ports import SiteHost, sleep
 from overfly.model.timeouts import BEAT_WALL_S, TURN_WALL_S
 from overfly.planning.standings import Standing, movable
-from overfly.planning.waiting import Group, WaitingJobs
+from overfly.planning.waiting import WaitingJobs
 
 _WORKERS_SHARE = 0.25
 """Exchanges keep at most this share of the planner workers busy."""
@@ -84,29 +86,35 @@ class Exchanges:
     async def watch(self) -> None:
         """Improve the jobs that wait, for as long as this site leads."""
         state, policy = self._state, self._policy.moves
-        waiting = WaitingJobs(policy)
-        regroupings: Iterator[Group] = iter(())
+        waiting, next_s = WaitingJobs(self._policy), state.now_s + policy.review_gap_s
         while state.term.is_open and policy.max_jobs:
-            next_s = state.now_s + policy.review_gap_s
-            for group in regroupings:
-                await self._regroup(group)
+            await sleep(self._host, max(0, next_s - state.now_s))
+            next_s, down = state.now_s + policy.review_gap_s, state.detector.down.items()
+            long_down = {node for node, since_s in down if state.now_s > since_s + policy.long_down_s}
+            await self._plan_afresh(waiting.last_looks(self._standings(), long_down, state.now_s))
+            while state.term.is_open and (keys := waiting.calls(self._standings(), state.now_s)):
+                await self._plan_afresh(keys)
                 if state.now_s >= next_s:
                     break
-            else:
-                await sleep(self._host, max(0, next_s - state.now_s))
-                regroupings = waiting.regroupings(self._standings(), state.now_s)
-            down = state.detector.down.items()
-            long_down = {node for node, since_s in down if state.now_s > since_s + policy.long_down_s}
-            for group in waiting.last_looks(self._standings(), long_down, state.now_s):
-                await self._regroup(group)
 
-    async def _regroup(self, group: Group) -> None:
+    async def _plan_afresh(self, keys: list[str]) -> None:
+        """Seek a better plan, made from nothing, for each of these waiting jobs."""
+        left = iter(keys)
+
         async def propose(request: PlanRequest) -> Proposal:
-            others = await self._requests(group[1:], request)
-            return await self._host.planners.plan(replace(request, regroup=others))
+            return await self._host.planners.plan(replace(request, regroup=()))
 
-        if await self._has_a_quiet_moment() and self._jobs.is_under_way(group[0]):
-            await self._seek(group[0], propose)
+        async def seek(done: Future[None]) -> None:
+            for key in left:
+                if await self._has_a_quiet_moment() and self._jobs.is_under_way(key):
+                    await self._seek(key, propose)
+            done.resolve(None)
+
+        seekers = [Future[None]() for _ in keys[: math.ceil(_WORKERS_SHARE * self._planners.at_once)]]
+        for done in seekers:
+            self._state.term.spawn(partial(seek, done))
+        for done in seekers:
+            await done
 
     def _may_gain(self, key: str) -> bool:
         return self._jobs.is_under_way(key) and self._standing(key).is_urgent_and_slow(

@@ -9,8 +9,7 @@ refused.
 - A job also leaves the share of camera time that smaller jobs have reserved in the next hour, as a forecast of their
   demand.
 - A withheld overflight is released as its time draws near, to small jobs first, so that it does not go unused.
-- Jobs that start hours from now all queue from the same moment, such as dawn, and more will come before then. So
-  there a large job leaves the last overflights before its deadline, each of which can still save several small jobs.
+- Jobs that start hours from now all queue from the same moment, such as dawn. Only `queue.py` puts them in order.
 - Urgent jobs and repairs may use every overflight. So may a waiting job that is planned again, as it frees as many.
 """
 
@@ -27,23 +26,19 @@ _GOLDEN_RATIO = (5**0.5 - 1) / 2
 
 def open_overflights(problem: Problem, flights: Overflights) -> Overflights:
     """Return `flights` without the overflights that are withheld from this job for urgent and smaller jobs."""
-    if problem.has_priority or problem.request.revision or not len(flights.satellite):
+    if problem.has_priority or problem.request.revision or problem.is_ahead or not len(flights.satellite):
         return flights
     policy = problem.policy.admission
     start_s, end_s = flights.start_s.min(axis=1), flights.end_s.max(axis=1)
     ahead_s, window_s = start_s - problem.now_s, float((end_s - start_s).mean())
     captures = flights.start_s.shape[1]
-    soon = start_s < (problem.request.start_s if problem.is_ahead else problem.now_s) + _NEXT_HOUR_S
+    soon = start_s < problem.now_s + _NEXT_HOUR_S
     reserved_s, by_smaller_s = problem.ledger.camera_time_s(
         flights.satellite[soon], start_s[soon], end_s[soon], captures
     )
     offered_s = max((end_s - start_s)[soon].sum(), _MIN_WINDOWS * window_s)
     size = captures * problem.fleet.satellite.capture_s / window_s
     crowding = np.interp(reserved_s / offered_s, policy.camera_loads, (0, 1))
-    if problem.is_ahead:
-        last_share = crowding * np.interp(size, policy.large_job_windows, (0, policy.last_camera_share))
-        last_s = problem.request.due_s - last_share * problem.request.job.deadline_s if last_share else np.inf
-        return Overflights(*(column[start_s < last_s] for column in flights))
     withheld = policy.urgent_camera_share + np.interp(
         size, policy.large_job_windows, (0, policy.small_camera_share)
     )

@@ -17,7 +17,8 @@ from overfly.planning.problem.job_graph import TilePipeline
 from overfly.planning.problem.problem import Problem
 from overfly.resources.timelines import NEVER, Ints
 
-_SAME_OVERFLIGHT_S = 600
+OVERFLIGHT_S = 600
+"""The access windows of one overflight begin within this time."""
 _OVERLAP_S = 300
 """Access windows are computed one span of time after another.
 
@@ -48,6 +49,8 @@ class Scene:
         self._known_s = self._from_s
         self._windows = np.empty((4, 0), np.int64)
         """The access windows found so far, one in each column. The rows are satellite, start, end and tile."""
+        self.open_s: tuple[int, int] | None = None
+        """If this is set, only overflights that reach into this span are offered, and none beyond those asked for."""
 
     def first_windows_s(self, captures: Set[str], span_s: int, limit_s: int) -> dict[str, int]:
         """Return when the first access window starts for each of the scene's tiles whose capture is in `captures`.
@@ -77,12 +80,15 @@ class Scene:
         self._compute(until_s)
         satellite, start_s, end_s, tile = self._windows[:, np.lexsort(self._windows[1::-1])]
         new = np.ones(len(satellite), np.bool_)
-        new[1:] = (satellite[1:] != satellite[:-1]) | (start_s[1:] - start_s[:-1] > _SAME_OVERFLIGHT_S)
+        new[1:] = (satellite[1:] != satellite[:-1]) | (start_s[1:] - start_s[:-1] > OVERFLIGHT_S)
         flight = np.cumsum(new) - 1
         starts_s = np.full((int(new.sum()), len(self.pipelines)), NEVER)
         ends_s = np.zeros_like(starts_s)
         starts_s[flight, tile], ends_s[flight, tile] = start_s, end_s
         order = np.argsort(start_s[new], kind="stable")
+        if self.open_s:
+            from_s, closes_s = self.open_s
+            order = order[((ends_s.max(axis=1) >= from_s) & (start_s[new] < min(closes_s, until_s)))[order]]
         return Overflights(satellite[new][order], starts_s[order], ends_s[order])
 
     def _compute(self, until_s: int) -> None:

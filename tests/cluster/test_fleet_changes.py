@@ -41,6 +41,8 @@ def test_a_run_has_nodes_join_and_retire_under_load(tmp_path: Path) -> None:
 
 def test_nodes_that_have_joined_outlast_a_restart_and_a_restore(tmp_path: Path) -> None:
     (fleet, _), data = changing_fleet(tmp_path), tmp_path / "data"
+    with (tmp_path / "version-2.toml").open("a") as file:
+        file.write("# This makes it as large as the file of thousands of satellites.\n" * 30_000)
     with up(fleet, data) as first, Client.from_folder(data, retry_for_s=PATIENCE_WALL_S) as operator:
         assert operator.change_fleet(tmp_path / "version-2.toml", dry_run=True).joining == (NEW, "lima")
         command("fleet", "change", tmp_path / "version-2.toml", "--from", "+1", "--data", data)

@@ -5,6 +5,7 @@ from datetime import timedelta
 from random import Random
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -14,7 +15,8 @@ from overfly.audit.record import Contact
 from overfly.contacts.mending import NOTICE_S
 from overfly.contacts.plan import PUBLISHED_S, ContactPlan
 from overfly.model.almanac import Almanac, FleetVersion
-from tests.swarm.fleets import contacts_of, fleet_of
+from overfly.model.roster import RosterChange
+from tests.swarm.fleets import ALL_SHAPES, contacts_of, fleet_of
 
 FROM_S, SPAN_S = 5003, 8 * 3600
 
@@ -90,3 +92,20 @@ def test_an_added_contact_is_published_too() -> None:
     kept = [row for row in second.rows(0, SPAN_S) if "s-012" not in row[:2]]
     assert set(kept) <= set(third.rows(0, SPAN_S))
     assert {third.added_in(*row[:4]) for row in kept} == {1, 2}
+
+
+def test_a_station_that_joins_beside_another_can_be_booked_too() -> None:
+    fleet = fleet_of(
+        next(
+            shape for shape in ALL_SHAPES if ALL_SHAPES[shape].bookable and ALL_SHAPES[shape].satellites > 40
+        )
+    )
+    twin = replace(fleet.stations[0], name="twin", control=False)
+    draft = FleetVersion.of(
+        0, 0, 0, (), nodes=RosterChange.listing(replace(fleet, stations=(*fleet.stations, twin)))
+    )
+    plan = ContactPlan(fleet).following(Almanac([Almanac().next_version(fleet, draft, 0)]))
+    table, index = plan.blocks(7200, 14_400)[-1], plan.fleet.index
+    openings = slice(table.first[len(index)], None)
+    open_s = np.bincount(table.peer[openings], (table.end_s - table.start_s)[openings], len(index))
+    assert open_s[index["twin"]] > open_s[index[fleet.stations[0].name]] / 3

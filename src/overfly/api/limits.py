@@ -17,6 +17,7 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from overfly.api.replies import BODY_BYTES, as_json, too_large
 from overfly.api.waiting import IS_WAITING
+from overfly.model.new_orbits import ORBITS, ORBITS_BYTES
 from overfly.model.principal import Principal
 from overfly.model.timeouts import SAMPLE_WALL_S, STUCK_WALL_S
 
@@ -164,6 +165,8 @@ async def whole_body(
     scope: Scope, receive: Receive, send: Send, most_bytes: int = BODY_BYTES
 ) -> bytes | None:
     """Read the whole body. Returns None if the client has gone, or has been told that the body is too large."""
+    if scope["path"] == ORBITS and "holder" in scope and scope["holder"].role == "operator":
+        most_bytes = ORBITS_BYTES
     body = bytearray()
     announced_bytes = float(dict(scope["headers"]).get(b"content-length", 0))
     while max(announced_bytes, len(body)) <= most_bytes:

@@ -25,6 +25,7 @@ from overfly.api.replies import BODY_BYTES, PART_BYTES, in_parts, too_large
 from overfly.api.stapi import PREFIX as STAPI_PREFIX
 from overfly.api.waiting import HAS_LEFT, HEARS, IS_WAITING, Line
 from overfly.model.batch import BATCH_BYTES, BATCHES
+from overfly.model.new_orbits import ORBITS, ORBITS_BYTES
 from overfly.model.timeouts import FROZEN_WALL_S, HUNG_WALL_S, ROUND_WALL_S, STUCK_WALL_S
 from overfly.security.connections import ConnectionLimit, accept_for_ever, within_files
 from overfly.security.identity import Identity
@@ -139,7 +140,7 @@ class _Connection(HttpToolsProtocol):
 
     @property
     def _body_bytes(self) -> int:
-        return BATCH_BYTES if self.url == BATCHES.encode() else BODY_BYTES
+        return {BATCHES.encode(): BATCH_BYTES, ORBITS.encode(): ORBITS_BYTES}.get(self.url, BODY_BYTES)
 
     def line_of(self, sock: socket.socket, scope: Scope) -> Line:
         """Return the `Line` of the request that is being answered, and have uvicorn write that answer through it."""

@@ -133,7 +133,10 @@ class BlockPlanner:
         rows = np.concatenate(found).astype(np.int32)
         rows = rows[np.argsort(rows[:, passes.FIRST], kind="stable")]
         standing = passes.assign(rows, busy, links, self._pass_rules)
-        return standing, self._on_bookable_antennas(passes.find_openings(rows, busy, self._pass_rules))
+        return standing, self._on_bookable_antennas(self._openings(rows, busy, standing))
+
+    def _openings(self, windows: Ints, busy: Ints, standing: Ints) -> Ints:
+        return passes.find_openings(windows, busy, self._pass_rules)
 
     def _on_bookable_antennas(self, openings: Ints) -> Ints:
         """Return a row with a contact's columns for each of `openings` and each bookable antenna of its station."""

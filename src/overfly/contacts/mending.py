@@ -25,8 +25,9 @@ from numpy.typing import NDArray
 from overfly.contacts import crosslinks, encounters
 from overfly.contacts.blocks import BlockPlanner, Contacts, both
 from overfly.contacts.energy import BIN_S, HOUR_S, StandingDrain, add_load, can_bear, limits_of
+from overfly.contacts.passes import STATION
 from overfly.contacts.table import ContactTable, senders
-from overfly.contacts.terminals import COLUMNS, END, KBPS, LANE_A, LANE_B, START, A, B
+from overfly.contacts.terminals import COLUMNS, END, FREE, KBPS, LANE_A, LANE_B, START, A, B, mark
 from overfly.contacts.thinning import REACH_S
 from overfly.contacts.tuning import Tuning
 from overfly.model.almanac import FIRST_VERSION, PUBLISHED_S, Almanac
@@ -57,6 +58,7 @@ class BlockMender(BlockPlanner):
         self._is_in_need = np.zeros(len(roster.names), np.bool_)
         """For each node, whether contacts may be added for its sake."""
         self._is_leaving = np.array([node in roster.leaving for node in roster.names])
+        self._new_stations: list[int] = []
         self._has_new_antennas = False
 
     def mend(self, table: ContactTable, legal_in: int, before: Sequence[ContactTable]) -> ContactTable:
@@ -71,11 +73,15 @@ class BlockMender(BlockPlanner):
         self._is_in_need[: len(self._terminals)] |= is_moved[: len(self._terminals)] & is_far
         fitted = {node for v in self._almanac.after(legal_in) if v.nodes for node in v.nodes.hardware}
         self._is_in_need[[self._roster.index[node] for node in fitted]] = True
+        joined = (node for node in fitted if self._almanac.joined_in(node) > legal_in)
+        self._new_stations = [self._roster.index[node] for node in joined if self._roster.is_station(node)]
         self._has_new_antennas = any(map(self._roster.is_station, fitted))
         from_s = max(self._start_s, self._version.from_s + NOTICE_S)
         first, last = math.ceil(from_s / self._tick_s), self._end_s // self._tick_s
         if self._is_in_need.any() and last - first > self._footprint:
             fixed = both(kept, self._rows(before[-1]))
+            self._fixed_passes = fixed.passes.copy()
+            self._fixed_passes[:, [START, END]] -= first
             # A pass may have been booked in any opening, so the satellite's radio is not free there.
             fixed = fixed._replace(passes=np.concatenate((fixed.passes, fixed.openings)))
             added = self._possible(self._fill(first, last - first, fixed))
@@ -179,6 +185,16 @@ class BlockMender(BlockPlanner):
         km = np.where(is_wanted[: len(self._terminals), None], ephemeris.km, np.nan)
         passes, openings = super()._passes(ephemeris._replace(km=km), start_s, links, fixed)
         return passes[~self._is_leaving[passes[:, B]]], openings[~self._is_leaving[openings[:, B]]]
+
+    def _openings(self, windows: Ints, busy: Ints, standing: Ints) -> Ints:
+        """A new station's openings may overlap those of its neighbours, as in the first plan."""
+        if not self._new_stations:
+            return super()._openings(windows, busy, standing)
+        is_new, passing = np.isin(windows[:, STATION], self._new_stations), np.full_like(busy, FREE)
+        for contact in (*self._fixed_passes, *standing):
+            mark(passing, contact, self._pass_rules.repoint, True)
+        old = super()._openings(windows[~is_new], busy, standing)
+        return np.concatenate((old, super()._openings(windows[is_new], passing, standing)))
 
     def _bookable_lanes(self, station: Station) -> range:
         return self._bookable[station.name]

@@ -13,6 +13,9 @@ from overfly.model.fleet import Fleet, Settings
 from overfly.model.fleet_file import fitting_piece_mb
 from overfly.model.roster import RosterChange
 
+ORBITS = "/v1/orbits"
+ORBITS_BYTES = 4 << 20
+"""The most that an operator may hand in at once. That is the OMMs of some 15,000 satellites."""
 MOST_AHEAD_S = 86_400
 """New orbits may begin at most this far ahead, since no later version can begin before they do."""
 

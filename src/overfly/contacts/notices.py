@@ -43,7 +43,7 @@ class NoticeFile:
         """Return the notice in a file's bytes. It is empty if they are damaged, or left from another fleet file."""
         with suppress(zlib.error):
             notice = codec.decode(zlib.decompress(data), Notice)
-            if notice.basis == basis_of(self._fleet):
+            if not notice.versions or notice.basis == basis_of(self._fleet):
                 return notice
         return Notice()
 

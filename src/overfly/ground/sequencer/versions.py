@@ -102,6 +102,8 @@ class Versions:
         self._log([one for one in versions if one.at_s == versions[-1].at_s or one.settled_s == settled_s])
         if versions or self._state.contacts.almanac.versions:
             self._follow(versions)
+        else:  # A host may still have notice of versions that were lost with the records.
+            self._host.publisher.follow((), self._state.term.since_s)
         self._planned = await manoeuvres.read_planned(self._host.records, self._state.fleet)
 
     def begin(self) -> None:

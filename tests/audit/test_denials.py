@@ -1,0 +1,34 @@
+"""A denied pass excuses only a job that had booked it."""
+
+import pytest
+
+from overfly.audit.verdict import Rule
+from tests.audit.records import CAMERA, WORKER, Draft, Line
+from tests.audit.test_feasibility import blame, make_late
+
+
+@pytest.mark.parametrize(
+    ("denial", "needed_until_s", "is_cause"),
+    [
+        ({}, 330, True),
+        ({"satellite": WORKER}, 330, True),
+        ({"satellite": CAMERA}, 330, False),
+        ({"station": "beta"}, 330, False),
+        ({"from_s": 500}, 330, False),
+        ({"t": 70}, 330, False),
+        ({}, 250, False),
+    ],
+)
+def test_the_pass_must_have_been_booked_and_denied(
+    draft: Draft, denial: Line, needed_until_s: float, is_cause: bool
+) -> None:
+    make_late(draft)
+    draft.event("booked")["spans"] = {node: [10, needed_until_s] for node in draft.event("booked")["nodes"]}
+    draft.log(50, "alpha", "passes_denied", station="alpha", from_s=490, until_s=600)
+    draft.event("passes_denied").update(denial)
+    blame(draft, 60, "alpha", "pass_denied")
+    draft.event("failure")["lost"] = [{"nodes": [WORKER, "alpha"], "start_s": 300, "end_s": 500}]
+    if is_cause:
+        draft.passes()
+    else:
+        draft.breaks(Rule.LATE, "names no pass that the job had booked")

@@ -6,6 +6,7 @@ from overfly.api.admission import admission_routes
 from overfly.api.console import console_routes
 from overfly.api.expiry import expiry_routes
 from overfly.api.fleet import fleet_routes
+from overfly.api.forecast import forecast_routes
 from overfly.api.incidents import incident_routes
 from overfly.api.loss import loss_routes
 from overfly.api.metrics import Metrics
@@ -25,6 +26,7 @@ def operator_routes(site: SiteCore, contacts: ContactPlan, metrics: Metrics) -> 
         outages,
         orbit_routes(site.operators, contacts),
         schedule_routes(site.operators),
+        forecast_routes(site.operators, contacts.fleet.epoch),
         incident_routes(site.operators),
         admission_routes(site.operators),
         expiry_routes(site),

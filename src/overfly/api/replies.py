@@ -59,13 +59,18 @@ def refuse_other_parameters(request: Request, known: Sequence[str], repeatable: 
             raise HTTPException(422, f"query: {name!r} is given more than once; make one call for each value")
 
 
+async def raw_body(request: Request) -> bytes:
+    try:
+        return await request.body()
+    except ClientDisconnect:
+        raise HTTPException(400, "the body was cut short") from None
+
+
 async def json_body(request: Request) -> object:
     """Return the decoded body. The API process has already checked its size."""
     try:
-        _check_shape(body := await request.body())
+        _check_shape(body := await raw_body(request))
         return msgspec.json.decode(body)
-    except ClientDisconnect:
-        raise HTTPException(400, "the body was cut short") from None
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise HTTPException(422, f"the body must be JSON: {error}") from None
 

@@ -15,6 +15,7 @@ from overfly.cli import (
     demo,
     first_files,
     fleet,
+    forecast,
     generate,
     incidents,
     jobs,
@@ -172,6 +173,9 @@ _add_group(
     schedules.allow,
     schedules.denials,
     panel=_RUNNING,
+)
+_add_group(
+    "forecast", "Give a running fleet a cloud forecast.", forecast.update, forecast.status, panel=_RUNNING
 )
 _add_group(
     "admission",

@@ -8,9 +8,11 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import asdict, replace
 
-from overfly.client.connection import AnyPath, Confirming, Connection, decoded, query_string, segment_of
+from overfly.client.connection import AnyPath, Confirming, decoded, query_string, segment_of
+from overfly.client.jobs import JobCalls
 from overfly.model.almanac import OrbitsChanged
 from overfly.model.backup import BackupTaken, SavedJob, Snapshot
+from overfly.model.cloud_forecast import ForecastStatus
 from overfly.model.decoding import read_text
 from overfly.model.errors import (
     InputError,
@@ -27,7 +29,7 @@ from overfly.model.trail import MAX_PER_PAGE, TrailEntry, TrailPage, TrailQuery
 _WHOLE_TRAIL = TrailQuery(limit=MAX_PER_PAGE)
 
 
-class OperatorCalls(Connection):
+class OperatorCalls(JobCalls):
     def add_token(self, holder: Principal) -> str:
         """Make a token and return it. Only an operator may manage tokens."""
         return str(self._change("POST", "/v1/tokens", body=msgspec.json.encode(holder)).json()["token"])
@@ -101,6 +103,21 @@ class OperatorCalls(Connection):
 
     def _hand_in(self, change: NewOrbits) -> OrbitsChanged:
         return decoded(OrbitsChanged, self._change("POST", "/v1/orbits", body=msgspec.json.encode(change)))
+
+    def forecast(self) -> ForecastStatus:
+        """Return which cloud forecast holds. An analyst may not."""
+        return self._ask(ForecastStatus, "GET", "/v1/forecast")
+
+    def update_forecast(self, file: AnyPath) -> ForecastStatus:
+        """Replace the fleet's forecast with the total cloud cover in a GRIB file of any size."""
+        from overfly.weather.grib import read_forecast_file  # loads GDAL
+
+        if not (path := Path(file).absolute()).is_file():
+            raise InputError(f"{file}: is no file; name a GRIB file")
+        forecast = read_forecast_file(str(path), f"{file}:", self.epoch, self.outages().now_s)
+        return decoded(
+            ForecastStatus, self._change("PUT", "/v1/forecast", body=msgspec.json.encode(forecast))
+        )
 
     def outages(self) -> PlannedOutages:
         """Return the planned outages that are not over yet. An analyst may not, and only an operator changes them."""

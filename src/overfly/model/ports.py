@@ -12,6 +12,7 @@ from msgspec import Struct
 
 from overfly.model.almanac import Almanac, FleetVersion
 from overfly.model.bundles import Bundle, ControlBundle, DataBundle
+from overfly.model.cloud_forecast import CloudForecast
 from overfly.model.codec import Extensible, Message
 from overfly.model.contact import Contact
 from overfly.model.errors import OverflyError
@@ -343,6 +344,9 @@ class Planners(Protocol):
 
     def follow(self, versions: Sequence[FleetVersion]) -> None:
         """Have every worker plan by these versions of the fleet, until the next `reset`."""
+
+    def foresee(self, forecast: CloudForecast) -> None:
+        """Have all later plans go by this forecast, until the next `reset`."""
 
     def plan(self, request: PlanRequest) -> Future[Proposal]:
         """Plan a job: repairs go first, then urgent jobs. The future fails with `Unavailable` if the worker dies."""

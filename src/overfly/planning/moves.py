@@ -29,6 +29,7 @@ from msgspec.structs import replace
 from overfly.contacts.plan import ContactPlan
 from overfly.contacts.routes import Router
 from overfly.model.almanac import Almanac, FleetVersion
+from overfly.model.cloud_forecast import CloudForecast
 from overfly.model.fleet import Fleet
 from overfly.model.plan import (
     NO_GAIN,
@@ -63,6 +64,7 @@ class Proposer:
         self._notice_s = self._policy.notice_s + fleet.settings.command_guard_s
         self.almanac = Almanac()
         self._contacts = contacts.following(self.almanac)
+        self._forecast: CloudForecast | None = None
         self.discard_damaged_contacts = contacts.discard_damaged
         self._fit()
 
@@ -71,6 +73,11 @@ class Proposer:
         self._planner, self._router = Planner(fleet, contacts), Router(fleet, contacts)
         self.ledger = self._planner.ledger
         self._patience = Patience(fleet, self._planner.sky, self.ledger)
+        self.foresee(self._forecast)
+
+    def foresee(self, forecast: CloudForecast | None) -> None:
+        self._forecast = forecast
+        self._planner.weather.take(forecast)
 
     def follow(self, versions: Sequence[FleetVersion]) -> None:
         """Plan by these versions. Other nodes or hardware come only with a new term, while the ledger is empty."""

@@ -1,13 +1,14 @@
 """Chooses the waiting jobs that are worth planning again, and says whether their new plans are better.
 
 A job *waits* while its commands are held back: see `uplink.py`. No satellite knows of its plan, so that can be made
-again from nothing, at no risk. There are two occasions.
+again from nothing, at no risk. There are three occasions.
 
 - Large jobs have stepped back in the queue for a crowded place: see `candidates/queue.py`. As the overflights that they
   left draw near, jobs are *called forward* to take what is still free, the smallest first. Calling them no sooner keeps
   the later overflights for small jobs and repairs, and lets each plan avoid the satellites that are down by then.
 - Shortly before its commands leave, a job gets a *last look*, if a satellite of its plan has been down for long, or if
   a newer forecast may show a clearer time.
+- When an operator hands in a forecast, every look with a limit on cloud is chosen again.
 """
 
 import math
@@ -40,6 +41,12 @@ def is_better(requests: Sequence[PlanRequest], plans: Sequence[Plan], policy: Mo
     is_mended = not requests[0].avoid.isdisjoint(olds[0].nodes()) and gain_s > -policy.around_faults_s
     is_mended |= any(task.node in requests[0].avoid for task in olds[0].tasks if task.target)
     return is_mended or (abs(gain_s) if chooses_its_look(requests[0].job) else gain_s) >= policy.min_gain_s
+
+
+def waiting_looks(standings: Iterable[Standing], policy: MovePolicy, now_s: float) -> list[str]:
+    """Return the waiting jobs that have a limit on cloud, in the order in which their commands leave."""
+    looks = (one for one in standings if is_waiting(one.plan, policy, now_s) and chooses_its_look(one.job))
+    return [one.job.key for one in sorted(looks, key=lambda one: one.plan.uplink_s)]
 
 
 class WaitingJobs:

@@ -12,6 +12,7 @@ from collections.abc import Callable, Sequence
 from overfly.ground.site import SiteCore
 from overfly.ground.workers import workers_wanted
 from overfly.model.almanac import FleetVersion
+from overfly.model.cloud_forecast import CloudForecast
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future
 from overfly.model.job import CAPTURE
@@ -64,6 +65,9 @@ class SimulatedPlanners:
 
     def follow(self, versions: Sequence[FleetVersion]) -> None:
         self._replicas.change(Change(self._machine.name, (), versions))
+
+    def foresee(self, forecast: CloudForecast) -> None:
+        self._replicas.change(Change(self._machine.name, (), forecast=forecast))
 
     def plan(self, request: PlanRequest) -> Future[Proposal]:
         collect = self._replicas.start(self._machine.name, request)

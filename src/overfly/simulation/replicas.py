@@ -15,6 +15,7 @@ from msgspec import Struct
 from overfly.contacts.plan import ContactPlan
 from overfly.model import codec
 from overfly.model.almanac import FleetVersion
+from overfly.model.cloud_forecast import CloudForecast
 from overfly.model.errors import OverflyError
 from overfly.model.fleet import Fleet
 from overfly.model.plan import PlanRequest, Proposal, Reservations
@@ -27,6 +28,7 @@ class Change(Struct, array_like=True):
     reservations: Sequence[Reservations] | None
     """The reservations to apply to the planners' replica of the site's ledger, or None to reset it to empty."""
     versions: Sequence[FleetVersion] = ()
+    forecast: CloudForecast | None = None
 
 
 class Result(Struct, array_like=True):
@@ -61,6 +63,8 @@ class InlineReplicas:
     def change(self, change: Change) -> None:
         if change.reservations is None:
             self._planners[change.site] = Proposer(self._fleet, self._contacts)
+        elif change.forecast:
+            self._planners[change.site].foresee(change.forecast)
         else:
             self._planners[change.site].ledger.apply(change.reservations)
         if change.versions:

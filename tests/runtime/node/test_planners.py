@@ -46,6 +46,12 @@ class EchoPlanner(dict[str, bytes]):
     def discard_damaged_contacts(self) -> None:
         self.is_damaged = False
 
+    def follow(self, versions: object) -> None:
+        pass
+
+    def foresee(self, forecast: object) -> None:
+        pass
+
     def propose(self, request: PlanRequest) -> Proposal:
         if request.job.key == "killed":
             os.kill(os.getpid(), signal.SIGKILL)

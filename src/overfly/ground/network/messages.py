@@ -10,6 +10,7 @@ from overfly.ground.network.tickets import Ticket
 from overfly.model import codec
 from overfly.model.almanac import FIRST_DIGEST, FleetVersion
 from overfly.model.bundles import ControlBundle, CustodySignal, Piece, SourceRoute
+from overfly.model.cloud_forecast import CloudForecast
 from overfly.model.codec import Extensible
 from overfly.model.denial import Denial
 from overfly.model.identity import FIRST_ERA, Era, JobId
@@ -413,6 +414,13 @@ class Deny(Request, frozen=True):
     ticket: Ticket | None = None
 
 
+class SetForecast(Request, frozen=True):
+    forecast: CloudForecast
+    by: str
+    precondition: Precondition = None
+    ticket: Ticket | None = None
+
+
 class Announce(Request, frozen=True):
     outage: PlannedOutage
     by: str
@@ -471,6 +479,7 @@ class GiveUpArchive(Request, frozen=True):
 OperatorMessage = (
     AskSchedules
     | Deny
+    | SetForecast
     | AskOverview
     | AskIncidents
     | Announce

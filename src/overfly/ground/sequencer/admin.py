@@ -17,6 +17,7 @@ from overfly.ground.network.messages import (
     Deny,
     NoteBackup,
     OperatorMessage,
+    SetForecast,
     SetPause,
     Withdraw,
 )
@@ -26,6 +27,7 @@ from overfly.ground.records.writer import FencedWriter
 from overfly.ground.sequencer.admission.admissions import Admissions
 from overfly.ground.sequencer.committer import Committer
 from overfly.ground.sequencer.denying import Denying
+from overfly.ground.sequencer.forecasts import Forecasts
 from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.sequencer.learning import Learning
 from overfly.ground.sequencer.pass_schedule import PassSchedule
@@ -44,6 +46,7 @@ from overfly.model.ports import Entry, SiteHost
 from overfly.model.preconditions import (
     ADMISSION_VERSION,
     DENIALS_VERSION,
+    FORECAST_VERSION,
     ORBITS_VERSION,
     OUTAGES_VERSION,
     require,
@@ -74,6 +77,7 @@ class Admin:
         versions: Versions,
         denying: Denying,
         schedules: ScheduleBook,
+        forecasts: Forecasts,
     ) -> None:
         self._host, self._state, self._shards, self._writer = host, state, shards, writer
         self._committer, self._incidents, self._passes, self._learning = (
@@ -85,7 +89,7 @@ class Admin:
         self._overview = Answer(200)
         self._made_s = -math.inf
         self._admissions, self._versions = admissions, versions
-        self._denying, self._schedules = denying, schedules
+        self._denying, self._schedules, self._forecasts = denying, schedules, forecasts
         self._decisions = Decisions(writer.term)
         self.backed_up_s = 0.0
         """The mission time that the latest backup shows, or 0 if there has been none."""
@@ -119,8 +123,11 @@ class Admin:
                 except Outdated as error:
                     return Answer(412, reason=str(error))
 
-    async def _change(self, change: Announce | Withdraw | SetPause | Deny) -> Answer:
+    async def _change(self, change: Announce | Withdraw | SetPause | Deny | SetForecast) -> Answer:
         match change:
+            case SetForecast():
+                async with self._in_turn(change, FORECAST_VERSION, FORECAST_VERSION) as version:
+                    return await self._forecasts.change(change, version)
             case Deny():
                 async with self._in_turn(change, change.denial.station, DENIALS_VERSION) as version:
                     return await self._denying.change(change, version)
@@ -139,7 +146,10 @@ class Admin:
 
     @asynccontextmanager
     async def _in_turn(
-        self, change: Announce | Withdraw | SetPause | ChangeOrbits | Deny, subject: str, version_key: str
+        self,
+        change: Announce | Withdraw | SetPause | ChangeOrbits | Deny | SetForecast,
+        subject: str,
+        version_key: str,
     ) -> AsyncIterator[dict[str, bytes]]:
         """Make changes one at a time, so that each sees those before it. One that changes nothing counts too.
 

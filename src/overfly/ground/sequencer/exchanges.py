@@ -28,7 +28,7 @@ from overfly.model.plan import NO_GAIN, InTheWay, LostPlan, PlanRequest, Proposa
 from overfly.model.ports import SiteHost, sleep
 from overfly.model.timeouts import BEAT_WALL_S, TURN_WALL_S
 from overfly.planning.standings import Standing, movable
-from overfly.planning.waiting import WaitingJobs
+from overfly.planning.waiting import WaitingJobs, waiting_looks
 
 _WORKERS_SHARE = 0.25
 """Exchanges keep at most this share of the planner workers busy."""
@@ -96,6 +96,9 @@ class Exchanges:
                 await self._plan_afresh(keys)
                 if state.now_s >= next_s:
                     break
+
+    async def choose_looks_again(self) -> None:
+        await self._plan_afresh(waiting_looks(self._standings(), self._policy.moves, self._state.now_s))
 
     async def _plan_afresh(self, keys: list[str]) -> None:
         """Seek a better plan, made from nothing, for each of these waiting jobs."""

@@ -33,6 +33,7 @@ from overfly.ground.sequencer.denying import Denying
 from overfly.ground.sequencer.draining import Draining
 from overfly.ground.sequencer.exchanges import Exchanges
 from overfly.ground.sequencer.fence import OrderFence
+from overfly.ground.sequencer.forecasts import Forecasts
 from overfly.ground.sequencer.hearings import Hearings
 from overfly.ground.sequencer.herald import Herald
 from overfly.ground.sequencer.keeper import FleetKeeper
@@ -133,6 +134,7 @@ class Sequencer:
             jobs.saved,
         )
         self._denying = Denying(host, state, writer, passes)
+        self._forecasts = Forecasts(host, self.term, writer, exchanges)
         self._admin = Admin(
             host,
             state,
@@ -146,6 +148,7 @@ class Sequencer:
             self._versions,
             self._denying,
             ScheduleBook(host, state, writer, jobs.saved),
+            self._forecasts,
         )
         self._acceptances = Decisions(term)
         self._budgeted = -math.inf, b""
@@ -189,6 +192,7 @@ class Sequencer:
         self.writer.continue_trail(counts)
         await self._savings.recover()
         await self._denying.recover()
+        await self._forecasts.recover()
         await self._recover_flight()
         for record in records:
             if (known := lives[record.key]) is None or record.key in errors:
@@ -206,6 +210,7 @@ class Sequencer:
         self.term.spawn(partial(self._vacating.watch, self._overstays.review))
         self.term.spawn(self.learning.watch)
         self.term.spawn(self._exchanges.watch)
+        self._forecasts.begin()
         self.term.spawn(self._savings.watch)
         self.term.spawn(self._keep_flight_recent)
 

@@ -23,6 +23,7 @@ from overfly.ground.network.messages import (
     Deny,
     GiveUpArchive,
     NoteBackup,
+    SetForecast,
     SetPause,
     Withdraw,
 )
@@ -32,9 +33,11 @@ from overfly.ground.records.trail import search
 from overfly.ground.sequencer import manoeuvres
 from overfly.ground.sequencer.admin import FRESH_WALL_S
 from overfly.ground.sequencer.denying import read_denials
+from overfly.ground.sequencer.forecasts import read_forecast
 from overfly.ground.sequencer.versions import read_versions
 from overfly.ground.service.entry_points import answered
 from overfly.model.almanac import FleetVersion
+from overfly.model.cloud_forecast import CloudForecast, ForecastStatus, GivenForecast
 from overfly.model.denial import Denial
 from overfly.model.errors import InputError
 from overfly.model.fields import suggestion
@@ -50,6 +53,7 @@ from overfly.model.principal import FIRST_OPERATOR, Principal
 from overfly.model.schedule import DeniedPass, date_at
 from overfly.model.timeouts import LEADER_WALL_S
 from overfly.model.trail import TrailPage, TrailQuery
+from overfly.weather.gridded import cover_of
 
 _DECADE_S = 3653 * 86_400
 """The limit on an outage's length, and on how far ahead it may start.
@@ -206,6 +210,30 @@ class OperatorService:
         return await self._calls.ask_for_change(
             LEADER_WALL_S, is_waiting, Deny, denial, is_withdrawn, who.signature, precondition
         )
+
+    @answered
+    async def forecast(self) -> ForecastStatus:
+        given = await read_forecast(self._host.records)
+        return self._status_of(given) if given else ForecastStatus()
+
+    @answered
+    async def set_forecast(
+        self,
+        forecast: CloudForecast,
+        who: Principal = FIRST_OPERATOR,
+        is_waiting: IsWaiting = always_waiting,
+        precondition: Precondition = None,
+    ) -> ForecastStatus | Answer:
+        status = self._status_of(GivenForecast(self.now_s, who.signature, forecast))
+        answer = await self._calls.ask_for_change(
+            LEADER_WALL_S, is_waiting, SetForecast, forecast, who.signature, precondition
+        )
+        return status if answer.code == 200 else answer
+
+    def _status_of(self, given: GivenForecast) -> ForecastStatus:
+        """Describe a forecast, or raise `InputError` if it is unfit."""
+        epoch = self._fleet.epoch
+        return ForecastStatus(date_at(epoch, given.at_s), given.by, str(cover_of(given.forecast, epoch)))
 
     @property
     def now_s(self) -> float:

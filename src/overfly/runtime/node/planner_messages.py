@@ -9,6 +9,7 @@ from msgspec import Raw
 
 from overfly.aio.rpc import Message
 from overfly.model.almanac import FleetVersion
+from overfly.model.cloud_forecast import CloudForecast
 from overfly.model.plan import Reservations
 
 
@@ -24,7 +25,11 @@ class Follow(Message, frozen=True):
     versions: Sequence[FleetVersion]
 
 
-Update = Reset | Apply | Follow
+class Foresee(Message, frozen=True):
+    forecast: CloudForecast | None
+
+
+Update = Reset | Apply | Follow | Foresee
 """A change to every replica."""
 
 

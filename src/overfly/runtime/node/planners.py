@@ -29,6 +29,7 @@ from msgspec.structs import replace
 from overfly.aio.rpc import BlockingChannel, Channel, Message
 from overfly.model import codec
 from overfly.model.almanac import FleetVersion
+from overfly.model.cloud_forecast import CloudForecast
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.plan import PlanRequest, Proposal, Reservations
@@ -40,6 +41,7 @@ from overfly.runtime.node.frozen import until_frozen, used_ticks
 from overfly.runtime.node.planner_messages import (
     Apply,
     Follow,
+    Foresee,
     Outcome,
     Raised,
     Ready,
@@ -114,6 +116,9 @@ def _work(planner: Proposer, connection: socket.socket) -> None:
         if isinstance(command, Reset):
             planner.ledger.clear()
             planner.follow(())
+            planner.foresee(None)
+        elif isinstance(command, Foresee):
+            planner.foresee(command.forecast)
         elif isinstance(command, Follow):
             planner.follow(command.versions)
         elif isinstance(command, Apply):
@@ -216,6 +221,7 @@ class PlannerPool:
         self._on_crash = on_crash
         self._held: dict[str, Reservations] = {}
         self._versions: Sequence[FleetVersion] = ()
+        self._forecast = Foresee(None)
         self._workers: list[_Worker] = []
         self._spares: list[_Worker] = []
         self._starting = 0
@@ -252,6 +258,9 @@ class PlannerPool:
     def follow(self, versions: Sequence[FleetVersion]) -> None:
         self.update(self, Follow(versions))
 
+    def foresee(self, forecast: CloudForecast) -> None:
+        self.update(self, Foresee(forecast))
+
     def apply(self, change: Sequence[Reservations]) -> None:
         self.update(self, Apply(change))
 
@@ -278,12 +287,14 @@ class PlannerPool:
     def update(self, user: object, update: Update) -> bool:
         """Change every replica, and return True, if `user` was the last to reset them."""
         if isinstance(update, Reset):
-            self._user, self._held, self._versions = user, {}, ()
+            self._user, self._held, self._versions, self._forecast = user, {}, (), Foresee(None)
             unserved, self._queue = self._queue, []
             for task in unserved:
                 task.answer(Unsolved(task.asked.serial, _LENT))
         elif user is not self._user:
             return False
+        elif isinstance(update, Foresee):
+            self._forecast = update
         elif isinstance(update, Follow):
             self._versions = update.versions
         else:
@@ -429,7 +440,7 @@ class PlannerPool:
 
     def _fill(self, replica: _Replica) -> None:
         changes = (Apply([reservations]) for reservations in self._held.values())
-        for update in (Reset(), Follow(self._versions), *changes):
+        for update in (Reset(), Follow(self._versions), self._forecast, *changes):
             replica.send(codec.encode(update))
 
     async def _serve(self, worker: _Worker) -> bool:

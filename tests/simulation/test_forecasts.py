@@ -1,0 +1,37 @@
+"""A forecast that is handed in while jobs wait. The fleet has no other, so without it each takes its first chance."""
+
+from pathlib import Path
+
+import pytest
+
+from overfly.weather.grib import read_forecast_file
+from tests.simulation.stage import Stage, chain
+from tests.simulation.test_outages import answer, service
+from tests.weather.files import write_grib
+
+HOUR_S = 3600
+
+
+@pytest.mark.parametrize("story", ["none", "given", "leader lost at once", "job comes under the next leader"])
+def test_a_forecast_moves_a_waiting_capture_out_of_the_cloud(tmp_path: Path, story: str) -> None:
+    grib = str(write_grib(tmp_path / "weather.grib2", {0: 100, 14: 100, 15: 0, 30: 0}))
+    jobs = [
+        chain(key, size_mb=40, not_before_s=10 * HOUR_S, deadline_s=12 * HOUR_S) for key in ("any", "clear")
+    ]
+    jobs[1]["steps"][0]["max_cloud_percent"] = 20
+    gap_s = 5000 if story.startswith("job") else 0
+    stage = Stage(tmp_path, *jobs, gap_s=gap_s, weather=f'grib = "{grib}"\nforecast_skill = 0')
+    stage.busy_until_s = 22 * HOUR_S
+    stage.run(600)
+    if story != "none":
+        forecast = read_forecast_file(grib, "", stage.world.fleet.epoch, stage.now_s)
+        service(stage).set_forecast(forecast)
+        stage.until("forecast_given")
+    if "leader" in story:
+        stage.strike("reboot", stage.leader(), for_s=300)
+    stage.run(2000)
+    assert (answer(stage, service(stage).forecast()).covers is None) == (story == "none")
+    moved = [event["job"] for event in stage.all("replanned")]
+    assert moved == (["clear"] if story in ("given", "leader lost at once") else [])
+    assert stage.keeps_every_promise().figures["delivered"] == 2
+    assert (stage.all("captured", job="clear")[0]["start"] < 14 * HOUR_S) == (story == "none")

@@ -8,6 +8,7 @@ import math
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager
 from functools import partial
+from pathlib import Path
 from random import Random
 from typing import Any
 from unittest.mock import patch
@@ -23,6 +24,7 @@ from overfly.model.timeouts import FROZEN_WALL_S
 from overfly.runs.calls import Call
 from overfly.workloads.faults import Fault
 from tests.swarm import trial as trials
+from tests.swarm.fleets import fleet_of
 from tests.swarm.trial import Event, Outcome, Trial
 
 SPAN_S = 3 * 3600
@@ -45,9 +47,10 @@ def removing(seed: int, base: type[Trial]) -> type[Trial]:
     rng = Random(f"{seed} removals")
 
     class RemovingTrial(base):
-        def __init__(self, *given: Any, **more: Any) -> None:
-            with with_settings(rng.choice(("", "", "product_copies = 3", OBJECT_STORE))):
-                super().__init__(*given, **more)
+        def __init__(self, folder: Path, shape: str, *given: Any, **more: Any) -> None:
+            copies = f"product_copies = {min(3, len(fleet_of(shape).sites))}"
+            with with_settings(rng.choice(("", "", copies, OBJECT_STORE))):
+                super().__init__(folder, shape, *given, **more)
             for is_down, at_s in zip(
                 (True, False) * 2, sorted(rng.sample(range(SPAN_S - 3600), 4)), strict=True
             ):
@@ -89,7 +92,7 @@ def removing(seed: int, base: type[Trial]) -> type[Trial]:
             elif event["event"] == "removal_asked" and self._strikes and self.is_free(event["node"]):
                 self._strikes -= 1
                 kind, for_s = rng.choice(("reboot", "pause")), rng.choice((20, 600))
-                self.inject(Fault(self.now_s + rng.choice((0, 0.05, 2)), kind, event["node"], for_s=for_s))
+                self.offer(Fault(self.now_s + rng.choice((0, 0.05, 2)), kind, event["node"], for_s=for_s))
 
         def judge(self) -> Outcome:
             outcome = super().judge()

@@ -7,6 +7,7 @@ from typing import Any
 import pytest
 
 from overfly.ground.sequencer.admission.usage import Usage
+from overfly.ground.sequencer.live_jobs import LiveJobs
 from overfly.model.future import Future
 from overfly.model.job import Answer, Quote
 from overfly.model.principal import FIRST_OPERATOR, Principal, Quota
@@ -152,6 +153,21 @@ def test_a_greedy_analyst_leaves_room_for_a_modest_one(
     stage = Services(tmp_path / "operator", "dense")
     unlimited = outcomes(stage.submit(FIRST_OPERATOR, greedy))
     assert "fair_share" not in unlimited and unlimited[201] > 2 * outcomes(answers)[201]
+
+
+def test_a_share_holds_under_a_new_leader_that_has_yet_to_sum_up_its_plans(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(LiveJobs, "tally_inherited", lambda _: Future())
+    same, changed = stages = [Services(tmp_path / name, "dense") for name in ("same", "changed")]
+    for stage in stages:
+        assert "fair_share" in outcomes(stage.submit(EVE, snapshots(60)))
+    changed.ground_control.term.resign()
+    for stage in stages:
+        stage.run(70)
+    assert changed.ground_control.sequencer.jobs.usage.untallied("eve")
+    more = snapshots(120)[60:]
+    assert outcomes(changed.submit(EVE, more)) == outcomes(same.submit(EVE, more))
 
 
 def test_an_analyst_who_has_had_her_share_of_one_place_can_order_another_place_or_time(

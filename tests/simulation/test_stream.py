@@ -31,10 +31,17 @@ def sent(monkeypatch: Patch) -> Counter[type]:
 
 
 def contents(state: FleetState) -> list[object]:
-    term, parts = state.term, (state.detector, state.outages, state.cancelled, state.stores, state.charges)
+    term, parts = state.term, (state.detector, state.outages, state.stores, state.charges)
     times = term.since_s, term.is_open, term.confirmed_s, term.resumed_s, term.hearings_s
     state.detector.broken_contacts(state.now_s)  # That drops those which are over.
-    return [*map(vars, parts), state.performance, state.slips, state.planners_are_behind, times]
+    return [
+        *map(vars, parts),
+        state.cancelled.links,
+        state.performance,
+        state.slips,
+        state.planners_are_behind,
+        times,
+    ]
 
 
 def test_jobs_are_repaired_and_taken_over_across_the_stream(tmp_path: Path, sent: Counter[type]) -> None:

@@ -38,7 +38,7 @@ def beside(lon: float, other_lon: float) -> float:
     return lon + 360 * round((other_lon - lon) / 360)
 
 
-class Step(Extensible, frozen=True, omit_defaults=True):
+class Step(Extensible, frozen=True, omit_defaults=True, gc=False):
     id: str
     op: str
     inputs: tuple[str, ...] = ()

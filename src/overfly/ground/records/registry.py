@@ -62,10 +62,11 @@ class Registry:
 
     async def records(self, keys: Sequence[str]) -> list[JobRecord | None]:
         found: list[JobRecord | None] = []
-        for first in range(0, len(keys), MAX_PER_READ):
-            some = keys[first : first + MAX_PER_READ]
-            names = (kind + key for key in some for kind in (TOMBSTONE, JOB))
-            head_entry, *entries = await self._host.records.get_many([HEAD, *names])
+        parts = [keys[first : first + MAX_PER_READ] for first in range(0, len(keys), MAX_PER_READ)]
+        names = ([kind + key for key in some for kind in (TOMBSTONE, JOB)] for some in parts)
+        reads = [self._host.records.get_many([HEAD, *some]) for some in names]
+        for some, read in zip(parts, reads, strict=True):
+            head_entry, *entries = await read
             head = schema.head_of(head_entry)
             latest = [tombstone or job for tombstone, job in zip(entries[::2], entries[1::2], strict=True)]
             if None in latest:

@@ -34,6 +34,7 @@ from overfly.model import codec
 from overfly.model.codec import Extensible
 from overfly.model.expiry import ExpiryPolicy, Horizon
 from overfly.model.fleet import Fleet
+from overfly.model.future import Future
 from overfly.model.history import JobHistory, PlacedStep, Revision, placed_steps, planned_transfers
 from overfly.model.identity import FIRST_ERA, Era
 from overfly.model.job import Job, JobRecord
@@ -272,12 +273,11 @@ def unpack(history: bytes) -> JobHistory:
 
 
 async def read_all(records: Records, prefix: str, per_page: int = 100) -> AsyncIterator[Entry]:
-    """Yield every entry under the prefix, a page at a time."""
-    after = ""
-    while True:
-        page = await records.scan(prefix, after, per_page)
+    """Yield every entry under the prefix, a page at a time. The next page is fetched while one is being taken."""
+    coming: Future[list[Entry]] | None = records.scan(prefix, "", per_page)
+    while coming:
+        page = await coming
+        is_last = len(page) < per_page and sum(len(entry.value) for entry in page) < PAGE_BYTES
+        coming = None if is_last else records.scan(prefix, page[-1].key, per_page)
         for entry in page:
             yield entry
-        if len(page) < per_page and sum(len(entry.value) for entry in page) < PAGE_BYTES:
-            return
-        after = page[-1].key

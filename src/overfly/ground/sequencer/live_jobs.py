@@ -30,7 +30,7 @@ from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.job import JobRecord
 from overfly.model.messages import EXPIRY_S
-from overfly.model.ports import SiteHost
+from overfly.model.ports import SiteHost, next_turn
 from overfly.model.trail import Act
 
 JOBS_PER_TURN = 50
@@ -86,8 +86,17 @@ class LiveJobs:
 
     def inherit(self, record: JobRecord, live: LiveJob, *, is_logged: bool) -> None:
         """Take on a job of an earlier term. `succession.py` hands it to its shard."""
-        self._follow(record, live)
+        self._follow(record, live, is_inherited=True)
         self.saved[record.key].is_logged = is_logged
+
+    async def tally_inherited(self) -> None:
+        for number, key in enumerate(self.usage.untallied(), 1):
+            if number % (JOBS_PER_TURN // 5) == 0:  # Each step of an admission waits for one turn.
+                await next_turn(self._host)
+            try:
+                self.usage.tally(key)
+            except Exception as error:
+                self.log_bug(key, Bug.of(error))
 
     async def settle(self, heir: Owner) -> None:
         """Take back the plans that the shard before `heir` has not saved, and finish the writes that it has begun."""
@@ -115,12 +124,12 @@ class LiveJobs:
             self._host.log("failure", kind="internal_error", about=[site], jobs=[key], detail=bug.detail)
             self._incidents.alarm("internal_error", [site], [key], site, self._host.now())
 
-    def _follow(self, record: JobRecord, live: LiveJob) -> None:
+    def _follow(self, record: JobRecord, live: LiveJob, *, is_inherited: bool = False) -> None:
         job = self.saved.setdefault(record.key, SavedJob(record, live, record.setback is not None))
         job.live = live
         try:
             self._passes.follow(live.plan)
-            self.usage.follow(record, live.job, live.plan)
+            self.usage.follow(record, live.job, live.plan, is_inherited=is_inherited)
         except Exception as error:
             self.log_bug(record.key, Bug.of(error))
 

@@ -206,6 +206,7 @@ class Sequencer:
         self.passes.begin()
         self._versions.begin()
         self._succession.begin()
+        self.term.spawn(self.jobs.tally_inherited)
         self.term.spawn(self.watch.watch)
         self.term.spawn(partial(self._vacating.watch, self._overstays.review))
         self.term.spawn(self.learning.watch)
@@ -252,8 +253,10 @@ class Sequencer:
 
     def _check_fleet(self, plan: Plan) -> None:
         """Raise `Unavailable` if `plan` relies on something that the fleet no longer has. No site can then lead."""
-        known = self.committer.ledger.known_part(plan.reservations)
-        if known is not plan.reservations or not self.state.fleet.index.keys() >= plan.nodes():
+        if (
+            not self.committer.ledger.knows(plan.reservations)
+            or not self.state.fleet.index.keys() >= plan.nodes()
+        ):
             reason = (
                 f"the fleet has changed while the job {plan.job} was under way; start all hosts with their earlier "
                 "bundles, and let the jobs end first"

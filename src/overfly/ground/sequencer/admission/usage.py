@@ -59,6 +59,8 @@ class Usage:
         self.all_data_mb = 0
         self._counted: dict[str, tuple[str, int]] = {}
         self._reserved: dict[str, _Reserved] = {}
+        self._untallied: dict[str, tuple[str, Plan]] = {}
+        """The inherited plans whose reservations are not in the sums yet, each with its owner."""
         self._own: defaultdict[str, _Seconds] = defaultdict(dict)
         self._all: _Seconds = {}
         self._captures: defaultdict[tuple[int, int], set[_Capture]] = defaultdict(set)
@@ -87,20 +89,35 @@ class Usage:
             self.data_mb[owner] -= data_mb
             self.all_data_mb -= data_mb
 
-    def follow(self, record: JobRecord, job: Job, plan: Plan) -> None:
-        """Count a job's latest plan, in place of its last. An ended job keeps its reservations until it is closed."""
-        reserved = self._reserved_by(record.owner, plan)
+    def follow(self, record: JobRecord, job: Job, plan: Plan, *, is_inherited: bool = False) -> None:
+        """Count a job's latest plan, in place of its last. An ended job keeps its reservations until it is closed.
+
+        An inherited job counts against its quota at once. Its reservations wait for `tally`, since summing them would
+        take a third of a new leader's time.
+        """
         self.forget(job.key)
-        self._reserved[job.key] = reserved
+        self._untallied[job.key] = record.owner, plan
+        if not record.ended:
+            self.count(record.owner, job)
+        if not is_inherited:
+            self.tally(job.key)
+
+    def untallied(self, owner: str | None = None) -> list[str]:
+        """Return the keys of one owner's plans that wait for `tally`, or of everybody's."""
+        return [key for key, (whose, _) in self._untallied.items() if owner in (None, whose)]
+
+    def tally(self, key: str) -> None:
+        if key not in self._untallied:
+            return
+        reserved = self._reserved[key] = self._reserved_by(*self._untallied.pop(key))
         self._add(reserved, 1)
         for capture in reserved.captures:
             self._captures[capture.satellite, capture.start_s // _BIN_S].add(capture)
             self._longest_capture_s = max(self._longest_capture_s, capture.end_s - capture.start_s)
-        if not record.ended:
-            self.count(record.owner, job)
 
     def forget(self, key: str) -> None:
         """Stop counting a job's reservations."""
+        self._untallied.pop(key, None)
         if reserved := self._reserved.pop(key, None):
             self._add(reserved, -1)
             for capture in reserved.captures:
@@ -109,7 +126,7 @@ class Usage:
                     del self._captures[place]
 
     def has_plan(self, key: str) -> bool:
-        return key in self._reserved
+        return key in self._reserved or key in self._untallied
 
     def has_reserved(self, owner: str) -> bool:
         return owner in self._own

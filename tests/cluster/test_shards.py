@@ -1,7 +1,8 @@
-"""Shards as real processes: one that is killed or frozen is replaced, under the same leader."""
+"""Shards as real processes: one that is killed or frozen is replaced, and all outlive their sequencer."""
 
 import signal
 from contextlib import suppress
+from operator import itemgetter
 from pathlib import Path
 
 import psutil
@@ -35,3 +36,20 @@ def test_jobs_outlast_shards_that_are_killed_and_frozen(tmp_path: Path) -> None:
         ]
         for name in ("overfly_shard_cpu_seconds_total", "overfly_shards_lost_total"):
             assert sum(float(line.split()[1]) for line in lines if line.startswith(name)) > 0
+
+
+def test_shards_outlive_their_sequencer(tmp_path: Path) -> None:
+    data, keys = tmp_path / "data", []
+    with up(three_site_fleet(tmp_path, "[policy.shards]", "count = 2"), data) as fleet:
+        while not any(event["kept"] for event in events(data, "shard_resumed")):
+            for _ in range(4):
+                keys.append(f"job-{len(keys)}")
+                assert fleet.ask("POST", "", JOB | {"key": keys[-1]}).status_code in (200, 201)
+            eventually(lambda: keys[-1] in [event["job"] for event in events(data, "ordered")])
+            latest = max(events(data, "elected"), key=itemgetter("term"))
+            with suppress(psutil.NoSuchProcess):
+                eventually(lambda latest=latest: fleet.named(latest["node"]))[0].kill()
+            eventually(lambda latest=latest: any(e["term"] > latest["term"] for e in events(data, "elected")))
+        for key in keys:
+            assert fleet.product(key).startswith(b"II")
+        assert not [e for e in events(data, "failure") if e["kind"] in ("crash", "internal_error")]

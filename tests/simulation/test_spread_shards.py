@@ -8,6 +8,7 @@ import pytest
 from overfly.dtn.signatures import Signer
 from overfly.ground.network.messages import Downlinked, decode
 from overfly.ground.records.schema import SEATS
+from overfly.ground.sequencer.reports import JobReports
 from overfly.ground.stream import messages as said
 from overfly.ground.uplink import Uplinks
 from overfly.model.future import Future
@@ -15,6 +16,7 @@ from overfly.model.messages import Execute
 from overfly.model.timeouts import HUNG_WALL_S, PATIENCE_WALL_S
 from overfly.simulation.machine import Machine
 from overfly.simulation.shards import SimulatedStream
+from overfly.simulation.terrestrial import Cut
 from overfly.workloads.faults import Kind
 from tests.simulation.stage import Stage, chain, early_and_late_capture
 from tests.simulation.test_moves import CROWD, crowded
@@ -225,3 +227,20 @@ def test_a_shard_that_dies_while_its_account_is_awaited_is_replaced_once(tmp_pat
     stage.until("elected")
     stage.run(30)
     assert len(stage.all("booked")) == 2
+
+
+def test_a_product_is_delivered_on_reports_that_the_sequencer_never_sees(tmp_path: Path) -> None:
+    stage = nine_jobs(tmp_path)
+    with mock.patch.object(JobReports, "station_reported"):
+        while len(stage.all("delivered")) < 9:
+            stage.until("delivered")
+    stage.keeps_every_promise()
+
+
+def test_reports_get_to_a_shard_whose_site_hears_only_the_leader(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(), policy=THREE)
+    stage.until("booked")
+    site, leader = owner(stage, "a").name, stage.leader()
+    others = (station.name for station in stage.world.fleet.stations if station.name not in (site, leader))
+    stage.cut([site], Cut(frozenset((other, site) for other in others), spares_records=True), for_s=9000)
+    assert stage.until("delivered")["t"] < stage.record("a").due_s and not stage.all("shard_lost")

@@ -31,6 +31,7 @@ from overfly.ground.service.operators import OperatorService
 from overfly.ground.shard.shard import Shard
 from overfly.ground.site_parts import SiteParts
 from overfly.ground.station import StationCore
+from overfly.ground.stream.messages import Direct
 from overfly.ground.turns import Lookups
 from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
@@ -174,6 +175,8 @@ class SiteCore(StationCore):
             spawn(self._replicate_segments(message))
         elif self.leader is not None:
             self.leader.handle(message)
+        elif isinstance(message, msg.StationReport) and (seat := self.membership.seat_of(message.job)):
+            self.host.shards.pass_on(seat, Direct(message))
         elif isinstance(
             message,
             msg.Admit | msg.DryRun | msg.Cancel | msg.AskRuns | msg.GiveUpArchive | msg.OperatorMessage,
@@ -198,6 +201,7 @@ class SiteCore(StationCore):
             jobs=len(self.leader.sequencer.jobs.saved),
             full_disks=self.leader.sequencer.admissions.full_disks(),
             undecided_s=self.leader.sequencer.shards.undecided_s,
+            seats=tuple(owner.seat for owner in self.leader.sequencer.shards),
             taken_s=self.leader.sequencer.shards.taken_s - max(self.membership.unread()),
             stood_s=tuple(owner.stood_s for owner in self.leader.sequencer.shards),
         )

@@ -64,7 +64,7 @@ class StationCore(Agent):
         self._forwarded_s = host.now()
         self._frozen_s, self._thawed_s = host.frozen_s, -math.inf
         self._to_forward = InTurns[str](host, lambda job: self._forward(self.store.of_job(job)))
-        self._to_report_holdings = InTurns(host, self._report_holdings)
+        self._to_report_holdings = InTurns[str](host, partial(self._report_holdings, is_repeat=True))
         self._held_up: set[str] = set()
         """The jobs whose products have been logged as held up here for lack of a leader, since one was last heard."""
 
@@ -279,7 +279,8 @@ class StationCore(Agent):
         else:
             self._repeat_s.pop(output.job, None)
 
-    def _report_holdings(self, job: str) -> None:
+    def _report_holdings(self, job: str, *, is_repeat: bool = False) -> None:
+        """News goes straight to the site of the job's shard. A repeat goes by the leader, in case that link is cut."""
         products, spares = self._products_of(job), self._spares_of(job)
         if (leader := self.membership.leader) is None or not (products or spares):
             return
@@ -290,8 +291,10 @@ class StationCore(Agent):
             whole = self.products.loose.whole(output) if self.host.name in self.fleet.sites else None
             arrivals.append(msg.Arrival(output, tuple(sorted(self.store.resting(output))), count, whole))
         name, now_s, seal = self.host.name, self.host.now(), self.store.seal(job)
+        seat = None if is_repeat else self.membership.seat_of(job)
         self.tell(
-            leader, msg.StationReport(name, job, now_s, tuple(arrivals), spares, self._repeat_wall_s, seal)
+            seat.site if seat else leader,
+            msg.StationReport(name, job, now_s, tuple(arrivals), spares, self._repeat_wall_s, seal),
         )
 
     def _put_off_repeats(self, lead: msg.Heartbeat) -> None:

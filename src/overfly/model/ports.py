@@ -554,6 +554,9 @@ class ShardProcesses(Protocol):
         Messages can be sent to it at once. `lost` is never called before this returns.
         """
 
+    def pass_on(self, seat: Seat, message: Message) -> None:
+        """Give a message to a shard, beside its stream. It is lost unless that shard runs at this site."""
+
 
 class Publisher(Protocol):
     """Brings the contact plan to the fleet's hosts. `led_s` is when the caller began to lead."""

@@ -226,6 +226,10 @@ class SimulatedShards:
             stream.down.at_once(partial(site.shards.answer, seat, stream))
         return stream
 
+    def pass_on(self, seat: Seat, message: Message) -> None:
+        if shard := self.running.get(seat):
+            shard.receive(message)
+
     def answer(self, seat: Seat, stream: SimulatedStream) -> None:
         if seat.term == stream.term:
             self.running[seat] = self.new_shard(self, seat)

@@ -20,12 +20,13 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from itertools import takewhile
 from typing import NamedTuple
 
+from overfly.ground.key_slots import shard_of
 from overfly.ground.network.first_try import FirstTries
 from overfly.ground.network.messages import Heartbeat
 from overfly.ground.network.stand_in import StandIn
 from overfly.ground.network.stations import StationNews, Unread
 from overfly.model.fleet import Fleet
-from overfly.model.ports import Host
+from overfly.model.ports import Host, Seat
 from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, LEADER_WALL_S, PATIENCE_WALL_S, SILENT_WALL_S
 
 FIRST_BEAT_WALL_S = CALL_WALL_S + SILENT_WALL_S
@@ -248,6 +249,12 @@ class Membership:
     @property
     def leader(self) -> str | None:
         return self.lead.station if self.lead and self._is_recent(self._led_s) else None
+
+    def seat_of(self, key: str) -> Seat | None:
+        """Return the seat of the shard that owns a key, if the leader has named it and its site is heard."""
+        seats = self.lead.seats if self.lead and self.leader else ()
+        seat = seats[shard_of(key, len(seats))] if seats else None
+        return seat if seat and self.hears(seat.site) else None
 
     def live_product_sites(self) -> dict[str, float]:
         """Return the product sites that are up, and when each started."""

@@ -18,6 +18,7 @@ from overfly.model.job import Answer, Delivery, Job
 from overfly.model.messages import Holding, MissedContact, NewVersions, Telecommand, Telemetry
 from overfly.model.outage import PlannedOutage
 from overfly.model.plan import BookedPass, Output
+from overfly.model.ports import Seat
 from overfly.model.preconditions import Precondition
 from overfly.model.principal import Principal
 from overfly.model.timeouts import CALL_WALL_S
@@ -108,6 +109,8 @@ class Heartbeat(codec.Message, frozen=True):
     """How much of the sender's disk new products may take, if it is a control site."""
     full_disks: tuple[str, ...] = ()
     """The control sites for whose disks the leader has stopped admission."""
+    seats: tuple[Seat, ...] = ()
+    """Where each of the leader's shards runs."""
 
 
 class Versions(codec.Message, frozen=True):

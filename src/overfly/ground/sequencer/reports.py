@@ -33,6 +33,7 @@ class JobReports:
         self._jobs, self._uplinks, self._fence = jobs, uplinks, fence
         self._strays = Strays(site.host, site.fleet.sites, site.registry.archive, is_being_submitted)
         self._lookups = Lookups()
+        shards.hear(msg.StationReport, self.station_reported)
 
     def station_reported(self, report: msg.StationReport) -> None:
         if self._jobs.is_under_way(report.job):

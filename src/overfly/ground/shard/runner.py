@@ -72,6 +72,10 @@ class JobRunner:
             await self.link.ask(said.AwaitDeeds())
             self._acted = {key: latest for key, latest in self._acted.items() if latest >= begun}
 
+    @property
+    def has_begun(self) -> bool:
+        return self._put_off is None
+
     def stand_still(self) -> None:
         """Drop the jobs that are not settled, and put off the others' events until a sequencer says `Begin`."""
         self._put_off = self._put_off or []

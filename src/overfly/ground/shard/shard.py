@@ -50,6 +50,7 @@ class Shard:
         handlers.hear(StationNews, stations.take)
         handlers.hear(said.Reported, self._reported)
         handlers.hear(msg.StationReport, self._station_reported)
+        handlers.hear(said.Direct, self._take_direct)
         handlers.serve(said.Call, self._answer)
         handlers.serve(said.AskAccount, self._account)
         self._begin_stream(lambda _: None)
@@ -123,6 +124,12 @@ class Shard:
         if record is None or not record.ended:
             raise Unavailable
         return answer_cancel(record)
+
+    def _take_direct(self, word: said.Direct) -> None:
+        if self.jobs.under_way(word.report.job):
+            self._station_reported(word.report)
+        elif self.jobs.has_begun:
+            self.link.send(word.report)  # Only the records can tell whether the job has ended.
 
     def _station_reported(self, report: msg.StationReport) -> None:
         if controller := self.jobs.under_way(report.job):

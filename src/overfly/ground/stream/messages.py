@@ -339,6 +339,15 @@ class LetGo(Message, frozen=True):
     keys: tuple[str, ...]
 
 
+# From a shard's own site
+
+
+class Direct(Message, frozen=True):
+    """A station's report that has not come by way of the sequencer."""
+
+    report: msg.StationReport
+
+
 # On the stream
 
 if TYPE_CHECKING:
@@ -373,6 +382,7 @@ ToSequencer = (
     | Evidence
     | Erred
     | Unfollow
+    | msg.StationReport
 )
 ToShard = (
     Asked
@@ -382,6 +392,7 @@ ToShard = (
     | Inherited
     | Begin
     | Reported
+    | Direct
     | msg.StationReport
     | msg.HungUp
     | NodeChanged

@@ -157,7 +157,7 @@ class NodeProcess:
         host.planners = pool = new_pool()
         host.network.on_stream[BORROWING] = partial(lend_one_worker, new_pool)
         self._shards = ForkedShards(host, fork_server, partial(self._count, Stat.LAGS))
-        host.shards = summoner = Summoner(host)
+        host.shards = summoner = Summoner(host, self._shards)
         host.network.on_stream |= {SUMMONS: self._shards.answer, FROM_SHARD: summoner.answer}
         await _or_crash(
             host,

@@ -15,7 +15,7 @@ import uvloop
 from overfly.aio.rpc import Channel, Message
 from overfly.contacts.plan import ContactPlan
 from overfly.ground.site import shard_core
-from overfly.ground.stream.messages import ToShard
+from overfly.ground.stream.messages import Direct, ToShard
 from overfly.model.timeouts import BEAT_WALL_S, ROUND_WALL_S
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.layout import Deployment
@@ -41,7 +41,7 @@ class ShardProcessHost:
         assert identity.calling  # That reads the keys.
         self._call = partial(open_stream, identity, deployment.layout.addresses("terrestrial"), FROM_SHARD)
         self._link_faults = LinkFaults(deployment.folders.link_faults, deployment.fleet)
-        self._site = ShardStream(self.clock, Summons | Ping)
+        self._site = ShardStream(self.clock, Summons | Ping | Direct)
         self._sequencer = ShardStream(self.clock, ToShard)
         self._peers_frozen_s = 0.0
         """For how long earlier sequencers were paused."""
@@ -112,6 +112,8 @@ class ShardProcessHost:
         self.at(self.now() + ROUND_WALL_S * self.speed, self._watch_backlog)
 
     def _hear_site(self, word: Message) -> None:
+        if isinstance(word, Direct):
+            return self._core.link.receive(word)
         if not isinstance(word, Summons):
             return self._site.send(word)
         if self._following:

@@ -70,7 +70,7 @@ class ForkedShards:
 class ForkedShard:
     def __init__(self, shards: ForkedShards, seat: Seat) -> None:
         self._shards, self._host, self._seat = shards, shards.host, seat
-        self._stream = ShardStream(shards.host, Started | Lagged | Overran | Crashed | Ping)
+        self.stream = ShardStream(shards.host, Started | Lagged | Overran | Crashed | Ping)
         self._pid: int | None = None
         self._ticks = 0
         self.term = 0
@@ -81,7 +81,7 @@ class ForkedShard:
         if self.caller:
             self.caller.close()
         self.term, self.caller = summons.term, caller
-        self._stream.send(summons)
+        self.stream.send(summons)
         caller.send(Served())
 
     def end(self, how: ShardLoss) -> None:
@@ -91,15 +91,15 @@ class ForkedShard:
         if self.caller:
             self.caller.send(Lost(how))
             self.caller.streams[1].close()
-        if self._pid and self._stream.is_open:
+        if self._pid and self.stream.is_open:
             kill(self._pid)
-        self._stream.close()
+        self.stream.close()
 
     async def run(self, connection: socket.socket) -> None:
         try:
             async with asyncio.TaskGroup() as self._tasks:
                 self._watches = [self._tasks.create_task(self._give_up_if_silent())]
-                await self._stream.run(await asyncio.open_unix_connection(sock=connection), self._hear)
+                await self.stream.run(await asyncio.open_unix_connection(sock=connection), self._hear)
                 for watch in self._watches:
                     watch.cancel()
             self.end("died")
@@ -127,9 +127,9 @@ class ForkedShard:
         batches, silent_wall_s, still_wall_s = 0, 0.0, 0.0
         while still_wall_s < FROZEN_WALL_S and silent_wall_s < HUNG_WALL_S:
             if silent_wall_s:
-                self._stream.send(Ping())
+                self.stream.send(Ping())
             await asyncio.sleep(BEAT_WALL_S)
-            has_spoken, has_run = batches < (batches := self._stream.batches), self._count_ticks()
+            has_spoken, has_run = batches < (batches := self.stream.batches), self._count_ticks()
             silent_wall_s = 0 if has_spoken else silent_wall_s + BEAT_WALL_S
             still_wall_s = 0 if has_spoken or has_run else still_wall_s + BEAT_WALL_S
         if self._pid is None:

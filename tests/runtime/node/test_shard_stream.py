@@ -3,9 +3,11 @@
 import asyncio
 import socket
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
+from overfly.ground.stream.changes import Heard
 from overfly.ground.stream.messages import LetGo, NodeChanged, ToSequencer, ToShard
 from overfly.model.codec import Message, UnknownKind
 from overfly.runtime.clock import MissionClock
@@ -46,3 +48,44 @@ def test_a_ping_to_a_slow_shard_costs_it_none_of_the_messages_beside_it(tmp_path
 def test_a_message_that_a_shard_cannot_read_ends_it_and_is_not_skipped(tmp_path: Path) -> None:
     with pytest.raises(UnknownKind):
         heard_by_a_shard(tmp_path, [NodeChanged("a-001"), Stranger()])
+
+
+def test_a_quiet_change_causes_no_write_and_keeps_its_place(tmp_path: Path) -> None:
+    clock, heard = MissionClock.create(tmp_path / "clock", 1, 0), asyncio.Queue[Message]()
+    site, shard = ShardStream(clock, ToSequencer), ShardStream(clock, ToShard)
+    sent = [LetGo(()), Heard("a-001", 0, 1), Heard("a-002", 0, 1), NodeChanged("a-001")]
+
+    async def carry() -> None:
+        near, far = [await asyncio.open_unix_connection(sock=end) for end in socket.socketpair()]
+        running = asyncio.gather(site.run(near, print), shard.run(far, heard.put_nowait))
+        for message in sent:
+            site.send(message)
+            await asyncio.sleep(0)
+        assert [await heard.get() for _ in sent] == sent and shard.batches == 2
+        site.close()
+        await running
+
+    asyncio.run(carry())
+
+
+def test_a_clock_that_is_behind_is_not_taken_for_a_backlog() -> None:
+    ours, theirs = Mock(frozen_s=0), Mock(frozen_s=0)
+    ours.now.return_value, theirs.now.return_value = 100.0, 98.0
+    site, shard, heard = (
+        ShardStream(theirs, ToSequencer),
+        ShardStream(ours, ToShard),
+        asyncio.Queue[Message](),
+    )
+
+    async def carry() -> None:
+        near, far = [await asyncio.open_unix_connection(sock=end) for end in socket.socketpair()]
+        running = asyncio.gather(site.run(near, print), shard.run(far, heard.put_nowait))
+        for waited_s in (0, 5):
+            ours.now.return_value += waited_s
+            site.send(LetGo(()))
+            await heard.get()
+            assert shard.lag_s == pytest.approx(waited_s, abs=0.1)
+        site.close()
+        await running
+
+    asyncio.run(carry())

@@ -22,6 +22,9 @@ from overfly.model.ports import Entry, SiteHost, sleep
 _STANDARD_ERRORS = 3
 """A mean counts as having drifted only if it is this many standard errors from 1, so that chance raises no alarm."""
 
+_PUBLISH_GAP_S = 20
+"""Measurements take effect together, this long after the first, since one hardly moves a mean."""
+
 
 class _Saved(Extensible):
     estimator: PerformanceEstimator
@@ -39,6 +42,7 @@ class Learning:
         self._policy = state.fleet.policy.learning
         self._estimator = PerformanceEstimator()
         self._measured_s = host.now()
+        self._has_news = False
         self._drifted: list[str] = []
         """The keys of the figures whose alarm is raised."""
 
@@ -51,13 +55,19 @@ class Learning:
             figures = self._declared().items()
             if any(saved.declared.get(key, figure) != figure for key, figure in figures):
                 self._estimator = PerformanceEstimator()
-        self._state.publish(Learned(self._estimator.performance(self._state.fleet)))
+        self._publish()
 
     def heard(self, telemetry: Telemetry) -> None:
         if telemetry.steps or telemetry.links:
             self._measured_s = self._host.now()
             self._estimator.add(telemetry.steps, telemetry.links, self._policy.memory)
-            self._state.publish(Learned(self._estimator.performance(self._state.fleet)))
+            if not self._has_news:
+                self._has_news = True
+                self._state.term.at(self._host, self._host.now() + _PUBLISH_GAP_S, self._publish)
+
+    def _publish(self) -> None:
+        self._has_news = False
+        self._state.publish(Learned(self._estimator.performance(self._state.fleet)))
 
     async def watch(self) -> None:
         """Review the alarms and save what has changed, for as long as this site leads."""

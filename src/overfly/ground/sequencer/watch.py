@@ -33,6 +33,9 @@ from overfly.model.timeouts import BEAT_WALL_S, SILENT_WALL_S
 from overfly.model.vetting import Implausible, check_telemetry, require
 from overfly.resources.flight import FlightLog
 
+_POLLS_PER_BEAT = 25
+"""Each poll takes two searches for a route, and hundreds of satellites may be suspected at once."""
+
 
 @dataclass(eq=False)
 class FleetWatch:
@@ -181,10 +184,10 @@ class FleetWatch:
                 node for node in avoided if not (state.fleet.is_station(node) or node in state.fleet.retired)
             ]
             probe_due_s = {node: probe_due_s.get(node, -math.inf) for node in satellites}
-            for node, due_s in probe_due_s.items():
-                if state.overdue_s(due_s) <= now_s:
-                    awaited = self._uplinks.router.awaited(node, self._uplinks.send(node, Poll()))
-                    probe_due_s[node] = max(
-                        awaited.answer_due_s, now_s + state.fleet.policy.detection.probe_gap_s
-                    )
+            due = (node for node, due_s in probe_due_s.items() if state.overdue_s(due_s) <= now_s)
+            for node in sorted(due, key=probe_due_s.__getitem__)[:_POLLS_PER_BEAT]:
+                awaited = self._uplinks.router.awaited(node, self._uplinks.send(node, Poll()))
+                probe_due_s[node] = max(
+                    awaited.answer_due_s, now_s + state.fleet.policy.detection.probe_gap_s
+                )
             await sleep(self._host, state.wall(BEAT_WALL_S))

@@ -213,3 +213,6 @@ AnyChange = (
     | Slipped
     | PlannersBehind
 )
+
+QUIET = (Heard, StoreReported, ChargeReported, Learned, Slipped, Blamed)
+"""The frequent changes that give a shard nothing to do. They may wait to travel with its next message."""

@@ -1,5 +1,6 @@
 """Carries a stream between a site and a shard over a connection, with one write for each turn of the loop.
 
+Each message of telemetry changes what every shard knows, but has work for few. So a quiet change causes no write.
 Nothing is ever skipped. A message that cannot be read raises, and so ends the process, which is then replaced.
 """
 
@@ -11,6 +12,7 @@ from typing import Any
 from msgspec import Raw
 
 from overfly.aio.rpc import Channel, Message, Streams
+from overfly.ground.stream.changes import QUIET
 from overfly.model import codec
 from overfly.model.ports import NodeClock
 
@@ -26,6 +28,7 @@ class ShardStream:
         self._clock, self._kinds, self._is_cut = clock, list[receives], is_cut
         self._channel: Channel[_Batch] | None = None
         self._unsent: list[Raw] = []
+        self._is_flush_due = False
         self.is_open = True
         self.batches = 0
         """How many batches have come."""
@@ -39,7 +42,8 @@ class ShardStream:
     def send(self, message: Message) -> None:
         if self.is_open:
             self._unsent.append(Raw(codec.encode_bare(message)))
-            if len(self._unsent) == 1:
+            if not self._is_flush_due and not isinstance(message, QUIET):
+                self._is_flush_due = True
                 asyncio.get_running_loop().call_soon(self.flush)
 
     async def run(self, connection: Streams, hear: Callable[[Message], None]) -> None:
@@ -62,6 +66,7 @@ class ShardStream:
             self._channel.close()
 
     def flush(self) -> None:
+        self._is_flush_due = False
         if self._channel and self._unsent:
             self._channel.send(
                 (self._clock.now(), self._clock.frozen_s - self._frozen_before_s, self._unsent)

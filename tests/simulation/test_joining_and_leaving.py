@@ -61,6 +61,13 @@ def test_a_removal_is_put_off_until_the_satellite_is_empty_and_outlasts_a_leader
     assert retired_s(stage) > stage.all("released", node=camera)[-1]["t"] > at_s
 
 
+def test_a_removal_waits_for_a_job_that_is_about_to_finish(tmp_path: Path) -> None:
+    _, camera = last_camera(planned(tmp_path, *CROWD)[1])
+    stage = Stage(tmp_path, *CROWD, shape="crowded", shifts=[Shift(AT_S, AT_S, {}, leaving=[camera])])
+    stage.keeps_every_promise()
+    assert stage.all("replanned") == [] and retired_s(stage) > stage.all("captured", node=camera)[-1]["t"]
+
+
 def test_a_satellite_that_is_lost_for_good_can_be_retired(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain(), shape="dense", shifts=[Shift(AT_S, 1000, {}, leaving=["7"])])
     stage.strike("dropout", "7")
@@ -111,10 +118,10 @@ def test_all_satellites_get_other_hardware(
 
 
 def test_a_dry_run_names_the_nodes_and_the_jobs(tmp_path: Path) -> None:
-    _, plans = planned(tmp_path, *CROWD)
-    key, camera = last_camera(plans)
+    jobs = [*CROWD, chain("later", not_before_s=20_000)]
+    camera = planned(tmp_path, *jobs)[1]["later"].tasks[0].node
     stage = Stage(
-        tmp_path, *CROWD, shape="crowded", shifts=[Shift(9000, 9000, {}, {"0": 700}, [camera], LIMA)]
+        tmp_path, *jobs, shape="crowded", shifts=[Shift(9000, 9000, {}, {"0": 700}, [camera], LIMA)]
     )
     stage.run(AT_S)
     (change,) = read_changes(tmp_path / "changes.jsonl", stage.world.fleet)
@@ -122,7 +129,7 @@ def test_a_dry_run_names_the_nodes_and_the_jobs(tmp_path: Path) -> None:
     said = answer(stage, service(stage).change_orbits(draft, is_dry_run=True))
     foreseen = msgspec.json.decode(said.body, type=OrbitsChanged)
     assert (foreseen.joining, foreseen.leaving) == (("48", "lima"), (camera,))
-    assert key in foreseen.jobs and set(foreseen.jobs) < plans.keys()
+    assert foreseen.jobs == ("later",)
     assert stage.all("fleet_changed") == []
 
 

@@ -63,9 +63,13 @@ def _untruth(audit: Audit, failure: Failure) -> str | None:
     if failure.kind == "large_output":
         is_worse = audit.sizes_mb(job)[step.id] > booked_mb[step.id]
     else:
-        is_worse = _takes_s(audit, job, step.id, failure.node) > audit.declared_s(
-            step, booked_mb, failure.node
+        # The step may have been booked before its processor was slowed.
+        earlier_s = (
+            0.0,
+            *(version.from_s for version in audit.record.versions if version.from_s <= failure.t),
         )
+        figure_s = min(audit.declared_s(step, booked_mb, failure.node, time_s) for time_s in earlier_s)
+        is_worse = audit.step_s(job, step, audit.sizes_mb(job), failure.node, failure.t) > figure_s
     return None if is_worse else f"names step {step.id} of job {job.key}, which kept to its figure"
 
 

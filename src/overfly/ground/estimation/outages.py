@@ -6,7 +6,7 @@
   needed until the delivery.
 - Both ends of a contact are needed from when it opens, even if that is before the plan's commands leave. A contact that
   one end has missed counts as broken for all of its length.
-- A node that is leaving the fleet has an outage without end.
+- A node that is leaving the fleet has an outage without end. Its removal waits for a plan that is about to finish.
 - An announcement is not a fault. It makes no node count as down, and excuses no late job.
 """
 
@@ -25,6 +25,8 @@ OUTAGE = "outage/"
 MARGIN_S = 120
 """The margin added before an outage, for the node's last telemetry to leave, and after it, for the node to start."""
 MAX_OUTAGES = 1000
+_FINISHING_S = 5400
+"""A new plan would hardly empty a leaving node sooner than this."""
 
 
 class _Need(NamedTuple):
@@ -64,9 +66,15 @@ class Outages:
 
     def crossing(self, plan: Plan, now_s: float) -> dict[str, float]:
         """Return the nodes that have a planned outage while `plan` needs them, and when each becomes unusable."""
-        return (
-            self._crossing(_needs(plan), max(now_s, plan.uplink_s)) if self._of or self._fleet.leaving else {}
-        )
+        out_s = self._crossing(_needs(plan), max(now_s, plan.uplink_s)) if self._of else {}
+        leaving = self._fleet.leaving
+        for node, until_s, _ in _needs(plan) if leaving else ():
+            if (
+                node in leaving
+                and (leaves_s := max(leaving[node] - MARGIN_S, now_s + _FINISHING_S)) <= until_s
+            ):
+                out_s[node] = min(leaves_s, out_s.get(node, math.inf))
+        return out_s
 
     def crossing_route(self, way: CommandRoute, now_s: float) -> dict[str, float]:
         """Return the nodes on the route `way` that would forward a command during their planned outage.
@@ -78,8 +86,6 @@ class Outages:
     def _crossing(self, needs: Iterable[_Need], now_s: float) -> dict[str, float]:
         out_s: dict[str, float] = {}
         for node, to_s, opens_s in needs:
-            if max(now_s, leaves_s := self._fleet.leaving.get(node, math.inf) - MARGIN_S) <= to_s < math.inf:
-                out_s[node] = min(leaves_s, out_s.get(node, math.inf))
             for outage in self._of.get(node, {}).values():
                 leaves_s = outage.from_s - MARGIN_S
                 if max(now_s, leaves_s) <= to_s and min(now_s, opens_s) <= outage.until_s + MARGIN_S:

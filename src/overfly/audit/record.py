@@ -7,11 +7,11 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
-from functools import partial
+from functools import cache, partial
 from itertools import islice
 from operator import attrgetter
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
 import msgspec
 from msgspec import Struct
@@ -49,7 +49,7 @@ PORTION_BYTES = 40_000_000
 _EVENTS_AT_ONCE = 400_000
 
 
-class Contact(NamedTuple):
+class Contact(Struct, frozen=True, gc=False):
     a: str
     b: str
     start_s: float
@@ -277,11 +277,12 @@ def _read_summary(path: Path) -> Summary:
 
 def _read_contacts(path: Path, fleet: Fleet) -> list[Contact]:
     rows = csv.DictReader(line.decode(errors="replace") for line in read_lines(path))
-    contacts = []
+    # Millions of contacts have few different times and rates, and every process that reads them gets a copy.
+    contacts, number = [], cache(float)
     for row in rows:
         try:
-            numbers = [float(row[name]) for name in ("start_s", "end_s", "mbps")]
-            numbers.append(float(row.get("control_mb") or 0))
+            numbers = [number(row[name]) for name in ("start_s", "end_s", "mbps")]
+            numbers.append(number(row.get("control_mb") or 0))
             numbers += [float(row["added_s"])] if row.get("added_s") else []
             a, b = (fleet.names[fleet.index[row[end]]] for end in "ab")
             if not (all(map(math.isfinite, numbers)) and numbers[0] < numbers[1] and numbers[2] > 0):

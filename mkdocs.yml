@@ -25,6 +25,7 @@ nav:
       - docs/operations.md
       - docs/orbits.md
       - docs/storage.md
+      - docs/schedules.md
       - docs/alerts.md
       - docs/security.md
   - How it works:

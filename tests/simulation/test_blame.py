@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from overfly.ground.network.messages import Admit, Arrival, StationReport
 from overfly.ground.sequencer.planner_queue import PlannerQueue
+from overfly.ground.sequencer.triage import Triage
 from overfly.model.job import Delivery
 from overfly.model.job_format import parse_job
 from overfly.model.messages import Detour, MissedContact, Report, Run, Telemetry
@@ -185,7 +186,7 @@ def test_good_news_takes_no_planner_while_they_are_behind(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, requests: list[PlanRequest], behind: bool
 ) -> None:
     if behind:
-        monkeypatch.setattr(PlannerQueue, "is_behind", True)
+        monkeypatch.setattr(Triage, "is_behind", True)
     stage = Stage(tmp_path, slow_join())
     stage.strike("blackout", stage.until("captured")["node"], for_s=900)
     stage.keeps_every_promise()

@@ -77,3 +77,15 @@ def test_a_plan_that_needs_room_which_is_still_being_freed_is_not_made_again(
     monkeypatch.setattr(Committer, "may_need_unsaved", is_unsaved)
     stage.world.machines[stage.leader()].planners._delay_s = lambda request: asked.append(request) or 0
     assert outcomes(stage.submit(FIRST_OPERATOR, [chain()])) == {201: 1} and len(asked) == 1
+
+
+def test_urgent_jobs_pass_a_long_queue_but_only_with_their_share_of_the_workers(tmp_path: Path) -> None:
+    stage = Services(tmp_path)
+    job, triage = parse_job(chain(), stage.world.fleet), stage.ground_control.sequencer.planners.triage
+    routine = [triage.queue(Priority.ROUTINE, job) for _ in range(20)]
+    stage.run(600)
+    urgent = [triage.queue(Priority.URGENT, job) for _ in range(2)]
+    for turn in routine[:2]:
+        triage.end(turn)
+    stage.run(1)
+    assert [turn.begun.done for turn in (*urgent, routine[triage.at_once])] == [True, False, True]

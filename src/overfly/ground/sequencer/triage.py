@@ -2,6 +2,7 @@
 
 - Repairs go first, and those with the least slack ahead of the rest.
 - The other requests keep a share of the workers, so a mass failure slows admission and does not stop it.
+  Urgent jobs have the first claim to that share.
 - Plans for places near each other want the same links and processors. If they are made side by side, all but the first
   may be lost. So a repair waits while several such *rivals* are being planned, and one for another place goes ahead.
 
@@ -10,6 +11,7 @@ Every rank is a time in the queue, so no request waits for ever.
 
 import math
 from bisect import insort
+from collections import Counter
 from dataclasses import dataclass, field
 from enum import IntEnum
 from functools import partial
@@ -40,12 +42,16 @@ class Priority(IntEnum):
 class Turn:
     """One request's use of a worker, through all its tries."""
 
-    is_repair: bool
+    priority: Priority
     place: tuple[float, float, float]
     """The job's first target, on the unit sphere."""
     came_s: float
     rank_s: float
     begun: Future[None] = field(default_factory=Future)
+
+    @property
+    def is_repair(self) -> bool:
+        return self.priority == Priority.REPAIR
 
 
 class Triage:
@@ -84,11 +90,11 @@ class Triage:
 
     def queue(self, priority: Priority, job: Job, slack_s: float = 0) -> Turn:
         """Return a request's turn, which may have begun already. `slack_s` is how much time a repair has to spare."""
-        policy, now_s, is_repair = self._policy, self._host.now(), priority == Priority.REPAIR
+        policy, now_s = self._policy, self._host.now()
         delay_s = self._state.wall(policy.delays_wall_s[min(priority, Priority.DRY_RUN)])
         delay_s += policy.slack_share * min(slack_s, policy.ample_slack_s)
-        turn = Turn(is_repair, _place_of(job), now_s, now_s + delay_s)
-        insort(self._repairs if is_repair else self._others, turn, key=lambda turn: turn.rank_s)
+        turn = Turn(priority, _place_of(job), now_s, now_s + delay_s)
+        insort(self._repairs if turn.is_repair else self._others, turn, key=lambda turn: turn.rank_s)
         self._hand_out(turn)
         return turn
 
@@ -142,11 +148,14 @@ class Triage:
         if (free := self.at_once + self._lent - len(self._running)) + self._giving_way <= 0:
             return None
         other = self._others[0] if self._others and free > 0 else None
-        if (
-            other
-            and sum(not turn.is_repair for turn in self._running)
-            < self._policy.admission_share * self.at_once
-        ):
+        running, kept = (
+            Counter(turn.priority for turn in self._running),
+            self._policy.admission_share * self.at_once,
+        )
+        urgent = next((turn for turn in self._others if turn.priority == Priority.URGENT), None)
+        if other and urgent and running[Priority.URGENT] < kept:
+            return urgent
+        if other and running.total() - running[Priority.REPAIR] < kept:
             return other
         return next(filter(self._has_few_rivals, islice(self._repairs, _LOOKED_AT)), other)
 

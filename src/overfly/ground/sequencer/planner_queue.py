@@ -34,7 +34,10 @@ _EXCHANGE_TRIES = 4
 _STEPS_PER_KIND = 10
 """Jobs take about as long to plan if their numbers of steps are within this of each other."""
 _SLACK = 1.5
-"""A request whose plan came too late is allowed this many times as long for the next."""
+"""A request whose plan came too late is allowed this many times as long for the next.
+
+So is every first try while repairs are waiting, since recent times are then too short a guess.
+"""
 _TURNS_AVERAGED = 16
 _MOVES_TAKE = 2
 """Planning the moves is allowed this many times as long as the try that found the jobs in the way."""
@@ -170,7 +173,8 @@ class PlannerQueue:
             if not self._state.term.is_open:
                 break
             asked_s = host.now()
-            request = await make_request(asked_s + self._lead.lead_s(kind, planning_s))
+            slack = _SLACK if self.triage.repairs and not planning_s else 1
+            request = await make_request(asked_s + slack * self._lead.lead_s(kind, planning_s))
             flight = self._committer.flight
             keeps_slack = host.is_in_cluster and flight.limits.batteries and request.progress is None
             request = replace(

@@ -16,6 +16,7 @@ from tests.new_orbits import Shift
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_new_orbits import AT_S, CROWD, last_camera, planned, touched
 from tests.simulation.test_outages import answer, service
+from tests.swarm.seeds import plain_clients
 
 LIMA = {"name": "lima", "lat": -12, "lon": -77, "antennas": 2}
 STREAM = [chain(f"j{i}", lon=-170 + 29 * i % 340) for i in range(30)]
@@ -146,10 +147,11 @@ def test_the_check_finds_a_contact_out_of_service(tmp_path: Path) -> None:
 
 @pytest.mark.parametrize("shape", ["crowded", "dense"])
 def test_the_new_term_sets_back_no_job_that_comes_or_lands_meanwhile(tmp_path: Path, shape: str) -> None:
-    jobs = [chain(f"j{i}", lon=-170 + 29 * i % 340, size_mb=100) for i in range(150)]
+    jobs = [chain(f"j{i}", lon=-170 + 29 * i % 340, size_mb=100, deadline_s=1500) for i in range(150)]
     shifts = [Shift(at_s, at_s, {}, {"0": at_s}) for at_s in (900, 1200, 1500)]
     stage = Stage(tmp_path, *jobs, shape=shape, gap_s=10, shifts=shifts)
-    stage.keeps_every_promise()
+    with plain_clients():
+        stage.keeps_every_promise()
     assert len(stage.all("elected")) == 1 + len(shifts)
 
 

@@ -59,6 +59,7 @@ def orbit_routes(service: OperatorService, contacts: ContactPlan) -> APIRouter:
                 waiting_for(request),
                 precondition,
                 is_dry_run=asked.dry_run,
+                may_wait=not asked.version and (asked.may_wait or asked.from_s is None),
                 later=later and tuple(replace(draft, by=by) for draft in later),
             )
         )

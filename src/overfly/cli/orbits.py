@@ -6,12 +6,19 @@ from typing import Annotated
 import typer
 
 from overfly.cli.address import FleetAddress
-from overfly.cli.options import AsJson, Start
+from overfly.cli.options import AsJson
 from overfly.cli.output import print_json, show
 from overfly.cli.times import start_in
 from overfly.model.almanac import Manoeuvre, OrbitsChanged
 
 _NAMED = 10
+_SOON = "+1800"
+From = Annotated[
+    str | None,
+    typer.Option(
+        "--from", help="A date, mission seconds, or a wait. Without it: +30m, or once all can hear."
+    ),
+]
 DryRun = Annotated[bool, typer.Option("--dry-run", help="Only say what would be touched.")]
 
 
@@ -20,20 +27,22 @@ def update(
     file: Annotated[
         Path, typer.Argument(help="TLEs, OMMs or OEMs of any of the satellites, or a fleet file (.toml).")
     ],
-    start: Start = "+1800",
+    start: From = None,
     dry_run: DryRun = False,
     as_json: AsJson = False,
 ) -> None:
     """Hand in new orbits. Only the jobs that lose a capture or a contact by them are planned again."""
     with address.connect() as client:
-        done = client.update_orbits(file, start_in(start, client), dry_run=dry_run)
+        done = client.update_orbits(
+            file, start_in(start or _SOON, client), dry_run=dry_run, may_wait=not start
+        )
     show(done, _in_words(done, is_dry_run=dry_run), as_json)
 
 
 def change(
     address: FleetAddress,
     file: Annotated[Path, typer.Argument(help="The whole new fleet file.")],
-    start: Start = "+1800",
+    start: From = None,
     dry_run: DryRun = False,
     as_json: AsJson = False,
 ) -> None:
@@ -44,7 +53,9 @@ def change(
     path = address.data and address.data / CLUSTER
     places = read_cluster(path).places if path and path.exists() else {}
     with address.connect() as client:
-        done = client.change_fleet(file, start_in(start, client), dry_run=dry_run, places=places)
+        done = client.change_fleet(
+            file, start_in(start or _SOON, client), dry_run=dry_run, may_wait=not start, places=places
+        )
     show(done, _in_words(done, is_dry_run=dry_run), as_json)
 
 

@@ -80,12 +80,15 @@ class OperatorCalls(JobCalls):
         return self._ask(FleetVersions, "GET", "/v1/orbits")
 
     def update_orbits(
-        self, file: AnyPath, from_s: float | None = None, *, dry_run: bool = False
+        self, file: AnyPath, from_s: float | None = None, *, dry_run: bool = False, may_wait: bool = False
     ) -> OrbitsChanged:
-        """Give the fleet the orbits in a file of TLEs, OMMs or OEMs, or in a fleet file, whose name ends in `.toml`."""
+        """Give the fleet the orbits in a file of TLEs, OMMs or OEMs, or in a fleet file, whose name ends in `.toml`.
+
+        With `may_wait`, a satellite without crosslinks hears of a large move first, even if that is after `from_s`.
+        """
         if Path(file).suffix.lower() == ".toml":
-            return self.change_fleet(file, from_s, dry_run=dry_run)
-        return self._hand_in(NewOrbits(read_text(Path(file)), None, from_s, dry_run))
+            return self.change_fleet(file, from_s, dry_run=dry_run, may_wait=may_wait)
+        return self._hand_in(NewOrbits(read_text(Path(file)), None, from_s, dry_run, may_wait=may_wait))
 
     def change_fleet(
         self,
@@ -93,13 +96,16 @@ class OperatorCalls(JobCalls):
         from_s: float | None = None,
         *,
         dry_run: bool = False,
+        may_wait: bool = False,
         places: Mapping[str, Place] = {},
     ) -> OrbitsChanged:
         """Hand in a whole new fleet file. In a cluster, `places` has the address and first port of each new node."""
         from overfly.model.fleet_file import texts_of
 
         fleet, elements = texts_of(Path(file))
-        return self._hand_in(NewOrbits(elements, fleet, from_s, dry_run, places=dict(places)))
+        return self._hand_in(
+            NewOrbits(elements, fleet, from_s, dry_run, places=dict(places), may_wait=may_wait)
+        )
 
     def _hand_in(self, change: NewOrbits) -> OrbitsChanged:
         return decoded(OrbitsChanged, self._change("POST", "/v1/orbits", body=msgspec.json.encode(change)))

@@ -8,6 +8,7 @@ A compare-and-swap on the records decides who leads. The timing only makes clash
 - A site that cannot lead stops claiming. A recovering winner waits only for the records, and a leader keeps checking
   them. Either resigns at the first call to the records that fails.
 - A winner that could not recover stands aside, or it would win again before its rivals had stopped waiting.
+- A leader that has *renewed* its term keeps all messages for the next one. No try is lost, so that counts as no fault.
 
 Links may fail between only some sites, or in only one direction. A site's *reach* is the number of sites that it is in
 touch with, both ways.
@@ -24,7 +25,7 @@ from typing import NamedTuple
 
 from overfly.ground.leader import Leader
 from overfly.ground.network.membership import Membership
-from overfly.ground.network.messages import HeardClaim, Heartbeat
+from overfly.ground.network.messages import HeardClaim, Heartbeat, Message
 from overfly.ground.records.schema import LEADER
 from overfly.ground.records.writer import Deposed
 from overfly.model.errors import Unavailable
@@ -59,12 +60,19 @@ class Election:
         membership: Membership,
         make_leader: Callable[[int], Leader],
         send_heartbeat: Callable[[], None],
+        take: Callable[[Message], None],
     ) -> None:
+        """`take` deals with a message for the leader, whether or not this site leads."""
+        self._take = take
         self._host, self._fleet, self._membership = host, fleet, membership
         self._make_leader, self._send_heartbeat = make_leader, send_heartbeat
         self._leader: Leader | None = None
         self.recovering_term = 0
         """The term that this site has won while it is still loading its jobs from the records, and otherwise 0."""
+        self.renewed_term = 0
+        """The last term that this site has renewed, unless it failed to win the next."""
+        self._kept: list[Message] | None = None
+        """The messages for the next term, while this site is renewing one."""
         self.terms_ended = 0
         """How many terms this site has won and lost again."""
         self._claims: dict[str, _Claim] = {}
@@ -81,6 +89,27 @@ class Election:
         if self._leader and self._leader.term.since_s <= self._membership.set_back_s():
             self._leader.term.resign()
         return self._leader if self._leader and self._leader.term.is_open else None
+
+    def to_leader(self, message: Message) -> bool:
+        """Give a message to this site's leader. Return False if it has none, and is not about to."""
+        self._notice_end()
+        if self._leader is not None:
+            self._leader.handle(message)
+        elif self._kept is not None and not isinstance(message, Heartbeat):
+            self._kept.append(message)
+        return self._leader is not None or self._kept is not None
+
+    def _notice_end(self) -> None:
+        if (ended := self._leader) and self.leader is None:
+            self._leader, self.terms_ended = None, self.terms_ended + 1
+            self.renewed_term = ended.sequencer.writer.term * ended.term.is_renewed
+            self._kept = [] if self.renewed_term else None
+
+    def _hand_over_kept(self) -> None:
+        kept, self._kept = self._kept or (), None
+        self.renewed_term *= self.leader is not None
+        for message in kept:
+            self._take(message)
 
     def hear(self, beat: Heartbeat) -> None:
         """Take in the claim that a heartbeat makes, or passes on."""
@@ -110,8 +139,8 @@ class Election:
         """
         host, first_tries = self._host, self._membership.first_tries
         while True:
-            if self._leader is not self.leader:
-                self._leader, self.terms_ended = None, self.terms_ended + 1
+            self._notice_end()
+            is_renewing = self._kept is not None
             self._compare_reach()
             try:
                 if self.leader is not None:
@@ -122,6 +151,8 @@ class Election:
                 first_tries.trouble(host.name)
                 if self._leader is not None:
                     self._leader.term.resign()
+            if is_renewing:
+                self._hand_over_kept()
             asleep_s = host.now()
             await sleep(host, BEAT_WALL_S * host.speed)
             if host.now() - asleep_s > SILENT_WALL_S * host.speed:
@@ -148,14 +179,14 @@ class Election:
             return
         term = await self._host.records.commit({LEADER: seen}, {LEADER: name.encode()})
         if term is not None:
-            if (
-                entry is not None
-            ):  # Count the old leader as faulty even if its heartbeats went on: its API process may have been stuck.
+            if entry is not None and seen != self.renewed_term:
+                # Count the old leader as faulty even if its heartbeats went on: its API may have been stuck.
                 self._membership.first_tries.trouble(holder)
             await self._become_leader(term, seen)
 
     async def _become_leader(self, term: int, previous_term: int) -> None:
         leader, self.recovering_term = self._make_leader(term), term
+        leader.pass_on = self.to_leader
         self._send_heartbeat()
         try:
             await leader.recover(previous_term)

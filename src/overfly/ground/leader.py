@@ -1,6 +1,6 @@
 """Ground control for one term, as its site sees it. Each message goes to the sequencer, or to the shard of its key."""
 
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
 from functools import partial
 
 from overfly.ground.bugs import RemoteBug
@@ -20,6 +20,8 @@ from overfly.model.job import Answer
 class Leader:
     def __init__(self, site: SiteParts, term: int) -> None:
         self._tell = site.tell
+        self.pass_on: Callable[[msg.Message], bool] = lambda _: False
+        """Gives a request to the next term, and returns whether that will answer it."""
         self._crowding = Crowding(site.host, site.membership.first_tries)
         self._make_sequencer = partial(Sequencer, site, term)
         self._start_over()
@@ -65,7 +67,9 @@ class Leader:
             self.sequencer.jobs.log_bug(key, error.bug)
             raise Unavailable from error
 
-    async def _reply(self, request: msg.Request, answering: Awaitable[Answer]) -> None:
+    async def _reply(
+        self, request: msg.Admit | msg.Cancel | msg.AskRuns | SequencerCall, answering: Awaitable[Answer]
+    ) -> None:
         answer = Answer(503, reason="ground control could not be sure; ask again")
         try:
             answer = await answering
@@ -75,4 +79,5 @@ class Leader:
             pass
         except Deposed:
             self.term.resign()
-        self._tell(request.caller, msg.Reply(request.call_id, answer))
+        if not (answer.code == 503 and self.term.is_renewed and self.pass_on(request)):
+            self._tell(request.caller, msg.Reply(request.call_id, answer))

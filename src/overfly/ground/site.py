@@ -68,7 +68,9 @@ class SiteCore(StationCore):
         )
         parts = SiteParts(host, fleet, contacts, self.router, self.membership, self.registry, self.tell)
         make_leader = partial(Leader, parts)
-        self._election = Election(host, fleet, self.membership, make_leader, lambda: self.send_heartbeat())
+        self._election = Election(
+            host, fleet, self.membership, make_leader, lambda: self.send_heartbeat(), self._to_leader
+        )
 
     @property
     def leader(self) -> Leader | None:
@@ -173,9 +175,13 @@ class SiteCore(StationCore):
             self._serve_segment(message)
         elif isinstance(message, msg.ReplicateSegments):
             spawn(self._replicate_segments(message))
-        elif self.leader is not None:
-            self.leader.handle(message)
-        elif isinstance(message, msg.StationReport) and (seat := self.membership.seat_of(message.job)):
+        else:
+            self._to_leader(message)
+
+    def _to_leader(self, message: msg.Message) -> None:
+        if self._election.to_leader(message):
+            return
+        if isinstance(message, msg.StationReport) and (seat := self.membership.seat_of(message.job)):
             self.host.shards.pass_on(seat, Direct(message))
         elif isinstance(
             message,
@@ -199,6 +205,7 @@ class SiteCore(StationCore):
         beat = replace(
             beat,
             jobs=len(self.leader.sequencer.jobs.saved),
+            renews=self._election.renewed_term,
             full_disks=self.leader.sequencer.admissions.full_disks(),
             undecided_s=self.leader.sequencer.shards.undecided_s,
             seats=tuple(owner.seat for owner in self.leader.sequencer.shards),

@@ -19,6 +19,7 @@ class Term:
     """When the leader began to serve. It has none of the telemetry that arrived before then."""
     is_open: bool = True
     """False once the leader has resigned."""
+    is_renewed: bool = False
     confirmed_s: float = -math.inf
     """When the records last confirmed that this site leads."""
     resumed_s: float = -math.inf
@@ -47,6 +48,11 @@ class Term:
     def note_hearings(self, hearings_s: tuple[float, ...]) -> None:
         self.hearings_s = hearings_s
         self.on_change()
+
+    def renew(self) -> None:
+        """End this term for no fault, so that the same site can begin the next at once: see `election.py`."""
+        self.is_renewed = self.is_open
+        self.resign()
 
     def resign(self) -> None:
         self.is_open = False

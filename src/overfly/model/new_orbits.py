@@ -32,6 +32,8 @@ class NewOrbits(Table, frozen=True, omit_defaults=True):
     """The number that the version must get. `from_s` then stands as it is given, even if it has passed."""
     places: dict[str, tuple[Text, Annotated[int, Meta(ge=1, le=65_534)]]] = {}
     """In a cluster, the address of each joining node's host, and the node's first port."""
+    may_wait: bool = False
+    """Whether `from_s` may be put off until each satellite without crosslinks can have heard. Without one, it may."""
 
 
 class ListedVersion(Extensible, frozen=True):

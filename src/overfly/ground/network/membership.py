@@ -115,6 +115,8 @@ class Membership:
         if beat.cannot_keep and beat.station in self._sites:
             self._cannot_keep[beat.station] = beat.cannot_keep
         if beat.term and (self.lead is None or beat.term >= self.lead.term or self.leader is None):
+            if self.lead and self.leader == beat.station and beat.renews == self.lead.term:
+                self.lead = beat  # No try has been lost between the two terms.
             if self.lead is None and self.is_founding and not self._host.frozen_s:
                 self.first_tries.opened()
             elif self.leader is None or (self.lead and self.lead.term != beat.term):

@@ -111,6 +111,8 @@ class Heartbeat(codec.Message, frozen=True):
     """The control sites for whose disks the leader has stopped admission."""
     seats: tuple[Seat, ...] = ()
     """Where each of the leader's shards runs."""
+    renews: int = 0
+    """The term that the leader has ended by choice to begin this one, if it has."""
 
 
 class Versions(codec.Message, frozen=True):
@@ -463,6 +465,8 @@ class ChangeFleet(ChangeOrbits, frozen=True):
 
     later: tuple[FleetVersion, ...] | None = None
     """For an ephemeris, a draft for each later segment. They replace what was planned for the file's satellites."""
+    may_wait: bool = False
+    """Whether the version may begin later, so that a satellite without crosslinks can hear of it first."""
 
 
 class NoteBackup(Request, frozen=True):

@@ -68,6 +68,7 @@ class Versions:
         self._host, self._state, self._writer, self._herald, self._jobs = host, state, writer, herald, jobs
         self._draining, self._is_settling = draining, False
         self._doubts: LruCache[tuple[float, int], tuple[float, int]] = LruCache(1)
+        self._notice_s = manoeuvres.notice_s(state.fleet)
         self._planned: list[FleetVersion] = []
         """The drafts that wait: see `manoeuvres.py`."""
         self._preparation = Preparation(host, state, jobs)
@@ -147,6 +148,8 @@ class Versions:
             )
         if draft.number and draft.number <= almanac.latest:
             return self._answer_again(draft)
+        if isinstance(asked, ChangeFleet) and asked.may_wait:
+            draft = replace(draft, from_s=max(draft.from_s, manoeuvres.told_s(self._state, draft)))
         if not draft.number:
             draft = replace(draft, from_s=self._preparation.start_of(draft))
         drafts, later = self._planned, asked.later if isinstance(asked, ChangeFleet) else None
@@ -195,9 +198,9 @@ class Versions:
         state = self._state
         after, due_s = (
             Almanac(state.contacts.almanac.versions),
-            max(state.now_s, until_s - manoeuvres.NOTICE_S),
+            max(state.now_s, until_s - self._notice_s),
         )
-        due = [draft for draft in drafts if draft.from_s - manoeuvres.NOTICE_S <= due_s]
+        due = [draft for draft in drafts if draft.from_s - self._notice_s <= due_s]
         for draft in due:
             version = after.next_version(state.fleet, draft, state.now_s)
             if version.nodes:
@@ -237,7 +240,7 @@ class Versions:
         self._planned = planned
         self._await_manoeuvre()
         if self._needs_new_term(after):
-            self._state.term.resign()
+            self._state.term.renew()
         elif changed:
             self._follow(after.versions)
             self._herald.announce(known)
@@ -246,13 +249,13 @@ class Versions:
     def _await_manoeuvre(self) -> None:
         term = self._state.term
         for draft in self._planned[:1]:
-            term.at(self._host, draft.from_s - manoeuvres.NOTICE_S, lambda: term.spawn(self._commit_due))
+            term.at(self._host, draft.from_s - self._notice_s, lambda: term.spawn(self._commit_due))
 
     async def _commit_due(self) -> None:
         async with self.mutex.held():
             now_s = math.ceil(self._state.now_s)
             drafts = [replace(draft, from_s=max(draft.from_s, now_s)) for draft in self._planned]
-            after, planned = self._with_due(drafts, now_s + manoeuvres.NOTICE_S)
+            after, planned = self._with_due(drafts, now_s + self._notice_s)
             while self._state.term.is_open and not await self._preparation.is_done_soon(after):
                 pass
             if planned != self._planned:

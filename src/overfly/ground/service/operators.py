@@ -254,12 +254,13 @@ class OperatorService:
         *,
         is_dry_run: bool = False,
         later: tuple[FleetVersion, ...] | None = None,
+        may_wait: bool = False,
     ) -> Future[Answer]:
         """Have the leader commit a version. The rest is as in `ChangeFleet`, and the `body` is an `OrbitsChanged`."""
         ask = partial(self._calls.ask_for_change, LEADER_WALL_S, is_waiting)
-        if later is None and draft.nodes is None:
+        if later is None and draft.nodes is None and not (may_wait and manoeuvres.has_loners(self._fleet)):
             return spawn(ask(ChangeOrbits, draft, is_dry_run, precondition))
-        return spawn(ask(ChangeFleet, draft, is_dry_run, precondition, later=later))
+        return spawn(ask(ChangeFleet, draft, is_dry_run, precondition, later=later, may_wait=may_wait))
 
     def _by_title(self, node: str) -> str:
         """Return the name of the only satellite with the title `node`, or else `node` itself."""

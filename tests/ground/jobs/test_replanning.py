@@ -272,6 +272,17 @@ def test_a_parked_job_waits_as_long_as_it_is_told() -> None:
     assert job.timer_fires()[-1] == "plan plan_broken"
 
 
+def test_a_parked_job_is_reviewed_before_it_is_late() -> None:
+    job = Transcript().start()
+    job.at(150)
+    job.loses(RELAY)
+    job.planned(Refusal(Obstacle.OVERCOMMITTED, 12_000, retry_after_s=job.controller.record.due_s))
+    job.planned(replace(PLAN, revision=2, command_routes={}, is_repaired=True))
+    job.saved()
+    assert job.timer.at_s == job.controller.record.due_s - 300
+    assert job.timer_fires()[-1] == "plan plan_broken"
+
+
 def test_a_job_that_an_overcommitted_fleet_cannot_finish_fails_at_once() -> None:
     job = Transcript().start()
     job.at(150)

@@ -328,7 +328,10 @@ class Replanner:
             late_s = record.start_s + refusal.earliest_deadline_s - record.due_s
             if late_s > self._policy.grace_s:
                 return GiveUp(failures.NoRepairInTime(refusal, late_s))
-        self._reviews.wait(max(self._policy.retry_s, refusal.retry_after_s or 0), then_review=True)
+        # A fault that strikes the job while it waits must be logged before the job is late.
+        wait_s = max(self._policy.retry_s, refusal.retry_after_s or 0)
+        left_s = record.due_s - live.unseen_s - SAFE_MARGIN_S - now_s
+        self._reviews.wait(left_s if 0 < left_s < wait_s else wait_s, then_review=True)
         return self._extend_storage(record, live) if is_broken else None
 
     def tried(self, *, fits: bool) -> RequestPlan:

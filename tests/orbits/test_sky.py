@@ -127,3 +127,11 @@ def test_a_decayed_satellite_has_no_access_windows_and_no_contacts():
     assert access_windows(Sky(fleet), 45, 0, 0, 86400).satellite.min() == 2
     assert {a for a, *_ in ContactPlan(fleet).rows(0, 7200)} == set(fleet.names[2:40])
     assert list(ContactPlan(replace(fleet, satellites=(fallen,))).rows(0, 7200)) == []
+
+
+def test_only_the_hours_that_are_over_are_forgotten_and_they_come_back_the_same() -> None:
+    sky = Sky(small())
+    past, present = sky.ephemeris(0, 100), sky.ephemeris(3700, 3800)
+    sky.forget(3700)
+    assert sky.ephemeris(3700, 3800) is present
+    assert sky.ephemeris(0, 100) is not past and np.array_equal(sky.ephemeris(0, 100).km, past.km)

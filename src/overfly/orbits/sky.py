@@ -136,6 +136,11 @@ class Sky:
     def _all(self) -> Propagator:
         return Propagator(self._fleet, self._fleet.satellites, self._almanac)
 
+    def forget(self, before_s: float) -> None:
+        """Free the positions of the hours that were over by `before_s`. They are computed again if they are needed."""
+        self._hours.drop(lambda key: (key[0] + 1) * _HOUR_S <= before_s)
+        self._spans.drop(lambda span: (span[0] + 1) * _HOUR_S <= before_s)
+
     def ephemeris(self, start_s: float, end_s: float) -> Ephemeris:
         return self._spans.get(
             (int(start_s // _HOUR_S), int(end_s // _HOUR_S), self._almanac.digest), self._join_hours

@@ -28,6 +28,7 @@ its captures, and nothing is pinned. A pin would also have let one monthly order
 
 So an expired job keeps 0.7 kB of about 3.4 kB, since its key and its status must last. The records gain one digest for each segment.
 The pieces that stations keep of failed jobs do not expire.
+The growth in memory is mostly the simulator's: over two days, 2.8 MB of it hung on its queue of timers, which the benchmark reaches through the cores. The next largest part was 0.3 MB of incidents.
 
 **Bugs on the way.** A restore did not read tombstones that were still in the records. An accepted loss took a segment with only tombstones for empty, and gave it up.
 The clients of a run asked for ever after a 410.

@@ -73,9 +73,6 @@ class Bargains:
             yield from (tuple(best_first[:count]), tuple(jobs[:count]))
 
     def _gain(self, delivery_s: float) -> float:
-        if self._urgent.job.priority == "routine":
-            self._spans_s[key := self._urgent.job.key] = self._urgent.start_s, self._unaided_s
-            return -self._harm(key, delivery_s) - 0.05
         blur_s, slow_s = _URGENT_BLUR * self._slow_s, self._urgent.start_s + self._slow_s
         old, new = np.logaddexp(0, (np.array([self._unaided_s, delivery_s]) - slow_s) / blur_s)
         return float((old - new) * blur_s / self._policy.urgent_worth_s)

@@ -113,15 +113,12 @@ class _Desk:
         if proposal.plan:
             self._under_way[job.key] = outcome
             self._commit(proposal)
-            typical_s = self._proposer.ledger.demand.latency_s(self._now_s, 2100)
-            if 1.5 < outcome.wait_s / typical_s < 2.05 or outcome.standing.is_urgent_and_slow(
-                self._fleet.policy, self._now_s
-            ):
+            if outcome.standing.is_urgent_and_slow(self._fleet.policy, self._now_s):
                 self._commit(self._moving_others(self._request(job.key)))
         return outcome
 
     def _moving_others(self, request: PlanRequest) -> Proposal:
-        standings = (outcome.standing for outcome in self._under_way.values() if outcome.job != request.job)
+        standings = (outcome.standing for outcome in self._under_way.values())
         survey = self._proposer.propose(replace(request, moves=movable(standings, self._fleet.policy)))
         if not survey.in_the_way:
             return survey

@@ -10,7 +10,6 @@ import numpy as np
 
 from overfly.planning.candidates.arrivals import Estimates
 from overfly.planning.candidates.estimates import Floats, choose, estimate_downlinks, estimate_merge
-from overfly.planning.candidates.inflow import after_queueing
 from overfly.planning.candidates.opportunities import Load
 from overfly.planning.problem.job_graph import Work
 from overfly.planning.problem.objective import latency_cost
@@ -56,12 +55,6 @@ def rank(tier: Tier, work: Work, estimates: Estimates) -> list[Candidate]:
         estimates.arrivals, estimates.quotas(), tier.objective, from_s, work.merge_s + DOWNLINK_S
     )
     tier.shortages[LINKS] += gathered_s.min() >= tier.limit_s
-    if not tier.is_thorough:
-        tile_mb = work.graph.size_mb([s for b in work.branches for s in b.outputs]) / len(work.branches)
-        makers = np.array([o.option.node for o in estimates.opportunities])
-        gathered_s = after_queueing(
-            tier.net, estimates.arrivals, estimates.quotas(), makers, gathered_s, tile_mb, np.inf
-        )
     candidates = sorted(_with_merge_and_downlink(tier, work, gathered_s, costs))
     candidates[1:] = sorted(candidates[1:], key=lambda candidate: candidate.aggregator != work.old_aggregator)
     return candidates

@@ -1,4 +1,5 @@
 import asyncio
+from unittest import mock
 
 from msgspec.structs import replace
 
@@ -29,6 +30,16 @@ async def test_every_contact_comes_up_and_goes_down_once(bench: Bench) -> None:
         == b.transcript
         == [(10, "up"), (100, "down"), (100, "up"), (132, "down"), (900, "up"), (1022, "down")]
     )
+
+
+@on_bench((10, 100), (200, 300), (400, 500))
+async def test_the_name_of_a_host_that_answers_is_looked_up_only_once(bench: Bench) -> None:
+    loop, by_name = asyncio.get_running_loop(), {B: ("localhost", bench.addresses[B][1])}
+    with mock.patch.object(loop, "create_connection", wraps=loop.create_connection) as connect:
+        a, _ = await bench.node(A, bench.addresses | by_name), await bench.node(B)
+        await bench.run_to(600)
+    assert [call.args[1] for call in connect.call_args_list] == ["localhost", "127.0.0.1", "127.0.0.1"]
+    assert [time_s for time_s, what in a.transcript if what == "up"] == [10, 200, 400]
 
 
 @on_bench((10, 100))

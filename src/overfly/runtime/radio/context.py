@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import ParamSpec
 
 from overfly.dtn.wire.bundles import Codec
@@ -82,6 +82,8 @@ class RadioContext:
     variation: Variation
     closes_s: Callable[[str, Hop], float]
     """Tells when the contact closes over which a node makes a hop."""
+    reached: dict[str, str] = field(default_factory=dict)
+    """The IP address at which each host last answered, so that a contact need not wait for a name server."""
 
     def connection(self, owner: Owner, *, to: str | None) -> Connection:
         """Return a new TCPCL connection to the node `to`, or for an incoming connection if `to` is None."""

@@ -189,11 +189,17 @@ class Link:
         self._lose(broken=error is not None or not excused)
 
     async def _connect(self, connection: Connection) -> None:
+        (host, port), reached = self._address, self._radio.reached
         try:
-            await asyncio.get_running_loop().create_connection(lambda: connection, *self._address)
+            # The address is forgotten unless the call gets through, since the host may have moved.
+            await asyncio.get_running_loop().create_connection(
+                lambda: connection, reached.pop(host, host), port
+            )
         except OSError:
             if connection is self._connection:
                 self._connection = None
+        else:
+            reached[host] = connection.caller
 
     def _come_up(self) -> None:
         ready = self._connection is not None and self._connection.session.state is State.OPEN

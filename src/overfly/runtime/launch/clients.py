@@ -25,7 +25,7 @@ from overfly.model.future import Future, spawn
 from overfly.model.job import Answer, JobRecord
 from overfly.model.job_format import GEOJSON, GEOTIFF
 from overfly.model.new_orbits import NewOrbits
-from overfly.model.timeouts import CALL_WALL_S, SAMPLE_WALL_S
+from overfly.model.timeouts import CALL_WALL_S, FROZEN_WALL_S, SAMPLE_WALL_S
 from overfly.runs.analysts import Analysts
 from overfly.runs.calls import Call
 from overfly.runs.operator import Operator
@@ -35,6 +35,16 @@ from overfly.runtime.layout import Deployment
 from overfly.workloads.changes import FleetChange
 from overfly.workloads.scenario import Tally
 from overfly.workloads.workload import Submission, run_limit_s
+
+CONNECTIONS_TO_A_SITE = 128
+"""Further calls wait for one of these. Otherwise a backlog would spend the clients' one core on TLS handshakes."""
+
+
+def _timeout(waited_wall_s: float) -> aiohttp.ClientTimeout:
+    """Return the limits of a try. A later try waits longer, since giving up throws away what was planned for it."""
+    return aiohttp.ClientTimeout(
+        sock_connect=CALL_WALL_S, sock_read=min(CALL_WALL_S + waited_wall_s, FROZEN_WALL_S)
+    )
 
 
 class _Explanation(msgspec.Struct):
@@ -60,7 +70,7 @@ class HttpTransport:
         (fleet, elements), version = texts_of(change.fleet_path), change.version
         body = msgspec.json.encode(NewOrbits(elements, fleet, version.from_s, version=version.number))
         try:
-            response, content = await self._confirmed("POST", URL(f"{self._urls[site]}/v1/orbits"), body, {})
+            response, content = await self._confirmed("POST", URL(f"{self._urls[site]}/v1/orbits"), body)
         except (aiohttp.ClientError, OSError):
             return None
         return Answer(response.status, reason=content.decode(errors="replace"))
@@ -86,9 +96,10 @@ class HttpTransport:
             method = "DELETE" if call.kind == "cancel" else "GET"
             url += "/" + quote(call.key, safe="", errors="surrogatepass")
             url += "/product" if call.kind == "product" else ""
-        said = {} if call.waited_wall_s is None else {WAITED: f"{call.waited_wall_s:.3f}"}
         try:
-            response, content = await self._confirmed(method, URL(url, encoded=True), body, said)
+            response, content = await self._confirmed(
+                method, URL(url, encoded=True), body, call.waited_wall_s
+            )
         except (aiohttp.ClientError, OSError):
             return None
         code = 503 if response.status == QUESTION else response.status
@@ -102,13 +113,15 @@ class HttpTransport:
         return Answer(code, said.job, said.reason, said.earliest_deadline_s, is_refusal=said.refused)
 
     async def _confirmed(
-        self, method: str, url: URL, body: bytes | None, headers: dict[str, str]
+        self, method: str, url: URL, body: bytes | None, waited_wall_s: float | None = None
     ) -> tuple[aiohttp.ClientResponse, bytes]:
         """Make one try, and confirm it as often as the site asks."""
+        headers = {} if waited_wall_s is None else {WAITED: f"{waited_wall_s:.3f}"}
+        timeout = _timeout(waited_wall_s or 0)
         questions: list[str] = []
         while True:
             async with self._session.request(
-                method, url, data=body, headers=headers | confirming(questions)
+                method, url, data=body, headers=headers | confirming(questions), timeout=timeout
             ) as response:
                 content = await response.read()
             if response.status != QUESTION or len(questions) == MAX_QUESTIONS:
@@ -148,9 +161,10 @@ class Clients:
         deployment = self._deployment
         trust = ssl.create_default_context(cafile=deployment.authority) if deployment.authority else True
         session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=60, ssl=trust),
+            connector=aiohttp.TCPConnector(
+                limit=0, limit_per_host=CONNECTIONS_TO_A_SITE, keepalive_timeout=60, ssl=trust
+            ),
             headers={"Authorization": f"Bearer {deployment.token}", "Content-Type": "application/json"},
-            timeout=aiohttp.ClientTimeout(sock_connect=CALL_WALL_S, sock_read=CALL_WALL_S),
         )
         with contextlib.suppress(asyncio.CancelledError):
             async with session, asyncio.TaskGroup() as tasks:

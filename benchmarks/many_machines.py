@@ -1,7 +1,7 @@
 """A fleet on many machines. Where each step runs, and the figures, are in journal/many-machines.md.
 
 python -m benchmarks many_machines inputs DIR --fleet FLEET --jobs 2250 --hours 6     anywhere
-python -m benchmarks many_machines warm DATA --fleet FLEET --hours 4                  on each host
+python -m overfly.runtime.host.kernels                                                 on each host
 overfly cluster init BUNDLES --fleet FLEET --ground ADDRESS ... --host ADDRESS ... --speed 30 --start-in 60
 overfly host BUNDLES/hosts/NAME --data DATA --faults DIR/churn.jsonl --sync-events      on each host
 overfly play BUNDLES --workload DIR/workload.jsonl.gz --out PLAYED
@@ -10,7 +10,6 @@ python -m benchmarks many_machines report BUNDLES OUT
 """
 
 import argparse
-import time
 from collections import Counter, defaultdict
 from itertools import pairwise
 from pathlib import Path
@@ -21,8 +20,6 @@ from benchmarks.main_job import slice_faults, slice_workload
 from overfly.model.fleet_file import load_fleet
 from overfly.runs.events import read_events
 from overfly.runtime.cluster.credentials import HostBundle
-from overfly.runtime.host import kernels
-from overfly.runtime.shipping.stock import published_plan
 from overfly.workloads.faults import write_faults
 from overfly.workloads.generate import make_churn, make_workload
 from overfly.workloads.workload import write_workload
@@ -36,15 +33,6 @@ def inputs(fleet: Path, out: Path, jobs: int, hours: float, part: tuple[float, f
     span_s = part[0] * 3600, part[1] * 3600
     write_workload(out / "workload.jsonl.gz", slice_workload(make_workload(seed, jobs, hours), *span_s))
     write_faults(out / "churn.jsonl", slice_faults(make_churn(load_fleet(fleet), seed, hours, 0.05), *span_s))
-
-
-def warm(fleet: Path, data: Path, hours: float) -> None:
-    """Compile the kernels and make the contact plan, which a host would otherwise do when it first starts."""
-    began_s = time.monotonic()
-    contacts = published_plan(load_fleet(fleet), data / "disks" / "contacts")
-    kernels.warm_up()
-    contacts.make_side_by_side(0, hours * 3600)
-    print(f"{time.monotonic() - began_s:.0f} s")
 
 
 def report(bundles: Path, record: Path) -> None:
@@ -74,11 +62,10 @@ def report(bundles: Path, record: Path) -> None:
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     commands = parser.add_subparsers(dest="command", required=True)
-    writing, warming, reporting = map(commands.add_parser, ("inputs", "warm", "report"))
-    for command, hours in ((writing, 6), (warming, 1)):
-        command.add_argument("folder", type=Path)
-        add_fleet(command)
-        add_hours(command, hours)
+    writing, reporting = map(commands.add_parser, ("inputs", "report"))
+    writing.add_argument("folder", type=Path)
+    add_fleet(writing)
+    add_hours(writing, 6)
     writing.add_argument("--jobs", type=int, default=2250)
     add_part(writing)
     add_seed(writing, 0)
@@ -89,8 +76,6 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(args: argparse.Namespace) -> bool:
     if args.command == "inputs":
         inputs(args.fleet, args.folder, args.jobs, args.hours, args.part, args.seed)
-    elif args.command == "warm":
-        warm(args.fleet, args.folder, args.hours)
     else:
         report(args.bundles, args.record)
     return True

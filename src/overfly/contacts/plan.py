@@ -163,10 +163,9 @@ class ContactPlan:
     def make(self, span: Span) -> None:
         self._load(span)
 
-    def make_side_by_side(self, start_s: float, end_s: float) -> None:
-        """Put all that is `missing` in the cache, on all cores."""
-        while spans := self.missing(start_s, end_s):
-            side_by_side([partial(self.make, span) for span in spans])
+    def make_blocks(self, end_s: float) -> None:
+        """Put the first version's blocks up to `end_s` in the cache, on all cores."""
+        side_by_side([partial(self.make, Span(n, n)) for n in range(self._span(0, end_s).last + 1)])
 
     def prepare(self, start_s: float, end_s: float) -> None:
         """Make the tables of `spans_for`, and keep them at hand."""

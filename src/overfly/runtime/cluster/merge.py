@@ -9,6 +9,7 @@
 
 import math
 import shutil
+import tempfile
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 from operator import itemgetter
@@ -75,10 +76,12 @@ def merge(
 
     logged = sorted(read_events(out / EVENTS_FOLDER, ("fleet_changed",)), key=itemgetter("t"))
     commits = {event["version"]: event for event in logged}
-    contacts = ContactPlan(bundle.fleet)
-    contacts.almanac.hear([FleetVersion.from_log(commits[number]) for number in sorted(commits)])
-    _write_versions(out, bundle.fleet, contacts.almanac)
-    record.write_contacts(contacts.rows(0, end_s), read_meters(parts), contacts)
+    with tempfile.TemporaryDirectory(dir=out) as cache:
+        contacts = ContactPlan(bundle.fleet, Path(cache))
+        contacts.almanac.hear([FleetVersion.from_log(commits[number]) for number in sorted(commits)])
+        _write_versions(out, bundle.fleet, contacts.almanac)
+        contacts.make_blocks(end_s)
+        record.write_contacts(contacts.rows(0, end_s), read_meters(parts), contacts)
     speed = bundle.cluster.speed
     return record.finish(
         speed=speed, wall_s=end_s / speed, cpu_s=cpu_s, peak_memory_mb=memory_mb.total(), hosts=len(memory_mb)

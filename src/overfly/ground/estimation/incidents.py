@@ -289,14 +289,14 @@ class IncidentLog:
 
     def _explain_by(self, outage: _Case) -> None:
         """Give an outage the failures, and the lesser incidents, that it explains."""
-        for case in list(self._of[outage.about[0]]):
+        for case in list(self._of[node := outage.about[0]]):
             if case.kind in (LOST_CONTACT, UNEXPLAINED) and outage.explains(case.signs[0]):
                 outage.take_over(case)
                 self._unlogged[outage] = None
                 self._set(case, "withdrawn", case.until_s)
         waiting, self._unexplained = self._unexplained, []
         for sign in waiting:
-            if outage.explains(sign):
+            if node in sign.failure.about and outage.explains(sign):
                 self._add(outage, sign)
             else:
                 self._unexplained.append(sign)

@@ -2,6 +2,8 @@
 
 import json
 import signal
+import subprocess
+import sys
 from pathlib import Path
 from typing import Any
 
@@ -66,6 +68,17 @@ def test_without_faults_every_job_is_delivered(tmp_path: Path) -> None:
     summary = play(tmp_path, [])
     assert (summary["delivered"], summary["late"]) == (JOBS, 0)
     assert not (tmp_path / "out" / "disks").exists()
+
+
+def test_a_launcher_with_as_many_open_files_as_a_thousand_nodes_need_can_start_them(tmp_path: Path) -> None:
+    script = (
+        "import os, runpy; from overfly.runtime.launch.local import raise_file_limit; raise_file_limit(); "
+        "ports = [os.dup(2) for _ in range(1100)]; runpy.run_module('overfly', run_name='__main__')"
+    )
+    command = [sys.executable, "-c", script, *map(str, arguments(tmp_path, []))]
+    write_workload(tmp_path / "workload.jsonl", make_workload(1, 1, 0.1, max_tiles=1, max_lat_deg=60))
+    launcher = subprocess.run(command, capture_output=True, text=True, timeout=2 * PATIENCE_WALL_S)
+    assert launcher.returncode == 0, launcher.stderr
 
 
 def test_a_scene_that_goes_during_a_run_breaks_no_promise(tmp_path: Path) -> None:

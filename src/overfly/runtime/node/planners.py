@@ -8,7 +8,7 @@
 - While every worker is held by a slow request, a spare one is started for those that wait.
 - A new job on which the planner raises an exception, or that takes too long, is refused. Reporting a temporary error
   instead would make its client retry for ever.
-- A pool may borrow other hosts' workers, or lend its own: see `lending.py`. Its own workers are asked first.
+- A pool may borrow other hosts' workers, or lend its own: see `lending.py`.
 """
 
 import asyncio
@@ -364,23 +364,27 @@ class PlannerPool:
                 spare.dismiss()
 
     def _dispatch(self) -> None:
+        """Hosts that only plan are asked first, since a site's workers take cores from its sequencer or its shards."""
+        self._ask_lenders(only_plan=True)
         # Always prefer the earliest workers in the list, so that a few do most of the work and keep their caches warm.
         for worker in self._workers:
             if self._queue and worker.task is None and not worker.is_dismissed:
                 worker.task = heapq.heappop(self._queue)
                 worker.say(worker.task.asked)
-        while self._queue and (free := self._free_loans()):
-            # A control site has other work too, so it is asked last.
-            loan = min(
-                free, key=lambda loan: (not is_planning_host(loan.lender), len(loan.tasks) / loan.workers)
+        self._ask_lenders(only_plan=False)
+
+    def _ask_lenders(self, *, only_plan: bool) -> None:
+        """Give tasks to the idle workers of one kind of lender. What is borrowed is never lent on."""
+        loans = [
+            loan for loan in self.loans if is_planning_host(loan.lender) == only_plan and self._user is self
+        ]
+        while self._queue and (free := [loan for loan in loans if len(loan.tasks) < loan.workers]):
+            loan, task = (
+                min(free, key=lambda loan: len(loan.tasks) / loan.workers),
+                heapq.heappop(self._queue),
             )
-            task = heapq.heappop(self._queue)
             loan.tasks[task.asked.serial] = task
             loan.say(task.asked)
-
-    def _free_loans(self) -> list[Loan]:
-        """Return the loans that have an idle worker. What is borrowed is never lent on."""
-        return [loan for loan in self.loans if len(loan.tasks) < loan.workers and self._user is self]
 
     async def _keep_worker(self) -> None:
         while True:

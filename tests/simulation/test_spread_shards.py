@@ -244,3 +244,36 @@ def test_reports_get_to_a_shard_whose_site_hears_only_the_leader(tmp_path: Path)
     others = (station.name for station in stage.world.fleet.stations if station.name not in (site, leader))
     stage.cut([site], Cut(frozenset((other, site) for other in others), spares_records=True), for_s=9000)
     assert stage.until("delivered")["t"] < stage.record("a").due_s and not stage.all("shard_lost")
+
+
+def test_a_job_whose_commands_were_lost_with_its_shards_site_names_that_site(
+    tmp_path: Path, monkeypatch: Patch
+) -> None:
+    stage, reply = Stage(tmp_path, chain(lon=-170), policy=THREE), SimulatedStream.reply
+
+    def die_at_the_first_deed(stream: SimulatedStream, message: said.Message) -> None:
+        if isinstance(message, said.Log) and not stage.faults:
+            stage.strike("reboot", stream.shard.name, for_s=600)
+        if not stage.faults or stream.shard.name != stage.faults[0].node:
+            reply(stream, message)
+
+    monkeypatch.setattr(SimulatedStream, "reply", die_at_the_first_deed)
+    assert stage.until("shard_lost")["site"] in stage.until("failure", jobs=["a"])["about"]
+
+
+def test_an_idle_shard_moves_to_a_site_that_starts_late(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(), policy=THREE)
+    stage.strike("reboot", *stage.world.fleet.sites[3:], for_s=600)
+    assert stage.until("shard_moved")["jobs"] == 0
+    assert len({shard.name for shard in stage.shards()} - {stage.leader()}) == 3
+    assert stage.keeps_every_promise().figures["delivered"] == 1
+
+
+def test_shards_that_have_crowded_onto_one_site_spread_again(tmp_path: Path) -> None:
+    jobs = (chain(f"j{i}", lon=9 * i - 170, not_before_s=30_000) for i in range(38))
+    stage = Stage(tmp_path, *jobs, shape="dense", policy="shards.count = 4")
+    stage.run(600)
+    away = stage.shards()[0].name
+    stage.strike("reboot", away, for_s=600)
+    assert (moved := stage.until("shard_moved"))["site"] == away and moved["jobs"]
+    stage.keeps_every_promise()

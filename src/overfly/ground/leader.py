@@ -44,6 +44,8 @@ class Leader:
         sequencer = self.sequencer
         if isinstance(message, msg.Heartbeat | msg.Admit | msg.StationReport):
             self.state.tell_of_stations()
+        if isinstance(message, msg.Heartbeat):
+            sequencer.succession.hear(message)
         match message:
             case msg.Downlinked() | msg.StationTelemetry() | msg.MissedPass() | msg.Alarm() | msg.Heartbeat():
                 sequencer.watch.hear(message)

@@ -16,6 +16,7 @@ from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs.actions import Action, LogFailure, SetbackKind
 from overfly.ground.jobs.failures import Cause, Oversize
 from overfly.ground.records.schema import LiveJob
+from overfly.ground.workers import shards_wanted
 from overfly.model.job import JobRecord
 from overfly.model.messages import SKEW_S
 from overfly.model.plan import Output
@@ -64,6 +65,9 @@ class Setbacks:
         if not about and estimate.is_behind and estimate.is_delayed:
             about = estimate.lost_holders()  # Lateness alone would cost only a new slot.
         about.update(*map(state.detector.doubtful_witnesses, about))
+        if live.planned_by in about and shards_wanted(state.fleet) > 1:
+            # Its commands came from a shard, which may have been at any site.
+            about |= state.troubled_since(frozenset(), live.revisions[-1].at_s)
         if any(map(state.fleet.is_station, about - state.denied.losses(live.plan).about)):
             about.add(self._state.site)  # It may be this site that was cut off from that station.
         return about
@@ -119,7 +123,7 @@ class Setbacks:
             SLIP_S, state.wall(SLIP_WALL_S)
         ):
             sites = *live.plan.sites, *state.membership.product_sites(self._key, live.plan.sites)[:2]
-            stations = frozenset((*self._telemetry.holders.stations, *sites, self._state.site))
+            stations = frozenset((*self._telemetry.holders.stations, *sites, *state.sites))
             self.log("delivery_held_up", stations | state.troubled_since(stations, planned_s), live)
         return len(self._logged) > entries
 
@@ -127,5 +131,5 @@ class Setbacks:
         """Log a setback if a delivery is logged long after it was saved, since clients may have had to wait."""
         state, accepted_s = self._state, record.ended_s or 0
         if self._state.now_s > accepted_s + max(SLIP_S, state.wall(SLIP_WALL_S)):
-            about = state.troubled_since(frozenset(), accepted_s) | {self._state.site}
+            about = state.troubled_since(frozenset(), accepted_s) | state.sites
             self.log("delivery_held_up", about, live)

@@ -111,7 +111,7 @@ class Sequencer:
         self._outlet = Outlet(host, shards, uplinks, fence, jobs)
         self.reports = JobReports(site, self.term, shards, jobs, uplinks, fence, self.admissions.has_turn)
         seats = Seats(state, shards, host.records, writer)
-        self._succession = Succession(host, state, shards, seats, jobs, self.admissions)
+        self.succession = Succession(host, state, shards, seats, jobs, self.admissions)
         self._hearings = Hearings(state, writer)
         herald = Herald(host, state, uplinks, tell)
         self._versions = Versions(
@@ -163,7 +163,7 @@ class Sequencer:
         An exception about one job costs that job alone: see `unfollowed.py`.
         """
         await self._versions.recover()
-        await self._succession.start(previous_term)
+        await self.succession.start(previous_term)
         lives: dict[str, LiveJob | None] = {}
         errors: dict[str, Bug] = {}
         async for entry in read_all(self._host.records, LIVE, JOBS_PER_READ):
@@ -201,11 +201,11 @@ class Sequencer:
                 self.jobs.inherit(record, known, is_logged=record.ended and record.key not in unlogged)
             if len(self.jobs.saved) % JOBS_PER_TURN == 0:
                 await next_turn(self._host)
-        await self._succession.gather()
+        await self.succession.gather()
         self.term.begin(self._host.now())
         self.passes.begin()
         self._versions.begin()
-        self._succession.begin()
+        self.succession.begin()
         self.term.spawn(self.jobs.tally_inherited)
         self.term.spawn(self.watch.watch)
         self.term.spawn(partial(self._vacating.watch, self._overstays.review))

@@ -11,11 +11,13 @@ A shard that has died, is frozen or stuck, or whose site is silent, is replaced:
 4. The writes that it had asked for are finished, and the records name the new owner. So nobody resumes the old one.
 5. The new shard inherits the jobs.
 
-`journal/shards-at-several-sites.md` has the argument that this is safe.
+A shard is moved to another site in the same way. `journal/shards-at-several-sites.md` says why this is safe.
 """
 
+import math
 from functools import partial
 
+from overfly.ground.network.messages import Heartbeat
 from overfly.ground.sequencer.admission.admissions import Admissions
 from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.sequencer.live_jobs import JOBS_PER_TURN, LiveJobs
@@ -83,6 +85,18 @@ class Succession:
             self._state.term.spawn(partial(self._hand_over, owner))
         self._state.term.spawn(self._watch)
 
+    def hear(self, beat: Heartbeat) -> None:
+        """Move a shard to the site that has sent `beat`, if one belongs there."""
+        may_have_shards = self._shards.are_spread and beat.station in self._state.fleet.sites
+        if may_have_shards and (owner := self._seats.to_move_to(beat.station, self._is_idle)):
+            if not self._is_idle(owner):
+                self._note_lost_tries(owner)
+            self._give_to_heir(owner, "shard_moved")
+
+    def _is_idle(self, owner: Owner) -> bool:
+        is_unasked = owner.is_quiet and owner.undecided_s == math.inf
+        return is_unasked and not any(self._shards.of(key) is owner for key in self._jobs.saved)
+
     async def _watch(self) -> None:
         state = self._state
         while state.term.is_open:
@@ -107,27 +121,32 @@ class Succession:
     def _replace(self, lost: Owner, how: ShardLoss) -> None:
         if not lost.is_open:
             return
-        state = self._state
         self._host.log("shard_lost", **lost.for_log(), how=how)
         self._seats.avoid(lost.seat.site)
-        heir = self._shards.start(lost.number, state.term, self._seats.site_for(lost.number))
-        heir.undecided_s = lost.undecided_s
+        if self._has_begun:
+            self._note_lost_tries(lost)
+        self._give_to_heir(lost, "shard_replaced")
+
+    def _give_to_heir(self, old: Owner, event: str) -> None:
+        """Start a shard in place of `old`, and log `event` once it has the jobs."""
+        state = self._state
+        heir = self._shards.start(old.number, state.term, self._seats.site_for(old.number))
+        heir.undecided_s = old.undecided_s
         if not self._has_begun:
-            return lost.close()
-        self._note_lost_tries(lost)
+            return old.close()
         heir.brief(state.so_far())
         self._seats.record()
-        lost.close()
-        state.term.spawn(partial(self._settle, heir))
+        old.close()
+        state.term.spawn(partial(self._settle, heir, event))
 
-    async def _settle(self, heir: Owner) -> None:
+    async def _settle(self, heir: Owner, event: str) -> None:
         turns = self._admissions.abandon_turns(heir)
         await self._jobs.settle(heir)
         for turn in turns:
             turn.resolve(None)
-        await self._hand_over(heir, is_heir=True)
+        await self._hand_over(heir, event)
 
-    async def _hand_over(self, owner: Owner, *, is_heir: bool = False) -> None:
+    async def _hand_over(self, owner: Owner, event: str | None = None) -> None:
         account = self._accounts.pop(owner, None)
         followed = {job.record.key: job for job in account.jobs} if account else {}
         jobs = {key: job for key, job in self._jobs.saved.items() if self._shards.of(key) is owner}
@@ -142,8 +161,8 @@ class Succession:
                 await next_turn(self._host)
         if not owner.is_open:
             return
-        if is_heir:
-            self._host.log("shard_replaced", **owner.for_log(), jobs=len(jobs))
+        if event:
+            self._host.log(event, **owner.for_log(), jobs=len(jobs))
         elif account:
             self._host.log(
                 "shard_resumed", **owner.for_log(), jobs=len(jobs), kept=len(jobs) - len(inherited)

@@ -67,6 +67,11 @@ class Link(Handlers):
             reply.fail(Unavailable())
         return reply
 
+    @property
+    def is_quiet(self) -> bool:
+        """Whether no request is under way, as far as this end knows."""
+        return not (self._pending or self._owed)
+
     def is_stuck_after(self, wall_s: float) -> bool:
         """Count more time in which this end was running. Return whether it has now kept a request waiting too long."""
         self._age_wall_s += wall_s

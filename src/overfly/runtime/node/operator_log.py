@@ -46,6 +46,7 @@ _LEVELS = {
     "shard_lost": "error",
     "shard_replaced": "info",
     "shard_resumed": "info",
+    "shard_moved": "info",
 }
 _ERROR_KINDS = (
     "crash",

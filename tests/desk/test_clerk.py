@@ -10,6 +10,7 @@ from typing import Any
 import pytest
 from msgspec.structs import replace
 
+from overfly.api.on_behalf import WINDOW
 from overfly.desk import progress
 from overfly.desk.books import area_key, cursor_key
 from overfly.desk.schedules import first_period
@@ -157,6 +158,19 @@ async def test_an_order_that_never_gets_an_answer_holds_up_no_other() -> None:
         await place(world, key, 1)
         await world.play(3 * HOUR_S)
     assert [order.key for order in world.books.all(Order) if order.status == "delivered"] == ["quick"]
+
+
+@played
+async def test_a_window_of_a_large_orders_parts_is_submitted_side_by_side() -> None:
+    async def never_answer(job: Job, *_: object) -> None:
+        asked.append(job.key)
+        await asyncio.Future()
+
+    world, asked = World(), list[str]()
+    world.submit = never_answer
+    await place(world, "flood", 40)
+    await world.play(HOUR_S)
+    assert len(set(asked)) == WINDOW
 
 
 @played

@@ -100,6 +100,18 @@ def test_a_plain_client_that_a_busy_site_may_have_turned_away_is_not_admitted_la
     assert plain.is_refusal and says.code == 201 and not stage.all("failure")
 
 
+@pytest.mark.parametrize("waited_wall_s", [None, 0])
+def test_a_job_must_make_up_for_its_wait_in_a_batch(tmp_path: Path, waited_wall_s: float | None) -> None:
+    stage = Services(tmp_path)
+    stage.run(5000)
+    service = stage.world.machines[stage.world.fleet.sites[-1]].core.service
+    [quote] = stage.hear([service.quote(chain(), FIRST_OPERATOR)])
+    job = chain(deadline_s=quote.earliest_deadline_s + 600)
+    for queued_s, code in ((2000, 409), (10, 201)):
+        this_try = ThisTry(waited_wall_s, queued_wall_s=queued_s / stage.world.timeline.speed)
+        assert outcomes(stage.hear([service.submit(job, FIRST_OPERATOR, this_try=this_try)])) == {code: 1}
+
+
 def test_the_check_of_a_limit_reads_no_other_job_and_has_a_turn_to_itself(
     tmp_path: Path, monkeypatch: Patch
 ) -> None:

@@ -17,9 +17,11 @@ _unused: dict[int, list[Floats]] = {}
 """The copies of each column that are free, by the column's `id`. They go when it does."""
 
 
-def without_contacts(table: ContactTable, contacts: Iterable[tuple[int, int, float]]) -> ContactTable:
-    """Return the table with no time left in `contacts`, of which each is given by its two nodes and its end."""
-    whole, found = table.end_s, list[int]()
+def without_contacts(
+    table: ContactTable, contacts: Iterable[tuple[int, int, float]], more_rows: Iterable[int] = ()
+) -> ContactTable:
+    """Return the table with no time left in `contacts`, each given by its nodes and end, or in `more_rows`."""
+    whole, found = table.end_s, list(more_rows)
     for a, b, end_s in contacts:
         for sender, peer in ((a, b), (b, a)):
             first = table.first.item(sender)

@@ -35,6 +35,7 @@ from overfly.contacts.table import (
     is_intact,
     join,
     map_table,
+    rows_between,
     senders,
     widened,
     write_table,
@@ -285,7 +286,13 @@ class ContactPlan:
 
     def _load_unbroken(self, span: Span) -> ContactTable:
         table, index = self._whole._tables.get(span, self._load), self.fleet.index
-        return without_contacts(table, [(index[c.witness], index[c.peer], c.end_s) for c in self._broken])
+        broken = [(index[c.witness], index[c.peer], c.end_s) for c in self._broken if c.denied_s is None]
+        denied = (
+            rows_between(table, len(index), index.get(c.witness, -1), index[c.peer], c.denied_s, c.end_s)
+            for c in self._broken
+            if c.denied_s is not None
+        )
+        return without_contacts(table, broken, [row for rows in denied for row in rows.tolist()])
 
     def near(self, at_s: float) -> SearchTable:
         """Return a table of the contacts from `at_s` to at least two hours later, which suffices for most routes."""

@@ -35,3 +35,13 @@ def test_a_dry_run_foretells_the_job_and_leaves_nothing_behind(tmp_path: Path) -
 
     admitted = stage.ask(site, "submit", "a", job(deadline_s=last.earliest_deadline_s))
     assert (admitted.code, admitted.record.expected_s) == (201, last.expected_s)
+
+
+def test_a_leader_that_has_just_been_cut_off_answers_no_dry_run(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain("first"))
+    stage.until("booked")
+    stage.isolate(leader := stage.leader(), for_s=900)
+    stage.run(STEP_S)
+    asked = stage.world.machines[leader].core.service.quote(chain(), FIRST_OPERATOR)
+    stage.run(600)
+    assert isinstance(asked.result(), Answer) and asked.result().code == 503

@@ -221,9 +221,11 @@ class Admissions:
 
     async def dry_run(self, job: Job, received_s: float, who: Principal) -> Answer:
         """Answer with what the job would get if it were submitted now."""
-        return await self._tries.answer(
+        answer = await self._tries.answer(
             job, received_s, who.name, partial(self._dry_run, job, received_s, who)
         )
+        await self._writer.check()  # A deposed leader's ledger is out of date.
+        return answer
 
     async def _dry_run(self, job: Job, received_s: float, who: Principal) -> Answer:
         try:

@@ -42,9 +42,10 @@ class Leader:
 
     def handle(self, message: msg.Message) -> None:
         sequencer = self.sequencer
-        if isinstance(message, msg.Heartbeat | msg.Admit | msg.StationReport):
+        if isinstance(message, msg.Admit | msg.StationReport):
             self.state.tell_of_stations()
-        if isinstance(message, msg.Heartbeat):
+        elif isinstance(message, msg.Heartbeat) and not self.state.is_as_told(message):
+            self.state.tell_of_stations()
             sequencer.succession.hear(message)
         match message:
             case msg.Downlinked() | msg.StationTelemetry() | msg.MissedPass() | msg.Alarm() | msg.Heartbeat():

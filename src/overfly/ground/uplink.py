@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from overfly.contacts.routes import Reach, Router
 from overfly.dtn.forwarding import address
-from overfly.dtn.proofs import Warrantor
 from overfly.dtn.signatures import Signer
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.network.messages import Message, Order, Uplink
@@ -103,7 +102,6 @@ class Uplinks:
         self._clock = host
         self._ends_s: OrderedDict[tuple[str, str], float] = OrderedDict()
         """By satellite and job: when the latest word of the job's end is due there."""
-        self._warrantor = Warrantor(host.sealing_key, host.signing_key)
 
     def end_is_on_its_way(self, satellite: str, key: str, at_s: float) -> bool:
         """Return whether word of a job's end has been sent that could not have reached the satellite by `at_s`."""
@@ -125,10 +123,6 @@ class Uplinks:
         Return the route used, or None.
         """
         way = way or self.router.route(satellite)
-        if isinstance(telecommand, Execute):
-            telecommand = replace(
-                telecommand, command=self._warrantor.warranted(satellite, telecommand.command)
-            )
         if way and not way.route:
             self.tell(way.station, Order(telecommand))
         elif way:

@@ -516,6 +516,9 @@ class ShardHost(NamedClock, Protocol):
     def sealing_key(self) -> bytes: ...
 
     @property
+    def signing_key(self) -> bytes | None: ...
+
+    @property
     def behind_s(self) -> float:
         """For how long messages from the sequencer may have waited to be read."""
 

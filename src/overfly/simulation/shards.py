@@ -116,7 +116,7 @@ class SimulatedShard:
 
     def __init__(self, shards: "SimulatedShards", seat: Seat) -> None:
         self._shards, self._machine, self.seat = shards, (machine := shards.machine), seat
-        self.name, self.sealing_key = machine.name, machine.sealing_key
+        self.name, self.sealing_key, self.signing_key = machine.name, machine.sealing_key, machine.signing_key
         self._is_alive, self._frozen_s = True, 0.0
         self._deferred: list[Callable[[], object]] | None = None
         """What it will do when it thaws, if it is frozen."""

@@ -56,7 +56,8 @@ class _Host:
     behind_s = 0.0
 
     def __init__(self, site: Machine, fleet: Fleet, contacts: ContactPlan) -> None:
-        self.name, self.sealing_key, self.speed = site.name, site.sealing_key, site.speed
+        self.name, self.speed = site.name, site.speed
+        self.sealing_key, self.signing_key = site.sealing_key, site.signing_key
         self._now_s, self.frozen_s = site.now(), site.frozen_s
         self._timers: list[tuple[float, int, Callable[[], None]]] = [(math.inf, -1, lambda: None)]
         self._serial = count()

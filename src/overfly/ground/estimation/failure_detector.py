@@ -150,16 +150,20 @@ class FailureDetector:
             peer.misses.append(new)
         return [miss.peer] if self._judge(miss.peer) else []
 
+    def is_news(self, name: str, boot_s: float, at_s: float) -> bool:
+        """Return whether `hear` would change anything."""
+        return boot_s > self.boot_s(name) or at_s > self.heard_s(name)
+
     def hear(self, name: str, boot_s: float, at_s: float) -> bool:
         """Record that node `name`, last started at `boot_s`, was up at `at_s`.
 
         Return whether this shows that it has restarted, or is back after being down.
         """
-        node, notice_s = self._node(name), self._policy.notice_s
-        self.changes += 1
-        has_restarted = boot_s > node.boot_s
-        if not has_restarted and at_s <= node.heard_s:
+        if not self.is_news(name, boot_s, at_s):
             return False
+        self.changes += 1
+        node, notice_s = self._node(name), self._policy.notice_s
+        has_restarted = boot_s > node.boot_s
         node.boot_s, node.heard_s = max(node.boot_s, boot_s), max(node.heard_s, at_s)
         # If no peer reported a missed contact, assume that the outage before a restart was brief.
         since_s = self.down.get(name, min((miss.at_s for miss in node.misses), default=boot_s) - notice_s)

@@ -9,6 +9,7 @@ from overfly.contacts.plan import ContactPlan
 from overfly.ground.estimation.failure_detector import FailureDetector
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.network.membership import Membership
+from overfly.ground.network.messages import Heartbeat
 from overfly.ground.network.stations import StationNews
 from overfly.ground.sequencer.shards import Shards
 from overfly.ground.stream import changes
@@ -59,6 +60,15 @@ class FleetKeeper(FleetState):
         if news != self._news:
             self._news = news
             self._shards.send_all(news)
+
+    def is_as_told(self, beat: Heartbeat) -> bool:
+        """Return whether the shards know a plain station to be as its heartbeat shows. The rest can wait."""
+        station, news = beat.station, self._news
+        return (
+            station not in self.fleet.sites
+            and station not in news.silent
+            and beat.lags == (station in news.lagging)
+        )
 
     def so_far(self) -> list[Message]:
         """Return the messages that make a new replica equal to the others."""

@@ -122,6 +122,8 @@ class FleetWatch:
         # A host that has been replaced knows of no earlier start either.
         if word.is_first_start and detector.heard_s(node) == -math.inf and not detector.boot_s(node):
             self._incidents.first_start(node, boot_s)
+        if not detector.is_news(node, boot_s, at_s):
+            return False
         has_restarted, heard_s = (
             boot_s > max(detector.boot_s(node), self._state.term.since_s),
             detector.heard_s(node),

@@ -10,6 +10,9 @@ only the settled jobs keep their controllers. The others are inherited from the 
 from collections.abc import Callable, Iterable
 from functools import partial
 
+from msgspec.structs import replace
+
+from overfly.dtn.proofs import Warrantor
 from overfly.ground.bugs import Bug, RemoteBug
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.stores import RoomTaken
@@ -27,8 +30,8 @@ from overfly.ground.uplink import CommandRouter
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.job import JobRecord
-from overfly.model.messages import Report, Telemetry
-from overfly.model.ports import Clock
+from overfly.model.messages import Execute, Report, Telemetry
+from overfly.model.ports import ShardHost
 
 _DEEDS = (act.SendToSatellite, act.SendToStation, act.Log, act.LogFailure, act.IfStillLeading)
 _NOT_WRITING = (State.FOLLOWING, State.COLLECTING, State.PLANNING)
@@ -38,11 +41,12 @@ class JobRunner:
     link: Link
     """The stream to the present sequencer."""
 
-    def __init__(self, host: Clock, state: FleetState, handlers: Handlers, router: CommandRouter) -> None:
+    def __init__(self, host: ShardHost, state: FleetState, handlers: Handlers, router: CommandRouter) -> None:
         self._host, self._state, self._router = host, state, router
         self.controllers: dict[str, JobController] = {}
         self._movable = MovableJobs(handlers, self.controllers, self._log_error)
         self._dependents = Dependents()
+        self._warrantor = Warrantor(host.sealing_key, host.signing_key)
         self._to_tell = InTurns(host, self._tell)
         self._endings: dict[str, Future[JobRecord]] = {}
         self._cancelled_by: dict[str, str] = {}
@@ -200,9 +204,9 @@ class JobRunner:
                 fire = partial(self.handle, controller, events.TimerFired(action.serial))
                 self._state.term.at(self._host, action.at_s, fire)
             case act.SendToSatellite() | act.SendToStation() | act.Log():
-                self.link.send(_deed(key, action))
+                self.link.send(self._deed(key, action))
             case act.IfStillLeading():
-                self.link.send(said.Fenced(key, tuple(_deed(key, fenced) for fenced in action.actions)))
+                self.link.send(said.Fenced(key, tuple(self._deed(key, fenced) for fenced in action.actions)))
             case act.LogFailure():
                 first_try_s = controller.record.submitted_s - controller.live.unseen_s
                 self.link.send(
@@ -298,13 +302,15 @@ class JobRunner:
         if (await self.link.ask(said.Close(key))).is_yes:
             self.drop([key])
 
-
-def _deed(key: str, action: act.Action) -> said.Deed:
-    match action:
-        case act.SendToSatellite():
-            return said.Transmit(key, action.satellite, action.telecommand, action.way)
-        case act.SendToStation():
-            return said.Tell(action.station, action.message)
-        case act.Log():
-            return said.Log(action.event, {"job": key, **action.fields})
-    raise TypeError(f"the sequencer cannot carry out {type(action).__name__}")
+    def _deed(self, key: str, action: act.Action) -> said.Deed:
+        match action:
+            case act.SendToSatellite(satellite=satellite, telecommand=Execute() as execute):
+                command = self._warrantor.warranted(satellite, execute.command)
+                return said.Transmit(key, satellite, replace(execute, command=command), action.way)
+            case act.SendToSatellite():
+                return said.Transmit(key, action.satellite, action.telecommand, action.way)
+            case act.SendToStation():
+                return said.Tell(action.station, action.message)
+            case act.Log():
+                return said.Log(action.event, {"job": key, **action.fields})
+        raise TypeError(f"the sequencer cannot carry out {type(action).__name__}")

@@ -39,6 +39,7 @@ class ShardProcessHost:
         self.clock = MissionClock.open(deployment.folders.clock)
         identity = Identity(deployment.credentials, site, Rejections(lambda *_, **__: None))
         assert identity.calling  # That reads the keys.
+        self.signing_key = identity.signing_key
         self._call = partial(open_stream, identity, deployment.layout.addresses("terrestrial"), FROM_SHARD)
         self._link_faults = LinkFaults(deployment.folders.link_faults, deployment.fleet)
         self._site = ShardStream(self.clock, Summons | Ping | Direct)

@@ -1,5 +1,6 @@
 """A disk in memory, which loses its unsynced writes in a crash."""
 
+from bisect import bisect_left, bisect_right, insort
 from collections import defaultdict
 from collections.abc import Iterator
 from random import Random
@@ -14,10 +15,14 @@ class MemoryDisk:
     def __init__(self) -> None:
         self._buckets: defaultdict[str, dict[str, _Blob]] = defaultdict(dict)
         self._undo: list[tuple[str, str, _Blob | None]] = []
+        self._in_order: dict[str, list[str]] = {}
+        """The sorted keys of each bucket that has been listed. A site lists its products a few at a time."""
 
     def put(self, bucket: str, key: str, label: bytes, data: bytes) -> None:
         blobs = self._buckets[bucket]
         self._undo.append((bucket, key, blobs.get(key)))
+        if key not in blobs and bucket in self._in_order:
+            insort(self._in_order[bucket], key)
         blobs[key] = label, data
 
     def relabel(self, bucket: str, key: str, label: bytes) -> None:
@@ -39,10 +44,17 @@ class MemoryDisk:
         return blob[0] if blob else None
 
     def delete(self, bucket: str, key: str) -> None:
-        self._undo.append((bucket, key, self._buckets[bucket].pop(key, None)))
+        self._undo.append((bucket, key, blob := self._buckets[bucket].pop(key, None)))
+        if blob and (keys := self._in_order.get(bucket)):
+            del keys[bisect_left(keys, key)]
 
     def labels(self, bucket: str, after: str = "") -> Iterator[tuple[str, bytes]]:
-        return ((key, label) for key, (label, _) in sorted(self._buckets[bucket].items()) if key > after)
+        if bucket not in self._in_order:
+            self._in_order[bucket] = sorted(self._buckets[bucket])
+        keys = self._in_order[bucket]
+        while (place := bisect_right(keys, after)) < len(keys):
+            after = keys[place]
+            yield after, self._buckets[bucket][after][0]
 
     def sync(self) -> None:
         self._undo.clear()

@@ -12,6 +12,9 @@ from contextlib import suppress
 
 from overfly.model.timeouts import SAMPLE_WALL_S
 
+_ACCEPTS_PER_TURN = 16
+"""All stations call a new leader at once, just when the turns of its loop are longest."""
+
 
 def within_files(most: int, share: float) -> int:
     """Return a limit on connections: `most`, or fewer if they would take over `share` of this process's open files."""
@@ -73,8 +76,11 @@ async def accept_for_ever(
         async with asyncio.TaskGroup() as callers:
             while True:
                 try:
-                    connection, address = await loop.sock_accept(listener)
+                    for taken in range(_ACCEPTS_PER_TURN):
+                        connection, address = listener.accept() if taken else await loop.sock_accept(listener)
+                        connection.setblocking(False)
+                        callers.create_task(attend(connection, address[0]))
+                except BlockingIOError:
+                    pass
                 except OSError:
                     await asyncio.sleep(SAMPLE_WALL_S)
-                else:
-                    callers.create_task(attend(connection, address[0]))

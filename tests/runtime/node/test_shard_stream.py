@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+import time
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -89,3 +90,27 @@ def test_a_clock_that_is_behind_is_not_taken_for_a_backlog() -> None:
         await running
 
     asyncio.run(carry())
+
+
+def test_a_flood_from_a_shard_leaves_the_loop_its_turns_and_keeps_its_order(tmp_path: Path) -> None:
+    clock, heard = MissionClock.create(tmp_path / "clock", 1, 0), list[Message]()
+    sender, reader = ShardStream(clock, ToSequencer), ShardStream(clock, ToShard)
+    flood = [NodeChanged(f"a-{number}") for number in range(30)]
+
+    def hear_slowly(message: Message) -> None:
+        time.sleep(0.01)
+        heard.append(message)
+
+    async def most_in_a_turn() -> int:
+        near, far = [await asyncio.open_unix_connection(sock=end) for end in socket.socketpair()]
+        for message in flood:
+            sender.send(message)
+        running, most = asyncio.gather(sender.run(near, print), reader.run(far, hear_slowly)), 0
+        while (before := len(heard)) < len(flood):
+            await asyncio.sleep(0)
+            most = max(most, len(heard) - before)
+        sender.close()
+        await running
+        return most
+
+    assert asyncio.run(most_in_a_turn()) < 10 and heard == flood

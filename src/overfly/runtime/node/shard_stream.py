@@ -6,6 +6,7 @@ Nothing is ever skipped. A message that cannot be read raises, and so ends the p
 
 import asyncio
 import math
+import time
 from collections.abc import Callable
 from typing import Any
 
@@ -15,8 +16,11 @@ from overfly.aio.rpc import Channel, Message, Streams
 from overfly.ground.stream.changes import QUIET
 from overfly.model import codec
 from overfly.model.ports import NodeClock
+from overfly.model.timeouts import SAMPLE_WALL_S
 
 _Batch = tuple[float, float, Raw]
+_READING_WALL_S = SAMPLE_WALL_S / 2
+"""How long one stream's messages may keep the loop in one turn. Many seconds' worth of them fit in its buffer."""
 _DRIFT = 0.002
 """The least time that a batch seems to take may grow by this share of the time that passes."""
 
@@ -50,6 +54,7 @@ class ShardStream:
         """Pass each message that comes to `hear`, until either end has closed the stream or a fault has cut it."""
         self._channel = channel = Channel[_Batch](connection, _Batch)
         self.flush()
+        busy_wall_s = 0.0
         while self.is_open and (batch := await channel.receive()) and not self._is_cut():
             sent_s, self.peer_frozen_s, messages = batch
             now_s = self._clock.now()
@@ -57,7 +62,12 @@ class ShardStream:
             self.batches, self.sent_s = self.batches + 1, sent_s + self._least_s
             self.lag_s = now_s - self.sent_s
             for message in codec.decode_bare(memoryview(messages), self._kinds):
+                busy_wall_s -= time.monotonic()
                 hear(message)
+                busy_wall_s += time.monotonic()
+                if busy_wall_s > _READING_WALL_S:
+                    busy_wall_s = 0.0
+                    await asyncio.sleep(0)
         self.close()
 
     def close(self) -> None:

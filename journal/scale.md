@@ -5,6 +5,8 @@ plan at most twice Kestrel's, and a day's contact plan in under 5 min and 8 GB. 
 Kestrel's 88, and a median plan takes 1.4 times as long. A whole day has not been played to its end.** Those figures are
 [of the joint search](#with-the-joint-search). The plot and the other sections are of the staged planner before it.
 
+Later work is in [what grows with the fleet](what-grows-with-the-fleet.md), which also says what would limit twenty times.
+
 ![Waits and planning time at one, three and ten times Kestrel](../docs/images/scale.png)
 
 ```

@@ -109,10 +109,27 @@ For the first 3,000 jobs of that file, without faults, the leader's work on tele
 598 to 457 MB. That is 4 ms a job, against 6 ms on the reference day with churn. A sweep still compares one number for each waiting job. Under
 churn, a waiting job is still repaired whenever one of its satellites restarts, so its cost grows with the length of its wait.
 
-## The check
+## Shards on cores of their own
 
-Its rules fall into six groups that share only the record, and those now run in forked processes. Four of them trace every output for
-themselves, which costs more CPU time than tracing once, but needs no merging of their state.
+From 1,000 satellites on, a shard meets its site once a mission second, and so can have a process (`simulation/stepped_shards.py`). Below is the *critical path* in CPU seconds,
+replayed as if every process had a core and there were 12 planners. The host was busy, and each row is one run. The slices are the first 40 minutes of a peak at ten times, with 2,558 jobs,
+and the first 100 minutes of one on Kestrel, with 800.
+
+| | critical path | the ground works | it waits for plans | for satellites | for shards |
+|---|--:|--:|--:|--:|--:|
+| ten times, before | 103 | 89 | 13 | 2 | |
+| with shards apart, and [cheaper routes](what-grows-with-the-fleet.md) | 83 | 49 | 30 | 3 | 1 |
+| Kestrel | 79 | 27 | 43 | 8 | |
+| Kestrel with shards apart, counted as free | 86 | 17 | 59 | 9 | |
+
+The steps added about 5 s to the median wait at ten times. Kestrel gains nothing, so it does without them: whatever the ground saves, it then waits for plans.
+A simulation at speed 800 would have to give a plan of 50 ms 40 mission seconds, and the 41 exchanges of that slice took 30 s of CPU between them. So Kestrel's day can get much quicker only
+with cheaper plans, or with waits that are no longer true.
+
+No slice shows what grows with the day. A site's sweep lists its products sixteen at a time, and the simulated disk sorted all of them for each list. One sweep of 3,600 products took 0.26 s, and
+one of 36,000 took 37 s. The disk now keeps its keys in order, and those take 0.003 and 0.05 s.
+
+The check has [a page of its own](checking-in-batches.md).
 
 ## Tried and dropped
 

@@ -5,7 +5,7 @@ this satellite is the only witness. It knows of no bookings, so it goes by what 
 
 - Lone pieces have come without a loan. The fault is at their sender, or at a node that the sender suspected.
 - The job has been repaired, a piece has missed a contact, or this satellite has restarted.
-- The job is off its plan, so this satellite, or a node that shares its data, may have been slow.
+- A piece has had to take a detour, so this satellite, or a node that shares its data, may have been slow.
 - Word of the job's end is overdue. The same may have held it up, or else a site or a carrier of that word is at fault.
 """
 
@@ -67,7 +67,7 @@ class TakenRoom:
         about.update(assignment.command.blamed if assignment.command else ())
         due_s = assignment.command.delivery_s if assignment.command else assignment.since_s
         overdue_s = due_s + self._fleet.policy.transfers.vacate_s
-        if assignment.is_off_plan or assignment.detours or host.now() > overdue_s:
+        if assignment.detours or host.now() > overdue_s:
             about.update([host.name], self._partners(job, assignment))
         if host.now() > overdue_s:
             about.update(self._fleet.sites, self._carriers(due_s), self._carriers(overdue_s))

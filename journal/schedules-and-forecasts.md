@@ -23,3 +23,19 @@ A global forecast has tens of megabytes. It could have travelled like the contac
 on the channel that already has the ledger. The price is resolution: 1.3 million values in steps of 10%. The effect of that on the share of clear looks was not measured.
 
 The client condenses the file, so its size has no limit. A site that is sent a file itself has a separate process read it. GDAL's own checks were not relied on to notice a last message that is cut short, so each message's end is checked.
+
+## Measured
+
+On 24 satellites and a busy machine, each command took about 2 s from its start to its end, and `forecast update` took 4 s.
+For ten times Kestrel, only the parts were timed, in CPU time, with 4,000 made-up jobs of six captures each.
+
+| | |
+|---|--:|
+| six hours of all 4,940 nodes: 73,536 rows in 61 pages, with decoding them | 0.9 s, and 1.1 s the first time |
+| the longest turn on the leader's loop meanwhile | 6 ms |
+| one station's schedule, or the feed without a change | 3 ms |
+| taking a station's denied passes out of a table for route searches | 7 ms |
+| condensing 40 times of the globe at 0.25°, from 166 MB to 0.44 MB | 1.1 s |
+| a planner takes that in | 9 ms |
+
+The condensed cover of that made-up weather had a correlation of 0.96 with the file's.

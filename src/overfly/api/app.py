@@ -76,7 +76,11 @@ def _without_stray_input(site: ASGIApp) -> ASGIApp:
 
 def _takes_a_query(method: str, path: str) -> bool:
     is_left_to_stapi = path.startswith("/v1/stapi/")  # It refuses one too, in a format of its own.
-    return method in ("GET", "HEAD") or is_left_to_stapi or (method, path) == ("DELETE", "/v1/outages")
+    return (
+        method in ("GET", "HEAD")
+        or is_left_to_stapi
+        or (method == "DELETE" and path in ("/v1/outages", "/v1/denials"))
+    )
 
 
 def make_api(service: JobService, tokens: Tokens, *more: APIRouter) -> ASGIApp:

@@ -5,12 +5,12 @@ from typing import Annotated, Literal
 
 import msgspec
 from fastapi import APIRouter, Query, Request, Response
+from starlette.exceptions import HTTPException
 
 from overfly.aio.bridge import awaited
 from overfly.api.access import OBSERVERS_TOO, holder_of
 from overfly.api.preconditions import precondition_of, with_version
 from overfly.api.replies import (
-    as_http_errors,
     as_json,
     json_body,
     refuse_other_parameters,
@@ -19,7 +19,6 @@ from overfly.api.replies import (
 )
 from overfly.api.waiting import waiting_for
 from overfly.ground.service.operators import OperatorService
-from overfly.model.fields import convert
 from overfly.model.job import Answer
 from overfly.model.preconditions import DENIALS_VERSION
 from overfly.model.schedule import DEFAULT_HOURS, MAX_HOURS, DeniedPass, Schedules, as_csv
@@ -67,8 +66,11 @@ def schedule_routes(service: OperatorService) -> APIRouter:
         )
 
     async def change(request: Request, fields: object, place: str, *, is_withdrawn: bool) -> Response:
-        with as_http_errors():
-            denied = convert(fields, DeniedPass, place)
+        try:
+            denied = msgspec.convert(fields, DeniedPass)
+        except msgspec.ValidationError as error:
+            fix = "give a `station`, and a `start` and an `end` such as 2027-01-04T06:00:00Z"
+            raise HTTPException(422, f"{place}: {error}; {fix}") from None
         asker = holder_of(request), waiting_for(request), precondition_of(request, "/v1/denials")
         answer = await awaited(service.deny(denied, *asker, is_withdrawn=is_withdrawn))
         return as_json(answer.code, denied) if answer.code < 300 else respond(answer)

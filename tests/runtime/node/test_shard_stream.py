@@ -4,7 +4,7 @@ import asyncio
 import socket
 import time
 from pathlib import Path
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -14,6 +14,7 @@ from overfly.model.codec import Message, UnknownKind
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.node.shard_messages import Ping
 from overfly.runtime.node.shard_stream import ShardStream
+from overfly.runtime.node.terrestrial import insisting
 
 
 class Stranger(Message, frozen=True):
@@ -114,3 +115,10 @@ def test_a_flood_from_a_shard_leaves_the_loop_its_turns_and_keeps_its_order(tmp_
         return most
 
     assert asyncio.run(most_in_a_turn()) < 10 and heard == flood
+
+
+def test_a_site_that_is_too_busy_to_answer_is_called_again_and_one_that_is_down_is_not() -> None:
+    busy = AsyncMock(side_effect=[TimeoutError(), ConnectionResetError(), "connected"])
+    assert asyncio.run(insisting(busy)) == "connected"
+    with pytest.raises(ConnectionRefusedError):
+        asyncio.run(insisting(AsyncMock(side_effect=ConnectionRefusedError())))

@@ -39,10 +39,6 @@ class Summons(Message, frozen=True):
     leader: str
 
 
-class Served(Message, frozen=True):
-    """Says that a summons has been passed on to its shard."""
-
-
 class Lost(Message, frozen=True):
     how: ShardLoss
 

@@ -22,7 +22,7 @@ from overfly.runtime.layout import Deployment
 from overfly.runtime.node.ports import crash_on_loop_errors
 from overfly.runtime.node.shard_messages import Crashed, Lagged, Overran, Ping, Started, Summons
 from overfly.runtime.node.shard_stream import ShardStream
-from overfly.runtime.node.terrestrial import FROM_SHARD, open_stream
+from overfly.runtime.node.terrestrial import FROM_SHARD, insisting, open_stream
 from overfly.runtime.overrun import OverrunWatch
 from overfly.runtime.radio.link_faults import LinkFaults
 from overfly.security.identity import Identity
@@ -129,7 +129,7 @@ class ShardProcessHost:
         try:
             link = self._core.attach(stream.send)
             with suppress(OSError):
-                connection = await self._call(summons.leader)
+                connection = await insisting(partial(self._call, summons.leader))
                 Channel(connection, None).send(summons)
                 await stream.run(connection, link.receive)
             self._core.detach()

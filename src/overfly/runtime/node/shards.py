@@ -24,7 +24,6 @@ from overfly.runtime.node.shard_messages import (
     Lost,
     Overran,
     Ping,
-    Served,
     Started,
     Summons,
 )
@@ -82,7 +81,6 @@ class ForkedShard:
             self.caller.close()
         self.term, self.caller = summons.term, caller
         self.stream.send(summons)
-        caller.send(Served())
 
     def end(self, how: ShardLoss) -> None:
         if self._shards.running.get(self._seat) is not self:

@@ -14,10 +14,10 @@ from overfly.ground.stream.messages import ToSequencer
 from overfly.model.ports import Seat, ShardLoss
 from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, FROZEN_WALL_S
 from overfly.runtime.node.ports import StationProcessHost
-from overfly.runtime.node.shard_messages import Dismiss, Lost, Served, Summons
+from overfly.runtime.node.shard_messages import Dismiss, Lost, Summons
 from overfly.runtime.node.shard_stream import ShardStream
 from overfly.runtime.node.shards import ForkedShards
-from overfly.runtime.node.terrestrial import SUMMONS, drop_if_unacknowledged
+from overfly.runtime.node.terrestrial import SUMMONS, drop_if_unacknowledged, insisting
 
 
 class Summoner:
@@ -58,7 +58,7 @@ class SummonedShard:
         self._host, self._summons, self._hear, self._lost = host, summons, hear, lost
         self._is_cut = partial(host.link_faults.cut, host.name, summons.seat.site)
         self._stream = ShardStream(host, ToSequencer, self._is_cut)
-        self._site: Channel[Served | Lost] | None = None
+        self._site: Channel[Lost] | None = None
         self._later = asyncio.get_running_loop().call_later
         self.has_called = False
         self.task = asyncio.create_task(self._hear_site())
@@ -90,9 +90,8 @@ class SummonedShard:
     async def _hear_site(self) -> None:
         word = None
         with suppress(OSError):
-            connection = await self._host.network.open(SUMMONS, self._summons.seat.site)
-            with closing(Channel[Served | Lost](connection, Served | Lost)) as self._site:
+            connection = await insisting(partial(self._host.network.open, SUMMONS, self._summons.seat.site))
+            with closing(Channel[Lost](connection, Lost)) as self._site:
                 self._site.send(self._summons)
-                if isinstance(word := await asyncio.wait_for(self._site.receive(), CALL_WALL_S), Served):
-                    word = await self._site.receive()
-        self._later(0, self._lost, word.how if isinstance(word, Lost) else "unreachable")
+                word = await self._site.receive()
+        self._later(0, self._lost, word.how if word else "unreachable")

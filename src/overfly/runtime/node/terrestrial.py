@@ -16,14 +16,14 @@ import asyncio
 import socket
 import time
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Awaitable, Callable, Collection, Mapping
 from contextlib import suppress
 from functools import partial
 
 from overfly.aio.frames import LENGTH_BYTES, frame, read_frame
 from overfly.aio.rpc import Streams
 from overfly.model import codec
-from overfly.model.timeouts import CALL_WALL_S, POLL_WALL_S, SILENT_WALL_S
+from overfly.model.timeouts import CALL_WALL_S, FROZEN_WALL_S, POLL_WALL_S, SILENT_WALL_S
 from overfly.runtime.etcd.witnesses import Witness
 from overfly.runtime.radio.context import tell
 from overfly.security.identity import Address, Handler, Identity
@@ -93,6 +93,15 @@ async def open_stream(
     if not writer.is_closing():
         writer.write(frame(purpose))
     return reader, writer
+
+
+async def insisting(call: Callable[[], Awaitable[Streams]]) -> Streams:
+    """Call again for a while if a site is too busy to answer, as a new leader is when all stations call it at once."""
+    async with asyncio.timeout(FROZEN_WALL_S):
+        while True:
+            with suppress(TimeoutError, ConnectionResetError):
+                return await call()
+            await asyncio.sleep(POLL_WALL_S)
 
 
 class Terrestrial:

@@ -50,3 +50,9 @@ def test_no_capture_is_put_off_into_its_last_hour_of_daylight() -> None:
     assert not keeps_time_to_retake(fleet, by_day, hours_before_dusk(3), hours_before_dusk(0.9))
     assert keeps_time_to_retake(fleet, by_day, hours_before_dusk(0.5), hours_before_dusk(0.9))
     assert keeps_time_to_retake(fleet, job, hours_before_dusk(3), hours_before_dusk(0.9))
+
+
+def test_a_very_slow_urgent_job_has_no_time_to_choose_who_makes_way() -> None:
+    assert standing("slow", "urgent", 45).has_time_to_choose(POLICY)
+    assert not standing("very slow", "urgent", 60).has_time_to_choose(POLICY)
+    assert not standing("alert", "urgent", 30, hours=1).has_time_to_choose(POLICY)

@@ -30,6 +30,10 @@ class Standing(NamedTuple):
         """Return the latest delivery that the job may be moved to, which takes none of its margin for a repair."""
         return max(self.due_s - policy.moves.margin_s, self.plan.delivery_s)
 
+    def has_time_to_choose(self, policy: Policy) -> bool:
+        """Return whether to weigh who makes way for this job. A very slow one would lose its best slots meanwhile."""
+        return self.latency_s < policy.moves.no_choice * policy.moves.quick_for_s(self.job.deadline_s)
+
     def is_urgent_and_slow(self, policy: Policy, now_s: float) -> bool:
         """Return whether the job is urgent, and has enough to gain from moving others."""
         quick_s = policy.moves.quick_for_s(self.job.deadline_s)

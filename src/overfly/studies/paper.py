@@ -122,8 +122,10 @@ class _Desk:
         survey = self._proposer.propose(replace(request, moves=movable(standings, self._fleet.policy)))
         if not survey.in_the_way:
             return survey
-        others = tuple(map(self._request, survey.in_the_way))
-        in_the_way = InTheWay(others, request.to_beat_s, is_choice=request.aim == "improve")
+        policy, admitted = self._fleet.policy, self._under_way.get(request.job.key)
+        is_choice = admitted is not None and admitted.standing.has_time_to_choose(policy)
+        keys = survey.in_the_way[: policy.moves.max_for_gain if admitted and not is_choice else None]
+        in_the_way = InTheWay(tuple(map(self._request, keys)), request.to_beat_s, is_choice)
         return self._proposer.propose(replace(request, moves=in_the_way, lost=survey.sketch))
 
     def _request(self, key: str) -> PlanRequest:

@@ -42,6 +42,7 @@ _ASKS = 4
 class _Exchange:
     """What is known of one urgent job's exchange so far."""
 
+    most_jobs: int | None = None
     in_the_way: tuple[str, ...] = ()
     lost: dict[str, LostPlan | None] = field(default_factory=dict)
     """The latest plan that was made for each job, which the next try mends."""
@@ -171,6 +172,9 @@ class Exchanges:
 
         The choice takes so long that its plans would be out of date. To make them again is quick.
         """
+        if not self._standing(key).has_time_to_choose(self._policy):
+            exchange = _Exchange(most_jobs=self._policy.moves.max_for_gain)
+            return await self._seek(key, partial(self._moving_others, exchange))
         exchange = _Exchange()
 
         async def choose(request: PlanRequest) -> Proposal:
@@ -192,7 +196,8 @@ class Exchanges:
             survey = await ask(replace(request, moves=movable(self._standings(), self._policy)))
             if not survey.in_the_way:
                 return survey
-            exchange.in_the_way, exchange.lost[request.job.key] = survey.in_the_way, survey.sketch
+            exchange.in_the_way = survey.in_the_way[: exchange.most_jobs]
+            exchange.lost[request.job.key] = survey.sketch
         requests = {
             one.job.key: one for one in (request, *await self._requests(exchange.in_the_way, request))
         }

@@ -26,3 +26,17 @@ Release 0.2.0 had 21.1 after about three and a half hours. The target is missed:
 - The holes were guessed to be most of the copied pages. They were 1.5 MB.
 
 Most of what is left is pages that Python 3.11 writes to whenever it runs code or uses a name. Python 3.12 does not count references to interned names, and was not tried.
+
+## Laying the heap out
+
+Of a busy satellite's 3,500 private pages, 960 were the same as the fork server's, and 1,100 differed in four words or fewer. Names had the largest share, then code and functions.
+What a satellite allocates itself is little: 0.8 to 1.3 MB in Python after seven hours, and 0.3 MB in SQLite.
+
+So the fork server now interns the names of the satellites' code first, and imports their modules one after another. On `examples/small.toml`, after 80 mission minutes,
+three alternating pairs had 12.63, 12.57 and 12.48 MB before, and 12.22, 12.13 and 12.09 after. The later version had other changes too. CPU was the same.
+
+A first comparison showed 2 MB, and the commit says so. Its baseline was a single run on a much busier host, and that gain did not recur.
+Copying the functions' code objects side by side gained 0.2 MB or less in one run, and was not kept. The other pages are a long tail of tuples, descriptors and small tables.
+
+A planner worker grows by about 110 MB in a day. 68 MB are set aside for the ledger's rings, and 34 MB were the positions of past hours, which it now drops.
+Kestrel cannot fit in 8 GB while its satellites alone take about 7.

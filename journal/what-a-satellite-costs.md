@@ -35,3 +35,19 @@ Debian's build of Python 3.11 took 400 ms where one built without profile-guided
 - That system calls were the cost. The kernel had a tenth of the time, and the interpreter two thirds.
 - That the idle round was dear. Removing a fifth of all sleeps saved 3%.
 - That the leader told most satellites of an end twice. Making it wait left the number of telecommands as it was.
+
+## Telemetry by fewer relays
+
+In a simulated Kestrel hour of 376 jobs under churn, a job had 25.6 messages of telemetry: 6.3 for missed contacts, 5.7 in answer to commands, 4.7 for finished steps,
+4.3 for ends, 1.9 reminders and 2.7 others. A route to the ground trades hops against time:
+
+| charge for a hop, s | 0 | 15 | 25 | 40 | 80 | 160 |
+|---|--:|--:|--:|--:|--:|--:|
+| mean hops | 11.2 | 5.6 | 4.8 | 4.1 | 3.2 | 2.6 |
+| mean time, s | 39 | 66 | 82 | 104 | 161 | 245 |
+
+Telemetry for which nobody waits now has a charge of 60 s in place of 15, and a command's second copy is not answered within 90 s of the first.
+Together these took a job's hops of telemetry from 153 to 134, and all its control hops from 275 to 255. They were not measured apart, nor in CPU on real processes.
+The cost is that word of a step which went as planned, and so a job's status, comes about a minute later.
+
+Word of a job's end is 7 of its 16 telecommands. It could take such routes too, or ride with the next command, which was not built.

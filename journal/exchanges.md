@@ -64,7 +64,7 @@ cannot step back beyond its deadline. Most of the tries that failed had asked fo
 serve as many tiles of small jobs, but the last small job of a group often gains nothing.
 
 With churn, the second set of jobs had ten failures by the end of its first day. The eight that we read had a fault and found no camera before dusk, and six of them had been in an exchange.
-A moved job keeps a margin before its deadline, but none before the end of daylight. That is still open.
+A moved job keeps a margin before its deadline, but none before the end of daylight. [The order of a crowded queue](the-order-of-a-crowded-queue.md) has what replaced regrouping, and mended that.
 
 One of the eight showed a bug. The time of a job's first review was taken from its first plan, since a repair never changes when commands leave. A job
 that an exchange had brought forward by hours went unrepaired until its old commands would have left. Each new plan now sets that time.

@@ -88,3 +88,5 @@ def test_a_job_that_has_queued_keeps_its_camera_through_a_short_restart(tmp_path
     stage.keeps_every_promise()
     assert stage.all("failure", jobs=[key]) and stage.all("captured", job=key, node=plan.tasks[0].node)
     assert stage.all("delivered", job=key)[0]["t"] < plan.delivery_s + 900
+    repairs = (event for event in stage.all("booked", job=key) if event["revision"] > plan.revision)
+    assert all(event["expected_s"] <= plan.delivery_s + 900 for event in repairs), "it gave its slot up"

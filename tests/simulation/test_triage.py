@@ -7,6 +7,7 @@ import pytest
 from overfly.ground.jobs.actions import RequestPlan, Terms
 from overfly.ground.jobs.events import NodeChanged
 from overfly.ground.jobs.replanning import Replanner
+from overfly.ground.network.stations import Unread
 from overfly.ground.sequencer.committer import Committer
 from overfly.ground.sequencer.triage import Priority
 from overfly.model.job_format import parse_job
@@ -89,3 +90,18 @@ def test_urgent_jobs_pass_a_long_queue_but_only_with_their_share_of_the_workers(
         triage.end(turn)
     stage.run(1)
     assert [turn.begun.done for turn in (*urgent, routine[triage.at_once])] == [True, False, True]
+
+
+def test_few_plans_are_made_at_once_while_reports_wait_to_be_read(tmp_path: Path) -> None:
+    stage = Services(tmp_path)
+    job, sequencer = parse_job(chain(), stage.world.fleet), stage.ground_control.sequencer
+    triage, membership = sequencer.planners.triage, sequencer.state.membership
+    workers, membership.unread = triage.at_once, lambda: Unread(telemetry_s=1000)
+    stage.run(60)
+    turns = [triage.queue(Priority.ROUTINE, job) for _ in range(20)]
+    assert sum(turn.begun.done for turn in turns) == 2 < workers
+    membership.unread = Unread
+    stage.run(600)
+    triage.end(turns[0])
+    stage.run(1)
+    assert sum(turn.begun.done for turn in turns) == 1 + workers

@@ -19,6 +19,7 @@ from itertools import islice
 from typing import Any
 
 from overfly.ground.sequencer.keeper import FleetKeeper
+from overfly.ground.sequencer.throttle import Throttle
 from overfly.ground.stream.changes import PlannersBehind
 from overfly.ground.workers import workers_wanted
 from overfly.model.future import Future
@@ -65,13 +66,13 @@ class Triage:
         self._running: set[Turn] = set()
         self._rivals: set[Turn] = set()
         """The repairs that are running, but for slow ones, which would hold up their places for too long."""
-        self._lent = 0
+        self._throttle, self._lent = Throttle(host), 0
         self._giving_way = 0
         """How many new jobs have a turn, but wait for a slow repair. Other repairs may use those turns meanwhile."""
 
     @property
     def at_once(self) -> int:
-        return max(self._policy.min_workers, self._host.planners.workers)
+        return int(min(max(self._policy.min_workers, self._host.planners.workers), self._throttle.most))
 
     @property
     def repairs(self) -> int:
@@ -126,6 +127,7 @@ class Triage:
     def _hand_out(self, own: Turn | None = None) -> None:
         """Begin as many turns as may be. Only the caller's `own` begins within this call."""
         host, state = self._host, self._state
+        self._throttle.adjust(state.membership.unread(), len(self._running))
         while turn := self._next():
             (self._repairs if turn.is_repair else self._others).remove(turn)
             self._running.add(turn)

@@ -133,6 +133,50 @@ def test_commands_that_a_lost_sequencer_never_sent_are_sent_by_the_next(
     assert stage.keeps_every_promise().figures["delivered"] == len(stage.all("booked")) == 1
 
 
+def test_a_controller_is_kept_although_its_commands_were_lost_with_the_sequencer(
+    tmp_path: Path, monkeypatch: Patch
+) -> None:
+    stage, reply = Stage(tmp_path, chain(not_before_s=30_000), policy=THREE), SimulatedStream.reply
+
+    def die_at_the_held_commands(stream: SimulatedStream, message: said.Message) -> None:
+        if isinstance(message, said.Fenced) and not stage.faults:
+            stage.strike("reboot", stage.leader(), for_s=600)
+        reply(stream, message)
+
+    monkeypatch.setattr(SimulatedStream, "reply", die_at_the_held_commands)
+    stage.until("booked")
+    stage.run(stage.plan("a").uplink_s - stage.now_s - 10)
+    with mock.patch.object(Uplinks, "send", autospec=True, side_effect=Uplinks.send) as send:
+        assert stage.until("shard_resumed", jobs=1)["kept"] == 1
+        stage.run(5)
+    commanded = {call.args[1] for call in send.call_args_list if isinstance(call.args[2], Execute)}
+    assert commanded >= {task.node for task in stage.plan("a").tasks}
+    assert stage.keeps_every_promise().figures["delivered"] == 1
+
+
+def test_inherited_jobs_are_commanded_no_faster_than_the_sequencer_reads(tmp_path: Path) -> None:
+    jobs = (chain(f"j{i}", lon=4 * i - 170, size_mb=50, not_before_s=3000) for i in range(70))
+    stage, reply, unread = Stage(tmp_path, *jobs, shape="dense", gap_s=5), SimulatedStream.reply, []
+    stage.run(900)
+    booked = len(stage.all("booked"))
+
+    def stop_reading(stream: SimulatedStream, message: said.Message) -> None:
+        if unread or isinstance(message, said.Log):
+            return unread.append((stream, message))
+        reply(stream, message)
+
+    with mock.patch.object(SimulatedStream, "reply", stop_reading):
+        stage.strike("reboot", stage.leader(), for_s=600)
+        stage.until("elected")
+    stage.run(60)
+    assert sum(isinstance(message, said.Deed) for _, message in unread) < 100
+    while len(stage.all("booked", revision=1)) < 2 * booked:
+        assert unread
+        reply(*unread[0])
+        del unread[0]
+        stage.run(1)
+
+
 def test_telemetry_that_went_to_a_lost_sequencer_reaches_the_controller(
     tmp_path: Path, monkeypatch: Patch
 ) -> None:

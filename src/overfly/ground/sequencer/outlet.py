@@ -21,12 +21,13 @@ class Outlet:
         self, host: Host, shards: Shards, uplinks: Uplinks, fence: OrderFence, jobs: LiveJobs
     ) -> None:
         self._host, self._shards, self._uplinks, self._fence, self._jobs = host, shards, uplinks, fence, jobs
-        self._last_fenced: Future[None] = Future()
-        self._last_fenced.resolve(None)
+        self._last_fenced = at_once = Future[None]()
+        at_once.resolve(None)
         for kind in get_args(said.Deed):
             shards.hear(kind, self._do)
         shards.hear(said.Fenced, self._put_behind_fence)
         shards.serve(said.AwaitDeeds, lambda _: self._last_fenced)
+        shards.serve(said.Echo, lambda _: at_once)
 
     def _put_behind_fence(self, fenced: said.Fenced) -> None:
         self._last_fenced = Future()

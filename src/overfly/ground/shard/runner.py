@@ -3,14 +3,12 @@
 An exception about one job costs that job alone: see `ground/bugs.py`, `JobController.survive`, and
 `sequencer/unfollowed.py` if the job has no controller.
 
-A job is *settled* if no write of it is under way, and all its deeds are known to have been done. When a stream ends,
-only the settled jobs keep their controllers. The others are inherited from the records, like those of a lost shard.
+A job is *settled* if no write of it is under way, and each of its deeds has been done or can be done again. When a
+stream ends, only those jobs keep their controllers. The others are inherited from the records, like a lost shard's.
 """
 
 from collections.abc import Callable, Iterable
 from functools import partial
-
-from msgspec.structs import replace
 
 from overfly.dtn.proofs import Warrantor
 from overfly.ground.bugs import Bug, RemoteBug
@@ -21,6 +19,7 @@ from overfly.ground.jobs import actions as act
 from overfly.ground.jobs import events
 from overfly.ground.jobs.controller import JobController, State
 from overfly.ground.records.schema import LiveJob
+from overfly.ground.shard.deeds import Deed, Deeds
 from overfly.ground.shard.dependents import Dependents
 from overfly.ground.shard.movable import MovableJobs
 from overfly.ground.stream import messages as said
@@ -30,10 +29,9 @@ from overfly.ground.uplink import CommandRouter
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.job import JobRecord
-from overfly.model.messages import Execute, Report, Telemetry
+from overfly.model.messages import Report, Telemetry
 from overfly.model.ports import ShardHost
 
-_DEEDS = (act.SendToSatellite, act.SendToStation, act.Log, act.LogFailure, act.IfStillLeading)
 _NOT_WRITING = (State.FOLLOWING, State.COLLECTING, State.PLANNING)
 
 
@@ -46,18 +44,15 @@ class JobRunner:
         self.controllers: dict[str, JobController] = {}
         self._movable = MovableJobs(handlers, self.controllers, self._log_error)
         self._dependents = Dependents()
-        self._warrantor = Warrantor(host.sealing_key, host.signing_key)
-        self._to_tell = InTurns(host, self._tell)
+        self._deeds = Deeds(router, Warrantor(host.sealing_key, host.signing_key))
+        self._to_tell = InTurns(host, self._tell, self._pause)
         self._endings: dict[str, Future[JobRecord]] = {}
         self._cancelled_by: dict[str, str] = {}
         self._repairs: dict[str, act.RequestPlan] = {}
         """What each job that waits for the planners has asked for."""
-        self._acted: dict[str, int] = {}
-        """The jobs with deeds that may not have been done, each with the round of its latest."""
-        self._round = 0
         self._put_off: list[Callable[[], None]] | None = []
         """The events that have come while there was no sequencer. It is None while there is one."""
-        self._to_catch_up = InTurns[Callable[[], None]](host, lambda handle: handle())
+        self._to_catch_up = InTurns[Callable[[], None]](host, lambda handle: handle(), self._pause)
         handlers.hear(said.Inherited, lambda job: self._add(job.record, job.live, is_logged=job.is_logged))
         handlers.hear(said.Begin, self._begin)
         handlers.hear(said.NodeChanged, lambda word: self.node_changed(word.node))
@@ -70,11 +65,10 @@ class JobRunner:
         handlers.serve(said.AskRepair, self._plan_request)
 
     async def await_deeds(self) -> None:
-        """Find out that the deeds so far have been done."""
-        if self._acted:
-            self._round = begun = self._round + 1
-            await self.link.ask(said.AwaitDeeds())
-            self._acted = {key: latest for key, latest in self._acted.items() if latest >= begun}
+        await self._deeds.confirm(self.link)
+
+    def _pause(self) -> Future[None] | None:
+        return self._deeds.pause(self.link)
 
     @property
     def has_begun(self) -> bool:
@@ -85,8 +79,7 @@ class JobRunner:
         self._put_off = self._put_off or []
         writing = (key for key, job in self.controllers.items() if job.state not in _NOT_WRITING)
         self._let_go(list(self._movable.held))
-        self.drop({*writing, *self._acted, *self._cancelled_by} & self.controllers.keys())
-        self._acted.clear()
+        self.drop({*writing, *self._deeds.unsettled(), *self._cancelled_by} & self.controllers.keys())
 
     def drop(self, keys: Iterable[str]) -> None:
         for key in keys:
@@ -102,6 +95,8 @@ class JobRunner:
             resumed = (key for key in self._dependents.jobs(outage.node) if key not in inherited)
             self.tell_in_turns(resumed, events.OutageAnnounced())
         put_off, self._put_off = self._put_off or [], None
+        for key, deed in self._deeds.take_repeats(self.controllers.keys() - inherited):
+            self._perform(self.controllers[key], deed)
         self.tell_in_turns(inherited, events.Started(is_inherited=True))
         self._to_catch_up.add(put_off)
 
@@ -197,24 +192,14 @@ class JobRunner:
 
     def _perform(self, controller: JobController, action: act.Action) -> None:
         key, spawn = controller.record.key, self._state.term.spawn
-        if isinstance(action, _DEEDS):
-            self._acted[key] = self._round
+        if isinstance(action, Deed):
+            self._deeds.send(self.link, key, action)
         match action:
             case act.SetTimer():
                 fire = partial(self.handle, controller, events.TimerFired(action.serial))
                 self._state.term.at(self._host, action.at_s, fire)
-            case act.SendToSatellite() | act.SendToStation() | act.Log():
-                self.link.send(self._deed(key, action))
-            case act.IfStillLeading():
-                self.link.send(said.Fenced(key, tuple(self._deed(key, fenced) for fenced in action.actions)))
             case act.LogFailure():
                 first_try_s = controller.record.submitted_s - controller.live.unseen_s
-                self.link.send(
-                    said.Log(
-                        "failure",
-                        {"kind": action.kind, "about": action.about, "jobs": [key], **action.fields},
-                    )
-                )
                 self.link.send(
                     said.SetBack(key, action.kind, tuple(action.about), first_try_s, self._host.now())
                 )
@@ -301,16 +286,3 @@ class JobRunner:
     async def _close(self, key: str) -> None:
         if (await self.link.ask(said.Close(key))).is_yes:
             self.drop([key])
-
-    def _deed(self, key: str, action: act.Action) -> said.Deed:
-        match action:
-            case act.SendToSatellite(satellite=satellite, telecommand=Execute() as execute):
-                command = self._warrantor.warranted(satellite, execute.command)
-                return said.Transmit(key, satellite, replace(execute, command=command), action.way)
-            case act.SendToSatellite():
-                return said.Transmit(key, action.satellite, action.telecommand, action.way)
-            case act.SendToStation():
-                return said.Tell(action.station, action.message)
-            case act.Log():
-                return said.Log(action.event, {"job": key, **action.fields})
-        raise TypeError(f"the sequencer cannot carry out {type(action).__name__}")

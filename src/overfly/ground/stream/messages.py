@@ -234,6 +234,10 @@ class AwaitDeeds(Request[None], frozen=True):
     """Is answered once all the deeds that came before it have been done."""
 
 
+class Echo(Request[None], frozen=True):
+    """Is answered as soon as it is read."""
+
+
 class SetBack(Message, frozen=True):
     """Says that the nodes in `about` have set a job back, by a cause that has struck since `from_s`."""
 

@@ -31,7 +31,6 @@ def test_a_call_ends_as_the_api_process_says_or_fails_if_it_is_stuck(monkeypatch
         assert revision is not None and await awaited(site.get("new")) == Entry("new", b"w", revision)
         with monkeypatch.context() as patch:
             patch.setattr(records_proxy, "TIMEOUT_WALL_S", 0.01)
-            patch.setattr(records_proxy, "BEAT_WALL_S", 60)
             unread = site.get("k")
             time.sleep(0.1)  # The site lags past its own timeout.
             assert await awaited(unread) == Entry("k", b"v", 7)
@@ -44,5 +43,28 @@ def test_a_call_ends_as_the_api_process_says_or_fails_if_it_is_stuck(monkeypatch
             with pytest.raises(EOFError):
                 await task
         near[1].close()
+
+    uvloop.run(scenario())
+
+
+def test_a_large_write_does_not_time_out_for_the_long_turns_of_its_own_site(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(records_proxy, "TIMEOUT_WALL_S", 0.05)
+
+    async def scenario() -> None:
+        near, far = [await asyncio.open_unix_connection(sock=end) for end in socket.socketpair()]
+        site = RecordsProxy(near)
+        running = asyncio.gather(
+            site.run(print), RecordsServer(far).run(MemoryRecords()), return_exceptions=True
+        )
+        written = site.commit({}, {"plans": bytes(1_000_000)})
+        while not written.done:
+            time.sleep(0.06)
+            await asyncio.sleep(0)
+        far[1].close()
+        await running
+        near[1].close()
+        assert written.result()
 
     uvloop.run(scenario())

@@ -7,7 +7,6 @@ without the other: the API process dies with the site, and the site crashes when
 
 import asyncio
 import itertools
-import time
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from typing import Any
@@ -19,7 +18,7 @@ from overfly.model import codec
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.ports import Entry, Records
-from overfly.model.timeouts import BEAT_WALL_S, POLL_WALL_S, RECORDS_WALL_S, SILENT_WALL_S
+from overfly.model.timeouts import RECORDS_WALL_S, SILENT_WALL_S
 
 TIMEOUT_WALL_S = RECORDS_WALL_S + SILENT_WALL_S
 """How long the site waits for its API process to answer a call on the job records.
@@ -27,6 +26,8 @@ TIMEOUT_WALL_S = RECORDS_WALL_S + SILENT_WALL_S
 It is longer than the API process waits for etcd. Its purpose is to make a leader whose API process is stuck notice
 that, and resign.
 """
+_LOOKS = 25
+"""That time is counted in so many steps. A large call takes many turns of the loop, which are long if the site lags."""
 
 _SIGNATURES: dict[str, tuple[Any, Any]] = {
     "get": (tuple[str], Entry | None),
@@ -99,18 +100,14 @@ class RecordsProxy:
         self._channel.send(call)
         return outcome
 
-    def _time_out(self, call_id: int, *, is_last: bool = False) -> asyncio.TimerHandle:
-        after_wall_s = BEAT_WALL_S if is_last else TIMEOUT_WALL_S
-        loop, due_wall_s = asyncio.get_running_loop(), time.monotonic() + after_wall_s
+    def _time_out(self, call_id: int, looks: int = _LOOKS) -> asyncio.TimerHandle:
+        return asyncio.get_running_loop().call_later(TIMEOUT_WALL_S / _LOOKS, self._look, call_id, looks - 1)
 
-        def expire() -> None:
-            if not is_last and time.monotonic() > due_wall_s + POLL_WALL_S:
-                # This process has lagged, so the answer may only be unread.
-                self._pending[call_id] = *self._pending[call_id][:2], self._time_out(call_id, is_last=True)
-            else:
-                self._settle(_Reply(call_id, Raw(), "this site's API process does not answer"))
-
-        return loop.call_later(after_wall_s, expire)
+    def _look(self, call_id: int, looks: int) -> None:
+        if looks:
+            self._pending[call_id] = *self._pending[call_id][:2], self._time_out(call_id, looks)
+        else:
+            self._settle(_Reply(call_id, Raw(), "this site's API process does not answer"))
 
     def _settle(self, reply: _Reply) -> None:
         if reply.mark:

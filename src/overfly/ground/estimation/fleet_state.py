@@ -163,6 +163,11 @@ class FleetState:
             down.pop(node, None)
         return down
 
+    def down_since_s(self, node: str) -> float | None:
+        """Return one node's entry in `down`."""
+        is_plain = not (self.fleet.is_station(node) or node in self.fleet.retired)
+        return (self.detector.down if is_plain else self.down()).get(node)
+
     def to_avoid(self) -> frozenset[str]:
         """Return the nodes that no new plan or route should rely on."""
         broken = (

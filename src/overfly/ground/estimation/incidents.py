@@ -148,7 +148,7 @@ class IncidentLog:
         case = max(outages, key=lambda case: case.until_s, default=None)
         outage, is_station = state.detector.latest_outage(node), state.fleet.is_station(node)
         first_boot_s = self._first_boot_s.get(node, -math.inf)
-        if (since_s := state.down().get(node)) is not None:
+        if (since_s := state.down_since_s(node)) is not None:
             if case is None or not case.spans(since_s, math.inf):
                 case = self._open_outage(node, since_s, heard_s)
             case.since_s = min(case.since_s, since_s)

@@ -21,6 +21,7 @@ from overfly.model.job import Answer
 from overfly.model.ports import Entry, sleep
 from overfly.model.principal import FIRST_OPERATOR, Principal, Quota
 from overfly.simulation.records import SiteRecords
+from overfly.simulation.terrestrial import Cut
 from overfly.simulation.timeline import NOMINAL_SPEED
 from tests.simulation.stage import STEP_S, Stage, chain
 
@@ -218,3 +219,29 @@ def test_a_site_keeps_nothing_of_a_term_that_has_ended(tmp_path: Path) -> None:
     gc.collect()
     assert leader() is None
     assert stage.world.machines[site].core.terms_ended == 1
+
+
+def test_a_starved_site_does_not_depose_a_sound_leader(tmp_path: Path) -> None:
+    stage = led(tmp_path)
+    slow = next(site for site in stage.world.fleet.sites if site != stage.leader())
+    term = stage.world.cluster.get(LEADER).revision
+    others = (site for site in stage.world.fleet.sites if site != slow)
+    stage.cut(
+        [slow], Cut(frozenset((other, slow) for other in others), spares_records=True), for_s=40 * WALL_S
+    )
+    for _ in range(5):
+        stage.world.machines[slow].stay_busy(7 * WALL_S)
+        stage.run(7.8 * WALL_S)
+    assert stage.world.cluster.get(LEADER).revision == term
+
+
+def test_a_winner_hears_the_plain_stations_before_its_term_begins(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage = led(tmp_path)
+    monkeypatch.setattr(Leader, "recover", lambda *_: Future())
+    stage.strike("reboot", old := stage.leader(), for_s=60 * WALL_S)
+    winner = stage.world.machines[next_winner(stage)].core
+    stage.run(WALL_S)
+    assert len(stage.world.fleet.stations) > len(stage.world.fleet.sites)
+    assert winner.membership.silent() == {old} and not winner.leads

@@ -16,6 +16,7 @@ touch with, both ways.
 - A site passes on the claim that it hears, so one that cannot hear the claimant itself still waits.
 - A site stands only if it reaches a majority. One that hears nobody would otherwise depose every leader.
 - Nor does it stand if its clock is wrong. It is then out of touch, but after a start its reach shows that too late.
+- Nor does it stand against another while it lags. A starved site would take its own stalls for the leader's silence.
 - A leader whose clock is set back resigns. Its timers would not fire, and it would plan for a time that has passed.
 - A site that has for some seconds reached more than the claimant takes over. Reach is bounded, so that settles.
 """
@@ -175,7 +176,7 @@ class Election:
         holder, seen = (entry.value.decode(), entry.revision) if entry else (self._fleet.sites[0], 0)
         may_stand = holder == name or self._has_lapsed(holder, seen) or self._outreached_term() == seen
         is_fit = 2 * self._membership.reach > len(self._fleet.sites) and not self._membership.has_wrong_clock
-        if not (may_stand and is_fit):
+        if not (may_stand and is_fit) or (holder != name and self._membership.has_just_woken):
             return
         term = await self._host.records.commit({LEADER: seen}, {LEADER: name.encode()})
         if term is not None:

@@ -360,7 +360,8 @@ class StationCore(Agent):
                 self.host.log("failure", kind="delivery_held_up", about=sorted(about), jobs=jobs)
 
     def send_heartbeat(self) -> None:
-        beat, leader = self.heartbeat(), self.membership.leader
+        """A plain station turns to the next leader early, so as to be connected and heard when its term begins."""
+        beat, leader = self.heartbeat(), self.membership.leader or self.membership.claimant
         if self.host.name in self.fleet.sites:
             stations = [
                 one.name for one in self.fleet.stations if not self.fleet.has_retired(one.name, beat.sent_s)

@@ -71,6 +71,7 @@ class Membership:
         self._started_s = host.now()
         self.lead: Heartbeat | None = None
         """The latest heartbeat of the latest leader."""
+        self._claimant, self._claimed_s = "", -math.inf
         self._led_s = self._served_since_s = self._term_since_s = -math.inf
         self._ticked_s = host.now()
         self.stand_in = StandIn(lambda: host.now() / host.speed)
@@ -114,6 +115,8 @@ class Membership:
         self._cannot_keep.pop(beat.station, None)
         if beat.cannot_keep and beat.station in self._sites:
             self._cannot_keep[beat.station] = beat.cannot_keep
+        if beat.claim and not beat.term:
+            self._claimant, self._claimed_s = beat.station, now_s
         if beat.term and (self.lead is None or beat.term >= self.lead.term or self.leader is None):
             if self.lead and self.leader == beat.station and beat.renews == self.lead.term:
                 self.lead = beat  # No try has been lost between the two terms.
@@ -251,6 +254,11 @@ class Membership:
     @property
     def leader(self) -> str | None:
         return self.lead.station if self.lead and self._is_recent(self._led_s) else None
+
+    @property
+    def claimant(self) -> str | None:
+        """The site that has won a term, and is still loading its jobs."""
+        return self._claimant if self._is_recent(self._claimed_s) else None
 
     def seat_of(self, key: str) -> Seat | None:
         """Return the seat of the shard that owns a key, if the leader has named it and its site is heard."""

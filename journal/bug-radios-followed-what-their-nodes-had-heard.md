@@ -29,3 +29,4 @@ It costs each node one `stat` in half a second. A contact that is open when its 
 It accepted an `orbit_changed` if the job had merely booked that satellite. A record does not have a plan's hops, so the event now lists what is `lost`.
 The check holds that against its own geometry: it must have been possible, and now be beyond a limit or within the margin that plans keep from it.
 Of 81 such events in 120 seeds, the first version of this rule refused one. That was a booked pass which was still legal, but whose opening had lost its last tick of ten seconds.
+A later seed had a crosslink trimmed 1.24 km short of its range. The margin that plans keep grows with the range, and the check's now does too.

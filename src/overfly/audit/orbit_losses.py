@@ -19,6 +19,7 @@ from overfly.model.almanac import FIRST_VERSION, FleetVersion
 from overfly.model.job import CAPTURE
 
 _CROSSLINK_MARGIN_KM = 1.2
+_RANGE_MARGIN_SHARE = 0.00023
 _SIGHT_MARGIN_KM = 0.2
 """A plan may keep this far from a limit, to allow for interpolation. So what comes closer may count as lost."""
 _TICK_S = 10
@@ -42,7 +43,8 @@ class OrbitLosses:
         if self._stations(lost):
             ticks = math.floor(lost.start_s / _TICK_S), math.ceil(lost.end_s / _TICK_S)
             needed_s = np.append(time_s, _TICK_S * np.array(ticks))
-        margin_km = _SIGHT_MARGIN_KM if lost.step or self._stations(lost) else _CROSSLINK_MARGIN_KM
+        crosslink_km = max(_CROSSLINK_MARGIN_KM, _RANGE_MARGIN_SHARE * self._fleet.crosslink.max_range_km)
+        margin_km = _SIGHT_MARGIN_KM if lost.step or self._stations(lost) else crosslink_km
         earlier = range(self._version.number - 1, FIRST_VERSION - 1, -1)
         return not (self._spare_km(lost, self._version.number, needed_s) >= margin_km).all() and any(
             (self._spare_km(lost, number, time_s) >= 0).all() for number in earlier

@@ -37,6 +37,11 @@ Five sites and two other hosts ran on loopback with TLS. Each could use one core
 
 The sites spent 375 s between them at ten times, which each host used to spend by itself. Each made three blocks at most, so with three cores a start should take as long as one block. That was not measured.
 
+## What went wrong
+
+On many machines, one of ten hosts never started its nodes. Its stack was lost, but a test shows a cause that fits. A start ends by cancelling the tasks that ask the sites.
+In Python 3.11, `asyncio.wait_for` loses a cancellation that comes just as the answer does, so such a task went on for ever. They now use `asyncio.timeout`.
+
 ## What is left
 
 - An order for next week has its blocks made by whichever process first needs them. Sites share those that they make, but not those of a host that only plans.

@@ -2,6 +2,8 @@
 
 import asyncio
 import os
+import select
+import socket
 from collections import Counter
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -11,13 +13,15 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from overfly.aio.frames import frame
 from overfly.contacts import plan
 from overfly.contacts.notices import COMMITTED
 from overfly.contacts.plan import ContactPlan, Span
 from overfly.contacts.tuning import Tuning
+from overfly.model import codec
 from overfly.model.almanac import Almanac, FleetVersion
 from overfly.runtime.shipping import fetcher, stock
-from overfly.runtime.shipping.depot import Depot
+from overfly.runtime.shipping.depot import Depot, InStock
 from overfly.runtime.shipping.fetcher import Fetcher
 from overfly.runtime.shipping.keeper import Keeper
 from overfly.runtime.shipping.publisher import NoticePublisher
@@ -174,3 +178,25 @@ async def test_a_new_version_is_mended_once_and_reaches_a_host_without_a_station
     assert (hosts.makers(), hosts.most_makings()) == ({"x"}, 1)
     for task in keeping:
         task.cancel()
+
+
+@with_hosts
+async def test_asking_ends_whenever_it_is_cancelled(hosts: Hosts) -> None:
+    """A host's start waits for that end, and the cancellation may come just as an answer does."""
+    for turns in range(8):
+        ours, theirs = socket.socketpair()
+        reader, writer = await asyncio.open_unix_connection(sock=ours)
+        call = partial(asyncio.sleep, 0, (reader, writer))
+        asking = asyncio.create_task(
+            fetcher._Site("x", lambda _, call=call: call(), Stock(hosts.plan("sky"))).ask()
+        )
+        while not select.select([theirs], [], [], 0)[0]:
+            await asyncio.sleep(0)
+        reader.feed_data(frame(codec.encode(InStock(True, 0, [], {}))))
+        for _ in range(turns):
+            await asyncio.sleep(0)
+        was_running = asking.cancel()
+        await asyncio.wait([asking])
+        writer.close()
+        theirs.close()
+        assert asking.cancelled() == was_running

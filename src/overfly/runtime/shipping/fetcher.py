@@ -74,7 +74,10 @@ class _Site:
         return b"".join(chunks)
 
     async def _receive(self, kind: type[M]) -> M:
-        message = await asyncio.wait_for(self._channel.receive(), STUCK_WALL_S) if self._channel else None
+        async with asyncio.timeout(
+            STUCK_WALL_S
+        ):  # `wait_for` loses a cancellation that comes with the answer.
+            message = await self._channel.receive() if self._channel else None
         if not isinstance(message, kind):
             raise ConnectionAbortedError
         return message

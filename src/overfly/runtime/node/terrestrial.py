@@ -231,7 +231,8 @@ class Terrestrial:
         if sender not in self._addresses:
             purpose = None
             with suppress(TimeoutError):
-                purpose = await asyncio.wait_for(read_frame(reader, _PURPOSE_BYTES), CALL_WALL_S)
+                async with asyncio.timeout(CALL_WALL_S):
+                    purpose = await read_frame(reader, _PURPOSE_BYTES)
             if purpose == CONTACTS and self.on_contacts:
                 return await self.on_contacts(sender, reader, writer)
             if not is_planning_host(sender):

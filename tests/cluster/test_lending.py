@@ -108,7 +108,7 @@ def test_hosts_that_only_plan_come_and_go_while_the_fleet_serves(tmp_path: Path)
         files = (path for name in NAMES for path in (hosts.bundles / "hosts" / name).rglob("*"))
         return {path: path.read_bytes() for path in files if path.is_file()}
 
-    with hosts_in(tmp_path) as hosts, on_two_cores():
+    with hosts_in(tmp_path) as hosts:
         hosts.init(SPEED, 0, "--planner", "first")
         hosts.start(*NAMES, "first")
         hosts.await_serving()

@@ -13,6 +13,7 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
+from overfly.contacts.plan import ContactPlan
 from overfly.model.errors import InputError, Refused
 from overfly.model.fleet_file import load_fleet
 from overfly.runtime.clock import MissionClock
@@ -506,7 +507,7 @@ def test_a_site_refuses_records_that_were_put_in_its_folder_while_its_host_ran(
     write_first_copy(records := records_in(tmp_path, bundle), {"job": b""})
     deployment = hosting._deploy(bundle, hosting.host_folders(tmp_path), [site := records.parent.name])
     with pytest.raises(InputError, match="names no cluster"):
-        process.NodeProcess(deployment, site, Mock()).run(Mock(), founding=False)
+        process.NodeProcess(deployment, site, ContactPlan(deployment.fleet)).run(Mock(), founding=False)
 
 
 def test_a_site_makes_no_database_until_it_has_named_its_folder(
@@ -522,7 +523,9 @@ def test_a_site_makes_no_database_until_it_has_named_its_folder(
     start_up_to_its_nodes(bundle.folder, data)
     deployment = hosting._deploy(bundle, hosting.host_folders(data), [folder.name])
     with pytest.raises(OSError, match="No space"):
-        process.NodeProcess(deployment, folder.name, Mock()).run(Mock(), founding=False)
+        process.NodeProcess(deployment, folder.name, ContactPlan(deployment.fleet)).run(
+            Mock(), founding=False
+        )
 
 
 def test_a_host_refuses_the_folder_of_a_fleet_on_one_machine(bundle: HostBundle, tmp_path: Path) -> None:

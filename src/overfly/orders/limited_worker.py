@@ -25,6 +25,7 @@ from typing import Any, NamedTuple
 import psutil
 
 from overfly.aio.rpc import BlockingChannel, Channel, Message
+from overfly.aio.waiting import in_time
 from overfly.model.errors import InputError, Unavailable
 from overfly.model.timeouts import CALL_WALL_S, HUNG_WALL_S
 from overfly.processes.spawn import spawn
@@ -95,7 +96,7 @@ class LimitedWorker:
             (process, channel), self._worker = self._worker, None
             try:
                 channel.send(request)
-                answer = await asyncio.wait_for(channel.receive(), HUNG_WALL_S)
+                answer = await in_time(channel.receive(), HUNG_WALL_S)
                 if answer is not None:
                     self._worker = process, channel
             except TimeoutError:

@@ -18,6 +18,7 @@ from typing import TypeVar
 import msgspec
 from shapely.errors import ShapelyError
 
+from overfly.aio.waiting import in_time
 from overfly.desk.catalogue.index import Index, Item, Listing, Search
 from overfly.desk.catalogue.sharing import shared_item
 from overfly.desk.desk import Desk
@@ -60,7 +61,7 @@ class CatalogueKeeper:
                 index = await self._catch_up()
             caught_up.set_result(index)
             with suppress(TimeoutError):
-                await asyncio.wait_for(self._is_wanted.wait(), SILENT_WALL_S)
+                await in_time(self._is_wanted.wait(), SILENT_WALL_S)
 
     async def complete_sketches(self) -> None:
         if (index := self._index) is not None:
@@ -115,7 +116,7 @@ class CatalogueKeeper:
                 return None
 
             async def read() -> Item | None:
-                return await asyncio.wait_for(self._ground.item(key), patience_wall_s)
+                return await in_time(self._ground.item(key), patience_wall_s)
 
             try:
                 item = await (

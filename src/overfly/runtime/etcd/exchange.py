@@ -19,6 +19,7 @@ from typing import Any
 import msgspec
 
 from overfly.aio.rpc import Channel, Message
+from overfly.aio.waiting import in_time
 from overfly.model.errors import Unavailable
 from overfly.model.timeouts import CALL_WALL_S, ROUND_WALL_S, SAMPLE_WALL_S, SILENT_WALL_S, STUCK_WALL_S
 from overfly.runtime.etcd.address import MemberAddress
@@ -102,7 +103,7 @@ class StatusExchange:
         parts = []
         with suppress(OSError, msgspec.DecodeError), closing(await self._call(site, bytes | bool)) as channel:
             channel.send(_AskRecords(remains))
-            while (part := await asyncio.wait_for(channel.receive(), STUCK_WALL_S)) and not self._cut(site):
+            while (part := await in_time(channel.receive(), STUCK_WALL_S)) and not self._cut(site):
                 if isinstance(part, bytes):
                     parts.append(part)
             if part == b"":

@@ -7,6 +7,7 @@ from contextlib import suppress
 from msgspec import Raw
 
 from overfly.aio.rpc import Channel, Message
+from overfly.aio.waiting import in_time
 from overfly.model import codec
 from overfly.model.plan import Proposal, Reservations
 from overfly.model.timeouts import HUNG_WALL_S
@@ -56,7 +57,7 @@ async def lend_one_worker(
     running = asyncio.create_task(pool.run(1))
     leader.send(Ready(0))
     with suppress(TimeoutError):
-        while command := await asyncio.wait_for(leader.receive(), HUNG_WALL_S):
+        while command := await in_time(leader.receive(), HUNG_WALL_S):
             if isinstance(command, _Solve):
                 pool.solve(pool, Solve(0, 0, "", True, command.request), answer)
             else:

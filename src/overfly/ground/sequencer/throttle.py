@@ -9,7 +9,7 @@ import math
 
 from overfly.ground.network.stations import Unread
 from overfly.model.ports import Clock
-from overfly.model.timeouts import BEAT_WALL_S, ROUND_WALL_S
+from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, ROUND_WALL_S
 
 FEWEST = 2
 """One repair and one new job may always be planned."""
@@ -26,7 +26,11 @@ class Throttle:
         if (beats := (now_s - self._adjusted_s) / (BEAT_WALL_S * speed)) < 1:
             return
         self._adjusted_s = now_s
-        if unread.reports_s > BEAT_WALL_S * speed or unread.telemetry_s > ROUND_WALL_S * speed:
+        # The inbox lets telemetry wait for the time of a call before it hurries, so only a longer wait shows overload.
+        if (
+            unread.reports_s > BEAT_WALL_S * speed
+            or unread.telemetry_s > (CALL_WALL_S + ROUND_WALL_S) * speed
+        ):
             self.most = max(FEWEST, min(self.most, running) / 2)
         else:
             self.most += beats

@@ -5,6 +5,7 @@ import json
 import math
 import socket
 import threading
+from datetime import UTC, datetime
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from types import SimpleNamespace
 from urllib.parse import unquote
@@ -23,7 +24,8 @@ from overfly.model.job import Quote
 from overfly.model.listing import Query
 from overfly.model.performance import Comparison
 from overfly.orders.areas import Tile
-from overfly.orders.recipes import job_over
+from overfly.orders.order import Order, Part
+from overfly.orders.recipes import DEFAULT_TERMS, job_over
 from overfly.runtime.node.operator_log import OPERATOR_LOG, OperatorLog
 from tests.fleets import EXAMPLES
 
@@ -170,6 +172,17 @@ def test_a_download_is_verified_and_stays_in_its_folder(site, tmp_path):
     assert unquote(json.loads(item.read_text())["assets"]["product"]["href"]) == f"./{product.name}"
     assert site.seen[-3][1] == "/v1/jobs/%2E%2E%2Fk/product"
     assert site.ranges == []
+
+
+@pytest.mark.parametrize("command", [("download", "o", "--out"), ("wait", "o", "--download")])
+def test_a_removed_part_is_named_and_keeps_no_other_from_being_downloaded(site, tmp_path, command):
+    now, parts = datetime.now(UTC), tuple(Part(key, "delivered", (0, 0, 1, 1), 1) for key in "ab")
+    order = Order("o", "delivered", "ada", "mosaic", DEFAULT_TERMS, "f", now, now, parts, 1, ended=now)
+    site.script += [(200, msgspec.json.encode(order)), DELIVERED, (410, {"reason": "it was deleted"})]
+    site.script += [DELIVERED, (200, b"pixels"), *EXTRAS]
+    result = overfly("orders", *command, tmp_path / "new")
+    assert result.exit_code == 0 and "a: it was deleted" in result.stderr
+    assert {path.name[0] for path in (tmp_path / "new").iterdir()} == {"b"}
 
 
 @pytest.mark.parametrize(

@@ -4,6 +4,7 @@ import math
 import shlex
 import sys
 from collections import Counter
+from collections.abc import Iterable
 from itertools import islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -17,7 +18,7 @@ from overfly.cli.jobs import Download, Timeout, read_json
 from overfly.cli.options import AsJson
 from overfly.cli.output import printable, show
 from overfly.cli.times import date_text
-from overfly.model.errors import InputError
+from overfly.model.errors import Gone, InputError
 from overfly.orders.order import Order, OrderQuote, Part, PartQuote
 
 if TYPE_CHECKING:
@@ -92,8 +93,19 @@ def download(
 ) -> None:
     """Fetch the parts that have been delivered so far."""
     with address.connect() as client:
-        products = [str(files.product) for files in client.download_order(key, out)]
-    show({"key": key, "products": products}, "\n".join(products) or "No part has been delivered.", as_json)
+        products = list(_download(client, client.order_status(key).parts, out).values())
+    show({"key": key, "products": products}, "\n".join(products) or "No part has a product.", as_json)
+
+
+def _download(client: "Client", parts: Iterable[Part], folder: Path) -> dict[str, str]:
+    """Download the delivered parts, and name those that have been removed. Return the files, by their jobs' keys."""
+    products = {}
+    for key, result in client.download_parts(parts, folder).items():
+        if isinstance(result, Gone):
+            print(printable(f"overfly: {key}: {result}"), file=sys.stderr)
+        else:
+            products[key] = str(result.product)
+    return products
 
 
 def cancel(address: FleetAddress, key: Key, as_json: AsJson = False) -> None:
@@ -128,15 +140,15 @@ def rule_in(every: str) -> str:
 
 def follow(client: "Client", key: str, folder: Path | None, timeout_s: float | None, as_json: bool) -> None:
     """Wait for an order, and download each part into `folder` as it arrives."""
-    shown, products = "", dict[str, str]()
+    shown, products, done = "", dict[str, str](), set[str]()
 
     def on_status(order: Order) -> None:
         nonlocal shown
         if not order.ended and _order_line(order) != shown:
             print(shown := _order_line(order), file=sys.stderr)
-        for part in order.parts:
-            if folder is not None and part.status == "delivered" and part.job not in products:
-                products[part.job] = str(client.download(part.job, folder).product)
+        if folder is not None:
+            products.update(_download(client, (it for it in order.parts if it.job not in done), folder))
+            done.update(it.job for it in order.parts if it.status == "delivered")
 
     order = client.wait_for_order(
         key, timeout_s=math.inf if timeout_s is None else timeout_s, on_status=on_status

@@ -15,9 +15,18 @@ from msgspec.structs import asdict
 
 from overfly.client.connection import AnyPath, decoded, query_string, segment_of
 from overfly.client.products import Files, ProductCalls
-from overfly.model.errors import InputError, NoAnswer
+from overfly.model.errors import Gone, InputError, NoAnswer
 from overfly.model.timeouts import HUNG_WALL_S
-from overfly.orders.order import MAX_PER_PAGE, SIDECARS, AreaFile, Order, OrderPage, OrderQuote, StandingOrder
+from overfly.orders.order import (
+    MAX_PER_PAGE,
+    SIDECARS,
+    AreaFile,
+    Order,
+    OrderPage,
+    OrderQuote,
+    Part,
+    StandingOrder,
+)
 from overfly.orders.recipes import DEFAULT_TERMS, Terms, new_key
 from overfly.orders.webhook import Destinations, Subject, Webhook, WebhookRequest
 
@@ -89,10 +98,22 @@ class OrderCalls(ProductCalls):
         return self._wait(Order, _at(_ORDERS, key), timeout_s, poll_s, on_status)
 
     def download_order(self, key: str, folder: AnyPath) -> list[Files]:
-        """Download the parts that have been delivered so far. A product that the folder has is not fetched again."""
-        return [
-            self.download(it.job, folder) for it in self.order_status(key).parts if it.status == "delivered"
-        ]
+        """Download the parts that have been delivered so far, but for those that were deleted or have expired.
+
+        A product that the folder has is not fetched again.
+        """
+        results = self.download_parts(self.order_status(key).parts, folder).values()
+        return [files for files in results if not isinstance(files, Gone)]
+
+    def download_parts(self, parts: Iterable[Part], folder: AnyPath) -> dict[str, Files | Gone]:
+        """Download the delivered ones of `parts`. Return each one's files, or why it has none, by its job's key."""
+        results = dict[str, Files | Gone]()
+        for key in (part.job for part in parts if part.status == "delivered"):
+            try:
+                results[key] = self.download(key, folder)
+            except Gone as gone:
+                results[key] = gone
+        return results
 
     def cancel_order(self, key: str) -> Order:
         """Cancel every part that has not ended. Raises `Refused` if the order has already ended in another way."""

@@ -36,7 +36,7 @@ def test_a_team_finds_and_opens_its_own_products_at_every_site_and_nobody_elses(
         ada, headers = connect(data, token), {"Authorization": f"Bearer {token}"}
         mate = connect(data, operator.add_token(Principal("eve", "analyst", team="ports")))
         bob = connect(data, operator.add_token(Principal("bob", "analyst")))
-        assert [holder.quota.jobs for holder in operator.token_holders()] == [3, 100, 3]
+        assert [holder.quota.jobs for holder in operator.token_holders()] == [3, 10_000, 3]
         ours = {"rotterdam / <b>": PORTS.geoms[0], "singapore": PORTS.geoms[1], "fiji": FIJI}
         for client, (key, area) in zip(
             (ada, mate, mate, bob), [*ours.items(), ("bobs", PORTS.geoms[0])], strict=True

@@ -1,6 +1,7 @@
 """Both APIs of one running fleet: as a STAPI client would use them, and as schemathesis abuses them."""
 
 import json
+import os
 import re
 import subprocess
 import sys
@@ -10,6 +11,8 @@ from pathlib import Path
 import httpx
 import pytest
 
+from overfly.model.batch import JSON_LINES
+from overfly.model.cloud_forecast import GRIB
 from tests.cluster.fleets import events, eventually, overfly, three_site_fleet
 from tests.fleets import EXAMPLES
 
@@ -105,6 +108,10 @@ def test_the_pages_need_nothing_from_outside_and_schemathesis_finds_no_error(
     (tmp_path / "schemathesis.toml").write_text(
         '[checks.not_a_server_error]\nexpected-statuses = ["2xx", "3xx", "4xx", "503"]\n'
     )
+    (tmp_path / "hooks.py").write_text(
+        f"import schemathesis\nschemathesis.serializer.alias({[JSON_LINES, GRIB]}, 'application/json')\n"
+    )
+    hooked = os.environ | {"SCHEMATHESIS_HOOKS": "hooks"}
     checks = "not_a_server_error,status_code_conformance,response_schema_conformance"
     for page, description in (
         ("/docs", "/openapi.json"),
@@ -120,5 +127,5 @@ def test_the_pages_need_nothing_from_outside_and_schemathesis_finds_no_error(
             *("--suppress-health-check", "all", "--request-timeout", "60"),
             *("--exclude-path", "/v1/changes"),  # it never ends
         ]
-        run = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+        run = subprocess.run(command, cwd=tmp_path, env=hooked, capture_output=True, text=True)
         assert run.returncode == 0, run.stdout + run.stderr

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import pytest
 
-from overfly.ground.records.schema import LEADER
+from overfly.ground.records.schema import BATCH, LEADER
 from overfly.ground.records.writer import Deposed, FencedWriter
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future, spawn
@@ -51,8 +51,8 @@ def test_writes_that_gather_during_one_commit_go_together_in_the_next() -> None:
     assert not a.done
     records.commits[0].outcome.resolve(8)
     assert a.result() == "written" and not b.done
-    assert [commit.keys for commit in records.commits] == [["job/a"], ["job/b", "job/c"]]
-    assert all(commit.expect == {LEADER: TERM} for commit in records.commits)
+    assert [commit.keys for commit in records.commits] == [["job/a", BATCH], ["job/b", "job/c", BATCH]]
+    assert [commit.expect for commit in records.commits] == [{LEADER: TERM}, {LEADER: TERM, BATCH: 8}]
 
 
 def test_a_commit_stays_within_its_limit_of_keys_however_many_jobs_each_write_has() -> None:
@@ -65,7 +65,7 @@ def test_a_commit_stays_within_its_limit_of_keys_however_many_jobs_each_write_ha
         spawn(writer.save(*jobs))
     for commit in records.commits:
         commit.outcome.resolve(8)
-    assert [len(commit.keys) for commit in records.commits] == [800, 1600, 1600, 1600, 1600]
+    assert [len(commit.keys) for commit in records.commits] == [801, 1601, 1601, 1601, 1601]
 
 
 @pytest.mark.parametrize("why", ["another site leads", "no answer"])

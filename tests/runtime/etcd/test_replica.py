@@ -19,6 +19,11 @@ class Log:
         self.barriers: asyncio.Queue[asyncio.Future[int]] = asyncio.Queue()
         self.commits: asyncio.Queue[bytes] = asyncio.Queue()
         self.roll_call: int | None = None
+        self.led_term = 1
+
+    async def until_led_after(self, term: int) -> None:
+        while self.led_term <= term:
+            await asyncio.sleep(0.01)
 
     async def highest(self, _: int) -> int | None:
         return self.roll_call
@@ -107,3 +112,48 @@ def test_reads_alone_leave_commits_at_which_the_log_can_be_cut_short(monkeypatch
         assert not await read() and log.barriers.empty()
 
     play(scenario)
+
+
+def test_a_barrier_that_was_lost_with_etcds_leader_goes_to_the_next() -> None:
+    async def scenario(log: Log, read: Any) -> None:
+        reading = read()
+        await log.barriers.get()
+        log.led_term += 1
+        (await log.barriers.get()).set_result(1)
+        assert not await reading
+
+    play(scenario)
+
+
+class LosingLog(Log):
+    """Its leader is paused just as it gets the first commit, and another is elected."""
+
+    late: bytes = b""
+
+    async def append(self, commit: bytes, timeout_s: float) -> None:
+        if not self.late:
+            self.late, self.led_term = commit, 2
+            await asyncio.Future()
+        await super().append(commit, timeout_s)
+
+
+@pytest.mark.parametrize(("expect", "is_repeated"), [({"a": 2}, True), ({"b": 0}, False), ({}, False)])
+def test_a_commit_goes_to_the_next_leader_only_if_it_cannot_hold_twice(
+    expect: dict[str, int], is_repeated: bool
+) -> None:
+    async def scenario() -> None:
+        log: Any = LosingLog()
+        replica = Replica(log, log, State(Snapshot().changed_to({"a": b""}, 1)))
+        following = asyncio.create_task(replica.follow())
+        commit = encode_commit(expect, {"a": b"old", "b": b""}, ())
+        if is_repeated:
+            assert await replica.commit(commit, 60) == 3
+            await replica.commit(encode_commit({}, {"a": b"new"}, ()), 60)
+            assert await replica.commit(log.late, 60) is None
+        else:
+            with pytest.raises(Unavailable):
+                await replica.commit(commit, 0.5)
+        assert replica.state.get("a").value == (b"new" if is_repeated else b"")
+        following.cancel()
+
+    asyncio.run(scenario())

@@ -10,6 +10,7 @@
     flight       what the batteries and cameras have done for plans that are gone: see `resources/flight.py`.
     hearings     when the latest leaders began to listen for overdue jobs' products: see `sequencer/hearings.py`.
     seats        where the shards of a term run: see `sequencer/seats.py`.
+    batch        nothing. Its revision is that of the leader's latest batch of writes: see `writer.py`.
     job.archive  the head: the era of the records, how many segments the archive has, and what has expired.
     job.deleted/KEY the tombstone of a deleted product, until it is archived: see `removals.py`.
     expiry       for how long products and jobs are kept: see `model/expiry.py`.
@@ -55,6 +56,7 @@ LEARNED = "learned"
 FLIGHT = "flight"
 HEARINGS = "hearings"
 SEATS = "seats"
+BATCH = "batch"
 TAKEN_IN = "taken-in/"
 VERSION = "fleet/"
 CANCELLED = "cancelled-links"

@@ -6,7 +6,7 @@ another has taken over, whatever it believes.
 
 Writes reach the records in the order in which they were asked for, and all writes after a failed one fail too.
 Otherwise a plan could be stored without the earlier repair that freed its resources. Writes that queue up during one
-commit are batched into the next.
+commit are batched into the next. Each batch expects the one before it, so the records can safely try it twice.
 """
 
 from collections import deque
@@ -14,6 +14,7 @@ from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
 from overfly.ground.records.schema import (
+    BATCH,
     HISTORY,
     JOB,
     LEADER,
@@ -63,6 +64,7 @@ class FencedWriter:
         self._queue: deque[tuple[_Write, Future[None]]] = deque()
         self._writing = False
         self._deposed = False
+        self._last_batch: dict[str, int] = {}
         self._trail_counts = dict.fromkeys(TOPICS, 0)
         self.legacy: Callable[[], dict[str, bytes]] = dict
         """Returns the entries that keep what outlasts a plan. They are written with each plan's end or replacement."""
@@ -169,7 +171,9 @@ class FencedWriter:
             delete = tuple(key for key, value in latest.items() if value is None)
             try:
                 if not self._deposed:
-                    await self._commit(put, delete, dict(pair for w, _ in batch for pair in w.expect.items()))
+                    expect = dict(pair for write, _ in batch for pair in write.expect.items())
+                    revision = await self._commit(put | {BATCH: b""}, delete, expect | self._last_batch)
+                    self._last_batch = {BATCH: revision}
             except Deposed:
                 self._deposed = True
             for _, written in batch:
@@ -190,9 +194,7 @@ class FencedWriter:
             batch.append(self._queue.popleft())
         return batch
 
-    async def _commit(
-        self, put: dict[str, bytes], delete: tuple[str, ...], expect: Mapping[str, int]
-    ) -> None:
+    async def _commit(self, put: dict[str, bytes], delete: tuple[str, ...], expect: Mapping[str, int]) -> int:
         try:
             revision = await self._records.commit({LEADER: self.term, **expect}, put, delete)
         except Unavailable as error:
@@ -200,3 +202,4 @@ class FencedWriter:
             raise Deposed from error
         if revision is None:
             raise Deposed
+        return revision

@@ -5,7 +5,7 @@ Importing this module loads gRPC, which does not survive a fork. Import it only 
 
 import asyncio
 from collections.abc import AsyncIterator, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -13,7 +13,7 @@ import grpc
 from aetcd import rpc
 
 from overfly.model.errors import Unavailable
-from overfly.model.timeouts import SILENT_WALL_S
+from overfly.model.timeouts import POLL_WALL_S, SILENT_WALL_S
 from overfly.runtime.etcd.labels import CLIENT, LOG_KEY, label_of, peer_url, site_tag, socket_name
 from overfly.runtime.etcd.rules import Change, MemberEntry
 
@@ -44,6 +44,8 @@ class Client:
         self._watch = stubs.WatchStub(self._channel)
         self._cluster = stubs.ClusterStub(self._channel)
         self._maintenance = stubs.MaintenanceStub(self._channel)
+        self.led_term = 0
+        """The latest of Raft's terms in which the local member has been seen to have a leader."""
 
     async def close(self) -> None:
         await self._channel.close()
@@ -99,7 +101,15 @@ class Client:
         etcd answers only once it has caught up with the log.
         """
         reply = await _call(self._maintenance.Status, rpc.StatusRequest(), timeout_s)
+        if reply.leader:
+            self.led_term = max(self.led_term, reply.raftTerm)
         return reply.isLearner, reply.leader == reply.header.member_id
+
+    async def until_led_after(self, term: int) -> None:
+        while self.led_term <= term:
+            await asyncio.sleep(2 * POLL_WALL_S)
+            with suppress(Unavailable):
+                await self.role()
 
     async def members(self) -> tuple[MemberEntry, ...]:
         """Return etcd's current members. An entry in the log comes first, so that the list is not stale."""

@@ -3,19 +3,27 @@
 A read first passes a *barrier*, and waits until every commit before that has been applied. While all sites answer, the
 barrier is a roll call (`roll_call.py`). Otherwise it is an entry in Raft's log that changes nothing. So reads are
 linearizable just as writes are, and no answer comes from a disk. All reads that wait share the next barrier.
+
+etcd loses, without a word, what it has passed to a leader that then fails. So a barrier is proposed again to the next
+leader, and so is a commit that cannot take effect twice. Another site's failure would otherwise time out the calls.
 """
 
 import asyncio
 import itertools
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from collections.abc import AsyncIterator, Callable, Coroutine
+from contextlib import asynccontextmanager, suppress
+from functools import partial
+from typing import Any, TypeVar
 
 from overfly.model.errors import Unavailable
-from overfly.model.timeouts import RECORDS_WALL_S, REST_WALL_S
+from overfly.model.timeouts import RECORDS_WALL_S, REST_WALL_S, SAMPLE_WALL_S
 from overfly.runtime.etcd.checksums import Damaged, checksum_of
 from overfly.runtime.etcd.client import Client
 from overfly.runtime.etcd.roll_call import RollCall
-from overfly.runtime.etcd.state import State, encode_commit
+from overfly.runtime.etcd.state import State, encode_commit, twin_of
+
+_Answer = TypeVar("_Answer")
+_Proposal = Callable[[], Coroutine[Any, Any, _Answer]]
 
 BARRIERS_PER_COMMIT = 500
 """One barrier in so many of those in the log is an empty commit, since the log can be cut short only at a commit."""
@@ -74,7 +82,8 @@ class Replica:
                 if (highest := await self._roll_call.highest(self.state.progress.generation)) is not None:
                     await self._reach(highest)
                 elif next(self._numbers) % BARRIERS_PER_COMMIT:
-                    await self._reach(await self._client.agreed_revision(RECORDS_WALL_S))
+                    agree = partial(self._client.agreed_revision, RECORDS_WALL_S)
+                    await self._reach(await self._propose(agree, again=agree))
                 else:
                     await self.commit(encode_commit({}, {}, ()), RECORDS_WALL_S)
         except Unavailable as failure:
@@ -95,15 +104,45 @@ class Replica:
 
         Return None if it was rejected because a key did not have the revision that the commit expected.
         """
-        name = checksum_of(commit)
         outcome: asyncio.Future[int | None] = asyncio.Future()
-        self._outcomes[name] = outcome
+        names: list[bytes] = []
+
+        async def append(encoded: bytes | None) -> int | None:
+            if encoded:
+                names.append(checksum_of(encoded))
+                self._outcomes[names[-1]] = outcome
+                await self._client.append(encoded, timeout_s)
+            return await asyncio.shield(outcome)
+
         try:
             async with _within(timeout_s):
-                await self._client.append(commit, timeout_s)
-                return await outcome
+                revision = await self._propose(partial(append, commit), again=lambda: append(twin_of(commit)))
         finally:
-            del self._outcomes[name]
+            for name in names:
+                del self._outcomes[name]
+        if revision is None and len(names) > 1:
+            raise Unavailable("a commit was rejected, but its twin may yet hold")
+        return revision
+
+    async def _propose(self, first: _Proposal[_Answer], again: _Proposal[_Answer]) -> _Answer:
+        """Return the answer to `first`, or to `again` if etcd gets another leader before that."""
+
+        async def repeat(term: int) -> _Answer:
+            while True:
+                await asyncio.sleep(SAMPLE_WALL_S)
+                await self._client.until_led_after(term)
+                term = self._client.led_term
+                with suppress(Unavailable):
+                    return await again()
+
+        tries = [asyncio.create_task(first()), asyncio.create_task(repeat(self._client.led_term))]
+        try:
+            await asyncio.wait(tries, return_when=asyncio.FIRST_COMPLETED)
+            return next(one for one in tries if one.done()).result()
+        finally:
+            for one in tries:
+                one.cancel()
+                one.add_done_callback(lambda ended: ended.cancelled() or ended.exception())
 
 
 @asynccontextmanager

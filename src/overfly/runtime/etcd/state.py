@@ -35,6 +35,16 @@ def encode_commit(expect: Mapping[str, int], put: Mapping[str, bytes], delete: S
     return with_checksum(codec.encode(commit))
 
 
+def twin_of(encoded: bytes) -> bytes | None:
+    """Return a commit with the same effect, if only one of the two can ever hold.
+
+    That is so if it writes a key whose revision it expects, since a key never gets a revision back.
+    """
+    commit = codec.decode(verified(encoded, "a commit to the job records"), _Commit)
+    holds_once = any(commit.expect.get(key) for key in commit.put)
+    return encode_commit(commit.expect, commit.put, commit.delete) if holds_once else None
+
+
 class Progress(Extensible, frozen=True):
     """How far the records in memory have got in applying etcd's log of commits."""
 

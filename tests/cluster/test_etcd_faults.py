@@ -179,17 +179,3 @@ def test_etcd_dies_with_its_site(tmp_path: Path) -> None:
         site.kill()
         site.wait()
         wait_until(lambda: not is_alive(etcd), "etcd to die")
-
-
-def test_a_starved_site_hands_over_the_lead_of_etcd(five: Sites) -> None:
-    def has_handed_over() -> bool:
-        leader = five.leader(five.names)
-        for _ in range(8):
-            five.signal(leader, signal.SIGSTOP)
-            time.sleep(0.4)
-            five.signal(leader, signal.SIGCONT)
-            time.sleep(0.1)
-        return bool(five.events(leader, "etcd_handing_over")) and five.leader(five.names) != leader
-
-    wait_until(has_handed_over, "a starved leader to hand over")
-    five.check()

@@ -45,7 +45,6 @@ from overfly.runtime.etcd.replica import Replica
 from overfly.runtime.etcd.roll_call import Applied
 from overfly.runtime.etcd.rules import MemberEntry, MemberStatus, Phase, Position, Statuses
 from overfly.runtime.etcd.scrubber import in_thread
-from overfly.runtime.etcd.starvation import Starvation
 from overfly.runtime.etcd.state import Progress, Snapshot
 from overfly.runtime.etcd.witnesses import Witnesses
 from overfly.security.identity import Identity
@@ -143,7 +142,6 @@ class Member:
         self._incarnation: Incarnation | None = None
         self._etcd: EtcdProcess | None = None
         self._doubtful_for_s, self._may_hand_over_s = DOUBTFUL_FOR_S, 0.0
-        self._starvation = Starvation()
         self._tries: Counter[str] = Counter()
         """How often this site has added a learner for each other one, since it last promoted one."""
         self._sockets = make_socket_folder()
@@ -491,8 +489,7 @@ class Member:
                 self._doubtful_for_s *= 2 if outlook == "doubtful" else 1
                 return
             for _ in range(STEADY_WATCH_STEPS):
-                await self._starvation.sleep()
-                self._status = replace(self._status, starved=self._starvation.is_starved)
+                await asyncio.sleep(SAMPLE_WALL_S)
                 if not (etcd.running and rules.is_steady(self._statuses, len(self._sites))):
                     break
         await self._report_death(etcd)
@@ -530,8 +527,6 @@ class Member:
             # A change can fail, say if a learner has fallen behind again. The next check retries it.
             with suppress(Unavailable):
                 await self._mend(client, members)
-                if rules.is_starved_alone(self._me.name, self._statuses, len(self._sites)):
-                    await self._hand_over(client, members)
                 await incarnation.compact([member.label for member in self._status.members if member.learner])
 
     async def _mend(self, client: Client, members: tuple[MemberEntry, ...]) -> None:
@@ -560,13 +555,11 @@ class Member:
                 await self._hand_over(client, members)
 
     async def _hand_over(self, client: Client, members: tuple[MemberEntry, ...]) -> None:
-        """Transfer etcd's leadership to another member, which is not starved if that can be helped.
+        """Transfer etcd's leadership to another member, after a joining site could not use this leader's database.
 
-        One cause is that a joining site could not use this leader's database. That may be damaged, and every joining
-        site is sent the leader's.
+        That database may be damaged, and every joining site is sent the leader's.
         """
-        quorate = [status for status in self._exchange.statuses.values() if status.quorate]
-        running = {status.label for status in [one for one in quorate if not one.starved] or quorate}
+        running = {status.label for status in self._exchange.statuses.values() if status.quorate}
         successors = [member for member in members if member.label in running]
         if successors and time.monotonic() > self._may_hand_over_s:
             self._may_hand_over_s = time.monotonic() + HAND_OVER_EVERY_S

@@ -129,8 +129,6 @@ class MemberStatus(Extensible, frozen=True):
     """That copy's `Lineage.since`."""
     unwitnessed: bool = False
     """Whether the site has neither served nor heard a plain station since it started, though the fleet has one."""
-    starved: bool = False
-    """Whether the site has lately had little processor time: see `starvation.py`."""
 
 
 Statuses = Mapping[str, MemberStatus]
@@ -264,12 +262,6 @@ def is_steady(statuses: Statuses, sites: int) -> bool:
         status.quorate and {member.label for member in status.members} == labels
         for status in statuses.values()
     )
-
-
-def is_starved_alone(me: str, statuses: Statuses, sites: int) -> bool:
-    """Return whether this site is starved, while a majority is well."""
-    well = sum(status.quorate and not status.starved for status in statuses.values())
-    return statuses[me].starved and 2 * well > sites
 
 
 def outlook(me: str, statuses: Statuses, sites: int) -> Literal["fine", "doubtful", "hopeless"]:

@@ -2,12 +2,14 @@
 
 import asyncio
 from collections.abc import AsyncIterator
+from pathlib import Path
 from typing import Any
 
 import pytest
 
 from overfly.model.errors import Unavailable
 from overfly.runtime.etcd import replica as module
+from overfly.runtime.etcd.client import Client
 from overfly.runtime.etcd.replica import Replica
 from overfly.runtime.etcd.state import Snapshot, State, encode_commit
 
@@ -157,3 +159,19 @@ def test_a_commit_goes_to_the_next_leader_only_if_it_cannot_hold_twice(
         following.cancel()
 
     asyncio.run(scenario())
+
+
+def test_all_who_wait_for_the_next_leader_share_one_look_at_etcd(tmp_path: Path) -> None:
+    async def count_looks() -> int:
+        client, looks = Client(tmp_path, ()), []
+
+        async def role() -> None:
+            looks.append(client.led_term)
+            client.led_term = 1
+
+        client.role = role
+        await asyncio.gather(*(client.until_led_after(0) for _ in range(100)))
+        await client.close()
+        return len(looks)
+
+    assert asyncio.run(count_looks()) == 1

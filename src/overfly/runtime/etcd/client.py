@@ -46,6 +46,7 @@ class Client:
         self._maintenance = stubs.MaintenanceStub(self._channel)
         self.led_term = 0
         """The latest of Raft's terms in which the local member has been seen to have a leader."""
+        self._look_s = 0.0
 
     async def close(self) -> None:
         await self._channel.close()
@@ -106,10 +107,14 @@ class Client:
         return reply.isLearner, reply.leader == reply.header.member_id
 
     async def until_led_after(self, term: int) -> None:
+        """Return once there is a leader of a later term. Hundreds may wait for that, so they share their looks."""
+        loop, gap_wall_s = asyncio.get_running_loop(), 2 * POLL_WALL_S
         while self.led_term <= term:
-            await asyncio.sleep(2 * POLL_WALL_S)
-            with suppress(Unavailable):
-                await self.role()
+            await asyncio.sleep(gap_wall_s)
+            if self.led_term <= term and loop.time() >= self._look_s:
+                self._look_s = loop.time() + gap_wall_s
+                with suppress(Unavailable):
+                    await self.role()
 
     async def members(self) -> tuple[MemberEntry, ...]:
         """Return etcd's current members. An entry in the log comes first, so that the list is not stale."""

@@ -2,7 +2,7 @@
 
 On 4,800 real satellites the leader's six planner workers were 67 to 98% busy while those of the other four sites
 slept, and admission took 605 mission seconds at p95 (`many-machines.md`). So a leader now borrows workers.
-`runtime/node/lending.py` has the rules.
+[Hosts that only plan](hosts-that-only-plan.md) tells how that was rebuilt.
 
 ## The choice
 

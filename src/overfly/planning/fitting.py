@@ -38,6 +38,9 @@ class Fitter:
         self.weather = Forecast(fleet)
         self._search = Search(sky, self.weather, self._router)
 
+    def prepare(self, now_s: float) -> None:
+        self._forecaster.prices(now_s)
+
     def plan(self, request: PlanRequest, *, is_eager: bool = False) -> Plan | Refusal:
         """Plan the job on exactly the terms of `request`. `is_eager` is as in `Problem`."""
         graph, progress = self._graph(request), request.progress

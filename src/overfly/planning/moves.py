@@ -75,6 +75,9 @@ class Proposer:
         self._patience = Patience(fleet, self._planner.sky, self.ledger)
         self.foresee(self._forecast)
 
+    def prepare(self, now_s: float) -> None:
+        self._planner.prepare(now_s)
+
     def foresee(self, forecast: CloudForecast | None) -> None:
         self._forecast = forecast
         self._planner.weather.take(forecast)

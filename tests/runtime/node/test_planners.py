@@ -52,6 +52,9 @@ class EchoPlanner(dict[str, bytes]):
     def foresee(self, forecast: object) -> None:
         pass
 
+    def prepare(self, now_s: float) -> None:
+        self["prepared"] = f"for {now_s:.0f}".encode()
+
     def propose(self, request: PlanRequest) -> Proposal:
         if request.job.key == "killed":
             os.kill(os.getpid(), signal.SIGKILL)
@@ -150,6 +153,16 @@ def test_frozen_workers_are_replaced_and_their_requests_answered() -> None:
         assert [(await awaited(answer)).answer for answer in answers] == [saying("a")] * 3
 
     with_pool(3, scenario)
+
+
+def test_an_idle_worker_is_kept_ready_for_the_present() -> None:
+    async def scenario(pool: PlannerPool) -> None:
+        keeping = asyncio.create_task(pool.keep_ready(lambda: 7200))
+        while (await awaited(pool.plan(request("k")))).answer != saying("for 7200"):
+            await asyncio.sleep(0.2)
+        keeping.cancel()
+
+    with_pool(1, scenario)
 
 
 def test_a_slow_request_keeps_no_other_waiting() -> None:

@@ -33,6 +33,12 @@ Update = Reset | Apply | Follow | Foresee
 """A change to every replica."""
 
 
+class Prepare(Message, frozen=True):
+    """Has an idle worker get ready to plan from `now_s`."""
+
+    now_s: float
+
+
 class Solve(Message, frozen=True):
     serial: int
     rank: int

@@ -34,7 +34,7 @@ from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.plan import PlanRequest, Proposal, Reservations
 from overfly.model.refusals import Obstacle, Refusal
-from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, FROZEN_WALL_S, HUNG_WALL_S
+from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, FROZEN_WALL_S, HUNG_WALL_S, STUCK_WALL_S
 from overfly.planning.moves import Proposer
 from overfly.processes.forks import fork
 from overfly.runtime.node.frozen import until_frozen, used_ticks
@@ -43,6 +43,7 @@ from overfly.runtime.node.planner_messages import (
     Follow,
     Foresee,
     Outcome,
+    Prepare,
     Raised,
     Ready,
     Reset,
@@ -110,7 +111,7 @@ def _work(planner: Proposer, connection: socket.socket) -> None:
     # Use batch scheduling. Otherwise Linux tends to wake a worker on the site's own CPU, and preempt the site.
     with contextlib.suppress(OSError):
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
-    site = BlockingChannel[Update | Solve](connection, Update | Solve)
+    site = BlockingChannel[Update | Prepare | Solve](connection, Update | Prepare | Solve)
     site.send(Ready(os.getpid()))
     while command := site.receive():
         if isinstance(command, Reset):
@@ -123,6 +124,8 @@ def _work(planner: Proposer, connection: socket.socket) -> None:
             planner.follow(command.versions)
         elif isinstance(command, Apply):
             planner.ledger.apply(command.change)
+        elif isinstance(command, Prepare):
+            planner.prepare(command.now_s)
         else:
             began = time.perf_counter()
             try:
@@ -242,6 +245,13 @@ class PlannerPool:
                     self._adjust_spares(tasks)
         except ExceptionGroup as errors:
             raise errors.exceptions[0] from None  # Every worker fails alike once the fork server is gone.
+
+    async def keep_ready(self, now: Callable[[], float]) -> None:
+        """Have the idle workers keep up with the time, so that a new leader's first plans are as quick as any."""
+        while True:
+            await asyncio.sleep(STUCK_WALL_S)
+            for worker in (worker for worker in self._workers if worker.task is None):
+                worker.say(Prepare(now()))
 
     @property
     def workers(self) -> int:

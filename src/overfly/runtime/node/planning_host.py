@@ -30,4 +30,8 @@ async def _lend(deployment: Deployment, name: str, fork_server: socket.socket) -
     pool = PlannerPool(fork_server, log, lambda: None)
     identity = Identity(deployment.credentials, name, Rejections(log))
     call = partial(open_stream, identity, deployment.layout.addresses("terrestrial"), OFFER)
-    await asyncio.gather(pool.run(deployment.planner_workers), Lender(pool, call).run(deployment.fleet.sites))
+    await asyncio.gather(
+        pool.run(deployment.planner_workers),
+        pool.keep_ready(clock.now),
+        Lender(pool, call).run(deployment.fleet.sites),
+    )

@@ -164,6 +164,8 @@ class NodeProcess:
             self._hear_api_process(proxy, host),
             steps.collect(),
             pool.run(deployment.planner_workers),
+            # On one host, the idle workers of all sites would take much of its memory.
+            *[pool.keep_ready(host.now)] if deployment.is_in_cluster else [],
             self._control(host, pool, relay, is_new=is_new),
             watch_sockets(Path(relay.getsockname())),
         )

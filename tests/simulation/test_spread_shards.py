@@ -202,7 +202,8 @@ def test_a_report_from_before_a_restart_stays_void_under_a_new_sequencer(tmp_pat
     stage.strike("reboot", holder, for_s=30)
     while not (boot_s := stage.ground_control.state.detector.boot_s(holder)):
         stage.run(10)
-    stage.run(900)
+    while stage.ground_control.state.detector.heard_s(holder) > stage.now_s - 1800:
+        stage.run(100)  # Telemetry that is sent again would tell of the restart too.
     stage.strike("reboot", stage.leader(), for_s=600)
     stage.until("shard_resumed", kept=1)
     stage.run(1)
@@ -321,3 +322,22 @@ def test_shards_that_have_crowded_onto_one_site_spread_again(tmp_path: Path) -> 
     stage.strike("reboot", away, for_s=600)
     assert (moved := stage.until("shard_moved"))["site"] == away and moved["jobs"]
     stage.keeps_every_promise()
+
+
+def test_a_shard_that_is_lost_during_a_recovery_hides_no_earlier_time_without_a_leader(
+    tmp_path: Path,
+) -> None:
+    stage = Stage(tmp_path, chain(), shape="dense", policy=THREE)
+    stage.until("booked")
+    sites, long_s = stage.world.fleet.sites, 1.5 * PATIENCE_WALL_S * stage.world.timeline.speed
+    stage.run(2 * long_s)
+    for site in sites:
+        stage.world.machines[site].core.membership.first_tries.leaderless(0)
+        stage.isolate(site, for_s=long_s)
+    stage.run(long_s / 2)
+    for site in sites:
+        for shard in list(stage.world.machines[site].shards.running.values()):
+            shard.kill()
+    stage.until("elected")
+    stage.run(1)
+    assert stage.ground_control.state.membership.first_tries.unseen()[0] >= stage.now_s

@@ -32,12 +32,12 @@ def test_an_object_comes_back_only_as_it_was_put_and_no_error_tells_the_keys(
     async def scenario() -> None:
         store = S3ObjectStore(server.settings)
         await awaited(store.put("a", data := bytes(6_000_000)))
-        assert await awaited(store.has("a")) and await awaited(store.get("a")) == data
+        assert await awaited(store.get("a")) == data
         server.store.put("a", b"other", attributes=server.store.get("a").attributes)
         assert await awaited(store.get("a")) is None
         for _ in range(2):
             await awaited(store.delete("a"))
-        assert not await awaited(store.has("a")) and await awaited(store.get("a")) is None
+        assert await awaited(store.get("a")) is None
 
         write_keys(str(tmp_path / "wrong"), f"not-{SECRET}")
         (tmp_path / "garbled").write_text(f"{KEY_ID} {SECRET}")

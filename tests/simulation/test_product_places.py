@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 from overfly.model.errors import InputError
+from overfly.simulation.object_store import SimulatedObjectStore
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_archive import until_archived
 from tests.simulation.test_removals import core, holders, remove
@@ -66,4 +67,18 @@ def test_an_outage_of_the_store_only_puts_off_an_upload_and_a_deletion(stage: St
     bucket.is_down = False
     stage.run(300)
     assert bucket.objects == {}
+    stage.keeps_every_promise()
+
+
+def test_an_object_that_the_store_has_spoilt_is_no_copy(
+    stage: Stage, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    put = SimulatedObjectStore.put
+    monkeypatch.setattr(SimulatedObjectStore, "put", lambda store, name, data: put(store, name, data[:-1]))
+    until_archived(stage)
+    for site in core(stage).membership.usual_sites("a"):
+        stage.strike("dropout", site, for_s=100)
+        stage.run(1800)
+        assert len(holders(stage)) >= 2
+    assert {stage.ask(site, "product", "a").code for site in stage.world.fleet.sites} == {200}
     stage.keeps_every_promise()

@@ -323,8 +323,6 @@ class ObjectStore(Protocol):
     def get(self, name: str) -> Future[bytes | None]:
         """Return the bytes that were put, or None if they are absent or have been damaged."""
 
-    def has(self, name: str) -> Future[bool]: ...
-
     def delete(self, name: str) -> Future[None]: ...
 
 

@@ -33,9 +33,6 @@ class SimulatedObjectStore:
     def get(self, name: str) -> Future[bytes | None]:
         return self._call(lambda objects: objects.get(name))
 
-    def has(self, name: str) -> Future[bool]:
-        return self._call(lambda objects: name in objects)
-
     def delete(self, name: str) -> Future[None]:
         def delete(objects: dict[str, bytes]) -> None:
             objects.pop(name, None)

@@ -159,8 +159,11 @@ class ProductStore:
             return await securing
         self._securing[name] = Future()
         self.accept(key, delivery)
-        is_lacking = self.uploads is not None and self.shelf.entry(key) is None
-        is_uploaded = is_lacking and await self._is_uploaded(key, delivery)
+        is_uploaded = (
+            self.uploads is not None
+            and self.shelf.entry(key) is None
+            and (self.uploads.is_noted(key, delivery) or await self._is_uploaded(key, delivery))
+        )
         if is_uploaded and self.shelf.entry(key) is None:
             self.leave_to_store(key, delivery)  # A copy may have been begun here.
         if is_intact := is_uploaded or await self._secure(key, delivery):

@@ -30,10 +30,14 @@ class Uploads:
         return self._disk.label(_UPLOADED, key) == self._note_of(delivery)
 
     async def find(self, key: str, delivery: Delivery) -> bool:
-        """Return whether the store has all of a product."""
+        """Return whether the store gives back all of a product. An object may be there from a failed upload."""
+        digest = hashlib.sha256()
         for index in parts_of(delivery):
-            if not await self._store.has(_name_of(key, delivery, index)):
+            if (data := await self.read(key, delivery, index)) is None:
                 return False
+            digest.update(data)
+        if digest.hexdigest() != delivery.sha256:
+            return False
         self._disk.put(_UPLOADED, key, self._note_of(delivery), b"")
         return True
 

@@ -55,14 +55,6 @@ class S3ObjectStore:
 
         return self._call(get)
 
-    def has(self, name: str) -> Future[bool]:
-        async def has(store: S3Store) -> bool:
-            with suppress(FileNotFoundError):
-                return bool(await store.head_async(name))
-            return False
-
-        return self._call(has)
-
     def delete(self, name: str) -> Future[None]:
         async def delete(store: S3Store) -> None:
             with suppress(FileNotFoundError):

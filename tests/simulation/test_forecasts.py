@@ -4,6 +4,10 @@ from pathlib import Path
 
 import pytest
 
+from overfly.api.backups import _snapshot
+from overfly.ground.sequencer.forecasts import _FORECAST
+from overfly.model.future import spawn
+from overfly.model.trail import TrailQuery
 from overfly.weather.grib import read_forecast_file
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_outages import answer, service
@@ -35,3 +39,21 @@ def test_a_forecast_moves_a_waiting_capture_out_of_the_cloud(tmp_path: Path, sto
     assert moved == (["clear"] if story in ("given", "leader lost at once") else [])
     assert stage.keeps_every_promise().figures["delivered"] == 2
     assert (stage.all("captured", job="clear")[0]["start"] < 14 * HOUR_S) == (story == "none")
+
+
+@pytest.fixture
+def given(tmp_path: Path) -> Stage:
+    stage, grib = Stage(tmp_path, chain()), str(write_grib(tmp_path / "weather.grib2", {0: 100, 30: 0}))
+    stage.until("booked")
+    answer(stage, service(stage).set_forecast(read_forecast_file(grib, "", stage.world.fleet.epoch, 0)))
+    return stage
+
+
+def test_a_forecast_is_in_the_audit_trail(given: Stage) -> None:
+    (entry,) = answer(given, service(given).trail(TrailQuery())).entries
+    assert (entry.action, entry.by) == ("forecast_given", "(first token)")
+
+
+def test_a_forecast_is_among_the_entries_that_a_restore_brings_back(given: Stage) -> None:
+    snapshot = answer(given, spawn(_snapshot(given.world.machines[given.leader()].core, (), "")))
+    assert snapshot.versions[_FORECAST] == given.world.cluster.get(_FORECAST).value

@@ -33,7 +33,14 @@ FixedAction = Literal[
     "restored",
     "loss_accepted",
 ]
-Action = Literal[FixedAction, "product_deleted", "fleet_changed", "expiry_changed", "destinations_changed"]
+Action = Literal[
+    FixedAction,
+    "product_deleted",
+    "fleet_changed",
+    "expiry_changed",
+    "destinations_changed",
+    "forecast_given",
+]
 TOPIC_OF: dict[str, Topic] = {
     "token_added": "tokens",
     "token_revoked": "tokens",
@@ -50,6 +57,7 @@ TOPIC_OF: dict[str, Topic] = {
     "fleet_changed": "settings",
     "expiry_changed": "settings",
     "destinations_changed": "settings",
+    "forecast_given": "settings",
 }
 KEPT = 10_000
 MAX_SUBJECT = 200

@@ -4,6 +4,7 @@ A new leader has them chosen again too, since the last may not have finished.
 """
 
 from overfly.ground.network.messages import SetForecast
+from overfly.ground.records.schema import VERSION
 from overfly.ground.records.writer import FencedWriter
 from overfly.ground.sequencer.exchanges import Exchanges
 from overfly.ground.term import Term
@@ -11,8 +12,10 @@ from overfly.model import codec
 from overfly.model.cloud_forecast import GivenForecast
 from overfly.model.job import Answer
 from overfly.model.ports import Records, SiteHost
+from overfly.model.trail import AnyEntry
 
-_FORECAST = "forecast"
+_FORECAST = f"{VERSION}forecast"
+"""With this prefix it is in every backup."""
 
 
 async def read_forecast(records: Records) -> GivenForecast | None:
@@ -44,7 +47,8 @@ class Forecasts:
     async def change(self, asked: SetForecast, also: dict[str, bytes]) -> Answer:
         """Replace the forecast, in one write with `also`."""
         given = GivenForecast(self._host.now(), asked.by, asked.forecast)
-        await self._writer.write(also | {_FORECAST: codec.encode(given)})
+        act = AnyEntry(given.at_s, asked.by, "forecast_given")
+        await self._writer.change_settings([act], also | {_FORECAST: codec.encode(given)}, ())
         self._host.log("forecast_given", by=asked.by, until_s=asked.forecast.times_s[-1])
         self._host.planners.foresee(given.forecast)
         self._is_new = True

@@ -294,3 +294,16 @@ def test_a_site_that_can_send_no_product_makes_no_other_give_up_its_whole_share(
     stage.strike("dropout", erased, for_s=1)
     stage.run(6 * HOUR_S)
     assert len(stuck) > 1 and all(products_at(stage, site) - stuck == before[site] - stuck for site in sites)
+
+
+def test_a_repeated_message_brings_no_piece_over_the_line_again(tmp_path: Path, lost: list[Loses]) -> None:
+    stage, sent = Stage(tmp_path, job("a", ("cap", "capture"), size_mb=100), shape="ground"), []
+    lost.append(lambda *said: isinstance(said[-1], msg.LinePiece) and sent.append(said))
+    stage.until("delivered")
+    stage.run(30)
+    stored = stage.all("stored")
+    for _, station, message in sent:
+        stage.world.machines[station].core.handle(message)
+    stage.run(5)
+    assert sent and stage.all("stored") == stored
+    stage.keeps_every_promise()

@@ -82,7 +82,7 @@ class ComputingStation(StationCore, Worker):
                     self.custody.copies.suspect(self.membership.silent_since_s())
                     peer = held_there.source_route.route[0].to
                     self.custody.signal(peer, CustodySignal(accepted=(held_there.sequence,)))
-            case msg.LinePiece() if not self.has_waited_out_a_freeze(message.sent_s):
+            case msg.LinePiece() if self._has_just_crossed(message):
                 bundle = DataBundle(message.piece, message.source_route, message.data, message.sequence)
                 self._take(message.station, bundle)
             case msg.LineSignal():
@@ -258,8 +258,13 @@ class ComputingStation(StationCore, Worker):
         described = bundle.piece, bundle.source_route, bundle.loaded().data, bundle.sequence
         self.tell(peer, msg.LinePiece(self.host.name, *described, self.host.now()))
 
+    def _has_just_crossed(self, came: msg.LinePiece) -> bool:
+        """A repeated message has had no time on the line, and might bring back a piece that has been released."""
+        is_repeat = self.calls.is_repeat(came.station, f"piece {came.sequence} at {came.sent_s}")
+        return not (is_repeat or self.has_waited_out_a_freeze(came.sent_s))
+
     def _take(self, peer: str, bundle: DataBundle) -> None:
-        """Store a piece that has come over the line, unless it is here already, as when a message is repeated."""
+        """Store a piece that has come over the line, unless it is here already."""
         if self._has_intact(bundle.piece.output, bundle.piece.index):
             self._transmit(peer, CustodySignal(accepted=(bundle.sequence,)))
         else:

@@ -364,9 +364,9 @@ def test_room_that_is_taken_excuses_only_if_a_fault_has_kept_another_jobs_data_t
     assert [objection in message for message in late] == [True] if objection else not late
 
 
-@pytest.mark.parametrize("was_displaced", [True, False])
+@pytest.mark.parametrize(("was_displaced", "blamed"), [(True, "e-005"), (False, "e-005"), (True, "e-006")])
 def test_a_job_that_has_lost_its_room_to_a_fault_may_take_anothers_for_the_same(
-    draft: Draft, was_displaced: bool
+    draft: Draft, was_displaced: bool, blamed: str
 ) -> None:
     make_late(draft)
     for key, nodes in (("k", [SPARE, WORKER]), ("first", ["e-005", SPARE])):
@@ -374,9 +374,34 @@ def test_a_job_that_has_lost_its_room_to_a_fault_may_take_anothers_for_the_same(
         draft.log(11, "alpha", "booked", job=key, nodes=nodes)
         draft.stored(30, nodes[1], "cap", nodes[0], job=key)
     draft.fault(20, "blackout", "e-005", 20)
-    taken = {"kind": "room_taken", "about": ["e-005"]}
+    taken = {"kind": "room_taken", "about": ["e-005", "e-006"]}
     if was_displaced:
         draft.log(50, SPARE, "failure", jobs=["k"], store=SPARE, by="first", **taken)
-    draft.log(60, WORKER, "failure", jobs=["j"], store=WORKER, by="k", **taken)
+    draft.log(60, WORKER, "failure", jobs=["j"], store=WORKER, by="k", **taken | {"about": [blamed]})
     late = [v for v in check(draft.write()).violations if v.rule == Rule.LATE and "job j" in str(v)]
-    assert bool(late) != was_displaced
+    assert bool(late) != (was_displaced and blamed == "e-005")
+
+
+@pytest.mark.parametrize(
+    ("node", "from_s", "for_s", "is_cause"),
+    [
+        (WORKER, 60, 40, True),
+        ("alpha", 60, 40, True),
+        (WORKER, 55, 10, False),  # It was back before its pass.
+        ("e-002", 60, 40, False),  # It could have heard only from the store.
+        (SPARE, 60, 40, False),  # It lies beside the way.
+    ],
+)
+def test_only_a_node_on_the_way_of_the_word_of_a_jobs_end_can_have_lost_it(
+    draft: Draft, node: str, from_s: float, for_s: float, is_cause: bool
+) -> None:
+    make_late(draft)
+    draft.contacts.append([CAMERA, "e-002", 50, 500, 200, 0])
+    draft.workload.append({"at": 10, "job": draft.job | {"key": "k"}})
+    draft.stored(30, CAMERA, "cap", job="k")
+    draft.log(40, "beta", "failed", job="k", reason="given up")
+    draft.piece(340, CAMERA, "released", "cap", job="k")
+    draft.fault(from_s, "blackout", node, for_s)
+    draft.log(140, CAMERA, "failure", kind="room_taken", about=[node], jobs=["j"], store=CAMERA, by="k")
+    late = [v for v in check(draft.write()).violations if v.rule == Rule.LATE and "job j" in str(v)]
+    assert bool(late) != is_cause

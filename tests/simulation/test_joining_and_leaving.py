@@ -7,6 +7,11 @@ import msgspec
 import pytest
 
 from overfly.audit.check import check
+from overfly.audit.context import Audit
+from overfly.audit.events import Failure, Fault
+from overfly.audit.record import read_record
+from overfly.audit.service import was_given_up
+from overfly.audit.variation import check_variation
 from overfly.audit.verdict import Rule
 from overfly.ground.network import messages as msg
 from overfly.model.almanac import OrbitsChanged
@@ -176,3 +181,24 @@ def test_more_antennas_take_no_line_between_stations_from_a_job(tmp_path: Path) 
     stage = Stage(tmp_path, *CROWD, shape="ground-crowded", shifts=shifts)
     stage.keeps_every_promise()
     assert touched(stage) == set()
+
+
+def test_the_check_lets_no_brief_fault_excuse_an_undrained_node(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(), shape="dense", shifts=[Shift(5000, 6000, {}, leaving=["7"])])
+    stage.keeps_every_promise()
+    record, decided_s = read_record(tmp_path / "record"), stage.all("fleet_changed")[-1]["t"]
+    for since_s, is_excuse in ((decided_s - 300, False), (decided_s - 4000, True)):
+        record.faults = [Fault(t=since_s, node="7", kind="blackout", at=since_s, phase="begin")]
+        assert was_given_up(Audit(record), "7") == is_excuse
+
+
+def test_the_check_calls_no_step_slow_that_was_booked_for_a_slower_processor(tmp_path: Path) -> None:
+    shift = Shift(3000, 3300, {}, variant={"satellites": ["*"], "speedup": 0.5})
+    stage = Stage(tmp_path, chain("before"), chain("after"), shape="dense", gap_s=5000, shifts=[shift])
+    stage.keeps_every_promise()
+    record = read_record(tmp_path / "record")
+    for key in ("before", "after"):
+        step = stage.all("computed", job=key)[0]["step"]
+        record.failures = [Failure(t=9000, node="0", kind="slow_step", about=("0",), job=key, step=step)]
+        check_variation(audit := Audit(record))
+        assert bool(audit.verdict.violations) == (key == "after")

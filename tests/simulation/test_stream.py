@@ -37,6 +37,7 @@ def contents(state: FleetState) -> list[object]:
     return [
         *map(vars, parts),
         state.cancelled.links,
+        state.denied.denials,
         state.performance,
         state.slips,
         state.planners_are_behind,

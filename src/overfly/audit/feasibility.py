@@ -20,7 +20,7 @@ it says it has held up: see `variation.py`.
 A new orbit or a denied pass excuses a job from which it took something: see `orbit_changes.py` and `denials.py`.
 
 A `room_taken` excuses a job that had booked its `store`, if the job `by` had data there, and a node that it names
-had set `by` back in any of these ways. Once `by` has ended, that may be a node which could have brought word of that.
+had set `by` back in any of these ways. Once `by` has ended, the node may have lost word of that: see `word_of_end.py`.
 
 In a run without faults, no failure event may name a job, unless an overrun, variation, cloud or the job's own
 plug-in is behind it. No run may have an `internal_error`.
@@ -30,6 +30,8 @@ import math
 from collections.abc import Iterator
 from functools import partial
 
+from msgspec.structs import replace
+
 from overfly.audit.cloud import cloudy_looks, is_excused_by_cloud
 from overfly.audit.context import Audit
 from overfly.audit.denials import PASS_DENIED, denial_objection
@@ -37,10 +39,11 @@ from overfly.audit.dependencies import Dependencies
 from overfly.audit.events import Booked, Failure, Ordered, Stored
 from overfly.audit.job_log import JobLog
 from overfly.audit.orbit_changes import ORBIT_CHANGED, orbit_objection
-from overfly.audit.outages import NO_CONTACT, ONE_SHOT, STOPS, Outage
+from overfly.audit.outages import ONE_SHOT, STOPS, Outage
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.variation import KINDS, variation_objection
 from overfly.audit.verdict import Rule
+from overfly.audit.word_of_end import WordOfEnd
 from overfly.imaging.registry import BUILT_IN
 from overfly.model.job import CAPTURE, DOWNLINK
 
@@ -78,7 +81,8 @@ def _had_another_cause(audit: Audit, log: JobLog, blaming: Failure | None = None
     """
     failures = [f for f in audit.setbacks[log.key] if f.kind in KINDS | {*_CHANGES, _ROOM_TAKEN}]
     if blaming:
-        failures = [f for f in failures if f.t < blaming.t and not set(f.about).isdisjoint(blaming.about)]
+        narrowed = (replace(f, about=tuple(n for n in f.about if n in blaming.about)) for f in failures)
+        failures = [f for f in narrowed if f.t < blaming.t and f.about]
     if not failures:
         return False
     dependencies = Dependencies(audit, log)
@@ -218,33 +222,13 @@ def _room_objection(audit: Audit, log: JobLog, failure: Failure) -> str | None:
         or not (theirs := Dependencies(audit, other)).held(store, failure.t)
     ):
         return "names no other job that had data in that store"
-    faults = list(_faults(audit, failure))
+    faults, word = list(_faults(audit, failure)), WordOfEnd(audit, store, other.ended_s, failure.t)
     for node, outage in faults:
-        if theirs.hit(node, outage, failure.t) or _lost_word(audit, node, outage, other.ended_s, failure):
+        if theirs.hit(node, outage, failure.t) or word.was_lost_by(node, outage):
             return None
     if _had_another_cause(audit, other, failure):
         return None
     return "names no fault that had set the other job back" if faults else _NO_FAULT
-
-
-def _lost_word(audit: Audit, node: str, outage: Outage, ended_s: float, failure: Failure) -> bool:
-    """Return whether `outage` kept `node` from bringing the store word of a job that ended at `ended_s`.
-
-    Contacts must lead from that node, while it was out, to the store by the time of the event.
-    """
-    if outage.kind not in NO_CONTACT | {"isolate"} or outage.end_s <= ended_s:
-        return False
-    reached_s = {node: max(ended_s, outage.begin_s)}
-    contacts = [c for c in audit.record.contacts if c.end_s > reached_s[node] and c.start_s < failure.t]
-    before: dict[str, float] = {}
-    while reached_s != before and failure.store not in reached_s:
-        before = reached_s.copy()
-        for contact in contacts:
-            for sender, receiver in ((contact.a, contact.b), (contact.b, contact.a)):
-                sent_s = max(contact.start_s, reached_s.get(sender, math.inf))
-                if sent_s < min(contact.end_s, outage.end_s if sender == node else math.inf):
-                    reached_s[receiver] = min(sent_s, reached_s.get(receiver, math.inf))
-    return reached_s.get(failure.store or "", math.inf) < failure.t
 
 
 def _untimely(

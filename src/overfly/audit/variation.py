@@ -63,14 +63,19 @@ def _untruth(audit: Audit, failure: Failure) -> str | None:
     if failure.kind == "large_output":
         is_worse = audit.sizes_mb(job)[step.id] > booked_mb[step.id]
     else:
-        # The step may have been booked before its processor was slowed.
-        earlier_s = (
-            0.0,
-            *(version.from_s for version in audit.record.versions if version.from_s <= failure.t),
-        )
+        earlier_s = _hardware_times_s(audit, job, failure.t)
         figure_s = min(audit.declared_s(step, booked_mb, failure.node, time_s) for time_s in earlier_s)
         is_worse = audit.step_s(job, step, audit.sizes_mb(job), failure.node, failure.t) > figure_s
     return None if is_worse else f"names step {step.id} of job {job.key}, which kept to its figure"
+
+
+def _hardware_times_s(audit: Audit, job: Job, until_s: float) -> list[float]:
+    """Return the start of each version by whose processors the job may have been booked."""
+    came_s = audit.job_logs[job.key].submitted_s
+    known = {commit.version for commit in audit.record.commits if commit.t < came_s - audit.tolerance.act_s}
+    begun = [version for version in audit.record.versions if version.from_s <= until_s]
+    first_s = max((one.from_s for one in begun if one.number in known and one.from_s <= came_s), default=0.0)
+    return [first_s, *(one.from_s for one in begun if one.from_s > first_s)]
 
 
 def _takes_s(audit: Audit, job: Job, step: str, node: str) -> float:

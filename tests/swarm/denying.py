@@ -37,7 +37,9 @@ def denying(seed: int, base: type[Trial]) -> type[Trial]:
             elif event["event"] == "passes_denied" and self._denial_strikes and self.is_free(event["node"]):
                 self._denial_strikes -= 1
                 kind, for_s = rng.choice(("reboot", "pause")), rng.choice((20, 600))
-                self.offer(Fault(self.now_s + rng.choice((0, 0.05, 2)), kind, event["node"], for_s=for_s))
+                (self.offer or self.inject)(
+                    Fault(self.now_s + rng.choice((0, 0.05, 2)), kind, event["node"], for_s=for_s)
+                )
 
         def _deny(self, key: str) -> None:
             fleet = self.world.fleet

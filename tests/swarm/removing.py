@@ -92,7 +92,9 @@ def removing(seed: int, base: type[Trial]) -> type[Trial]:
             elif event["event"] == "removal_asked" and self._strikes and self.is_free(event["node"]):
                 self._strikes -= 1
                 kind, for_s = rng.choice(("reboot", "pause")), rng.choice((20, 600))
-                self.offer(Fault(self.now_s + rng.choice((0, 0.05, 2)), kind, event["node"], for_s=for_s))
+                (self.offer or self.inject)(
+                    Fault(self.now_s + rng.choice((0, 0.05, 2)), kind, event["node"], for_s=for_s)
+                )
 
         def judge(self) -> Outcome:
             outcome = super().judge()

@@ -77,6 +77,8 @@ def sharded(seed: int, base: type[Trial]) -> type[Trial]:
             return outcome
 
         def _strike_sites(self, shards_site: str) -> None:
+            if self.offer is None:
+                return
             both = sorted({self.leader(), shards_site})
             for site in for_sites.choice(([self.leader()], [self.leader()], [shards_site], both)):
                 for_s = round(for_sites.choice(SITE_FAULTS_WALL_S) * self.world.timeline.speed, 1)

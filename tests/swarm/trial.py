@@ -139,8 +139,8 @@ class Trial:
         self.world.planning_delay_s = planning_delay_s
         self.faults: list[Fault] = []
         self._cuts: list[tuple[Fault, Cut]] = []
-        self.offer: Callable[[Fault], None] = lambda _: None
-        """Injects a fault if the trial has a nemesis, and that finds it within what the promises cover."""
+        self.offer: Callable[[Fault], None] | None = None
+        """A nemesis sets this. It injects a fault if that, with its own faults, is within what the promises cover."""
         self.events: list[Event] = []
         self.listeners: list[Callable[[Event], None]] = [raise_internal_error]
         self.busy_until_s = max(workload[-1].at_s, noise.until_s if noise else 0, *(s.from_s for s in shifts))

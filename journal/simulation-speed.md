@@ -126,6 +126,11 @@ The steps added about 5 s to the median wait at ten times. Kestrel gains nothing
 A simulation at speed 800 would have to give a plan of 50 ms 40 mission seconds, and the 41 exchanges of that slice took 30 s of CPU between them. So Kestrel's day can get much quicker only
 with cheaper plans, or with waits that are no longer true.
 
+Those 40 minutes flatter ten times. In a peak of 90 minutes, the last ten took the ground and its shards together 62 s of CPU for 869 jobs, the planners 160 s and the satellites 88 s.
+Their own memory was 8 GB. By the end of that peak 52 of 7,698 jobs had been refused. We stopped the run before its last deliveries, so it was not checked.
+
+Giving a plan at ten times 0.8 s a capture, and not 4.2 s in all, gained nothing. The first 35 minutes had a critical path of 62 s either way, and second tries rose from 18% to 33% of first plans.
+
 No slice shows what grows with the day. A site's sweep lists its products sixteen at a time, and the simulated disk sorted all of them for each list. One sweep of 3,600 products took 0.26 s, and
 one of 36,000 took 37 s. The disk now keeps its keys in order, and those take 0.003 and 0.05 s.
 

@@ -20,7 +20,7 @@ and each had 5.2 plans. A job that lost one camera went to the end of a queue th
 **The cameras are full.** At the worst dawn one place orders about twice the tiles that its overflights can take before the deadline. Captures follow each other after 20 s at the median,
 where 18 is the least. So little is to be won by packing.
 
-**All six failures had one cause.** Each job lost a camera between one and two hours before dusk, and no repair found another.
+**All six failures had one cause.** Each job lost a camera between 40 and 125 min before dusk, and no repair found another.
 
 ## The design
 
@@ -52,6 +52,14 @@ Each is one run. All but the first two rows keep 30 or 40 min before dusk, which
 So without faults no order beats another by much. We had hoped to come near the sorted order, which a prototype had put at a p95 of 200. Its gain comes from *whom it refuses*:
 only the largest jobs, from the first order of the evening on. A planner that has admitted those cannot take that back, and one that refuses on a forecast refuses more. The variants were switches in a scratch copy.
 
+A job that steps back is refused unless its captures fit `last_cameras_s` before it must be delivered. All other runs on this page had 40 min or about that.
+
+| | Africa | America |
+|---|---|---|
+| 20 min | 100; 196 | 83; 155 |
+| 40 min | 96; 192 | 84; 156 |
+| **70 min** | 92; 200 | 78; 156 |
+
 ## With churn
 
 The first row is those jobs' share of the whole day, so it also bears the neighbours' load. The others are simulations of the slices alone, with a prototype of this design.
@@ -64,13 +72,24 @@ The first row is those jobs' share of the whole day, so it also bears the neighb
 | **stepping back** | 219; 185; 5 | |
 
 No job failed in any of the four runs, and `room_taken` named none.
+America on `kestrel-real` with variation had 81 refused, 165 over 210 min, 2 late and none failed, and the check passed.
+
+**On another map the waits gained nothing.** The worst dawn of the generator's seed 3 has 1,125 jobs, and its cameras are booked to the deadline in any order. Both rows are of that slice alone, with its own churn.
+
+| | refused | over 210 | late | failed | repairs | plan: p50, p99, ms |
+|---|--:|--:|--:|--:|--:|--:|
+| before | 463 | 736 | 56 | 0 | 1,230 | 64, 1,703 |
+| after | 488 | 731 | 52 | 0 | 900 | 43, 2,509 |
+
+The survey and the flood were simulated once more, with other changes besides this one. The other customers' p95 went from 73.8 to 70.7 in the survey, and from 87.5 to 88.9 in the flood.
+Their slow jobs are mostly at the map's two busiest places, far from the batch and the disaster. The survey's urgent tiles went from 29.0 to 32.1, and the flood's missed jobs from 32.8% to 31.8%.
 
 ## Cheaper plans
 
 - A job that is refused for the reserve is no longer planned twice more to find out why.
 - A repair of a job that has queued gets no more effort for that wait, as a first plan already did not.
 - With a wide frame, rides put the head of the queue early, while the processors are booked for hours. The quick tier then found nothing, and the thorough one searched the whole fleet.
-  The quick tier now runs again from where the processors are free. On Africa at 41 km, that took the thorough searches for new jobs from 104 to 47, and their time from 27 s to 7.
+  The quick tier now runs again from where the processors are free. On Africa at 41 km, that took the thorough searches for new jobs from 104 to 47.
   The p95 of the wait went from 219 to 222.
 
 Hours 10 to 16 of the reference day have the same waits on paper before and after (p95 53.1), at 90 and 89 ms a plan.

@@ -51,6 +51,15 @@ Three that ran alone, without it and with the shared looks, had none. So it was 
 - That the stand-in could not speak to 140 stations beside a busy loop. The logs show that it did, for its full 5 s.
 - That sending the ledger to 50 planners was costly. It is a tenth of the recovery's samples.
 
+## The third run
+
+With those fixes there was one election, and deliveries went on. But admission paused for 12 s and then for 10 s, and for most of a minute only about three plans were made in a second.
+Plans are throttled while reports wait, and reading reports had only 7% of the sequencer's samples. Three more changes followed. None has been measured on many machines by itself.
+
+- The reports' turn may last 200 ms, and not 50, if the rest of the loop's turn took as long. Everything else then waits longer.
+- The `incident` events of one heartbeat are one write. Each was synced by itself, which a profile of running threads does not show.
+- Looking up 2,470 avoided nodes took 0.46 ms for each route search. Looking up only the difference from the last search takes 0.08 ms.
+
 ## What remains
 
 Taking office still grows with the jobs. For 3,101 real plans of 12.7 kB, decoding takes 0.48 s of CPU, the ledger 0.91 s and the quotas 0.36 s, and every planner builds that ledger too.

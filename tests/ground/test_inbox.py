@@ -78,7 +78,7 @@ def test_one_senders_flood_waits_only_up_to_a_limit(monkeypatch: pytest.MonkeyPa
 
 @pytest.mark.parametrize(
     ("kind", "waited_wall_s", "in_one_turn"),
-    [("telemetry", 0.1, 2), ("telemetry", 3, 9), ("station", 0.1, 9)],
+    [("telemetry", 0.1, 2), ("telemetry", 3, 34), ("station", 0.1, 17)],
 )
 def test_a_busy_loop_gives_a_longer_turn_only_to_stations_reports_and_overdue_telemetry(
     kind: str, waited_wall_s: float, in_one_turn: int
@@ -89,7 +89,7 @@ def test_a_busy_loop_gives_a_longer_turn_only_to_stations_reports_and_overdue_te
     async def scenario() -> None:
         nonlocal wall_s
         box = open_inbox(handled, lambda: 0, lambda: wall_s + 0.006 * len(handled))
-        for job in "abcdefghijkl":
+        for job in map(str, range(40)):
             report = msg.StationReport("troll", job, 0, ()) if kind == "station" else msg.Downlinked(b"")
             box.hear("troll", msg.encode(report))
         wall_s = waited_wall_s

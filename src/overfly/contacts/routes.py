@@ -15,6 +15,7 @@ from functools import lru_cache
 import numpy as np
 from numpy.typing import NDArray
 
+from overfly.contacts.avoided import Avoided
 from overfly.contacts.cone import mark_cone
 from overfly.contacts.frontier import new_frontier
 from overfly.contacts.plan import MAX_LOOKAHEAD_S, ContactPlan, SearchTable
@@ -81,6 +82,7 @@ class Router:
         self._guards, self._command_guards = np.array(guards, np.float64), np.array(guards, np.float64)
         self._command_guards[CLOSE_GUARD_S] = max(settings.close_guard_s, settings.command_guard_s)
         self._near: SearchTable | None = None
+        self._avoided = Avoided()
 
     @property
     def _labels(self) -> _Labels:
@@ -125,8 +127,7 @@ class Router:
         return Reach(self._fleet, arrival_s, labels.numbers.copy(), labels.times.copy(), size_mb)
 
     def _numbers(self, names: Collection[str]) -> NDArray[np.int64]:
-        index = self._fleet.index
-        return np.array([index[name] for name in names if name in index], np.int64) if names else _NOBODY
+        return self._avoided.numbers(names, self._fleet.index) if names else _NOBODY
 
     def _trace(self, node: int) -> tuple[str, Route]:
         return _trace(self._fleet.names, self._labels.numbers, self._labels.times, node)

@@ -26,8 +26,8 @@ from overfly.model.timeouts import CALL_WALL_S
 Report = msg.StationReport | msg.Downlinked | msg.StationTelemetry
 TURN_WALL_S = 0.01
 """How long the queued reports may keep the loop in one turn, unless they have had to wait for longer."""
-LONGEST_TURN = 5
-"""A turn is at most this many times as long."""
+LONGEST_TURN = 20
+"""A turn is at most this many times as long. The rest of a large fleet's turn may take longer still."""
 _ENTRY_BYTES = 500
 """About how much memory a report takes beyond its bytes."""
 

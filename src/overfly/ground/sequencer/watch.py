@@ -174,7 +174,10 @@ class FleetWatch:
             now_s = state.now_s
             for node in state.publish(OverdueGivenUp(now_s)):
                 self._node_changed(node)
-            self._incidents.tick()
+            with (
+                self._host.logging_together()
+            ):  # Hundreds may have changed, and each write may wait for the disk.
+                self._incidents.tick()
             listening_s = max(state.term.listening_s, self._shards.started_s)
             self._hearings.note((job.record for job in self._jobs.values()), listening_s)
             # A satellite that plans keep off has no reason to report, so it is asked until it is cleared.

@@ -70,6 +70,7 @@ class StationCore(Agent):
 
     def start(self) -> None:
         super().start()
+        self._denials.load()
         self._tick()
 
     def load(self) -> None:

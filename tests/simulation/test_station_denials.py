@@ -1,0 +1,27 @@
+"""A station keeps to its denials though no leader can remind it."""
+
+from pathlib import Path
+
+import pytest
+
+from tests.simulation.stage import Stage, chain
+from tests.simulation.test_outages import answer, service
+from tests.simulation.test_schedules import denial
+
+
+@pytest.mark.parametrize("back_after_s", [-100, 20], ids=["before a pass", "during a pass"])
+def test_a_station_that_restarts_while_cut_off_takes_no_denied_pass(
+    tmp_path: Path, back_after_s: float
+) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=9000))
+    stage.run(300)
+    station = stage.world.fleet.sites[0]
+    assert answer(stage, service(stage).deny(denial(stage, None, station, 2000, 7000))).code == 201
+    denied = next(one for one in stage.world.contacts.of(station, 2000, 8000) if one.start_s > 2000)
+    stage.isolate(station, for_s=8000)
+    stage.strike("reboot", station, for_s=denied.start_s + back_after_s - stage.now_s)
+    stage.run(denied.start_s + 30 - stage.now_s)
+    while stage.now_s < 8000:
+        assert not stage.world.machines[station].core.links.up
+        stage.run(20)
+    stage.keeps_every_promise()

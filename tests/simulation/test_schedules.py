@@ -9,6 +9,8 @@ import pytest
 from overfly.ground.sequencer import schedules as book
 from overfly.model.plan import hops_of
 from overfly.model.schedule import Activity, DeniedPass, Schedules, as_csv, date_at
+from overfly.model.trail import TrailQuery
+from tests.new_orbits import Shift
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_outages import CROWD, answer, service
 
@@ -134,3 +136,23 @@ def test_a_key_is_no_formula_in_a_spreadsheet(tmp_path: Path) -> None:
         as_csv([Activity("a", "capture", date, date, None, '=1,"x"', "cap", -5.0)]).splitlines()
     )
     assert (row["job"], row["lat"], row["start"]) == ('\'=1,"x"', "-5.0", "2027-01-04T00:00:00Z")
+
+
+def test_no_schedule_has_a_pass_of_a_satellite_after_it_retires(tmp_path: Path) -> None:
+    shifts = [Shift(300, 7000, {}, leaving=["7"])]
+    stage = Stage(tmp_path, chain(not_before_s=20_000), shape="dense", shifts=shifts)
+    stage.run(8000)
+    assert stage.ground_control.state.fleet.retired == {"7": 7000}
+    nodes = schedules(stage, "7", *(station.name for station in stage.world.fleet.stations)).nodes
+    peers = {one.peer for activities in nodes.values() for one in activities}
+    assert nodes["7"] == [] and "7" not in peers and "8" in peers
+
+
+def test_the_audit_trail_tells_a_denial_from_an_outage(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain())
+    stage.until("booked")
+    denied = denial(stage, None, stage.leader(), 9000)
+    for is_withdrawn in (False, False, True):
+        answer(stage, service(stage).deny(denied, is_withdrawn=is_withdrawn))
+    entries = answer(stage, service(stage).trail(TrailQuery(subject=denied.station))).entries
+    assert [entry.action for entry in entries] == ["denial_withdrawn", "passes_denied"]

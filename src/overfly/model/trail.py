@@ -40,6 +40,8 @@ Action = Literal[
     "expiry_changed",
     "destinations_changed",
     "forecast_given",
+    "passes_denied",
+    "denial_withdrawn",
 ]
 TOPIC_OF: dict[str, Topic] = {
     "token_added": "tokens",
@@ -58,6 +60,8 @@ TOPIC_OF: dict[str, Topic] = {
     "expiry_changed": "settings",
     "destinations_changed": "settings",
     "forecast_given": "settings",
+    "passes_denied": "settings",
+    "denial_withdrawn": "settings",
 }
 KEPT = 10_000
 MAX_SUBJECT = 200

@@ -12,7 +12,7 @@ from overfly.model import codec
 from overfly.model.denial import MAX_DENIALS, Denial
 from overfly.model.job import Answer
 from overfly.model.ports import Records, SiteHost
-from overfly.model.trail import Act
+from overfly.model.trail import AnyEntry
 
 _DENIALS = f"{VERSION}denied-passes"
 """With this prefix they are in every backup."""
@@ -53,10 +53,10 @@ class Denying:
             )
         denials = others if is_known else [*others, replace(denial, at_s=now_s)]
         detail = f"passes of {denial.satellite or 'all'} from {denial.from_s:.15g} to {denial.until_s:.15g} s"
-        act = Act(
-            now_s, asked.by, "outage_withdrawn" if is_known else "outage_planned", denial.station, detail
+        act = AnyEntry(
+            now_s, asked.by, "denial_withdrawn" if is_known else "passes_denied", denial.station, detail
         )
-        await self._writer.enact(act, also | {_DENIALS: codec.encode(denials)})
+        await self._writer.change_settings([act], also | {_DENIALS: codec.encode(denials)}, ())
         self._follow(denials)
         return Answer(200 if is_known else 201)
 

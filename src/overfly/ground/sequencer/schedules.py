@@ -117,7 +117,10 @@ class ScheduleBook:
         return [one for one in activities if not (state.denied.denials and is_denied(one))]
 
     def _passes(self, node: str, until_s: float) -> Iterator[Activity]:
-        """Yield a node's standing passes, without looking at each of its many crosslinks."""
+        """Yield a node's standing passes, without looking at each of its many crosslinks.
+
+        The tables keep a node's passes for days after it has retired, but none of those takes place.
+        """
         fleet, now_s = self._state.contacts.fleet, self._state.now_s
         number = fleet.index[node]
         for table in self._state.contacts.blocks(now_s, until_s):
@@ -128,6 +131,6 @@ class ScheduleBook:
                 (np.maximum(peer, number) >= len(fleet.satellites)) & (now_s < end_s) & (start_s < until_s)
             )
             for row in np.flatnonzero(is_listed).tolist():
-                yield Activity(
-                    node, "pass", self._date(start_s[row]), self._date(end_s[row]), fleet.names[peer[row]]
-                )
+                other = fleet.names[peer[row]]
+                if not any(fleet.has_retired(end, end_s[row]) for end in (node, other)):
+                    yield Activity(node, "pass", self._date(start_s[row]), self._date(end_s[row]), other)

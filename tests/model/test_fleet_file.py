@@ -3,11 +3,13 @@ import re
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from sgp4.api import Satrec
 from sgp4.exporter import export_omm
 
 from overfly.model.errors import InputError
 from overfly.model.fleet_file import copy_fleet, load_fleet, parse_fleet
+from overfly.model.roster import RosterChange, change_to
 from overfly.orbits.sky import Sky
 from tests.fleets import KESTREL, kestrel, small_ground
 
@@ -205,3 +207,30 @@ def test_a_fleet_with_one_control_site_is_refused() -> None:
     assert len(parse_fleet(two, KESTREL.parent).sites) == 2
     with pytest.raises(InputError, match=r"only one station .* add `control = true`"):
         parse_fleet(one, KESTREL.parent)
+
+
+@pytest.mark.parametrize(
+    ("key", "value", "fix"),
+    [
+        ("endpoint", "s3.example.org", "https://"),
+        ("bucket", "s3://imagery", "bucket's name"),
+        ("keys_file", "keys", "absolute path"),
+        ("prefix", "/kestrel/", "no slash at either end"),
+        ("region", "EU West", "eu-west-1"),
+    ],
+)
+def test_a_mistake_in_the_product_store_is_told_its_fix(key, value, fix):
+    store = {"endpoint": "http://127.0.0.1:1", "bucket": "b", "keys_file": "/k", key: value}
+    table = "".join(f'{key} = "{value}"\n' for key, value in store.items())
+    with pytest.raises(InputError, match=f"`{key}` must be .*{fix}"):
+        parse_fleet(f"{TEXT}\n[overfly.product_store]\n{table}", KESTREL.parent)
+
+
+def test_a_file_that_would_retire_most_satellites_for_good_is_refused():
+    def keeping(count):
+        wanted = replace(kestrel(), satellites=kestrel().satellites[:count])
+        return change_to(RosterChange.listing(wanted), kestrel())
+
+    assert len(keeping(240).leaving) == 240
+    with pytest.raises(InputError, match="241 of the 480 satellites"):
+        keeping(239)

@@ -2,7 +2,10 @@
 
 from pathlib import Path
 
+import pytest
+
 from overfly.model.almanac import Almanac
+from overfly.model.errors import InputError
 from overfly.model.fleet_file import load_fleet
 from overfly.workloads.changes import read_changes, versions_of
 from overfly.workloads.make_changes import Happenings, write_changes
@@ -21,3 +24,10 @@ def test_a_week_has_all_that_was_asked_for(tmp_path: Path) -> None:
         len(first.stations) + 1,
     )
     assert sum(len(version.satellites) == 1 for version in versions) == 3
+
+
+def test_no_change_is_written_that_a_fleet_would_refuse(tmp_path: Path) -> None:
+    with pytest.raises(InputError, match="--retire"):
+        write_changes(SMALL, tmp_path, 0, Happenings(24, 12, 0, 0, 21, 0))
+    write_changes(SMALL, tmp_path, 0, Happenings(24, 12, 0, 0, 20, 0))
+    assert read_changes(tmp_path / "changes.jsonl", load_fleet(tmp_path / "fleet.toml"))

@@ -116,6 +116,17 @@ def grown(first: Fleet, steps: Iterable[RosterStep], at_s: float | None = None) 
     )
 
 
+def without_leavers(roster: Fleet) -> Fleet:
+    """Return the roster without the satellites that have been told to leave, whose orbits nobody keeps up to date."""
+    staying = tuple(one for one in roster.satellites if one.name not in roster.leaving)
+    return replace(roster, satellites=staying)
+
+
+def most_leaving(satellites: int) -> int:
+    """Return how many satellites one change may retire. That cannot be undone, and a file may be wrong or cut short."""
+    return satellites // 2
+
+
 def change_to(wanted: RosterChange, running: Fleet) -> RosterChange | None:
     """Return how the nodes of a draft differ from `running`, which has its latest hardware, or None if they do not.
 
@@ -142,6 +153,12 @@ def change_to(wanted: RosterChange, running: Fleet) -> RosterChange | None:
             raise InputError(
                 f"{node} is a control site, and those cannot change; keep {', '.join(running.sites)}"
             )
+    satellites = {one.name for one in without_leavers(running).satellites}
+    if len(gone := satellites - new.keys()) > most_leaving(len(satellites)):
+        raise InputError(
+            f"this would retire {len(gone):,} of the {len(satellites):,} satellites for good; check that the file is "
+            "the right one and is whole, or retire at most half of them at a time"
+        )
     change = RosterChange(
         {name: title for name, title in wanted.satellites.items() if name not in old},
         tuple(name for name in wanted.stations if name not in old),

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from overfly.model.errors import InputError
 from overfly.model.fleet import Elements, Fleet, Station
 from overfly.model.fleet_file import copy_fleet, load_fleet
+from overfly.model.roster import most_leaving
 from overfly.workloads.changes import write_version
 from overfly.workloads.lines import write_timed
 
@@ -43,8 +44,8 @@ def write_changes(fleet_path: Path, folder: Path, seed: int, wanted: Happenings)
     fleet, rng = load_fleet(fleet_path), random.Random(f"changes {seed}")
     if folder.exists() and (not folder.is_dir() or any(folder.iterdir())):
         raise InputError(f"{folder}: is not empty; give --out a new folder")
-    if wanted.retiring >= len(fleet.satellites):
-        raise InputError(f"--retire: the fleet has only {len(fleet.satellites)} satellites; give fewer")
+    if wanted.retiring > (most := most_leaving(len(fleet.satellites))):
+        raise InputError(f"--retire: one change may retire half of the satellites; give at most {most}")
     if wanted.hours > _MOST_REFRESHES * wanted.refresh_h:
         raise InputError(f"--every: that makes over {_MOST_REFRESHES} sets of orbits; give more hours")
     life, refreshes = _Life(fleet, rng), range(1, math.ceil(wanted.hours / wanted.refresh_h))

@@ -298,3 +298,10 @@ def test_a_site_without_a_majority_is_alive_but_not_ready(tmp_path: Path) -> Non
         eventually(lambda: fleet.http.get(f"{fleet.urls[-1]}/readyz").status_code == 503)
         assert fleet.http.get(f"{fleet.urls[-1]}/healthz").status_code == 200
         assert fleet.http.get(f"{fleet.urls[-1]}/v1/fleet/overview").status_code == 503
+
+
+def test_there_are_no_doubts_about_a_satellite_that_has_been_told_to_leave() -> None:
+    first, *others = small().satellites
+    decayed = replace(small(), satellites=(replace(first, mean_motion_rev_per_day=16.4, bstar=0.1), *others))
+    assert doubts_about(decayed, 86_400)["out_of_orbit"] == [first.name]
+    assert not any(doubts_about(replace(decayed, leaving={first.name: 0}), 86_400).values())

@@ -2,6 +2,9 @@
 
 from pathlib import Path
 
+import pytest
+from playwright.sync_api import expect, sync_playwright
+
 from overfly.audit.check import check
 from overfly.audit.verdict import Rule
 from overfly.client import Client
@@ -11,6 +14,7 @@ from overfly.workloads.faults import Fault
 from overfly.workloads.workload import Submission, write_workload
 from tests.cluster.fleets import PATIENCE_WALL_S, events, eventually, overfly, three_site_fleet
 from tests.cluster.hosts import NAMES, command, hosts_in
+from tests.cluster.test_console import CHROMIUM, sign_in
 from tests.cluster.test_hosts import SPEED
 from tests.cluster.test_run import JOBS, play
 from tests.cluster.test_up import up
@@ -56,6 +60,20 @@ def test_nodes_that_have_joined_outlast_a_restart_and_a_restore(tmp_path: Path) 
     command("restore", tmp_path / "backup", "--fleet", fleet, "--data", data := tmp_path / "restored")
     with up(fleet, data) as third, Client.from_folder(data, retry_for_s=PATIENCE_WALL_S) as operator:
         eventually(lambda: are_heard(operator), third.launcher)
+
+
+@pytest.mark.skipif(CHROMIUM is None, reason="Chromium is not installed")
+def test_a_console_that_is_open_follows_the_nodes_that_join_and_retire(tmp_path: Path) -> None:
+    (fleet, _), data = changing_fleet(tmp_path), tmp_path / "data"
+    with up(fleet, data) as running, sync_playwright() as driver:
+        page = driver.chromium.launch(executable_path=CHROMIUM).new_page()
+        page.set_default_timeout(patience_ms := 1000 * PATIENCE_WALL_S)
+        page.goto(running.urls[-1])
+        sign_in(page, running.token)
+        header = expect(page.locator("#fleet"))
+        header.to_contain_text(f"{NEW} satellites · 6 stations", timeout=patience_ms)
+        command("fleet", "change", tmp_path / "version-2.toml", "--from", "+1", "--data", data)
+        header.to_contain_text(f"{NEW} satellites · 7 stations", timeout=patience_ms)
 
 
 def test_a_host_joins_and_a_satellite_retires_under_load(tmp_path: Path) -> None:

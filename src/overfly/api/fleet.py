@@ -17,6 +17,7 @@ from overfly.ground.site import SiteCore
 from overfly.model.codec import decode_json
 from overfly.model.fleet import Fleet
 from overfly.model.overview import Overview
+from overfly.model.roster import without_leavers
 from overfly.orbits.doubts import doubts, out_of_orbit, out_of_reach
 from overfly.orbits.ephemeris import KNOT_S, Propagator
 from overfly.orders.resolution import resolutions_m
@@ -53,6 +54,7 @@ def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
             "satellites": satellites,
             "titles": fleet.titles,
             "stations": fleet.stations,
+            "retired": [node for node in fleet.retired if fleet.has_retired(node, host.now())],
             "resolution_m": resolutions_m(fleet),
         }
         here = {
@@ -125,6 +127,7 @@ def encode_sky(propagator: Propagator, table: ContactTable, from_s: float) -> by
 
 def doubts_about(fleet: Fleet, time_s: float) -> dict[str, list[str]]:
     """List the satellites that can have no contact. No neighbour misses those, so the leader never finds them down."""
+    fleet = without_leavers(fleet)
     return {
         "out_of_orbit": out_of_orbit(fleet, time_s),
         "out_of_reach": out_of_reach(fleet, time_s),

@@ -173,7 +173,11 @@ class Metrics:
                 "Damaged disks that any node has reported in this term.",
                 lambda: site.damage_reports,
             ),
-            ("nodes", "The satellites and stations of the fleet.", lambda: len(site.fleet.names)),
+            (
+                "nodes",
+                "The satellites and stations of the fleet.",
+                lambda: len(site.fleet.names) - len(site.fleet.retired),
+            ),
             ("nodes_down", "Nodes that the leader takes to be down.", lambda: site.nodes_down),
         ):
             Gauge(name, words, **own).set_function(read)

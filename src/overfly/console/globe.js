@@ -25,6 +25,7 @@ export class Globe {
     this.sky = sky;
     this.names = [...fleet.satellites, ...fleet.stations.map((station) => station.name)];
     this.numbers = new Map(this.names.map((name, i) => [name, i]));
+    this.retired = new Set(fleet.retired);
     this.stationsKm = fleet.stations.flatMap(({ lat, lon }) =>
       [Math.cos(lat * RAD) * Math.cos(lon * RAD), Math.cos(lat * RAD) * Math.sin(lon * RAD), Math.sin(lat * RAD)]
         .map((part) => part * EARTH_KM));
@@ -51,9 +52,9 @@ export class Globe {
     const radius = 0.42 * Math.min(width, height) * this.#view.zoom;
     context.drawImage(this.#earth(width, height, radius, nowS), 0, 0, width, height);
     const sky = this.sky.at(nowS);
-    if (!sky) return;
+    if (sky?.km.length !== 3 * this.fleet.satellites.length) return;
     const nodes = this.#project([...sky.km, ...this.stationsKm], width, height, radius);
-    for (const node of nodes) node.seen &&= !decayed.has(node.name);
+    for (const node of nodes) node.seen &&= !decayed.has(node.name) && !this.retired.has(node.name);
     this.#drawContacts(context, nodes, sky.contacts, overview, nowS);
     this.#drawNodes(context, nodes, overview, nowS);
     this.#drawTip(nodes, overview, nowS, width);
@@ -107,7 +108,8 @@ export class Globe {
       .filter((pass) => pass.start_s <= nowS && nowS < pass.end_s)
       .map((pass) => [this.numbers.get(pass.satellite), this.numbers.get(pass.station)]);
     const carrying = new Set([...reserved, ...booked].map(([a, b]) => pair(a, b)));
-    const live = [...contacts, ...booked].filter(([a, b]) => [a, b].every((i) => overview?.down[nodes[i].name] === undefined));
+    const isUp = ({ name }) => overview?.down[name] === undefined && !this.retired.has(name);
+    const live = [...contacts, ...booked].filter(([a, b]) => [nodes[a], nodes[b]].every((node) => node && isUp(node)));
     const passes = live.filter(([, b]) => nodes[b].isStation).length;
     $("#contacts").textContent = `${live.length - passes} crosslinks open\n${passes} passes open`;
     for (const [isPass, isBusy, alpha, lineWidth] of [

@@ -12,7 +12,7 @@ const CAUSES = {
   plan_broken: "Repaired after a setback",
   copy_lost: "A lost copy is made again",
   improved: "A faster plan was found",
-  outage: "Moved before a planned outage",
+  outage: "Moved before a planned outage or a retirement",
   moved: "Slots rearranged",
   cloudy: "A tile was too cloudy",
 };

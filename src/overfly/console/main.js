@@ -18,6 +18,9 @@ const FRAME_MS = 30;
 
 const fleet = await signIn();
 for (const [name, title] of Object.entries(fleet.titles)) titles.set(name, title);
+const retired = new Set(fleet.retired);
+const inService = (names) => count(names.filter((name) => !retired.has(name)).length);
+const rosterOf = (some) => JSON.stringify([some.satellites.length, some.stations.length, some.retired]);
 const seesAll = fleet.role !== "analyst";
 const [jobs, list, jobPage] = [new Jobs(), new JobList(), new JobPage(fleet)];
 const targetS = () => 60 * (Number($("#target").value) > 0 ? Number($("#target").value) : TARGET_MINUTES);
@@ -91,7 +94,7 @@ function jobFigures() {
 
 function fleetFigures() {
   const { down, suspected, outages, heard_s, at_s } = overview;
-  const heard = heard_s.slice(0, fleet.satellites.length).filter((timeS) => timeS !== null);
+  const heard = heard_s.slice(0, fleet.satellites.length).filter((timeS, i) => timeS !== null && !retired.has(fleet.satellites[i]));
   const ages = Float64Array.from(heard, (timeS) => at_s - timeS).sort();
   const { decayed, unreached } = orbits;
   const lost = [...new Set([...Object.keys(down).sort(), ...decayed, ...unreached])];
@@ -104,7 +107,7 @@ function fleetFigures() {
   ];
   return [
     figure("Nodes down", lost.length, notes.filter(Boolean).join(" · ") || "none suspected", lost.length ? "bad" : ""),
-    figure("Telemetry age", ages.length ? span(percentile(ages, 0.5)) : "–", `median of the ${ages.length} heard, of ${fleet.satellites.length} satellites`),
+    figure("Telemetry age", ages.length ? span(percentile(ages, 0.5)) : "–", `median of the ${ages.length} heard, of ${inService(fleet.satellites)} satellites`),
   ];
 }
 
@@ -139,7 +142,7 @@ function watchFleet() {
 clock.epochMs = Date.parse(fleet.epoch);
 clock.set(fleet.clock);
 $("#sign-in").hidden = true;
-$("#fleet").textContent = `${fleet.name} · ${count(fleet.satellites.length)} satellites · ${fleet.stations.length} stations`;
+$("#fleet").textContent = `${fleet.name} · ${inService(fleet.satellites)} satellites · ${inService(fleet.stations.map(({ name }) => name))} stations`;
 $("#home").classList.toggle("analyst", !seesAll);
 $("#target").value = localStorage.targetMinutes ?? TARGET_MINUTES;
 $("#target").oninput = () => {
@@ -151,6 +154,8 @@ route();
 jobs.follow();
 if (seesAll) watchFleet();
 setInterval(drawHeader, 200);
+// Nodes are numbered by the roster, so the page begins again when one has joined or retired.
+repeat(5, async () => rosterOf(await get("fleet")) === rosterOf(fleet) || location.reload());
 repeat(1, async () => clock.set(await get("fleet/clock")));
 repeat(1, async () => drawJobs());
 repeat(1, () => jobPage.refresh(targetS()));

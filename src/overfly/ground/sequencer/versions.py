@@ -35,7 +35,7 @@ from overfly.model.fleet import Fleet
 from overfly.model.job import Answer
 from overfly.model.plan import Plan
 from overfly.model.ports import Records, SiteHost, next_turn, sleep
-from overfly.model.roster import RosterChange
+from overfly.model.roster import RosterChange, without_leavers
 from overfly.model.trail import AnyEntry
 from overfly.orbits.doubts import ages_days, out_of_orbit
 from overfly.orbits.lru import LruCache
@@ -87,9 +87,7 @@ class Versions:
 
     def _find_doubts(self, _: object) -> tuple[float, int]:
         fleet, now_s = self._state.contacts.almanac.fleet_at(self._state.fleet, math.inf), self._state.now_s
-        fleet = replace(
-            fleet, satellites=tuple(one for one in fleet.satellites if one.name not in fleet.leaving)
-        )
+        fleet = without_leavers(fleet)
         return 86_400 * max(ages_days(fleet, now_s).values(), default=0), len(out_of_orbit(fleet, now_s))
 
     async def recover(self) -> None:

@@ -183,6 +183,8 @@ def test_a_removed_part_is_named_and_keeps_no_other_from_being_downloaded(site, 
     result = overfly("orders", *command, tmp_path / "new")
     assert result.exit_code == 0 and "a: it was deleted" in result.stderr
     assert {path.name[0] for path in (tmp_path / "new").iterdir()} == {"b"}
+    site.script += [(200, msgspec.json.encode(order)), *[DELIVERED, (410, {"reason": "it has expired"})] * 2]
+    assert overfly("orders", *command, tmp_path / "none").exit_code == 4
 
 
 @pytest.mark.parametrize(

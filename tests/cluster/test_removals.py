@@ -4,7 +4,9 @@ from pathlib import Path
 
 import httpx
 import pytest
+from typer.testing import CliRunner
 
+from overfly.cli.app import app
 from overfly.client import Gone, InputError, Principal
 from overfly.model.ports import PRODUCTS
 from overfly.runtime.node.disk import holds
@@ -40,11 +42,12 @@ def test_a_removed_product_is_gone_everywhere_and_after_a_restore(tmp_path: Path
         assert ada.delete_product("deleted") == ada.delete_product("deleted")
         assert_gone("deleted")
         assert "since deleted" in command("delete", "own", "--data", data)
+        assert "has since been deleted" in command("explain", "own", "--data", data)
 
         with pytest.raises(InputError, match="operator"):
             ada.set_expiry(1)
         for days in ((-1,), (float("nan"),), (2, 1)):
-            with pytest.raises(InputError):
+            with pytest.raises(InputError, match="products_days"):
                 operator.set_expiry(*days)
         policy = "expiry", "keep", "--products-days", 0.0001, "--jobs-days", 0.0001, "--data", data
         assert " 1 products" in command(*policy, "--dry-run") and ada.product("expired")
@@ -54,6 +57,8 @@ def test_a_removed_product_is_gone_everywhere_and_after_a_restore(tmp_path: Path
         assert_gone("expired")
         with pytest.raises(Gone):
             ada.history("expired")
+        explained = CliRunner().invoke(app, ["explain", "expired", "--data", str(data)])
+        assert explained.exit_code == 4 and "ever admitted" not in explained.output
         eventually(lambda: not any(holds(folder, PRODUCTS) for folder in (data / "disks/nodes").iterdir()))
         actions = [entry.action for entry in operator.trail()]
         assert (actions.count("product_deleted"), actions.count("expiry_changed")) == (2, 2)

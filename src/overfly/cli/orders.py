@@ -93,7 +93,10 @@ def download(
 ) -> None:
     """Fetch the parts that have been delivered so far."""
     with address.connect() as client:
-        products = list(_download(client, client.order_status(key).parts, out).values())
+        order = client.order_status(key)
+        products = list(_download(client, order.parts, out).values())
+    if not products:
+        _require_none_delivered(order)
     show({"key": key, "products": products}, "\n".join(products) or "No part has a product.", as_json)
 
 
@@ -106,6 +109,12 @@ def _download(client: "Client", parts: Iterable[Part], folder: Path) -> dict[str
         else:
             products[key] = str(result.product)
     return products
+
+
+def _require_none_delivered(order: Order) -> None:
+    """A download that has fetched nothing is a failure, unless there was nothing to fetch."""
+    if any(part.status == "delivered" for part in order.parts):
+        raise Gone("every delivered part of this order has been deleted or has expired")
 
 
 def cancel(address: FleetAddress, key: Key, as_json: AsJson = False) -> None:
@@ -153,6 +162,8 @@ def follow(client: "Client", key: str, folder: Path | None, timeout_s: float | N
     order = client.wait_for_order(
         key, timeout_s=math.inf if timeout_s is None else timeout_s, on_status=on_status
     )
+    if folder is not None and not products:
+        _require_none_delivered(order)
     result = msgspec.to_builtins(order) | ({"products": products} if products else {})
     show(result, "\n".join([_order_text(order), *products.values()]), as_json)
     if not order.ended:

@@ -9,7 +9,7 @@ from overfly.cli.address import FleetAddress
 from overfly.cli.jobs import Key
 from overfly.cli.options import AsJson
 from overfly.cli.output import show
-from overfly.model.errors import InputError, NotFound
+from overfly.model.errors import Gone, InputError, NotFound
 from overfly.model.own_files import is_foreign
 
 _REPORT = Path("report.html")
@@ -38,6 +38,8 @@ def explain(
         with address.connect() as client:
             try:
                 explanation = explain_history(client.history(key))
+            except Gone:
+                raise
             except NotFound:
                 refusal = explain_refusal(address.data, key) if address.data and not address.urls else None
                 if refusal is None:

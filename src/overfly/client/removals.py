@@ -1,10 +1,11 @@
 """The calls that delete a product, and that say when products and jobs expire."""
 
-import json
+import msgspec
 
 from overfly.client.connection import Connection, decoded
 from overfly.client.jobs import job_path
-from overfly.model.expiry import ExpiryStatus
+from overfly.model.expiry import ExpiryChange, ExpiryStatus
+from overfly.model.fields import convert
 from overfly.model.job import JobRecord
 
 
@@ -21,6 +22,7 @@ class RemovalCalls(Connection):
         self, products_days: float | None = None, jobs_days: float | None = None, *, dry_run: bool = False
     ) -> ExpiryStatus:
         """Keep products and jobs for so many mission days after each job's end. None is for ever."""
-        # msgspec would write a number that is not finite as null, which means for ever.
-        body = json.dumps({"products_days": products_days, "jobs_days": jobs_days, "dry_run": dry_run})
-        return decoded(ExpiryStatus, self._change("PUT", "/v1/expiry", body=body.encode()))
+        # Unchecked, a number that is not finite would be written as null, which means for ever.
+        fields = {"products_days": products_days, "jobs_days": jobs_days, "dry_run": dry_run}
+        body = msgspec.json.encode(convert(fields, ExpiryChange, "expiry"))
+        return decoded(ExpiryStatus, self._change("PUT", "/v1/expiry", body=body))

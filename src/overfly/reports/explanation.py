@@ -77,6 +77,8 @@ class Explanation(Struct, frozen=True):
     setbacks: tuple[Setback, ...] = ()
     first_attempt: int = 1
     """The number of the attempts in the job's first plan, from which the text counts."""
+    removed: str | None = None
+    """As in `JobRecord`."""
 
 
 def merged(routes: Iterable[Route]) -> tuple[Route, ...]:

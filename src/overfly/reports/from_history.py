@@ -12,7 +12,7 @@ _CAUSES: dict[Cause, str] = {
     "plan_broken": "the plan could no longer be kept",
     "copy_lost": "a copy of its data was lost",
     "improved": "a faster plan became possible",
-    "outage": "a node that it needed had a planned outage",
+    "outage": "a node that it needed was to be out or to retire",
     "moved": "its slots were rearranged, for its own gain or to make way",
     "cloudy": "a tile was too cloudy",
 }
@@ -62,6 +62,7 @@ def explain_history(history: JobHistory) -> Explanation:
         spent_s=_time_spent_s(history, arrival_s) if arrives and not unused else {},
         setbacks=tuple(_setback(c, record.start_s) for c in history.revisions if c.cause != "admitted"),
         first_attempt=history.revisions[0].revision if history.revisions else 1,
+        removed=record.removed,
     )
 
 

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
+from overfly.model.expiry import DELETED
 from overfly.reports.explanation import PART_LABELS, Execution, Explanation
 from overfly.reports.units import minutes
 
@@ -54,6 +55,8 @@ def _opening(explanation: Explanation) -> Iterator[str]:
             yield f"{key} was cancelled after {took}, at a client's request."
         case "delivered":
             yield f"{key} was delivered {'late, ' if explanation.late else ''}in {took}, {margin}."
+            if removed := explanation.removed:
+                yield f"Its product has since {'been deleted' if removed == DELETED else removed}."
         case status if end_s is None:
             yield f"{key} was still under way ({status}) when the record ended."
         case status:

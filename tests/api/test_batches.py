@@ -229,5 +229,21 @@ def test_the_command_line_submits_a_file_of_many_jobs(tmp_path: Path, text: byte
         assert "job 2 ('j1'): refused: no room" in result.stdout
         result = await submit("--json")
         assert (result.exit_code, [answer["code"] for answer in json.loads(result.stdout)]) == (0, [201] * 3)
+        (tmp_path / "jobs").write_bytes(lines([{"at": 120, "job": job} for job in jobs(3)]))
+        result = await submit()
+        assert (result.exit_code, result.stdout) == (2, "") and "is a workload" in result.stderr
+
+    with_api(scenario)
+
+
+def test_a_batch_may_be_saved_on_windows_and_a_list_is_told_the_right_form() -> None:
+    async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
+        site = Admitting(service)
+        body = lines(jobs(2)).decode().replace("\n", "\r\n").encode("utf-8-sig")
+        async with session.post(url + BATCHES, data=body) as response:
+            assert [answer["code"] for answer in await answers_in(response)] == [201, 201]
+        async with session.post(url + BATCHES, data=b'[\n{"key": "a"},\n{"key": "b"}\n]') as response:
+            assert response.status == 422 and "one job on each line" in await response.text()
+        assert len(site.tries) == 2
 
     with_api(scenario)

@@ -7,6 +7,7 @@ that are left get 503, and their client sends them to another.
 
 import asyncio
 import time
+from codecs import BOM_UTF8
 from collections import Counter, defaultdict
 from functools import partial
 from typing import NamedTuple
@@ -23,7 +24,15 @@ from overfly.api.replies import BODY_BYTES, as_json, respond
 from overfly.api.tries import QUEUED_KEY, try_of
 from overfly.api.waiting import HAS_LEFT, IS_WAITING
 from overfly.ground.network.calls import BUSY, UNSURE
-from overfly.model.batch import BATCH_BYTES, BATCHES, CONFIRMATIONS, MAX_LINES, BatchAnswer, JobHead
+from overfly.model.batch import (
+    BATCH_BYTES,
+    BATCHES,
+    CONFIRMATIONS,
+    JSON_LINES,
+    MAX_LINES,
+    BatchAnswer,
+    JobHead,
+)
 from overfly.model.codec import decode_json
 from overfly.model.job import JobRecord
 from overfly.model.timeouts import FROZEN_WALL_S
@@ -80,7 +89,7 @@ class Batches:
             try_of(Request(scope))
             came_wall_s = time.monotonic()
             if (body := await whole_body(scope, receive, send, BATCH_BYTES)) is not None:
-                await self._answer(scope, await _lines_of(body), came_wall_s, send)
+                await self._answer(scope, await _lines_of(body, scope), came_wall_s, send)
         except HTTPException as error:
             await as_json(error.status_code, {"reason": error.detail})(scope, receive, send)
         finally:
@@ -122,8 +131,13 @@ class Batches:
                 work.result()
 
 
-async def _lines_of(body: bytes) -> list[_Line]:
+async def _lines_of(body: bytes, scope: Scope) -> list[_Line]:
     """Return the lines that are not blank, those of urgent jobs first."""
+    body = body.removeprefix(BOM_UTF8)
+    if body.lstrip().startswith(b"[") and Headers(scope=scope).get("content-type") != JSON_LINES:
+        raise HTTPException(
+            422, "body: is a list; send one job on each line, with no brackets or commas between"
+        )
     if len(jobs := body.rstrip().split(b"\n", MAX_LINES)) > MAX_LINES:
         raise HTTPException(413, f"a batch may have {MAX_LINES:,} lines at most; send the rest in another")
     lines = []

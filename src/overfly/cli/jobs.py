@@ -57,6 +57,12 @@ def submit(
     from overfly.cli.batches import submit_all
 
     jobs = read_json(file, "examples/job.json", decode=_one_or_many)
+    match jobs:
+        case [{"at": _, "job": _}, *_]:
+            raise InputError(
+                f"{file} is a workload, which gives each job a time; play it with `overfly run` or `overfly play`, "
+                "or submit all its jobs now with `jq -c .job FILE | overfly submit -`"
+            )
     if isinstance(jobs, list) and (dry_run or then_wait or download or timeout is not None):
         raise InputError(f"{file} has many jobs; leave out --dry-run, --wait, --download and --timeout")
     with address.connect() as client:

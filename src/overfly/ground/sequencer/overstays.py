@@ -15,6 +15,7 @@ An ended job displaces none, since word of its end reaches a satellite no later 
 
 import math
 from collections.abc import Iterator, Mapping
+from functools import cache
 from typing import NamedTuple
 
 from overfly.ground.estimation.fleet_state import FleetState
@@ -23,12 +24,16 @@ from overfly.ground.sequencer.live_jobs import SavedJob
 from overfly.ground.sequencer.shards import Shards
 from overfly.model.history import REPAIRS
 from overfly.model.plan import Reservations
+from overfly.model.ports import Clock, sleep
+from overfly.model.timeouts import REST_WALL_S
 from overfly.resources import timelines as tl
 from overfly.resources.kinds import STORE
 from overfly.resources.ledger import Ledger
 
 _MOST_TAKERS = 3
 """A crowded store has data of dozens of repaired jobs. Only so many of them are named, those that take the most."""
+_JOBS_IN_A_TURN = 200
+"""The review rests each time that it has looked at so many jobs' data in stores."""
 
 
 class _Room(NamedTuple):
@@ -53,31 +58,38 @@ class Overstays:
         self._excess_mb: dict[str, float] = {}
         """For each satellite whose spare storage is too small for what has overstayed there, by how much."""
 
-    def review(self) -> dict[str, float]:
+    async def review(self, clock: Clock) -> dict[str, float]:
         """Hold the plans against the stores' latest reports. Return each satellite's excess, in MB."""
         state, fleet = self._state, self._state.fleet
-        self._jobs = {key: job for key, job in self._saved.items() if not job.record.ended}
+        self._jobs = self._under_way()
         self._unpacked = {key: known for key, known in self._unpacked.items() if key in self._jobs}
         self._displaced = {(key, node) for key, node in self._displaced if key in self._jobs}
         before, self._excess_mb = self._excess_mb, {}
-        until_s = state.now_s + fleet.policy.transfers.far_ahead_s
+        until_s, looked_at = state.now_s + fleet.policy.transfers.far_ahead_s, 0
+        causes = cache(self._causes)
         for node, (now_mb, most_mb) in self._ledger.booked_mb(state.now_s, until_s).items():
-            storage_mb, held_mb = (
-                fleet.capabilities[node].storage_mb,
-                sum(state.stores.held_mb(node).values()),
-            )
-            spare_mb = storage_mb - fleet.plannable_storage_mb(node)
-            may_be_full = most_mb + held_mb > storage_mb
-            if may_be_full or held_mb > now_mb + spare_mb or node in before:
-                unbooked_mb = dict(self._overstayers(node))
+            storage_mb, held = fleet.capabilities[node].storage_mb, state.stores.held_mb(node)
+            spare_mb, held_mb = storage_mb - fleet.plannable_storage_mb(node), sum(held.values())
+            if most_mb + held_mb <= storage_mb and held_mb <= now_mb + spare_mb and node not in before:
+                continue
+            unbooked_mb = dict(self._unbooked(node))
+            if sum(unbooked_mb.values()) > min(spare_mb, storage_mb - most_mb):
+                unbooked_mb = {key: size_mb for key, size_mb in unbooked_mb.items() if causes(key)}
                 if (excess_mb := sum(unbooked_mb.values()) - spare_mb) > 0:
                     self._excess_mb[node] = excess_mb
                 if unbooked_mb and most_mb + sum(unbooked_mb.values()) > storage_mb:
                     self._displace(node, unbooked_mb, until_s)
+            if (looked_at := looked_at + len(held)) > _JOBS_IN_A_TURN:
+                looked_at = 0
+                await sleep(clock, state.wall(REST_WALL_S))
+                self._jobs = self._under_way()
         return self._excess_mb
 
-    def _overstayers(self, node: str) -> Iterator[tuple[str, float]]:
-        """Yield each job that a fault keeps in the store, and how much of its data there has no reservation."""
+    def _under_way(self) -> dict[str, SavedJob]:
+        return {key: job for key, job in self._saved.items() if not job.record.ended}
+
+    def _unbooked(self, node: str) -> Iterator[tuple[str, float]]:
+        """Yield each job that a fault may keep in the store, and how much of its data there has no reservation."""
         reported_s, now_s = self._state.stores.reported_s(node), self._state.now_s
         for key, held_mb in self._state.stores.held_mb(node).items():
             if key in self._jobs:
@@ -88,7 +100,7 @@ class Overstays:
                     if r.end_s > reported_s and (r.is_sunk or r.start_s <= now_s)
                 ]
                 unbooked_mb = max(held_mb - sum(room.size_mb for room in rooms), 0)
-                if (unbooked_mb or any(room.is_sunk for room in rooms)) and self._causes(key):
+                if unbooked_mb or any(room.is_sunk for room in rooms):
                     yield key, unbooked_mb
 
     def _causes(self, key: str) -> set[str]:

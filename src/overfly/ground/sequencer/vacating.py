@@ -17,7 +17,7 @@ Lone pieces have the first claim on the room that is freed here: see `loans.py`.
 """
 
 import math
-from collections.abc import Callable, Container, Iterable
+from collections.abc import Awaitable, Callable, Container, Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -37,7 +37,7 @@ from overfly.model.messages import (
     Telemetry,
 )
 from overfly.model.plan import Reservations
-from overfly.model.ports import SiteHost, sleep
+from overfly.model.ports import Clock, SiteHost, sleep
 from overfly.resources import timelines as tl
 from overfly.resources.timelines import Rows
 
@@ -139,7 +139,7 @@ class Vacating:
         parts = rows[is_there & (rows[:, tl.FLAGS] & tl.UNTIL_JOB_ENDS > 0), tl.PARTS].sum()
         return float(parts / self._ledger.resources.parts_per_mb[number])
 
-    async def watch(self, review_overstays: Callable[[], dict[str, float]]) -> None:
+    async def watch(self, review_overstays: Callable[[Clock], Awaitable[dict[str, float]]]) -> None:
         """For as long as this site leads, free the storage that has been vacated and ask about the rest."""
         while self._state.term.is_open:
             await sleep(self._host, self._state.fleet.policy.transfers.vacate_check_s)
@@ -148,7 +148,7 @@ class Vacating:
             self._ask(lefts.items())
             for first in range(0, len(changed), JOBS_PER_WRITE):
                 await self._free({key: lefts[key] for key in changed[first : first + JOBS_PER_WRITE]})
-            await self._loans.review(review_overstays())
+            await self._loans.review(await review_overstays(self._host))
 
     def _unvacated(self, reservations: Reservations, last_uses_s: dict[str, float], era: Era) -> _Unvacated:
         """Return the part of a job's `reservations` that can outlast its plan."""

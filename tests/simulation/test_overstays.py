@@ -73,6 +73,15 @@ def test_a_late_job_keeps_its_data_and_the_job_that_needs_its_room_is_named_and_
     assert not stage.all("failure", kind="store_full") and stage.all("captured", job="b")[0]["node"] != store
 
 
+def test_a_review_that_rests_after_each_store_still_moves_the_job_in_time(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("overfly.ground.sequencer.overstays._JOBS_IN_A_TURN", 0)
+    test_a_late_job_keeps_its_data_and_the_job_that_needs_its_room_is_named_and_moved_in_time(
+        tmp_path, "nobody"
+    )
+
+
 def test_room_that_slow_steps_keep_taken_is_blamed_on_their_node(tmp_path: Path) -> None:
     stage, _ = in_turn(tmp_path, Variation(1, step_time=(1000, 1000)))
     stage.judge()  # The swarm's bound on repairs is not made for steps that take hours longer than planned.

@@ -10,8 +10,11 @@ from overfly.ground.sequencer import schedules as book
 from overfly.model.plan import hops_of
 from overfly.model.schedule import Activity, DeniedPass, Schedules, as_csv, date_at
 from overfly.model.trail import TrailQuery
+from overfly.reports.from_history import explain_history
+from overfly.reports.text import render
 from tests.new_orbits import Shift
 from tests.simulation.stage import Stage, chain
+from tests.simulation.test_archive import at_desk
 from tests.simulation.test_outages import CROWD, answer, service
 
 
@@ -156,3 +159,12 @@ def test_the_audit_trail_tells_a_denial_from_an_outage(tmp_path: Path) -> None:
         answer(stage, service(stage).deny(denied, is_withdrawn=is_withdrawn))
     entries = answer(stage, service(stage).trail(TrailQuery(subject=denied.station))).entries
     assert [entry.action for entry in entries] == ["denial_withdrawn", "passes_denied"]
+
+
+def test_a_job_that_is_still_on_time_is_told_that_its_pass_was_denied(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=2400))
+    stage.run(300)
+    answer(stage, service(stage).deny(denial(stage, *last_pass(stage, "a"))))
+    stage.run(300)
+    explanation = explain_history(at_desk(stage, stage.leader(), "history", "a"))
+    assert not explanation.late and "pass_denied" in render(explanation)

@@ -65,6 +65,8 @@ def _opening(explanation: Explanation) -> Iterator[str]:
                 yield f"Nine in ten such jobs take at most {minutes(explanation.likely_by_s - explanation.start_s)}."
     if explanation.late:
         yield _why_late(explanation)
+    elif explanation.reason and explanation.setbacks and explanation.outcome not in ("failed", "cancelled"):
+        yield f"Its latest setback: {explanation.reason}."
     if explanation.spent_s:
         part = max(explanation.spent_s, key=explanation.spent_s.__getitem__)
         yield f"The largest part of the latency: {PART_LABELS[part]}."

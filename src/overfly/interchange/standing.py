@@ -1,6 +1,6 @@
 """Converts a fleet's own contact plan to a `Schedule`, which can be exported.
 
-ION and HDTN identify nodes by number. A fleet's nodes are numbered from 1, satellites first. The exported files also
+ION and HDTN identify nodes by number. The numbers are those of `Fleet.ipn_number`. The exported files also
 list the names, in comments or fields that those programs ignore.
 """
 
@@ -20,4 +20,4 @@ def fleet_schedule(fleet: Fleet, start_s: float, end_s: float) -> Schedule:
         if closes_s > start_s:
             back_mbps = fleet.ground_link.up_mbps if fleet.is_station(b) else mbps
             contacts += [OneWay(a, b, opens_s, closes_s, mbps), OneWay(b, a, opens_s, closes_s, back_mbps)]
-    return Schedule(contacts, {name: index + 1 for name, index in fleet.index.items()}, fleet.epoch)
+    return Schedule(contacts, {name: fleet.ipn_number(name) for name in fleet.names}, fleet.epoch)

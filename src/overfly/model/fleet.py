@@ -312,6 +312,10 @@ _LEAST_POINTING_S = 5
 _MAX_LANES = 32
 
 
+LABEL_BLOCK, ENVELOPE_BLOCK = 192, 193
+"""The types of Overfly's own BPv7 extension blocks."""
+
+
 class Settings(Table, frozen=True):
     """The settings that describe how Overfly runs the fleet, from the optional `[overfly]` table of the fleet file."""
 
@@ -342,7 +346,7 @@ class Settings(Table, frozen=True):
     """
     spare_storage_share: Annotated[float, Meta(ge=0, le=0.9)] = 0.1
     """The share of each satellite's storage that plans may not reserve, so that rerouted pieces find room."""
-    custody_block: Annotated[int, Meta(ge=11, le=191)] = 13
+    custody_block: Annotated[int, Meta(ge=11, le=255)] = 13
     """The block type of the custody transfer extension. HDTN uses 13 for something else."""
     archive_after_h: Positive = 3
     """A job that ended this long ago moves from the replicated records to the control sites' archives."""
@@ -358,6 +362,14 @@ class Settings(Table, frozen=True):
     # the products to be kept outgrow the disks. See `journal/object-store.md`.
     product_store: ProductStoreSettings | None = None
     """Where products move to after their delivery."""
+    # Numbers let HDTN, which knows no names, forward the fleet's bundles. They are off since only a network's owner
+    # knows which are free. Give one where bundles cross other DTN nodes. See `journal/other-dtn-nodes.md`.
+    first_ipn: Annotated[int, Meta(ge=1, le=2**62)] | None = None
+    """The first node's `ipn:` number. With this, bundles are addressed by number and not by name."""
+
+    def __post_init__(self) -> None:
+        if self.custody_block in (LABEL_BLOCK, ENVELOPE_BLOCK):
+            raise ValueError(f"`custody_block` is {self.custody_block}, a type that is taken; try 13 or 194")
 
     def is_large(self, output_mb: float) -> bool:
         """Return whether an output's real bytes are too many to hold in memory at once."""
@@ -549,6 +561,10 @@ class Fleet(Struct, frozen=True, dict=True):
             if self.joined
             else self.index
         )
+
+    def ipn_number(self, node: str) -> int:
+        """Return the number by which other DTN software knows a node."""
+        return (self.settings.first_ipn or 1) + self.numbers[node]
 
     @cached_property
     def sites(self) -> tuple[str, ...]:

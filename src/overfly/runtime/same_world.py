@@ -40,6 +40,8 @@ def describe_world(fleet: Fleet) -> WorldDescription:
     }
     given = {key: value for key, value in _not_at_default(fleet).items() if key not in _FREE_TO_CHANGE}
     world = {key: text for key, text in _flatten(given | in_force) if not key.endswith(_LIMITS)}
+    if settings.first_ipn is not None:
+        world["overfly.first_ipn"] = str(settings.first_ipn)
     if fleet.scenes:
         from overfly.imaging.imagery import sidecar_checksum  # loads GDAL, which other fleets can do without
 

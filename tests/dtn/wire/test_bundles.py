@@ -11,8 +11,10 @@ from msgspec.structs import replace
 from overfly.dtn.wire.bundles import Codec, WireError, node_id, overhead_bytes
 from overfly.model.bundles import Bundle, CustodySignal, DataBundle
 from overfly.model.errors import InputError
+from overfly.model.fields import convert
 from overfly.model.fleet import Settings
 from tests.dtn.samples import FLEET, A, B, control_bundle, data_bundle
+from tests.dtn.wire.foreign import framed
 
 SAMPLES = [data_bundle(), control_bundle(), CustodySignal((70_000, 70_001, 70_005), (70_002,))]
 decode = Codec(FLEET, B).decode
@@ -22,20 +24,9 @@ def encode(bundle: Bundle) -> bytes:
     return Codec(FLEET, A).encode(bundle, B, 60.0)
 
 
-def crc32c(data: bytes) -> bytes:
-    """Bit by bit, as a second opinion."""
-    crc = 0xFFFFFFFF
-    for byte in data:
-        crc ^= byte
-        for _ in range(8):
-            crc = crc >> 1 ^ (0x82F63B78 if crc & 1 else 0)
-    return (crc ^ 0xFFFFFFFF).to_bytes(4)
-
-
 def forge(blocks: list[list[Any]]) -> bytes:
     """Any blocks at all, with good CRCs."""
-    blank = [cbor2.dumps([*block[:-1], bytes(4)]) for block in blocks]
-    return b"\x9f" + b"".join(block[:-4] + crc32c(block) for block in blank) + b"\xff"
+    return framed([block[:-1] for block in blocks], [2] * len(blocks))
 
 
 @pytest.mark.parametrize(
@@ -72,12 +63,12 @@ def test_a_signal_is_administrative_record_13_with_runs() -> None:
 
 
 def test_the_custody_block_type_is_a_setting() -> None:
-    fleet = replace(FLEET, settings=Settings(custody_block=194))
+    fleet = replace(FLEET, settings=convert({"custody_block": 194}, Settings, "[overfly]"))
     data = Codec(fleet, A).encode(data_bundle(), B, 0)
     assert cbor2.loads(data)[1][0] == 194
     assert Codec(fleet, B).decode(data) == data_bundle()
     with pytest.raises(InputError, match="custody_block"):
-        Codec(replace(FLEET, settings=Settings(custody_block=192)), A)
+        convert({"custody_block": 192}, Settings, "[overfly]")
 
 
 def test_any_name_makes_a_valid_uri() -> None:

@@ -9,6 +9,7 @@ from overfly.model.bundles import Bundle, CustodySignal, DataBundle
 from overfly.runtime.radio.link_faults import LinkFaults
 from overfly.runtime.radio.proofs import Proofs
 from tests.dtn.samples import FLEET, A, B, C, control_bundle, data_bundle
+from tests.dtn.wire.foreign import fragment
 from tests.runtime.radio.bench import LOOPBACK_KEY, Bench, on_bench
 
 HEADER = b"dtn!\x04\x00"
@@ -347,6 +348,20 @@ async def test_a_bad_bundle_is_dropped_and_bad_framing_ends_the_session(bench: B
         common | {"detail": f"block 2 at byte {good.index(b'report') - 7}: bad CRC or encoding"},
         common | {"detail": "TCPCL: message type 238 while OPEN"},
     ]
+
+
+@on_bench((10, 100))
+async def test_a_bundle_that_comes_in_fragments_reaches_the_core_once(bench: Bench) -> None:
+    b = await bench.node(B)
+    await bench.run_to(12)
+    _, writer = await asyncio.open_connection(*bench.addresses[B])
+    whole = Codec(FLEET, A).encode(data_bundle(), B, 12)
+    writer.write(greeting(A))
+    for transfer, span in enumerate([(1000, 2400), (0, 300), (300, 1000)]):
+        writer.write(Segment(START | END, transfer, fragment(whole, *span)).pack())
+    await bench.run_to(20)
+    writer.close()
+    assert (b.received, b.failures) == ([(12, data_bundle())], [])
 
 
 @on_bench((500, 600))

@@ -1,11 +1,12 @@
 """BPv7 framing (RFC 9171, section 4): a primary block, extension blocks, then the payload.
 
-Every block carries a CRC32C, and one without is refused. So are fragments, CBOR tags, and any encoding but
-the shortest.
+Every block is written with a CRC32C. A block that is read may have that, a CRC16 or none. CBOR tags are refused.
 """
 
-from collections.abc import Iterator, Mapping, Sequence
-from typing import Annotated, Any, Literal, NoReturn, TypeVar, cast
+import binascii
+import io
+from collections.abc import Iterator, Mapping
+from typing import Annotated, Any, Final, Literal, NoReturn, TypeVar
 
 import cbor2
 import google_crc32c
@@ -18,8 +19,9 @@ from overfly.model import codec
 T = TypeVar("T")
 
 Unsigned = Annotated[int, Meta(ge=0)]
-Endpoint = tuple[Literal[1], str | Literal[0]]
-"""An endpoint ID in the `dtn` scheme: what follows "dtn:", or 0 for `dtn:none`."""
+_IpnNumbers = Annotated[tuple[Unsigned, ...], Meta(min_length=2, max_length=3)]
+Endpoint = tuple[Literal[1, 2], str | Literal[0] | _IpnNumbers]
+"""An endpoint ID. Scheme 1 has what follows "dtn:", or 0 for `dtn:none`. Scheme 2 has the numbers after "ipn:"."""
 
 NO_ENDPOINT: Endpoint = (1, 0)
 PAYLOAD = 1
@@ -30,6 +32,10 @@ IS_FRAGMENT, IS_ADMINISTRATIVE, MUST_NOT_FRAGMENT = 0x01, 0x02, 0x04
 ESSENTIAL = 0x04
 """A block flag: delete the bundle if this block cannot be processed."""
 
+NO_CRC: Final = 0
+
+MAX_BLOCKS = 256
+
 _OPEN, _CLOSE = b"\x9f", b"\xff"
 _BLANK_CRC = bytes(4)
 _MAX_DEPTH = 12
@@ -38,61 +44,56 @@ _MAX_DEPTH = 12
 class Primary(Struct, array_like=True, forbid_unknown_fields=True, gc=False, kw_only=True):
     version: Literal[7] = 7
     flags: Unsigned
-    crc_type: Literal[2] = 2
+    crc_type: Literal[0, 1, 2] = 2
     destination: Endpoint
     source: Endpoint
     report_to: Endpoint = NO_ENDPOINT
     created: tuple[Unsigned, Unsigned]
     """Milliseconds since the year 2000, and a sequence number."""
     lifetime_ms: Unsigned
-    crc: bytes = _BLANK_CRC
+
+
+class FragmentPrimary(Primary, kw_only=True):
+    """The primary block of a bundle that carries only a part of another's payload."""
+
+    offset: Unsigned
+    total_bytes: Unsigned
 
 
 class Block(Struct, array_like=True, forbid_unknown_fields=True, gc=False, kw_only=True):
     type: Unsigned
     number: Unsigned
     flags: Unsigned = 0
-    crc_type: Literal[2] = 2
+    crc_type: Literal[0, 1, 2] = 2
     data: bytes
-    crc: bytes = _BLANK_CRC
 
 
-_PRIMARY_FIELDS, _BLOCK_FIELDS = len(Primary.__struct_fields__), len(Block.__struct_fields__)
+_FRAGMENT_FIELDS = len(FragmentPrimary.__struct_fields__)
+_CRC_TYPE_IN_PRIMARY, _CRC_TYPE_IN_BLOCK = (
+    kind.__struct_fields__.index("crc_type") for kind in (Primary, Block)
+)
 
 
 def frame(primary: Primary, blocks: list[Block]) -> bytes:
     parts: list[bytes | memoryview] = [_OPEN]
     for block in (primary, *blocks):
-        parts += _with_crc(msgspec.structs.astuple(block))
+        blank = cbor2.dumps([*msgspec.structs.astuple(block), _BLANK_CRC])
+        # A slice would copy a piece once more.
+        parts += memoryview(blank)[:-4], google_crc32c.value(blank).to_bytes(4)
     return b"".join([*parts, _CLOSE])
 
 
 def unframe(data: bytes) -> tuple[Primary, list[Block]]:
-    """Parse a bundle into its blocks, and check each one's CRC. The last block is the payload."""
-    if not data.startswith(_OPEN):
-        raise WireError("bundle: not an indefinite-length array")
-    items = cast(list[Any], _load(data, "bundle"))
+    """Parse a bundle into its blocks, and check the CRC of each that has one. The last block is the payload."""
+    items = _checked_items(data)
     if len(items) < 2:
         raise WireError("bundle: needs a primary block and a payload")
-    primary = _convert(items[0], Primary, "primary block")
+    has_offset = len(items[0]) == _FRAGMENT_FIELDS
+    primary = _convert(items[0], FragmentPrimary if has_offset else Primary, "primary block")
     blocks = [_convert(item, Block, "canonical block") for item in items[1:]]
 
-    if len(items[0]) < _PRIMARY_FIELDS or min(map(len, items)) < _BLOCK_FIELDS:
-        raise WireError("bundle: a block has no CRC")
-
-    # Encoding a block again must give the bytes that arrived, which checks both its CRC and its form.
-    offset = len(_OPEN)
-    for position, fields in enumerate(items):
-        fields[-1] = _BLANK_CRC
-        head, crc = _with_crc(fields)
-        if not (data.startswith(head, offset) and data.startswith(crc, offset + len(head))):
-            raise WireError(f"block {position} at byte {offset}: bad CRC or encoding")
-        offset += len(head) + len(crc)
-    if data[offset:] != _CLOSE:
-        raise WireError(f"byte {offset}: data after the last block")
-
-    if primary.flags & IS_FRAGMENT:
-        raise WireError("primary block: fragments are not taken")
+    if bool(primary.flags & IS_FRAGMENT) != has_offset:
+        raise WireError("primary block: a fragment must have an offset, and no other bundle may")
     if (blocks[-1].type, blocks[-1].number) != (PAYLOAD, PAYLOAD):
         raise WireError("bundle: the last block is not the payload")
     if len({0, *(block.number for block in blocks)}) != len(items):
@@ -137,12 +138,55 @@ def _convert(value: object, shape: type[T], place: str) -> T:
         raise WireError(f"{place}: {error}") from error
 
 
-def _with_crc(fields: Sequence[object]) -> tuple[memoryview, bytes]:
-    """Encode a block whose last field is a blank CRC. Return all but that, and the CRC, which covers the blank too."""
-    blank = cbor2.dumps(fields)
-    return memoryview(blank)[:-4], google_crc32c.value(blank).to_bytes(
-        4
-    )  # A slice would copy a piece once more.
+def _checked_items(data: bytes) -> list[list[object]]:
+    """Return the fields of each block of a bundle, less its CRC, which is checked against the bytes that arrived."""
+    stream = io.BytesIO(data)
+    if stream.read(1) != _OPEN:
+        raise WireError("bundle: not an indefinite-length array")
+    decoder = cbor2.CBORDecoder(stream, semantic_decoders=_NO_TAGS, max_depth=_MAX_DEPTH)
+    items: list[list[object]] = []
+    start, last, crc_type_at = len(_OPEN), len(data) - len(_CLOSE), _CRC_TYPE_IN_PRIMARY
+    while start < last:
+        if len(items) == MAX_BLOCKS:
+            raise WireError(f"bundle: more than {MAX_BLOCKS} blocks")
+        try:
+            fields = decoder.decode()
+        except cbor2.CBORDecodeError as error:
+            raise WireError(f"bundle: bad CBOR: {error}") from error
+        end = stream.tell()
+        if not (
+            isinstance(fields, list)
+            and len(fields) > crc_type_at
+            and (
+                (crc_type := fields[crc_type_at]) == NO_CRC
+                or _has_crc(data, start, end, crc_type, fields.pop())
+            )
+        ):
+            raise WireError(f"block {len(items)} at byte {start}: bad CRC or encoding")
+        items.append(fields)
+        start, crc_type_at = end, _CRC_TYPE_IN_BLOCK
+    if data[start:] != _CLOSE:
+        raise WireError(f"byte {start}: the bundle does not end after its last block")
+    return items
+
+
+def _has_crc(data: bytes, start: int, end: int, crc_type: object, crc: object) -> bool:
+    """Return whether `crc` is right for the block at `data[start:end]`. A CRC covers zeros in its own place."""
+    close = _CLOSE if data[start] == _OPEN[0] else b""
+    end -= len(close)
+    if crc_type == 2:
+        head = google_crc32c.value(data[start : end - 4])
+        return bool(crc == google_crc32c.extend(head, _BLANK_CRC + close).to_bytes(4))
+    return crc == _crc16(data[start : end - 2] + bytes(2) + close)
+
+
+_MIRRORED = bytes(int(f"{byte:08b}"[::-1], 2) for byte in range(256))
+
+
+def _crc16(data: bytes) -> bytes:
+    """Return the CRC of X.25. It is the standard library's CRC-CCITT, with the bits in the opposite order."""
+    crc = binascii.crc_hqx(data.translate(_MIRRORED), 0xFFFF) ^ 0xFFFF
+    return crc.to_bytes(2, "little").translate(_MIRRORED)
 
 
 class _NoTags(Mapping[int, Any]):

@@ -7,12 +7,14 @@ the destination of the whole route are in a private extension block.
     control bundle                               block 193: its envelope          payload: its body
     custody signal                                                                payload: administrative record 13
 
+Endpoints are written as `dtn://NAME/`, or as `ipn:NUMBER.0` in a fleet that sets `first_ipn`. Both are always read.
+
 `decode` checks all types, node names and numbers, so a core can trust what it returns.
 """
 
 import itertools
 from datetime import UTC, datetime
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from urllib.parse import quote
 
 from msgspec.structs import replace
@@ -20,10 +22,10 @@ from msgspec.structs import replace
 from overfly.dtn.wire import blocks, custody
 from overfly.dtn.wire.blocks import ESSENTIAL, PAYLOAD, Block, Endpoint, Primary
 from overfly.dtn.wire.errors import WireError as WireError
+from overfly.dtn.wire.reassembly import Reassembly
 from overfly.model.bundles import Bundle, ControlBundle, CustodySignal, DataBundle, Piece, SourceRoute
 from overfly.model.codec import Extensible
-from overfly.model.errors import InputError
-from overfly.model.fleet import Fleet
+from overfly.model.fleet import ENVELOPE_BLOCK, LABEL_BLOCK, Fleet
 from overfly.model.vetting import (
     STOP_BYTES,
     Implausible,
@@ -35,11 +37,11 @@ from overfly.model.vetting import (
     check_times,
 )
 
-LABEL_BLOCK = 192
-ENVELOPE_BLOCK = 193
-
 _DTN_EPOCH = datetime(2000, 1, 1, tzinfo=UTC)
 _SERVICE = "overfly"
+_IPN_SERVICES = {"": 0, _SERVICE: 64}
+_RELAY_BLOCKS = (6, 7, 10)
+"""Previous node, bundle age and hop count. Every node must know them, and they ask nothing of a destination."""
 _SIGNAL_LIFETIME_S = 3600
 _MAX_LIFETIME_S = 365 * 86400
 
@@ -59,13 +61,29 @@ def node_id(node: str) -> str:
 class Codec:
     def __init__(self, fleet: Fleet, node: str) -> None:
         self._custody_block = fleet.settings.custody_block
-        if self._custody_block in (0, PAYLOAD, LABEL_BLOCK, ENVELOPE_BLOCK):
-            raise InputError(f"[overfly] custody_block: type {self._custody_block} is taken; try 13 or 194")
-        self._fleet = fleet
+        self._fleet, self._node = fleet, node
         self._epoch_s = fleet.epoch.timestamp() - _DTN_EPOCH.timestamp()
-        self._source = _endpoint(node)
-        self._mine = (self._source, _endpoint(node, _SERVICE))
+        self._endpoint = _dtn_endpoint if fleet.settings.first_ipn is None else self._ipn_endpoint
         self._serial = itertools.count()
+
+    # These wait for their first use, since a node that joins has no number until its fleet has it.
+
+    @cached_property
+    def _source(self) -> Endpoint:
+        return self._endpoint(self._node, "")
+
+    @cached_property
+    def _mine(self) -> frozenset[Endpoint]:
+        allocator, number = divmod(self._fleet.ipn_number(self._node), 1 << 32)  # The long form of RFC 9758.
+        return frozenset(
+            endpoint
+            for service, service_number in _IPN_SERVICES.items()
+            for endpoint in (
+                _dtn_endpoint(self._node, service),
+                self._ipn_endpoint(self._node, service),
+                (2, (allocator, number, service_number)),
+            )
+        )
 
     def encode(self, bundle: Bundle, peer: str, now_s: float) -> bytes:
         flags, service = blocks.MUST_NOT_FRAGMENT, _SERVICE
@@ -85,7 +103,7 @@ class Codec:
             payload, lifetime_s = custody.write_signal(bundle), _SIGNAL_LIFETIME_S
         primary = Primary(
             flags=flags,
-            destination=_endpoint(peer, service),
+            destination=self._endpoint(peer, service),
             source=self._source,
             created=(max(1, int((self._epoch_s + now_s) * 1000)), next(self._serial)),
             lifetime_ms=int(min(max(lifetime_s, 0), _MAX_LIFETIME_S) * 1000),
@@ -97,18 +115,37 @@ class Codec:
         return blocks.frame(primary, [*parts, Block(type=PAYLOAD, number=PAYLOAD, data=payload)])
 
     def decode(self, data: bytes) -> Bundle:
-        primary, (*extensions, payload) = blocks.unframe(data)
+        """Decode a bundle that has arrived whole."""
+        if (bundle := self.receive(data, Reassembly(len(data)))) is None:
+            raise WireError("primary block: this is only a fragment")
+        return bundle
+
+    def receive(self, data: bytes, reassembly: Reassembly) -> Bundle | None:
+        """Decode a bundle or a fragment. Return None if that leaves a bundle incomplete in `reassembly`."""
+        primary, parts = blocks.unframe(data)
         if primary.destination not in self._mine:
             raise WireError("primary block: the destination is not this node")
+        if isinstance(primary, blocks.FragmentPrimary):
+            whole = reassembly.add(primary, parts, len(data))
+            return None if whole is None else self._bundle(primary, whole)
+        return self._bundle(primary, parts)
+
+    def _ipn_endpoint(self, node: str, service: str) -> Endpoint:
+        return (2, (self._fleet.ipn_number(node), _IPN_SERVICES[service]))
+
+    def _bundle(self, primary: Primary, parts: list[Block]) -> Bundle:
+        *extensions, payload = parts
         found: dict[int, bytes] = {}
         for block in extensions:
             if block.type in found or block.type == PAYLOAD:
                 raise WireError(f"block number {block.number}: type {block.type} is repeated")
             if block.type in (self._custody_block, LABEL_BLOCK, ENVELOPE_BLOCK):
                 found[block.type] = block.data
-            elif block.flags & ESSENTIAL:
+            elif block.flags & ESSENTIAL and block.type not in _RELAY_BLOCKS:
                 raise WireError(f"block number {block.number}: type {block.type} is unknown")
         if primary.flags & blocks.IS_ADMINISTRATIVE:
+            if primary.crc_type == blocks.NO_CRC:  # Only what is signed is excused from this rule of the RFC.
+                raise WireError("primary block: that of a custody signal needs a CRC")
             return custody.read_signal(payload.data)
         if found.keys() == {ENVELOPE_BLOCK}:
             return self._control_bundle(found[ENVELOPE_BLOCK], payload.data)
@@ -153,5 +190,5 @@ def overhead_bytes(bundle: Bundle) -> int:
 
 
 @lru_cache(maxsize=1024)
-def _endpoint(node: str, service: str = "") -> Endpoint:
+def _dtn_endpoint(node: str, service: str) -> Endpoint:
     return (1, node_id(node).removeprefix("dtn:") + service)

@@ -22,11 +22,12 @@ from overfly.dtn.pacing import Pacer
 from overfly.dtn.wire.bundles import node_id
 from overfly.dtn.wire.errors import Untrusted, WireError
 from overfly.dtn.wire.messages import Reason
+from overfly.dtn.wire.reassembly import Reassembly
 from overfly.dtn.wire.tcpcl import Acknowledged, Greeted, Received, State
 from overfly.model.bundles import Bundle, ControlBundle, CustodySignal, DataBundle
 from overfly.model.contact import Contact
 from overfly.model.messages import SKEW_S
-from overfly.model.real_sizes import WAITING_BYTES
+from overfly.model.real_sizes import WAITING_BYTES, bundle_bytes
 from overfly.runtime.radio.connection import Connection
 from overfly.runtime.radio.context import RadioContext, tell
 
@@ -64,6 +65,7 @@ class Link:
         self._due: deque[Bundle] = deque()
         self._in_flight: dict[int, Bundle] = {}
         self._early: list[bytes] = []
+        self._reassembly = Reassembly(bundle_bytes(radio.fleet.settings))
         self._silent_since_s = contact.start_s
         self._control_bytes = 0
 
@@ -217,7 +219,7 @@ class Link:
             self._early.append(data)  # The peer's timer for the window's start fired before ours.
         elif self.phase is Phase.UP and self._clock.now() <= self.contact.end_s + SKEW_S and not self._dark():
             try:
-                bundle = self._radio.codec.decode(data)
+                bundle = self._radio.codec.receive(data, self._reassembly)
             except WireError as error:
                 self._radio.log_bad_bundle(self.contact.peer, str(error))
             else:
@@ -225,7 +227,7 @@ class Link:
                 # faults.
                 if isinstance(bundle, DataBundle) and self._is_missed():
                     self._lose(broken=True)
-                else:
+                elif bundle is not None:
                     tell(self._radio.core.receive, self.contact.peer, bundle)
 
     def _send(self) -> None:
@@ -315,6 +317,7 @@ class Link:
             self._dialling.cancel()
             self._dialling = None
         self._early.clear()
+        self._reassembly.clear()
 
     def _is_missed(self) -> bool:
         return self._radio.link_faults.strike(self._radio.name, self.contact.peer)

@@ -281,6 +281,11 @@ def crash_on_loop_errors(crash: Callable[[BaseException], NoReturn]) -> None:
 
     def handle(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
         error = context.get("exception")
+        # The loop tries to close each generator that is collected. One of an ended term may still wait for its future.
+        if isinstance(error, RuntimeError) and str(error).startswith(
+            "aclose(): asynchronous generator is already"
+        ):
+            return
         # uvloop raises a plain RuntimeError if a connection closes while a TLS read of it is still queued.
         was_closed = "transport" in context and str(error).endswith("the handler is closed")
         if error is None or isinstance(error, ConnectionError) or was_closed:

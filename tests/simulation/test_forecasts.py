@@ -5,9 +5,11 @@ from pathlib import Path
 import pytest
 
 from overfly.api.backups import _snapshot
+from overfly.ground.records.trail import entries_after
 from overfly.ground.sequencer.forecasts import _FORECAST
+from overfly.model.cloud_forecast import ForecastStatus
 from overfly.model.future import spawn
-from overfly.model.trail import TrailQuery
+from overfly.model.trail import AnyEntry, TrailQuery, count_key
 from overfly.weather.grib import read_forecast_file
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_outages import answer, service
@@ -57,3 +59,22 @@ def test_a_forecast_is_in_the_audit_trail(given: Stage) -> None:
 def test_a_forecast_is_among_the_entries_that_a_restore_brings_back(given: Stage) -> None:
     snapshot = answer(given, spawn(_snapshot(given.world.machines[given.leader()].core, (), "")))
     assert snapshot.versions[_FORECAST] == given.world.cluster.get(_FORECAST).value
+
+
+def test_a_setting_that_another_site_changes_just_then_deposes_no_leader(
+    given: Stage, tmp_path: Path
+) -> None:
+    forecast = read_forecast_file(str(tmp_path / "weather.grib2"), "", given.world.fleet.epoch, 0)
+    cluster, commit = given.world.cluster, given.world.cluster.commit
+    count = cluster.get(count_key("settings"))
+
+    def overtaken(expect: dict[str, int], put: dict[str, bytes], delete: tuple[str, ...]) -> int | None:
+        if _FORECAST in put and cluster.get(count.key) == count:
+            commit({}, entries_after(count, [AnyEntry(given.now_s, "bo", "expiry_changed")]), ())
+        return commit(expect, put, delete)
+
+    cluster.commit = overtaken
+    assert isinstance(answer(given, service(given).set_forecast(forecast)), ForecastStatus)
+    assert len(answer(given, service(given).trail(TrailQuery())).entries) == 3
+    given.keeps_every_promise()
+    assert len(given.all("elected")) == 1

@@ -134,9 +134,12 @@ class FencedWriter:
         self, acts: Sequence[AnyEntry], put: dict[str, bytes], delete: tuple[str, ...]
     ) -> None:
         """As `enact`, for the topic `settings`, which other sites write too."""
-        count = await self._records.get(key := count_key("settings")) if acts else None
-        expect = {key: count.revision if count else 0} if acts else {}
-        await self._commit(put | entries_after(count, acts), delete, expect)
+        while True:
+            count = await self._records.get(key := count_key("settings")) if acts else None
+            expect = {key: count.revision if count else 0} if acts else {}
+            if await self._try_to_commit(put | entries_after(count, acts), delete, expect) is not None:
+                return
+            await self.check()
 
     async def write_in_order(self, put: dict[str, bytes], delete: tuple[str, ...]) -> None:
         """As `write`, for a reservation. It must not be stored before the plan that has freed its room."""
@@ -195,11 +198,15 @@ class FencedWriter:
         return batch
 
     async def _commit(self, put: dict[str, bytes], delete: tuple[str, ...], expect: Mapping[str, int]) -> int:
+        if (revision := await self._try_to_commit(put, delete, expect)) is None:
+            raise Deposed
+        return revision
+
+    async def _try_to_commit(
+        self, put: dict[str, bytes], delete: tuple[str, ...], expect: Mapping[str, int]
+    ) -> int | None:
         try:
-            revision = await self._records.commit({LEADER: self.term, **expect}, put, delete)
+            return await self._records.commit({LEADER: self.term, **expect}, put, delete)
         except Unavailable as error:
             # The write may still take effect. The next leader's term blocks it, or that leader reads its result.
             raise Deposed from error
-        if revision is None:
-            raise Deposed
-        return revision

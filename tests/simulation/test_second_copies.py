@@ -9,6 +9,8 @@ import pytest
 from overfly.contacts.routes import Router
 from overfly.dtn.links import Links
 from overfly.dtn.spare_storage import SpareStorage
+from overfly.ground.jobs.actions import RequestPlan, Terms
+from overfly.ground.jobs.controller import State
 from overfly.ground.jobs.copies import Copies
 from overfly.model.bundles import DataBundle, SourceRoute
 from overfly.model.fleet import GROUND
@@ -282,6 +284,24 @@ def test_surplus_copies_are_freed_while_the_job_runs(tmp_path: Path, leader_chan
     assert len(keepers(stage)) >= 3 >= len(keepers(stage) - users) and not stage.record("a").ended
     stage.keeps_every_promise()
     assert not stage.all("replanned")
+
+
+def test_surplus_copies_are_freed_while_the_job_waits_hours_for_a_planner(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with monkeypatch.context() as patch:
+        patch.setattr(Copies, "release_orders", lambda *_: {})
+        stage = with_surplus_copies(tmp_path)
+    jobs, triage, plan = stage.shard.jobs, stage.ground_control.sequencer.planners.triage, stage.plan("a")
+    with monkeypatch.context() as patch:
+        patch.setattr(triage, "_next", lambda: None)
+        (controller := jobs.controllers["a"])._decide(RequestPlan("plan_broken", [], Terms(plan, 0)))
+        jobs._perform_all(controller, controller._take_actions())
+        stage.run(1.5 * HOUR_S)
+        assert controller.state is State.PLANNING
+    assert len(keepers(stage)) >= 3 >= len(keepers(stage) - {plan.tasks[-1].node, plan.tasks[0].node})
+    triage._hand_out()
+    stage.keeps_every_promise()
 
 
 def test_the_swarm_catches_a_surplus_that_is_never_freed(

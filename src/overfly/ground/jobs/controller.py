@@ -8,6 +8,7 @@ one to delete data, waits until the records have confirmed that this site still 
 Telemetry is taken in at any time. If the controller is busy then, it evaluates the job again once it is free.
 """
 
+import math
 from collections.abc import Iterator
 from contextlib import contextmanager
 from enum import Enum, auto
@@ -158,6 +159,8 @@ class JobController:
         self._timer = 0
         """The serial number of the current timer. Timers with earlier numbers are ignored when they fire."""
         self._asked: act.RequestPlan | None = None
+        self._queued_s = math.inf
+        """Since when the job has waited for a planner, unless one has been told where its data is."""
         self._is_acting = False
         """Whether the event that the controller was waiting for has come, and it has not yet chosen what to do next."""
         self._errors = 0
@@ -196,6 +199,9 @@ class JobController:
                 self._has_unreviewed_change = True
                 if events.News in expected:
                     self._act_on(event, expected[events.News])
+                elif self._is_long_in_queue():
+                    with self._if_still_leading():
+                        self._free_surplus()
         elif isinstance(event, events.TimerFired) and event.serial != self._timer:
             pass
         elif type(event) in expected:
@@ -235,7 +241,15 @@ class JobController:
 
     def plan_request(self, asked: act.RequestPlan, from_s: float) -> PlanRequest:
         """Build the `PlanRequest` for `asked`, starting at `from_s`. It is called when a planner is free to take it."""
+        self._queued_s = math.inf
         return self._requests.plan_request(asked, self.record, self.live, from_s)
+
+    def _is_long_in_queue(self) -> bool:
+        state = self._fleet_state
+        return (
+            self.state is State.PLANNING
+            and state.now_s > self._queued_s + state.fleet.policy.repair.spare_retry_s
+        )
 
     def _act_on(self, event: events.Event, next_states: set[State]) -> None:
         self._is_acting = True
@@ -378,6 +392,7 @@ class JobController:
             self._follow()
         else:
             self._asked = decision if isinstance(decision, act.RequestPlan) else None
+            self._queued_s = self._fleet_state.now_s if self._asked else math.inf
             self._enter(State.PLANNING, decision)
 
     def _give_up(self, decision: GiveUp) -> None:
@@ -451,7 +466,8 @@ class JobController:
             self._actions += self._attempts.supersede(plan, self._copies.unsafe)
             self._actions += self._attempts.discard(self._retakes.surplus(plan))
             strays = self._strays.orders(plan, self._copies.dispensable)
-            for node, order in (*self._copies.release_orders(plan).items(), *strays):
+            self._free_surplus()
+            for node, order in strays:
                 self._commands.send(node, order)
         for node, word in self._losses.notices(plan, self._copies.unneeded).items():
             self._commands.send(node, word)
@@ -459,6 +475,10 @@ class JobController:
             self._enter(State.SAVING_STATUS, save)
         else:
             self._wait()
+
+    def _free_surplus(self) -> None:
+        for node, order in self._copies.release_orders(self.live.plan).items():
+            self._commands.send(node, order)
 
     def _wait(self) -> None:
         """Wait for the next event, or evaluate again at once if one has come meanwhile."""

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from overfly.ground.sequencer.committer import Committer
 from overfly.ground.term import Term
 from overfly.model.plan import Plan, PlanChange, Reservations
-from overfly.resources.timelines import FULL
+from overfly.resources.timelines import FLAGS, FULL, SUNK
 from tests.fleets import small, small_contacts
 from tests.ground.one_job import PLAN
 from tests.resources.test_ledger import LINK, STORE, reserve
@@ -90,3 +90,14 @@ def test_a_store_that_an_unsaved_change_has_freed_takes_only_what_fits_either_wa
     assert committer.commit(PlanChange(plan("c", 2, 300)))
     assert committer.commit(PlanChange(storing("d", share))) == fits
     assert committer.ledger.held.keys() == set("abcd" if fits else "abc")
+
+
+def test_data_that_overfills_a_store_is_not_saved_before_a_plan_that_has_found_room_there() -> None:
+    committer, *_ = with_two_jobs()
+    room = reserve("c", (STORE, 0, 900, int(0.7 * FULL)))
+    assert committer.commit(PlanChange(replace(plan("c", 1, 0), reservations=room)))
+    (rows := committer.ledger.unpack(room).copy())[:, FLAGS] |= SUNK
+    repair = PlanChange(replace(plan("a", 2, 0), reservations=committer.ledger.pack("a", rows)))
+    assert not committer.commit(repair)
+    committer.note_saved(["c"])
+    assert committer.commit(repair)

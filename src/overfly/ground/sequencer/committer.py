@@ -4,7 +4,8 @@ Planner workers propose plans side by side, each against its own replica of the 
 proposal against the real one. This is the shared-state scheduling of Omega (Schwarzkopf and others, 2013).
 
 A change is *unsaved* from its commit until its write is queued. It is taken back if one of its shards is lost by then,
-and another shard's write may overtake it. So no other plan may use the room that it has freed until then.
+and another shard's write may overtake it. So no other plan may use the room that it has freed until then,
+or overfill a store in which it has found room.
 """
 
 from collections.abc import Callable, Iterable, Sequence
@@ -36,6 +37,7 @@ class Committer:
         self.ledger = Ledger(fleet)
         self.flight = FlightLog(fleet, contacts, self.ledger, now)
         self._replicas, self._term, self._satellites = replicas, term, len(fleet.satellites)
+        self._now = now
         self._revisions: dict[str, int] = {}
         self.unsaved: dict[str, dict[str, _Before]] = {}
         """For each job of an unsaved change, all the jobs of that change."""
@@ -92,6 +94,8 @@ class Committer:
 
         Flight limits tie a satellite's resources and times together, so with those the same node is enough.
         """
+        if self._overfills_unsaved(change):
+            return True
         ledger = self.ledger
         replaced = [old for key, jobs in self.unsaved.items() if (old := jobs[key].reservations).packed]
         if not replaced:
@@ -105,6 +109,19 @@ class Committer:
         is_then = (new[..., tl.START] < old_rows[:, tl.END]) & (old_rows[:, tl.START] < new[..., tl.END])
         shared = old_rows[(is_then & (new[..., tl.RESOURCE] == old_rows[:, tl.RESOURCE])).any(axis=0)]
         return len(shared) > 0 and not self._has_room_beside(change, shared)
+
+    def _overfills_unsaved(self, change: Sequence[Reservations]) -> bool:
+        """Return whether `change` overbooks, with data that lies in a store which an unsaved change has booked."""
+        if not self.unsaved:
+            return False
+        ledger, rows = self.ledger, np.concatenate(list(map(self.ledger.unpack, change)))
+        if not len(stores := rows[rows[:, tl.FLAGS] & tl.SUNK > 0, tl.RESOURCE]):
+            return False
+        others = self.unsaved.keys() & ledger.held.keys()
+        booked = (ledger.unpack(ledger.held[key])[:, tl.RESOURCE] for key in others)
+        return ledger.would_overbook(change, self._now()) and any(
+            np.isin(stores, some).any() for some in booked
+        )
 
     def _has_room_beside(self, change: Sequence[Reservations], shared: tl.Rows) -> bool:
         """Return whether the `shared` reservations are all of levels that hold both them and `change`.

@@ -10,6 +10,7 @@ from overfly.contacts.routes import Router
 from overfly.dtn.links import Links
 from overfly.dtn.spare_storage import SpareStorage
 from overfly.ground.jobs.actions import RequestPlan, Terms
+from overfly.ground.jobs.confirmations import Confirmations
 from overfly.ground.jobs.controller import State
 from overfly.ground.jobs.copies import Copies
 from overfly.model.bundles import DataBundle, SourceRoute
@@ -302,6 +303,24 @@ def test_surplus_copies_are_freed_while_the_job_waits_hours_for_a_planner(
     assert len(keepers(stage)) >= 3 >= len(keepers(stage) - {plan.tasks[-1].node, plan.tasks[0].node})
     triage._hand_out()
     stage.keeps_every_promise()
+
+
+def test_surplus_copies_are_freed_while_no_confirmation_of_the_product_is_read_in_time(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(Confirmations, "fresh", lambda _: None)
+    with monkeypatch.context() as patch:
+        patch.setattr(Copies, "release_orders", lambda *_: {})
+        stage = Stage(tmp_path, chain(size_mb=100))
+        stage.until("booked")
+        while stage.shard.jobs.controllers["a"].state is not State.COLLECTING:
+            stage.run(10)
+    ((piece, data),) = cut(stage.plan("a").tasks[0].output, b"1", 1, 100, {"cap": 1}, 9e4)
+    for satellite in stage.world.fleet.satellites[:6]:
+        core = stage.world.machines[satellite.name].core
+        core.arrived(core.store.take(piece, data, GROUND))
+    stage.run(2 * HOUR_S)
+    assert len(stage.holders("a", "cap")) <= 3 and not stage.record("a").ended
 
 
 def test_the_swarm_catches_a_surplus_that_is_never_freed(

@@ -199,9 +199,8 @@ class JobController:
                 self._has_unreviewed_change = True
                 if events.News in expected:
                     self._act_on(event, expected[events.News])
-                elif self._is_long_in_queue():
-                    with self._if_still_leading():
-                        self._free_surplus()
+                elif self.state is State.PLANNING:
+                    self._free_surplus_if_held_up(self._queued_s)
         elif isinstance(event, events.TimerFired) and event.serial != self._timer:
             pass
         elif type(event) in expected:
@@ -243,13 +242,6 @@ class JobController:
         """Build the `PlanRequest` for `asked`, starting at `from_s`. It is called when a planner is free to take it."""
         self._queued_s = math.inf
         return self._requests.plan_request(asked, self.record, self.live, from_s)
-
-    def _is_long_in_queue(self) -> bool:
-        state = self._fleet_state
-        return (
-            self.state is State.PLANNING
-            and state.now_s > self._queued_s + state.fleet.policy.repair.spare_retry_s
-        )
 
     def _act_on(self, event: events.Event, next_states: set[State]) -> None:
         self._is_acting = True
@@ -378,6 +370,7 @@ class JobController:
         """Have the stations bring the product to two sites. Limited lines, or a stranded copy, may take a repair."""
         plan, request = self.live.plan, None
         self._collection.pursue(plan)
+        self._free_surplus_if_held_up(plan.delivery_s)
         if plan.sites or self.telemetry.holders.stranded:
             with self._if_still_leading():
                 self._commands.send_due()
@@ -479,6 +472,13 @@ class JobController:
     def _free_surplus(self) -> None:
         for node, order in self._copies.release_orders(self.live.plan).items():
             self._commands.send(node, order)
+
+    def _free_surplus_if_held_up(self, since_s: float) -> None:
+        """Under overload, the wait for a planner or for a product's confirmations can take hours."""
+        state = self._fleet_state
+        if state.now_s > since_s + state.fleet.policy.repair.spare_retry_s:
+            with self._if_still_leading():
+                self._free_surplus()
 
     def _wait(self) -> None:
         """Wait for the next event, or evaluate again at once if one has come meanwhile."""

@@ -14,6 +14,7 @@ from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.sequencer.committer import Committer
 from overfly.ground.stream import messages as said
 from overfly.model.outage import PlannedOutage
+from overfly.model.plan import PlanChange
 from overfly.model.principal import Principal, Quota
 from tests.simulation import test_internal_errors as bugs
 from tests.simulation.stage import Stage, chain
@@ -80,9 +81,11 @@ def test_jobs_go_on_if_their_move_is_not_committed(
     tmp_path: Path, monkeypatch: Patch, sent: Counter[type]
 ) -> None:
     commit = Committer.commit
-    monkeypatch.setattr(
-        Committer, "commit", lambda committer, change: not change.moved and commit(committer, change)
-    )
+
+    def commit_no_move(committer: Committer, change: PlanChange) -> bool:
+        return change.plan.is_first and not change.moved and commit(committer, change)
+
+    monkeypatch.setattr(Committer, "commit", commit_no_move)
     stage = crowded(tmp_path)
     assert stage.keeps_every_promise().figures["delivered"] == CROWD + 1
     assert sent[said.LetGo] and not moved_jobs(stage)

@@ -4,7 +4,9 @@ from pathlib import Path
 
 import pytest
 
+from overfly.ground.records.writer import FencedWriter
 from overfly.model.errors import InputError
+from overfly.model.future import Future
 from overfly.simulation.object_store import SimulatedObjectStore
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_archive import until_archived
@@ -81,4 +83,33 @@ def test_an_object_that_the_store_has_spoilt_is_no_copy(
         stage.run(1800)
         assert len(holders(stage)) >= 2
     assert {stage.ask(site, "product", "a").code for site in stage.world.fleet.sites} == {200}
+    stage.keeps_every_promise()
+
+
+@pytest.mark.parametrize("how", ["uploaded", "deleted"])
+def test_no_site_gives_up_a_product_before_its_delivery_is_logged(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, how: str
+) -> None:
+    end = FencedWriter.end
+
+    async def end_unheard(*given: object) -> None:
+        await end(*given)
+        await Future[None]()
+
+    monkeypatch.setattr(FencedWriter, "end", end_unheard)
+    with with_settings(OBJECT_STORE if how == "uploaded" else ""):
+        stage = Stage(tmp_path, chain())
+    stage.until("booked")
+    while not stage.record("a").ended:
+        stage.run(10)
+    for site in stage.world.fleet.sites:  # Each begins a round, and finds the delivery in the records.
+        stage.world.machines[site].core.products.has_lost_one = True
+    if how == "deleted":
+        remove(stage, how)
+    stage.run(600)
+    assert not [event for event in stage.all("released") if event["node"] in stage.world.fleet.sites]
+    stage.strike("reboot", stage.leader(), for_s=60)
+    stage.until("delivered")
+    stage.run(600)
+    assert holders(stage) == []
     stage.keeps_every_promise()

@@ -38,7 +38,10 @@ class Uploader:
     async def _round(self, uploads: Uploads) -> str | None:
         after = ""
         while keys := [key for key, _ in islice(self._host.disk.labels(PRODUCTS, after), _AT_ONCE)]:
-            moves = [spawn(self._move(uploads, it)) for it in await self._registry.records(keys) if it]
+            records = [record for record in await self._registry.records(keys) if record]
+            # Two sites must still have a product when its delivery is logged.
+            unlogged = await self._registry.unlogged(records)
+            moves = [spawn(self._move(uploads, it)) for it in records if it.key not in unlogged]
             if troubles := [trouble for move in moves if (trouble := await move)]:
                 return troubles[0]
             after = keys[-1]

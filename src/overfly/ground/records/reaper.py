@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from overfly.ground.records.archive import Archive
-from overfly.ground.records.schema import TOMBSTONE, Head, decode_record
+from overfly.ground.records.schema import TOMBSTONE, UNLOGGED, Head, decode_record
 from overfly.model import codec
 from overfly.model.errors import Unavailable
 from overfly.model.expiry import Horizon
@@ -95,6 +95,8 @@ class Reaper:
     async def _read_tombstones(self, revision: int) -> None:
         for entry in await self._host.records.changed(TOMBSTONE, self._revision):
             record = decode_record(entry.value)
+            if await self._host.records.get(UNLOGGED + record.key):
+                raise Unavailable("two sites must still have a product when its delivery is logged")
             self._tombstones[record.key] = record
             await self._discard(record)
             await next_turn(self._host)

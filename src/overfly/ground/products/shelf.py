@@ -5,7 +5,7 @@ is read like any other, since the error may pass, and its other parts may be the
 bytes are wrong is therefore logged as `set_aside`, and not as `released`, until it is `read_again` or `stored` anew.
 
 A station never holds both a good product and pieces of it. The event log records byte ranges and not copies, so logging
-the release of either would say that the station had neither.
+the release of either would say that the station had neither. So would `set_aside`, while it has a bad part's pieces.
 """
 
 import math
@@ -107,7 +107,7 @@ class Shelf:
                 self._log("read_again", key, delivery, [index])
             return found
         if found is not Fault.ABSENT and known not in (found, Fault.CORRUPT):
-            if found is Fault.CORRUPT:
+            if found is Fault.CORRUPT and not self._loose.of_part(key, delivery, index):
                 self._log("set_aside", key, self.entry(key) or delivery, [index])
             self._faults[key, index] = found
             self._mark(key)

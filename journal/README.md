@@ -12,11 +12,14 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [alternatives](alternatives.md) | against contact graph routing, and against sending raw captures down |
 | [real constellation](real-constellation.md) | Planet's orbits, from an element file |
 | [scale](scale.md), [lending](lending.md), [full size](full-size.md), [many machines](many-machines.md) | ten times the fleet; planning at other sites; real gigabytes; real hosts |
+| [ten times on real processes](ten-times-on-real-processes.md), [what grows with the fleet](what-grows-with-the-fleet.md) | what gave way with 4,800 satellites, in order; what would limit twenty times |
 | **Structure** | |
 | [seven concepts](seven-concepts.md) | rebuilding the planner and ground control without changing one event |
 | [sequencer and shard](sequencer-and-shard.md) | the leader in two halves that speak only by messages |
 | [shards in processes](shards-in-processes.md) | slots, epochs and replacing a shard; half the leader's loop, for a quarter more in all |
+| [shards at several sites](shards-at-several-sites.md), [hosts that only plan](hosts-that-only-plan.md) | shards that outlive the sequencer; planners on any number of machines |
 | [new orbits](new-orbits.md) | versions of the fleet, and a contact plan that is mended and not made again |
+| [joining and leaving](joining-and-leaving.md), [shipping the contact plan](shipping-the-contact-plan.md) | a roster that only grows; each block made once |
 | [codec](codec.md), [migrations](migrations.md), [eras](eras.md) | formats that can be added to; one door for old data; which history a job belongs to |
 | [one table of holders](one-table-of-holders.md) | who holds a piece, and blame that follows from typed breaks |
 | [what is left to delete](what-is-left-to-delete.md) | a search for dead and repeated code, and why it found little |
@@ -32,6 +35,8 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [finishing on the ground](finishing-on-the-ground.md) | which jobs get the passes, lines and processors of the stations |
 | [moves](moves.md) | which routine jobs make way for an urgent one, and why lost word of it does no harm |
 | [exchanges](exchanges.md), [patient work](patient-work.md) | better plans after admission, for urgent jobs and for those that wait |
+| [bargains](bargains.md), [the order of a crowded queue](the-order-of-a-crowded-queue.md) | which job should make way; who goes first at dawn |
+| [triage](triage.md), [batches](batches.md) | sharing the planners after a mass failure, and among a thousand customers |
 | [room as it is used](room-as-it-is-used.md), [exposures](exposures.md) | fitting a dawn's jobs into the stores and the cameras |
 | [head of the queue](head-of-the-queue.md), [mending](mending.md), [cheaper repairs](cheaper-repairs.md) | less planning for crowded places, lost conflicts and repairs |
 | [repair](repair.md) | what a failure costs a job, and what helps |
@@ -62,6 +67,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [one path for products](one-path-for-products.md) | parts, places and the phases of a delivery |
 | [preconditions](preconditions.md) | keeping an abandoned try from undoing a later change |
 | [backups](backups.md) | one moment, copied while serving; what a restore must assume |
+| [expiry](expiry.md), [object store](object-store.md), [a year's records](a-years-records.md) | tombstones and a policy; products in S3; starting on a large archive |
 | [setbacks](setbacks.md) | naming a job only when a fault sets it back; a full store that spares the job on plan |
 | [who is down](who-is-down.md) | blaming the right end of a silent contact; expecting a relay back; one incident for each fault |
 | [elections](elections.md) | waiting for a winner for as long as it needs, and no longer |
@@ -82,12 +88,14 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | **What people touch** | |
 | [ordering](ordering.md) | areas, dry runs and STAPI |
 | [order desk](order-desk.md), [catalogue](catalogue.md) | orders in parts, standing orders and webhooks; finding products by place |
+| [schedules and forecasts](schedules-and-forecasts.md) | handing out each node's hours ahead, and taking in denied passes and GRIB |
 | [studies](studies.md) | comparing fleets over seeds, and running them on Dask |
 | [console](console.md) | showing what only the leader knows |
 | [contact formats](contact-formats.md) | exports for ION and HDTN |
 | **Checking** | |
 | [the trail and alerts](trail-and-alerts.md) | an audit trail that agrees with the records and does not grow; pausing admission; what to page on |
 | [audit](audit.md), [swarm](simulation-swarm.md) | a check that can disagree with the nodes; faults that nobody thought of |
+| [checking in batches](checking-in-batches.md) | fitting the check of 90,000 jobs into memory |
 | [damage campaign](damage-campaign.md) | damaging real nodes' files under load, and knowing from outside that they have healed |
 | [checks under faults](checks-under-faults.md) | what clients saw of real fleets under faults, bursts, read errors and a proxy |
 | [the fault check of the new parts](fault-check-of-the-new-parts.md) | shards, exposures, new orbits and the order desk, as their clients saw them |

@@ -1,4 +1,6 @@
 import asyncio
+import socket
+from collections.abc import Callable
 from unittest import mock
 
 from msgspec.structs import replace
@@ -36,7 +38,13 @@ async def test_every_contact_comes_up_and_goes_down_once(bench: Bench) -> None:
 @on_bench((10, 100), (200, 300), (400, 500))
 async def test_the_name_of_a_host_that_answers_is_looked_up_only_once(bench: Bench) -> None:
     loop, by_name = asyncio.get_running_loop(), {B: ("localhost", bench.addresses[B][1])}
-    with mock.patch.object(loop, "create_connection", wraps=loop.create_connection) as connect:
+    create_connection = loop.create_connection
+
+    async def look_up_at_once(protocol: Callable[[], asyncio.Protocol], host: str, port: int) -> object:
+        """The loop would ask in a thread, for which the bench's clock does not wait."""
+        return await create_connection(protocol, socket.gethostbyname(host), port)
+
+    with mock.patch.object(loop, "create_connection", wraps=look_up_at_once) as connect:
         a, _ = await bench.node(A, bench.addresses | by_name), await bench.node(B)
         await bench.run_to(600)
     assert [call.args[1] for call in connect.call_args_list] == ["localhost", "127.0.0.1", "127.0.0.1"]

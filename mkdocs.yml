@@ -31,6 +31,7 @@ nav:
   - How it works:
       - docs/architecture.md
       - docs/promises.md
+      - docs/wire.md
       - docs/glossary.md
       - journal/README.md
   - Developing it:

@@ -16,7 +16,7 @@ from playwright.sync_api import Page, expect, sync_playwright
 from prometheus_client.parser import text_string_to_metric_families
 
 from overfly.api.fleet import doubts_about
-from overfly.client import Client
+from overfly.client import Client, Principal
 from overfly.model.errors import InputError, NotFound
 from tests.cluster.fleets import PATIENCE_WALL_S, eventually, three_site_fleet
 from tests.cluster.test_up import JOB, Up, up
@@ -274,6 +274,21 @@ def test_metrics_checks_and_the_log(fleet: Up, data: Path) -> None:
     told = {(line["event"], line["level"], line.get("job")) for line in lines}
     assert {("delivered", "info", KEY), ("refused", "warning", "hasty")} <= told
     assert "stored" not in {line["event"] for line in lines}
+
+
+def test_the_report_and_every_site_s_metrics_split_the_latency(fleet: Up, data: Path, tmp_path: Path) -> None:
+    with Client.from_folder(data) as client:
+        record, token = client.status(KEY), client.add_token(Principal("stranger", "analyst"))
+    span = "--last", "1s", "--until", str(record.ended_s + 0.5)
+    words = "report", *span, "--json", "-o", str(tmp_path / "r.html")
+    split = json.loads(command(data, *words).stdout)["latency"]["customers"][record.owner]["all"]
+    assert split["spent_s"] == record.spent_s | {"unknown": 0} and record.spent_s["access"] > 0
+    assert sum(split["spent_s"].values()) == pytest.approx(record.ended_s - record.start_s)
+    assert "(first token)" in (tmp_path / "r.html").read_text()
+    assert json.loads(command(data, *words, "--token", token).stdout)["latency"]["customers"] == {}
+    gauge = 'overfly_latency_seconds{cause="access",jobs="slowest"}'
+    for url in fleet.urls:
+        eventually(lambda url=url: gauge in fleet.http.get(f"{url}/metrics/latency?span_s=1e8").text)
 
 
 def test_outages_are_added_listed_and_removed(fleet: Up, data: Path) -> None:

@@ -208,6 +208,8 @@ def test_a_client_lists_watches_and_reads_histories_before_and_after_archiving(t
 
         eventually(lambda: sum(event["jobs"] for event in events(data, "archived")) == 2)
         assert client.history("rotterdam") == history
+        split = client.latency(span_s=1e8).overall.all
+        assert (split.jobs, split.spent_s) == (1, history.record.spent_s | {"unknown": 0})
         assert list(client.jobs(Query(frozenset(["cancelled"]), since_s=0))) == listed[:1]
         assert {change.job.key for change in islice(client.changes(0), 2)} == {job.key for job in listed}
         assert client.submit(JOB) == history.record and client.product("rotterdam")

@@ -52,6 +52,13 @@ def is_cloudy(event: Event) -> bool:
     return event["event"] == "failure" and event["kind"] == "cloudy"
 
 
+def is_split_wrongly(record: JobRecord) -> bool:
+    if record.spent_s is None or record.ended_s is None:
+        return False
+    parts_s, wait_s = record.spent_s.values(), max(0, record.ended_s - record.start_s)
+    return min(parts_s) < 0 or not math.isclose(sum(parts_s), wait_s)
+
+
 def raise_internal_error(event: Event) -> None:
     """A leader outlives an exception about one job. A test must not."""
     if event.get("kind") == "internal_error" and event["event"] == "failure":
@@ -235,6 +242,9 @@ class Trial:
             problems += [f"unnamed: {problem}" for problem in unnamed(folder)]
         alarms = (e for e in self.events if e.get("kind") in ("product_lost", "archive_lost"))
         problems += [f"alarm: within the promises, {event}" for event in alarms]
+        problems += [
+            f"split: the parts are not the wait of {r}" for r in self.records() if is_split_wrongly(r)
+        ]
         denied_s = [event["t"] for event in self.events if event["event"] == "passes_denied"]
         # Variation counts as one fault, which holds from the start.
         begun_s = [fault.at for fault in self.faults] + [0.0] * (self.world.variation != EXACT)

@@ -22,6 +22,7 @@ from overfly.model.expiry import ExpiryChange, ExpiryStatus
 from overfly.model.history import JobHistory
 from overfly.model.incident import Incidents
 from overfly.model.job import ErrorBody, Job, JobRecord, Quote
+from overfly.model.latency import LatencyReport
 from overfly.model.link import Link, LinkRequest
 from overfly.model.listing import Changes, Page
 from overfly.model.new_orbits import FleetVersions, NewOrbits
@@ -70,6 +71,7 @@ _CALLS = {
         Principal, (200, 403, 404, 409, 413, 422), QuotaChange, "/v1/tokens"
     ),
     "delete /v1/tokens/{name}": Call(dict[str, str], (200, 403, 404), read_at="/v1/tokens"),
+    "get /v1/latency": Call(LatencyReport, (200, 422)),
     "get /v1/incidents": Call(Incidents, (200, 403, 422)),
     "get /v1/trail": Call(TrailPage, (200, 403, 422)),
     "get /v1/admission": Call(AdmissionStatus, (200, 403)),

@@ -5,6 +5,7 @@ from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
 from overfly.aio.bridge import awaited
 from overfly.api.access import OBSERVERS_TOO
+from overfly.api.latency import latency_routes
 from overfly.api.metrics import Metrics
 from overfly.api.replies import as_json
 from overfly.ground.site import SiteCore
@@ -13,6 +14,7 @@ from overfly.model.future import spawn
 
 def monitoring_routes(site: SiteCore, metrics: Metrics) -> APIRouter:
     routes = APIRouter(tags=["operators"])
+    routes.include_router(latency_routes())  # For the API's description: the API process answers them.
 
     @routes.get("/healthz")
     async def alive() -> Response:

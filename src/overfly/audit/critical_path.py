@@ -11,20 +11,13 @@ which all of a node's processors were busy is always a *queue*.
 
 from bisect import bisect_right
 from collections.abc import Collection, Iterable
-from typing import Literal, NamedTuple, get_args
+from typing import NamedTuple
 
 from overfly.audit.events import Booked, Captured, Computed, Delivered, Kept, Ordered, Output, Stored
 from overfly.audit.job_log import JobLog
 from overfly.audit.tolerance import SIZE_MB, SKEW_S
 from overfly.model.fleet import Fleet
-
-Part = Literal["command", "access", "queue", "work", "gathering", "downlink", "repair"]
-"""The categories of time on the critical path. Each `Leg` belongs to one.
-
-`command` includes admission, and `access` includes the capture itself. `queue` and `work` are the wait for a
-processor and the time on it.
-"""
-PARTS: tuple[Part, ...] = get_args(Part)
+from overfly.model.latency import PARTS, Part
 
 
 class Leg(NamedTuple):

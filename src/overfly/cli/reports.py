@@ -1,4 +1,4 @@
-"""The `explain` and `report` commands, which describe what happened to one job and in whole runs."""
+"""The `explain` and `report` commands, which describe what happened to one job, in a fleet and in whole runs."""
 
 from pathlib import Path
 from typing import Annotated
@@ -9,7 +9,9 @@ from overfly.cli.address import FleetAddress
 from overfly.cli.jobs import Key
 from overfly.cli.options import AsJson
 from overfly.cli.output import show
+from overfly.cli.times import duration, mission_s_in, mission_text
 from overfly.model.errors import Gone, InputError, NotFound
+from overfly.model.latency import DEFAULT_SPAN_S
 from overfly.model.own_files import is_foreign
 
 _REPORT = Path("report.html")
@@ -54,16 +56,42 @@ def explain(
 
 
 def report(
-    folders: Annotated[list[Path], typer.Argument(help="The --out folder of a run, or several to compare.")],
+    address: FleetAddress,
+    folders: Annotated[
+        list[Path] | None,
+        typer.Argument(help="The --out folder of a run, or several to compare, in place of a running fleet."),
+    ] = None,
     out: Annotated[Path, typer.Option("--out", "-o", help="The page to write.")] = _REPORT,
+    last: Annotated[
+        float | None, duration("The span to cover of a running fleet. By default, a day.")
+    ] = None,
+    until: Annotated[
+        str | None, typer.Option(help="When that span ends, such as 2027-01-05T06:00Z. By default, now.")
+    ] = None,
     as_json: AsJson = False,
 ) -> None:
-    """Turn runs into one HTML page of plots: latency, where the time went, use of the fleet, faults."""
+    """Write one HTML page: a running fleet's latency by cause and by customer, or plots of whole runs."""
+    from overfly.reports.latency import latency_page
     from overfly.reports.report import measure_all, page
 
     if out == _REPORT and is_foreign(out, b"<title>Overfly report"):
         raise InputError(f"{out}: is not a report of Overfly's; move it, or name another file with --out")
-    runs = measure_all(folders)
+    figures: dict[str, object]
+    if folders:
+        if last is not None or until is not None:
+            raise InputError(
+                "--last and --until are for a running fleet; leave them out to report on whole runs"
+            )
+        runs = measure_all(folders)
+        html, figures = page(runs), {"runs": {run.name: run.summary for run in runs}}
+    elif address.data or address.urls:
+        with address.connect() as client:
+            until_s = None if until is None else mission_s_in(until, "--until", client)
+            latency = client.latency(DEFAULT_SPAN_S if last is None else last, until_s)
+            span = " to ".join(mission_text(time_s, client) for time_s in (latency.since_s, latency.until_s))
+        html, figures = latency_page(latency, span), {"latency": latency}
+    else:
+        raise InputError("say where to look: the folder of a run, or --data DIR as given to `overfly up`")
     out.parent.mkdir(parents=True, exist_ok=True)
-    out.write_text(page(runs), encoding="utf-8")
-    show({"path": str(out), "runs": {run.name: run.summary for run in runs}}, str(out), as_json)
+    out.write_text(html, encoding="utf-8")
+    show({"path": str(out), **figures}, str(out), as_json)

@@ -22,6 +22,7 @@ from overfly.model.errors import (
 from overfly.model.history import JobHistory
 from overfly.model.job import JobRecord, Quote
 from overfly.model.job_format import job_to_json
+from overfly.model.latency import DEFAULT_SPAN_S, LatencyReport
 from overfly.model.listing import Cursor, Page, Query
 from overfly.orders.order import Order
 from overfly.orders.recipes import DEFAULT_TERMS, Terms, at_resolution, write_job
@@ -92,6 +93,10 @@ class JobCalls(Connection):
     def history(self, key: str) -> JobHistory:
         """Return a job's history: its steps, its latest plan, and why the plan changed."""
         return self._ask(JobHistory, "GET", f"{job_path(key)}/history")
+
+    def latency(self, span_s: float = DEFAULT_SPAN_S, until_s: float | None = None) -> LatencyReport:
+        """Split the latency of the jobs delivered in the `span_s` before `until_s`, or before now, by its causes."""
+        return self._ask(LatencyReport, "GET", f"/v1/latency?{query_string(span_s=span_s, until_s=until_s)}")
 
     def page(self, query: Query = _ALL) -> Page:
         """Return one page of the jobs that match the query."""

@@ -10,6 +10,7 @@ from msgspec import UNSET, Struct, UnsetType
 
 from overfly.model.codec import Extensible
 from overfly.model.identity import FIRST_ERA, Era, JobId
+from overfly.model.latency import Part
 
 CAPTURE = "capture"
 DOWNLINK = "downlink"
@@ -169,6 +170,8 @@ class JobRecord(Extensible, frozen=True, omit_defaults=True):
     """The era of the records in which the job was admitted. With the key, it names the job for ever."""
     removed: str | None = None
     """Why the product is gone, if it is: its owner has `deleted` it, or it has `expired`."""
+    spent_s: dict[Part, float] | None = None
+    """A delivered job's latency by cause, where that is known. The parts add up to `ended_s` less `start_s`."""
 
     @property
     def job_id(self) -> JobId:

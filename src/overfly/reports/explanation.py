@@ -6,8 +6,8 @@ from typing import Literal
 
 from msgspec import Struct
 
-from overfly.audit.critical_path import Part
 from overfly.model.job import Status
+from overfly.model.latency import Part
 
 PART_LABELS: dict[Part, str] = {
     "command": "admission and command uplink",

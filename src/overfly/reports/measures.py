@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from overfly.audit.batch import Held, Packed, joined_stores
 from overfly.audit.context import Audit
-from overfly.audit.critical_path import PARTS, critical_path, time_spent_s
+from overfly.audit.critical_path import critical_path, time_spent_s
 from overfly.audit.events import Replanned, Stored
 from overfly.audit.holdings import trace_outputs
 from overfly.audit.job_log import JobLog
@@ -22,6 +22,7 @@ from overfly.audit.record import Summary, gc_paused, read_record
 from overfly.audit.stores import Stores
 from overfly.model.fleet import Fleet
 from overfly.model.job import CAPTURE
+from overfly.model.latency import PARTS
 from overfly.processes.parallel import side_by_side
 from overfly.reports.incidents import Comparison, compare
 

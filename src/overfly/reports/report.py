@@ -73,9 +73,14 @@ def page(runs: Runs) -> str:
         body.append(f"<h2>The incidents that set back most jobs</h2>{_table(runs, worst)}")
     body.append("<h2>The slowest jobs</h2><code>overfly explain KEY --record DIR</code> tells why.")
     body.append(_table(runs, {str(n + 1): [_slow_job(run, n) for run in runs] for n in range(_SLOWEST)}))
+    return document(title, body)
+
+
+def document(title: str, body: Iterable[str], more_css: str = "") -> str:
+    """Return a report's whole page. Its title and the parts of its body are HTML."""
     return (
         '<!doctype html><html lang="en"><meta charset="utf-8"><meta name="viewport" content="width=device-width">'
-        f"<title>{title}</title><style>{_CSS}</style>\n" + "\n".join(body) + "</html>\n"
+        f"<title>{title}</title><style>{_CSS}{more_css}</style>\n" + "\n".join(body) + "</html>\n"
     )
 
 

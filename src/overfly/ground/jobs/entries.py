@@ -17,6 +17,7 @@ from overfly.ground.records.schema import LiveJob
 from overfly.model.history import Cause, JobHistory, Revision
 from overfly.model.job import UNDER_WAY, JobRecord, Status
 from overfly.model.plan import Plan
+from overfly.model.time_spent import time_spent_s
 
 
 class Entries:
@@ -89,9 +90,12 @@ class Entries:
 
     def ending(self, record: JobRecord, live: LiveJob, *, has_details: bool) -> act.SaveEnd:
         """Return a write of the job's end. Without `has_details`, its history leaves out its steps and transfers."""
-        record = replace(record, ended_s=self._state.now_s, setback=self._setbacks.latest)
+        ended_s = self._state.now_s
+        record = replace(record, ended_s=ended_s, setback=self._setbacks.latest)
         if has_details:
             history = live.history(record, self._telemetry.runs(), self._state.fleet)
+            if record.delivery and (spent_s := time_spent_s(history, ended_s)):
+                history = replace(history, record=replace(record, spent_s=spent_s))
         else:
             history = JobHistory(record, live.job, live.revisions, (), ())
         return act.SaveEnd(history, earliest_due_s=record.due_s - live.unseen_s)

@@ -19,7 +19,9 @@ from pathlib import Path
 from typing import NoReturn
 
 from overfly.api import make_front, relay_to, serve
+from overfly.api.deliveries import Deliveries
 from overfly.api.desk import with_desk
+from overfly.api.latency import with_latency
 from overfly.api.loss import explaining_loss, naming_awaited, with_acceptance
 from overfly.ground.records.archive import count_in, record_in
 from overfly.ground.records.loss import Remains, records_after_loss, records_without_witness, remains_in
@@ -34,7 +36,7 @@ from overfly.runtime.etcd.records import EtcdRecords
 from overfly.runtime.etcd.witnesses import Witness, Witnesses
 from overfly.runtime.layout import Deployment
 from overfly.runtime.node.desk_process import DeskProcess
-from overfly.runtime.node.disk import DiskReader, read_labels
+from overfly.runtime.node.disk import DiskReader, read_data, read_labels
 from overfly.runtime.node.disk_errors import end_if_disk_error
 from overfly.runtime.node.ports import crash_on_loop_errors
 from overfly.runtime.node.records_proxy import RecordsServer
@@ -94,6 +96,9 @@ async def run_api_process(
 
     desk = DeskProcess(deployment, name, relay) if deployment.has_desks else None
     behind = with_desk(relay_to(relay), desk.app if desk else None)
+    behind = with_latency(
+        behind, Deliveries(records, partial(read_data, folder)), partial(_now_s, deployment)
+    )
     behind = with_acceptance(behind, member.loss, member.accept_loss, member.refusal)
     front = make_front(
         behind, records, archived, Tokens(records, deployment.token), reject, member.tell_witness
@@ -122,9 +127,12 @@ def _witnesses(
     return witnesses
 
 
+def _now_s(deployment: Deployment) -> float:
+    return MissionClock.open(deployment.folders.clock).now()
+
+
 def _after_loss(deployment: Deployment, name: str, folder: Path) -> AfterLoss:
-    def now() -> float:
-        return MissionClock.open(deployment.folders.clock).now()
+    now = partial(_now_s, deployment)
 
     def mend(old: Mapping[str, bytes], sent: Mapping[str, bytes]) -> Mended:
         remains = {site: codec.decode(encoded, Remains) for site, encoded in sent.items()}

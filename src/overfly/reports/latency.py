@@ -1,0 +1,76 @@
+"""Builds the HTML page that splits a running fleet's latency by cause and by customer."""
+
+from collections.abc import Sequence
+from html import escape
+
+from overfly.model.latency import CAUSES, UNKNOWN, LatencyReport, Split
+from overfly.reports.report import document
+from overfly.reports.style import COLOURS
+from overfly.reports.units import minutes
+
+_HEADINGS = {
+    "command": "admission",
+    "access": "waiting for an overflight",
+    "queue": "waiting for a processor",
+    "work": "processing",
+    "gathering": "moving data between steps",
+    "downlink": "coming down",
+    "repair": "repairs",
+    UNKNOWN: "not recorded",
+}
+_CSS = """
+figure { overflow-x: auto }
+table { width: 100% }
+th, td { padding: 3px 8px }
+thead th { font-size: 13px; vertical-align: bottom; width: 7% }
+thead th:first-child, thead th:last-child { width: 17%; min-width: 120px }
+thead i { display: block; margin: 0 0 4px auto }
+tbody th { overflow-wrap: anywhere }
+td i { margin: 0; border-radius: 0 }
+td:last-child { text-align: left; white-space: nowrap }
+""" + "".join(
+    f".{cause} {{ background: {colour} }}" for cause, colour in zip(CAUSES, (*COLOURS, "#ccc"), strict=True)
+)
+
+
+def latency_page(report: LatencyReport, span: str) -> str:
+    """Return the page. `span` says in words which time the report covers."""
+    title, overall = "Overfly report: where the time went", report.overall
+    body = [f"<h1>{title}</h1>"]
+    if not overall.all.jobs:
+        return document(title, [*body, f"<p>No job was delivered from {escape(span)}.</p>"])
+    causes = [cause for cause in CAUSES if cause != UNKNOWN or overall.all.spent_s[cause]]
+    customers = [(name or "(first token)", its) for name, its in report.customers.items()]
+    body += [
+        f"<p>The jobs that were delivered from {escape(span)} {_verdict(overall.all)}<br>",
+        f"The slowest tenth {_verdict(overall.slowest)}</p>",
+        "<h2>By cause</h2>Times are mean minutes on the critical path, and add up to the latency.",
+        _table([("All jobs", overall.all), ("The slowest tenth", overall.slowest)], causes),
+        "<h2>By customer</h2>Those whose jobs waited longest in sum come first.",
+        '<a href="#slowest">Their slowest tenths</a> follow.',
+        _table([(name, its.all) for name, its in customers], causes),
+        '<h2 id="slowest">The slowest tenth of each customer\'s jobs</h2>',
+        _table([(name, its.slowest) for name, its in customers], causes),
+    ]
+    return document(title, body, _CSS)
+
+
+def _verdict(split: Split) -> str:
+    cause = max(CAUSES, key=split.spent_s.__getitem__)
+    largest = f"The largest part: <b>{_HEADINGS[cause]}</b>, {minutes(split.spent_s[cause])}."
+    return f"took {minutes(split.wait_s)} on average. {largest}"
+
+
+def _table(rows: Sequence[tuple[str, Split]], causes: Sequence[str]) -> str:
+    longest_s = max(split.wait_s for _, split in rows) or 1
+    head = "".join(f'<th><i class="{cause}"></i>{_HEADINGS[cause]}</th>' for cause in causes)
+    lines = []
+    for name, split in rows:
+        cells = "".join(f"<td>{split.spent_s[cause] / 60:.1f}</td>" for cause in causes)
+        bar = "".join(f'<i class="{c}" style="width:{split.spent_s[c] / longest_s:.1%}"></i>' for c in causes)
+        totals = f"<td>{split.jobs:,}</td><td><b>{split.wait_s / 60:.1f}</b></td>"
+        lines.append(f"<tr><th>{escape(name)}</th>{totals}{cells}<td>{bar}</td></tr>")
+    return (
+        f"<figure><table><thead><tr><th></th><th>jobs</th><th>latency</th>{head}<th></th></tr></thead>"
+        f"<tbody>{''.join(lines)}</tbody></table></figure>"
+    )

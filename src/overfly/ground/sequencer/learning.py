@@ -23,7 +23,7 @@ _STANDARD_ERRORS = 3
 """A mean counts as having drifted only if it is this many standard errors from 1, so that chance raises no alarm."""
 
 _PUBLISH_GAP_S = 20
-"""Measurements take effect together, this long after the first, since one hardly moves a mean."""
+"""Measurements take effect no more often than this, since one hardly moves a mean."""
 
 
 class _Saved(Extensible):
@@ -42,7 +42,7 @@ class Learning:
         self._policy = state.fleet.policy.learning
         self._estimator = PerformanceEstimator()
         self._measured_s = host.now()
-        self._has_news = False
+        self._has_news, self._published_s = False, -math.inf
         self._drifted: list[str] = []
         """The keys of the figures whose alarm is raised."""
 
@@ -61,12 +61,14 @@ class Learning:
         if telemetry.steps or telemetry.links:
             self._measured_s = self._host.now()
             self._estimator.add(telemetry.steps, telemetry.links, self._policy.memory)
-            if not self._has_news:
+            if self._host.now() >= (due_s := self._published_s + _PUBLISH_GAP_S):
+                self._publish()
+            elif not self._has_news:
                 self._has_news = True
-                self._state.term.at(self._host, self._host.now() + _PUBLISH_GAP_S, self._publish)
+                self._state.term.at(self._host, due_s, self._publish)
 
     def _publish(self) -> None:
-        self._has_news = False
+        self._has_news, self._published_s = False, self._host.now()
         self._state.publish(Learned(self._estimator.performance(self._state.fleet)))
 
     async def watch(self) -> None:

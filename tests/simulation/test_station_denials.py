@@ -6,7 +6,7 @@ import pytest
 
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_outages import answer, service
-from tests.simulation.test_schedules import denial
+from tests.simulation.test_schedules import denial, last_pass
 
 
 @pytest.mark.parametrize("back_after_s", [-100, 20], ids=["before a pass", "during a pass"])
@@ -25,3 +25,17 @@ def test_a_station_that_restarts_while_cut_off_takes_no_denied_pass(
         assert not stage.world.machines[station].core.links.up
         stage.run(20)
     stage.keeps_every_promise()
+
+
+def test_a_pass_that_is_denied_once_it_has_carried_data_stays_in_the_record_after_a_restart(
+    tmp_path: Path,
+) -> None:
+    stage = Stage(tmp_path, chain(size_mb=40))
+    stage.until("booked")
+    satellite, station, start_s = last_pass(stage, "a")
+    stage.until("delivered")
+    assert answer(stage, service(stage).deny(denial(stage, satellite, station, start_s, 900))).code == 201
+    stage.run(35)
+    stage.strike("reboot", station, for_s=5)
+    stage.keeps_every_promise()
+    assert stage.all("link_cancelled", node=station, start_s=start_s)

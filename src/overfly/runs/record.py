@@ -278,7 +278,8 @@ def _line_of(version: FleetVersion) -> dict[str, object]:
 def _cancelled_links(events: list[dict[str, Any]]) -> set[tuple[str, str, float]]:
     """Return each end that did not point for a crosslink, with its peer and the start of that crosslink.
 
-    An end that has restarted since it cancelled one has forgotten that, and counts as having pointed.
+    An end that has restarted since it cancelled one has forgotten that, and counts as having pointed. So does one that
+    cancelled it only after its start.
     """
     starts_s, cancelled = defaultdict(list), set[tuple[str, str, float]]()
     for event in events:
@@ -287,7 +288,8 @@ def _cancelled_links(events: list[dict[str, Any]]) -> set[tuple[str, str, float]
     for e in events:
         if e["event"] == "link_cancelled" and not any(e["t"] < t < e["end_s"] for t in starts_s[e["node"]]):
             cancelled.add((e["node"], e["peer"], e["start_s"]))
-    return cancelled
+    in_time = (e for e in events if e["event"] == "link_cancelled" and e["t"] <= e["start_s"])
+    return cancelled & {(e["node"], e["peer"], e["start_s"]) for e in in_time}
 
 
 def _refuse_foreign(out: Path) -> None:

@@ -32,11 +32,14 @@ Most of what is left is pages that Python 3.11 writes to whenever it runs code o
 Of a busy satellite's 3,500 private pages, 960 were the same as the fork server's, and 1,100 differed in four words or fewer. Names had the largest share, then code and functions.
 What a satellite allocates itself is little: 0.8 to 1.3 MB in Python after seven hours, and 0.3 MB in SQLite.
 
-So the fork server now interns the names of the satellites' code first, and imports their modules one after another. On `examples/small.toml`, after 80 mission minutes,
+So at `6497d957` the fork server interned the names of the satellites' code first, and imported their modules one after another. On `examples/small.toml`, after 80 mission minutes,
 three alternating pairs had 12.63, 12.57 and 12.48 MB before, and 12.22, 12.13 and 12.09 after. The later version had other changes too. CPU was the same.
 
 A first comparison showed 2 MB, and the commit says so. Its baseline was a single run on a much busier host, and that gain did not recur.
 Copying the functions' code objects side by side gained 0.2 MB or less in one run, and was not kept. The other pages are a long tail of tuples, descriptors and small tables.
+
+**It was removed again.** Its plugs added about 38 MB of shared pages to every process, so the largest node of the full-size test had 267 MB and not 231, where 240 are allowed.
+That is a loss below about a hundred satellites, and a gain of 1.4% on Kestrel.
 
 A planner worker grows by about 110 MB in a day. 68 MB are set aside for the ledger's rings, and 34 MB were the positions of past hours, which it now drops.
 Kestrel cannot fit in 8 GB while its satellites alone take about 7.

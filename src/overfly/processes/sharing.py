@@ -1,25 +1,19 @@
 """Prepares a process's memory so that the children that it forks go on sharing as much of it as possible.
 
-A child gets its own copy of each page that it writes to. Four things write to far more pages than they have to:
+A child gets its own copy of each page that it writes to. Three things write to far more pages than they have to:
 
 - The garbage collector marks every object that it visits. So the objects that exist by now are frozen.
 - CPython's cache of attributes counts references to the names that it evicts. So it is emptied.
 - Imports leave small holes all over the heap, and allocators fill those first. A child's first few thousand objects
   would each cost it a page. So the holes are plugged, and the child's objects lie side by side on new pages.
-- To use a name counts a reference to it, and it lies wherever it was first needed, among some library's objects.
-  So the names that children use are gathered before any library is imported.
 """
 
 import ctypes
 import gc
-import inspect
 import sys
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable
 from functools import partial
-from importlib.machinery import SourceFileLoader
 from itertools import repeat
-from pathlib import Path
-from types import CodeType
 
 from overfly.processes.forks import give_back_free_memory
 
@@ -37,29 +31,6 @@ def prepare_to_fork() -> None:
     gc.collect()
     gc.freeze()
     give_back_free_memory()
-    plug_holes()
-
-
-def gather_names(sources: Iterable[Path]) -> None:
-    """Intern the names that the functions in these files use, side by side. Call this before they are imported."""
-    modules = (SourceFileLoader("", str(path)).get_code("") for path in sources)
-    # Loading the code scatters its names, so only their text may be kept.
-    text = " ".join(dict.fromkeys(name for code in modules if code for name in _names_in(code)))
-    plug_holes()
-    _plugs.append([sys.intern(name) for name in text.split()])
-
-
-def _names_in(code: CodeType) -> Iterator[str]:
-    if code.co_flags & inspect.CO_OPTIMIZED:  # The bodies of modules and classes run before any fork.
-        yield from code.co_names
-        yield from (text for text in code.co_consts if isinstance(text, str) and text.isidentifier())
-    for constant in code.co_consts:
-        if isinstance(constant, CodeType):
-            yield from _names_in(constant)
-
-
-def plug_holes() -> None:
-    """Fill the holes in the heap, so that the next objects lie side by side."""
     _plug_pools(_CLASS_BYTES, object)
     _plug_pools(2 * _CLASS_BYTES, partial(complex, 0, 1))
     for size in range(3 * _CLASS_BYTES, _LARGEST_CLASS_BYTES + 1, _CLASS_BYTES):

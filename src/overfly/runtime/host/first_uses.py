@@ -33,4 +33,3 @@ def make_first_uses(deployment: Deployment) -> None:
     key.public_key().verify(key.sign(b""), b"")
     with closing(sqlite3.connect(":memory:")) as db:
         db.execute("SELECT 1")
-    list(deployment.folders.gauges.glob("*"))

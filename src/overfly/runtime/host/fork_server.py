@@ -11,6 +11,7 @@ import gc
 import os
 import signal
 import socket
+import sys
 from functools import partial
 from multiprocessing.connection import wait
 from pathlib import Path
@@ -145,3 +146,7 @@ def main(descriptor: int, supervisor: int) -> None:
     connection = socket.socket(fileno=descriptor)
     if deployment := BlockingChannel[Deployment](connection, Deployment).receive():
         ForkServer(BlockingChannel(connection, Start), deployment).serve()
+
+
+if __name__ == "__main__":
+    main(int(sys.argv[1]), int(sys.argv[2]))

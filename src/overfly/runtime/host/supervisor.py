@@ -209,7 +209,7 @@ class Supervisor:
         command = [
             sys.executable,
             "-m",
-            "overfly.runtime.host.fork_server_main",
+            "overfly.runtime.host.fork_server",
             str(theirs.fileno()),
             str(os.getpid()),
         ]

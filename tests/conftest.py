@@ -1,4 +1,9 @@
 import pytest
+from hypothesis import settings
+
+# Every run draws the same examples. To draw others, give `--hypothesis-profile default`.
+settings.register_profile("seeded", settings.get_profile("ci"), derandomize=True)
+settings.load_profile("seeded")
 
 
 @pytest.fixture

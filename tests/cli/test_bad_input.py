@@ -23,6 +23,7 @@ from overfly.cli.jobs import read_json
 from overfly.client import Client
 from overfly.contacts.plan import ContactPlan
 from overfly.model.almanac import Almanac, FleetVersion
+from overfly.model.endpoints import held_urls
 from overfly.model.errors import OverflyError
 from overfly.model.fleet_file import copy_fleet, load_fleet
 from overfly.model.job_format import parse_job
@@ -204,6 +205,10 @@ def test_no_input_gives_a_traceback(tmp_path: Path, name: str, data: st.DataObje
     ("name", "old", "new"),
     [
         ("route options", "--at 1", "--at ++1"),
+        ("fleet", "piece_mb = 9", r'imagery = "\u0000"'),
+        ("study", "hours = 1", r'faults = "\u0000"'),
+        ("study", str(SMALL), r"\u0000"),
+        ("endpoints", "null", r'"\u0000"'),
         ("ion", "node 1", f"node {LONG_NUMBER}"),
         ("hdtn", '"note": 0', f'"note": {DEEP_LIST}'),
         ("hdtn", '"a": 1', f'"a": {LONG_NUMBER}'),
@@ -220,6 +225,16 @@ def test_no_input_gives_a_traceback(tmp_path: Path, name: str, data: st.DataObje
 def test_inputs_that_once_gave_a_traceback(tmp_path: Path, name: str, old: str, new: str) -> None:
     assert old in READERS[name][1]
     attempt(name, READERS[name][1].replace(old, new), tmp_path)
+
+
+@pytest.mark.parametrize("name", ["\ud800", "a\0"], ids=["surrogate", "NUL"])
+def test_a_name_that_no_file_can_have_is_bad_input(tmp_path: Path, name: str) -> None:
+    (changes := tmp_path / "changes").write_text(json.dumps({"at": 1, "from": 2, "fleet": name}))
+    for read in (lambda: read_changes(changes, FLEET), lambda: read_workload(tmp_path / name)):
+        with pytest.raises(OverflyError, match="no file can have this name") as refusal:
+            read()
+        assert str(refusal.value).isprintable()
+    assert held_urls(tmp_path / name) == []
 
 
 @pytest.mark.parametrize(

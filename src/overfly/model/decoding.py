@@ -72,10 +72,17 @@ def read_toml(path: Path) -> dict[str, Any]:
 
 def read_text(path: Path) -> str:
     """Return the text of the file at `path`, or raise `InputError`."""
+    return text_of(read_bytes(path), path)
+
+
+def read_bytes(path: Path) -> bytes:
+    """Return the contents of the file at `path`, or raise `InputError`."""
     try:
-        return text_of(path.read_bytes(), path)
+        return path.read_bytes()
     except OSError as error:
         raise InputError(f"{path}: cannot be read ({error.strerror}); check the path") from None
+    except ValueError:  # It has a NUL or a lone surrogate.
+        raise InputError(f"{str(path)!r}: no file can have this name; check the path") from None
 
 
 def text_of(data: bytes, path: Path) -> str:

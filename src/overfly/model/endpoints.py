@@ -28,7 +28,7 @@ class Endpoints(Struct, frozen=True, omit_defaults=True):
 
 def held_urls(path: Path) -> list[str]:
     """Return the URLs in an `endpoints.json` if its launcher still has it locked, and otherwise none."""
-    with suppress(OSError, *UNDECODABLE), path.open("rb") as file:
+    with suppress(OSError, ValueError, *UNDECODABLE), path.open("rb") as file:
         try:
             fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
         except BlockingIOError:

@@ -9,7 +9,7 @@ from typing import Annotated, Any
 
 from msgspec import Meta, Struct
 
-from overfly.model.decoding import decode_json, text_of
+from overfly.model.decoding import decode_json, read_bytes, text_of
 from overfly.model.errors import InputError
 from overfly.model.fields import check_typos, convert
 
@@ -24,13 +24,11 @@ class _Timed(Struct):
 
 def read_plain(path: Path) -> bytes:
     """Return the file's contents, decompressed if it is gzipped. Gzip is detected by magic number, not by file name."""
+    data = read_bytes(path)
     try:
-        data = path.read_bytes()
         return gzip.decompress(data) if data.startswith(_GZIP_MAGIC) else data
     except (gzip.BadGzipFile, EOFError, zlib.error) as error:
         raise InputError(f"{path}: the gzip data is damaged ({error}); copy or make it again") from None
-    except OSError as error:
-        raise InputError(f"{path}: cannot be read ({error.strerror}); check the path") from None
 
 
 def write_plain(path: Path, data: bytes) -> None:

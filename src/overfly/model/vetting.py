@@ -42,6 +42,10 @@ class Implausible(Exception):
     """A message says something that no honest node would. The text says what."""
 
 
+class UnknownName(Implausible):
+    """A message names no known node. A node that lacks the latest version of the fleet cannot tell if that is wrong."""
+
+
 def require(is_true: object, otherwise: str) -> None:
     if not is_true:
         raise Implausible(otherwise)
@@ -50,7 +54,7 @@ def require(is_true: object, otherwise: str) -> None:
 def check_nodes(fleet: Fleet, names: Iterable[str], *, or_ground: bool = False) -> None:
     for name in names:
         if name not in fleet.index and not (or_ground and name == GROUND):
-            raise Implausible(f"no node is called {name[:80]!r}")
+            raise UnknownName(f"no node is called {name[:80]!r}")
 
 
 def check_times(*times_s: float | None, or_never: bool = False) -> None:
@@ -80,20 +84,20 @@ def check_holding(holding: Holding) -> None:
     check_counts(*holding.pieces)
 
 
-def check_route(fleet: Fleet, route: Route, avoid: tuple[str, ...]) -> None:
+def check_route(route: Route, avoid: tuple[str, ...]) -> None:
     require(max(len(route), len(avoid)) <= MAX_HOPS, "the route is too long")
-    check_nodes(fleet, map(_PEER_OF, route))
     check_times(*chain.from_iterable(map(_TIMES_OF, route)))
 
 
 def check_source_route(fleet: Fleet, source_route: SourceRoute) -> None:
-    check_nodes(fleet, (source_route.origin, source_route.destination, *source_route.avoid), or_ground=True)
-    check_route(fleet, source_route.route, source_route.avoid)
+    check_route(source_route.route, source_route.avoid)
     check_times(source_route.needed_s, or_never=True)
     check_times(source_route.issued_s)
     check_counts(source_route.detours)
     require(source_route.route, "the route is empty")
     check_size(source_route, STOP_BYTES * (len(source_route.route) + len(source_route.avoid)))
+    check_nodes(fleet, (source_route.origin, source_route.destination, *source_route.avoid), or_ground=True)
+    check_nodes(fleet, map(_PEER_OF, source_route.route))
 
 
 def check_size(label: Extensible, known_bytes: int) -> None:

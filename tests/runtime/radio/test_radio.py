@@ -359,6 +359,21 @@ async def test_a_bad_bundle_is_dropped_and_bad_framing_ends_the_session(bench: B
 
 
 @on_bench((10, 100))
+async def test_a_peer_is_not_blamed_for_naming_a_node_that_is_unknown_here(bench: Bench) -> None:
+    a, b = await bench.node(A), await bench.node(B)
+    await bench.run_to(12)
+    first, second = control_bundle().route
+    control = replace(control_bundle(), source="new", route=(first, replace(second, to="newer")))
+    data = replace(data_bundle(7), source_route=replace(data_bundle().source_route, origin="new"))
+    a.radio.transmit(B, control)
+    a.radio.transmit(B, data)
+    await bench.run_to(40)
+    assert b.failures == []
+    assert [bundle for _, bundle in b.received] == [control]
+    assert [bundle for _, bundle in a.received] == [CustodySignal(refused=(7,))]
+
+
+@on_bench((10, 100))
 async def test_a_bundle_that_comes_in_fragments_reaches_the_core_once(bench: Bench) -> None:
     b = await bench.node(B)
     await bench.run_to(12)

@@ -9,7 +9,8 @@ the destination of the whole route are in a private extension block.
 
 Endpoints are written as `dtn://NAME/`, or as `ipn:NUMBER.0` in a fleet that sets `first_ipn`. Both are always read.
 
-`decode` checks all types, node names and numbers, so a core can trust what it returns.
+`decode` checks all types and numbers, so a core can trust them. It checks node names only in a data bundle, whose
+holder would repeat them in its own reports. A control bundle may be from or for a node that is not known here yet.
 """
 
 import itertools
@@ -21,6 +22,7 @@ from msgspec.structs import replace
 
 from overfly.dtn.wire import blocks, custody
 from overfly.dtn.wire.blocks import ESSENTIAL, PAYLOAD, Block, Endpoint, Primary
+from overfly.dtn.wire.errors import Unroutable
 from overfly.dtn.wire.errors import WireError as WireError
 from overfly.dtn.wire.reassembly import Reassembly
 from overfly.model.bundles import Bundle, ControlBundle, CustodySignal, DataBundle, Piece, SourceRoute
@@ -29,7 +31,7 @@ from overfly.model.fleet import ENVELOPE_BLOCK, LABEL_BLOCK, Fleet
 from overfly.model.vetting import (
     STOP_BYTES,
     Implausible,
-    check_nodes,
+    UnknownName,
     check_piece,
     check_route,
     check_size,
@@ -156,8 +158,7 @@ class Codec:
     def _control_bundle(self, envelope: bytes, body: bytes) -> ControlBundle:
         bundle = blocks.read_own(envelope, ControlBundle, "envelope")
         try:
-            check_nodes(self._fleet, (bundle.source, bundle.destination, *bundle.avoid), or_ground=True)
-            check_route(self._fleet, bundle.route, bundle.avoid)
+            check_route(bundle.route, bundle.avoid)
             check_times(bundle.expires_s, or_never=True)
             check_size(bundle, STOP_BYTES * (len(bundle.route) + len(bundle.avoid)))
         except Implausible as error:
@@ -170,6 +171,8 @@ class Codec:
         try:
             check_piece(content.piece)
             check_source_route(self._fleet, content.source_route)
+        except UnknownName as error:
+            raise Unroutable(f"label: {error}", sequence) from None
         except Implausible as error:
             raise WireError(f"label: {error}") from None
         return DataBundle(content.piece, content.source_route, data, sequence)

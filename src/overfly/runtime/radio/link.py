@@ -20,7 +20,7 @@ from msgspec.structs import replace
 
 from overfly.dtn.pacing import Pacer
 from overfly.dtn.wire.bundles import node_id
-from overfly.dtn.wire.errors import Untrusted, WireError
+from overfly.dtn.wire.errors import Unroutable, Untrusted, WireError
 from overfly.dtn.wire.messages import Reason
 from overfly.dtn.wire.reassembly import Reassembly
 from overfly.dtn.wire.tcpcl import Acknowledged, Greeted, Received, State
@@ -220,6 +220,8 @@ class Link:
         elif self.phase is Phase.UP and self._clock.now() <= self.contact.end_s + SKEW_S and not self._dark():
             try:
                 bundle = self._radio.codec.receive(data, self._reassembly)
+            except Unroutable as error:
+                self.transmit(CustodySignal(refused=(error.sequence,)))
             except WireError as error:
                 self._radio.log_bad_bundle(self.contact.peer, str(error))
             else:

@@ -37,6 +37,16 @@ def test_a_regrouping_outlasts_the_leader_that_made_it(tmp_path: Path) -> None:
     assert (figures["delivered"], figures["late"]) == (48, 0) and all(map(is_move, stage.all("replanned")))
 
 
+def test_in_a_crowd_a_job_gives_up_time_early_to_replace_a_camera_that_is_down(tmp_path: Path) -> None:
+    stage = queue(tmp_path, "moves.around_faults_s = 0")
+    stage.until("booked", job="small-23")
+    plans = [stage.plan(f"small-{i}") for i in range(24)]
+    cameras = {task.node for plan in plans for task in plan.tasks if task.target}
+    stage.strike("dropout", *sorted(cameras), for_s=12 * 3600)
+    stage.run(min(plan.uplink_s for plan in plans) - 60 - stage.now_s)
+    assert any(stage.plan(plan.job).delivery_s > plan.delivery_s for plan in plans)
+
+
 def test_a_waiting_job_is_planned_around_a_satellite_that_is_down_and_is_not_set_back(tmp_path: Path) -> None:
     causes = []
     for policy in (NO_MOVES, "moves.around_faults_s = 3600"):

@@ -60,6 +60,17 @@ def test_a_fault_that_is_over_hours_before_the_start_costs_nothing(
     assert stage.record("a").ended_s == pytest.approx(plan.delivery_s, abs=30)
 
 
+def test_a_job_that_has_the_cameras_to_itself_keeps_one_that_is_back_before_its_commands_leave(
+    tmp_path: Path,
+) -> None:
+    stage = waiting(tmp_path, 4)
+    plan = stage.plan("a")
+    stage.strike("dropout", plan.tasks[0].node, for_s=plan.uplink_s - HOUR_S - stage.now_s)
+    stage.keeps_every_promise()
+    assert not stage.all("replanned")
+    assert stage.record("a").ended_s == pytest.approx(plan.delivery_s, abs=30)
+
+
 def test_a_satellite_that_is_still_down_is_replaced_before_the_start(tmp_path: Path) -> None:
     stage = waiting(tmp_path, 4)
     plan = stage.plan("a")

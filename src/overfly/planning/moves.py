@@ -31,6 +31,7 @@ from overfly.contacts.routes import Router
 from overfly.model.almanac import Almanac, FleetVersion
 from overfly.model.cloud_forecast import CloudForecast
 from overfly.model.fleet import Fleet
+from overfly.model.job import CAPTURE
 from overfly.model.plan import (
     NO_GAIN,
     InTheWay,
@@ -113,7 +114,19 @@ class Proposer:
                     return NO_GAIN
                 trials.enter_context(self.ledger.supposing([plan.reservations]))
                 plans.append(plan)
-        return self._if_it_fits(requests[0], *plans) if is_better(requests, plans, self._policy) else NO_GAIN
+        if not is_better(requests, plans, self._policy, lambda: self._is_crowded(requests[0], plans[0])):
+            return NO_GAIN
+        return self._if_it_fits(requests[0], *plans)
+
+    def _is_crowded(self, request: PlanRequest, plan: Plan) -> bool:
+        """Return whether other jobs have much of the camera time over a job's place, until `plan` has its captures."""
+        capture = next(step for step in request.job.steps if step.op == CAPTURE)
+        span_s = max(request.now_s, request.start_s), plan.captured_s
+        [seen] = self._planner.sky.access_windows_of([capture], *span_s)
+        satellites, start_s, end_s = np.array([seen.satellite, seen.start_s, seen.end_s], np.int64)
+        with self.ledger.supposing([Reservations(plan.job)]), self.ledger.covering(request.now_s, span_s[1]):
+            reserved_s, _ = self.ledger.camera_time_s(satellites, start_s, end_s, 0)
+        return reserved_s > self._fleet.policy.admission.camera_loads[0] * int((end_s - start_s).sum())
 
     def _plan(self, request: PlanRequest) -> Plan | Refusal:
         later = self._patience.put_off(request)

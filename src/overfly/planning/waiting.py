@@ -12,7 +12,7 @@ again from nothing, at no risk. There are three occasions.
 """
 
 import math
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 
 from overfly.model.job import CAPTURE
 from overfly.model.plan import Plan, PlanRequest
@@ -32,15 +32,27 @@ def is_waiting(plan: Plan, policy: MovePolicy, now_s: float) -> bool:
     return plan.uplink_s > now_s + policy.notice_s + _SAVING_S
 
 
-def is_better(requests: Sequence[PlanRequest], plans: Sequence[Plan], policy: MovePolicy) -> bool:
-    """Return whether `plans` should replace those that the jobs of `requests` have."""
+def is_better(
+    requests: Sequence[PlanRequest], plans: Sequence[Plan], policy: MovePolicy, is_crowded: Callable[[], bool]
+) -> bool:
+    """Return whether `plans` should replace those that the jobs of `requests` have.
+
+    A satellite that is down may yet come back, so a job gives up no time to avoid it before its last look. Only where
+    the place `is_crowded` can it not wait, since other jobs would take the cameras that are still free.
+    """
     olds = [request.progress.plan for request in requests if request.progress]
     gain_s = sum(old.delivery_s - new.delivery_s for old, new in zip(olds, plans, strict=True))
     if len(plans) > 1:
         return gain_s >= policy.min_gain_s
-    is_mended = not requests[0].avoid.isdisjoint(olds[0].nodes()) and gain_s > -policy.around_faults_s
-    is_mended |= any(task.node in requests[0].avoid for task in olds[0].tasks if task.target)
-    return is_mended or (abs(gain_s) if chooses_its_look(requests[0].job) else gain_s) >= policy.min_gain_s
+    request, old = requests[0], olds[0]
+    if (abs(gain_s) if chooses_its_look(request.job) else gain_s) >= policy.min_gain_s:
+        return True
+    if request.avoid.isdisjoint(old.nodes()):
+        return False
+    is_cheap = gain_s > -policy.around_faults_s
+    if is_crowded():
+        return is_cheap or any(task.node in request.avoid for task in old.tasks if task.target)
+    return is_cheap and not is_waiting(old, policy, request.now_s + policy.last_look_s)
 
 
 def waiting_looks(standings: Iterable[Standing], policy: MovePolicy, now_s: float) -> list[str]:
@@ -64,12 +76,11 @@ class WaitingJobs:
         self, standings: Iterable[Standing], long_down: Collection[str], now_s: float
     ) -> list[str]:
         policy, since_s, self._reviewed_s = self._policy.moves, self._reviewed_s, now_s
-        ahead_s = 2 * policy.review_gap_s
         return [
             job.key
             for job, plan, _, _ in standings
-            if is_waiting(plan, policy, max(now_s, since_s + ahead_s))
-            and not is_waiting(plan, policy, now_s + ahead_s)
+            if is_waiting(plan, policy, max(now_s, since_s + policy.last_look_s))
+            and not is_waiting(plan, policy, now_s + policy.last_look_s)
             if chooses_its_look(job) or not plan.nodes().isdisjoint(long_down)
         ]
 

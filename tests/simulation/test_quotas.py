@@ -6,6 +6,7 @@ from typing import Any
 
 import pytest
 
+from overfly.ground.sequencer.admission.fair_share import Share
 from overfly.ground.sequencer.admission.usage import Usage
 from overfly.ground.sequencer.live_jobs import LiveJobs
 from overfly.model.future import Future
@@ -155,6 +156,17 @@ def test_a_greedy_analyst_leaves_room_for_a_modest_one(
     assert "fair_share" not in unlimited and unlimited[201] > 2 * outcomes(answers)[201]
 
 
+def verdicts(stage: Services) -> list[Share | None]:
+    """Return the share that would bar Eve's next job, for each second at which it might start.
+
+    A share falls by the moment as captures pass, so two leaders can be compared only at the same times.
+    """
+    sequencer = stage.ground_control.sequencer
+    fair_share = sequencer.admissions._limits._fair_share
+    snapshot = next(one.live.job for one in sequencer.jobs.saved.values() if one.record.owner == "eve")
+    return [fair_share.exhausted_share("eve", snapshot, start_s) for start_s in range(200, 520)]
+
+
 def test_a_share_holds_under_a_new_leader_that_has_yet_to_sum_up_its_plans(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -165,9 +177,12 @@ def test_a_share_holds_under_a_new_leader_that_has_yet_to_sum_up_its_plans(
     changed.ground_control.term.resign()
     for stage in stages:
         stage.run(70)
-    assert changed.ground_control.sequencer.jobs.usage.untallied("eve")
-    more = snapshots(120)[60:]
-    assert outcomes(changed.submit(EVE, more)) == outcomes(same.submit(EVE, more))
+    jobs = changed.ground_control.sequencer.jobs
+    assert set(jobs.usage.untallied()) == {record.key for record in changed.records()}
+    changed.hear(changed.send(EVE, [chain("dry")], "quote"))
+    assert verdicts(changed) == verdicts(same)
+    assert any(verdicts(same)) and not all(verdicts(same))
+    assert outcomes(changed.submit(EVE, snapshots(120)[60:])).keys() == {201, "fair_share"}
 
 
 def test_an_analyst_who_has_had_her_share_of_one_place_can_order_another_place_or_time(

@@ -60,8 +60,6 @@ class FairShare:
 
     def exhausted_share(self, owner: str, job: Job, start_s: float) -> Share | None:
         """Return the `Share` of a resource that `job` needs and of which `owner` already holds too much, or None."""
-        for key in self._usage.untallied(owner):
-            self._usage.tally(key)
         shares = self._shares(owner, job, start_s) if self._usage.has_reserved(owner) else ()
         return next((share for share in shares if share.is_used_up), None)
 

@@ -25,6 +25,7 @@ from overfly.orbits.sky import Sky
 
 PLANNED_AT_ONCE = 2
 """How many of one analyst's jobs can always be planned at once. A leader plans at least twice as many in all."""
+_TALLIES_PER_TURN = 10
 MAX_DRY_RUNS = 2
 """How many of one analyst's dry runs may be waiting or being planned."""
 
@@ -130,6 +131,11 @@ class AnalystLimits:
         """Raise `OverLimit` if the job would exceed a limit. Each check has a turn of the loop to itself."""
         async with self._checks:
             await next_turn(self._clock)
+            # A share depends on what is free, and so on everybody's plans.
+            while keys := self._usage.untallied():
+                for key in keys[:_TALLIES_PER_TURN]:
+                    self._usage.tally(key)
+                await next_turn(self._clock)
         usage = self._usage
         _check_quota(name, quota, usage.data_of(job) / 1000, usage.jobs[name], usage.data_mb[name] / 1000)
         if quota.has_share_of_storage and not self._fair_share.has_storage_for(name):

@@ -102,9 +102,9 @@ class Usage:
         if not is_inherited:
             self.tally(job.key)
 
-    def untallied(self, owner: str | None = None) -> list[str]:
-        """Return the keys of one owner's plans that wait for `tally`, or of everybody's."""
-        return [key for key, (whose, _) in self._untallied.items() if owner in (None, whose)]
+    def untallied(self) -> list[str]:
+        """Return the keys of the plans that wait for `tally`."""
+        return list(self._untallied)
 
     def tally(self, key: str) -> None:
         if key not in self._untallied:

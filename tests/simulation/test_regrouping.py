@@ -43,8 +43,10 @@ def test_in_a_crowd_a_job_gives_up_time_early_to_replace_a_camera_that_is_down(t
     plans = [stage.plan(f"small-{i}") for i in range(24)]
     cameras = {task.node for plan in plans for task in plan.tasks if task.target}
     stage.strike("dropout", *sorted(cameras), for_s=12 * 3600)
-    stage.run(min(plan.uplink_s for plan in plans) - 60 - stage.now_s)
-    assert any(stage.plan(plan.job).delivery_s > plan.delivery_s for plan in plans)
+    first = stage.plan("large-0")
+    stage.run(first.uplink_s - 60 - stage.now_s)
+    moved = stage.plan("large-0")
+    assert moved.delivery_s > first.delivery_s and cameras.isdisjoint(moved.nodes())
 
 
 def test_a_waiting_job_is_planned_around_a_satellite_that_is_down_and_is_not_set_back(tmp_path: Path) -> None:

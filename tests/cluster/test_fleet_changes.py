@@ -76,6 +76,25 @@ def test_a_console_that_is_open_follows_the_nodes_that_join_and_retire(tmp_path:
         header.to_contain_text(f"{NEW} satellites · 7 stations", timeout=patience_ms)
 
 
+def test_the_sites_restart_after_every_first_plain_station_has_been_replaced(tmp_path: Path) -> None:
+    change = Shift(300, 600, {}, leaving=["singapore", "mingenew"], station=LIMA)
+    fleet, _ = write_changing_fleet(tmp_path, three_site_fleet(tmp_path).read_text(), [change])
+    data = tmp_path / "data"
+
+    def have_retired() -> bool:
+        listed = operator.fleet_versions()
+        return (settled_s := listed.versions[0].settled_s) is not None and settled_s + 600 < listed.now_s
+
+    with up(fleet, data) as first, Client.from_folder(data, retry_for_s=PATIENCE_WALL_S) as operator:
+        command("fleet", "change", tmp_path / "version-2.toml", "--from", "+1", "--data", data)
+        eventually(have_retired, first.launcher)
+        eventually((data / "disks" / "nodes" / "lima" / "witness").exists, first.launcher)
+        first.launcher.terminate()
+        assert first.launcher.wait(PATIENCE_WALL_S) == 0
+    with up(fleet, data), Client.from_folder(data, retry_for_s=PATIENCE_WALL_S) as operator:
+        assert have_retired()
+
+
 def test_a_host_joins_and_a_satellite_retires_under_load(tmp_path: Path) -> None:
     def others_files() -> dict[Path, bytes]:
         paths = (path for name in NAMES for path in (hosts.bundles / "hosts" / name).rglob("*"))

@@ -129,15 +129,27 @@ class Witnesses:
         call: Callable[[str], Awaitable[Streams]],
     ) -> None:
         """`awaited` are the stations that are worth waiting for, since they answer while the records are down."""
-        self._key, self._plain, self._call = key, frozenset(awaited), call
-        self._unheard = set(awaited)
+        self._key, self._plain, self._call = key, frozenset[str](), call
+        self._unheard = set[str]()
         self._waiting_since_s: float | None = None
         self.marks: dict[int, Mark] = {}
         """The highest mark of each generation that a node has shown."""
-        self._due = {station: asyncio.Event() for station in stations}
+        self._due: dict[str, asyncio.Event] = {}
+        self._asking: dict[str, asyncio.Task[None]] = {}
         self._held: dict[str, Mark | None] = {}
         """What each plain station has, while it answers."""
         self._news = asyncio.Event()
+        self.follow(stations, awaited)
+
+    def follow(self, stations: Collection[str], awaited: Collection[str]) -> None:
+        """Deal with these stations from now on, since some may have joined or retired."""
+        plain = frozenset(awaited)
+        self._unheard, self._plain = (self._unheard & plain) | (plain - self._plain), plain
+        self._due = {station: self._due.get(station) or asyncio.Event() for station in stations}
+        for retired in self._asking.keys() - self._due.keys():
+            self._asking.pop(retired).cancel()
+            self._held.pop(retired, None)
+            self._spread_news()
 
     def have_had_time(self) -> bool:
         """Return whether the site has waited enough for the stations. The wait begins when this is first asked."""
@@ -184,7 +196,12 @@ class Witnesses:
 
         `reached` returns how far the records have got, or None unless they serve and have all of `marks`.
         """
-        await asyncio.gather(self._beat(reached), *(self._keep_asking(name, reached) for name in self._due))
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._beat(reached))
+            while True:
+                for station in self._due.keys() - self._asking.keys():
+                    self._asking[station] = tasks.create_task(self._keep_asking(station, reached))
+                await asyncio.sleep(SILENT_WALL_S)
 
     async def _beat(self, reached: Callable[[], Mark | None]) -> None:
         """Have the stations asked at each beat. A plain one that has the latest mark is left out of most beats."""

@@ -8,12 +8,11 @@ Importing this module loads gRPC, which does not survive a fork. Import it only 
 """
 
 import asyncio
-import hmac
 import os
 import socket
 import time
 import traceback
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from functools import partial
 from pathlib import Path
 from typing import NoReturn
@@ -33,14 +32,13 @@ from overfly.runtime.clock import MissionClock
 from overfly.runtime.etcd.copies import RECORDS_FOLDER
 from overfly.runtime.etcd.member import AfterLoss, Disputed, Member, Mended
 from overfly.runtime.etcd.records import EtcdRecords
-from overfly.runtime.etcd.witnesses import Witness, Witnesses
 from overfly.runtime.layout import Deployment
 from overfly.runtime.node.desk_process import DeskProcess
 from overfly.runtime.node.disk import DiskReader, read_data, read_labels
 from overfly.runtime.node.disk_errors import end_if_disk_error
 from overfly.runtime.node.ports import crash_on_loop_errors
 from overfly.runtime.node.records_proxy import RecordsServer
-from overfly.runtime.node.terrestrial import Terrestrial
+from overfly.runtime.node.witness_stations import WitnessStations
 from overfly.runtime.radio.link_faults import LinkFaults
 from overfly.security.identity import Identity
 from overfly.security.rejections import Rejections
@@ -67,6 +65,7 @@ async def run_api_process(
     folder, reject = deployment.folders.node(name), Rejections(site.log)
     identity = Identity(deployment.credentials, name, reject)
     cut = LinkFaults(deployment.folders.link_faults, deployment.fleet).cut
+    stations = WitnessStations(deployment, name, identity)
     member = Member(
         name,
         deployment.layout.members(),
@@ -76,7 +75,7 @@ async def run_api_process(
         log=site.log,
         cut=cut,
         identity=identity,
-        witnesses=_witnesses(deployment, name, identity, cut),
+        witnesses=stations.witnesses,
         after_loss=_after_loss(deployment, name, folder),
         owner=deployment.owner,
     )
@@ -109,22 +108,14 @@ async def run_api_process(
     )
     try:
         await asyncio.gather(
-            member.run(), site.run(records, member.sealed_mark), api, *([desk.run(records)] if desk else [])
+            member.run(),
+            stations.follow_roster(),
+            site.run(records, member.sealed_mark),
+            api,
+            *([desk.run(records)] if desk else []),
         )
     except Exception as error:
         crash(error)
-
-
-def _witnesses(
-    deployment: Deployment, name: str, identity: Identity, cut: Callable[[str, str], bool]
-) -> Witnesses:
-    stations, sites = deployment.layout.addresses("terrestrial"), deployment.fleet.sites
-    key = hmac.digest(deployment.secret, b"marks", "sha256")
-    call = Terrestrial(name, stations, cut, identity).call_witness
-    # When the whole fleet starts, a control site answers other stations only once the records serve.
-    witnesses = Witnesses(key, stations, stations.keys() - sites, call)
-    witnesses.hear(Witness(deployment.folders.node(name), sites).held)
-    return witnesses
 
 
 def _now_s(deployment: Deployment) -> float:

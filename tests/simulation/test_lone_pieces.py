@@ -127,10 +127,10 @@ def test_no_loan_is_written_before_an_earlier_write_which_may_have_freed_its_roo
     writer = stage.ground_control.sequencer.writer
     commit = writer._commit
 
-    async def hold_up(put: dict[str, bytes], delete: tuple[str, ...], expect: dict[str, int]) -> None:
+    async def hold_up(put: dict[str, bytes], delete: tuple[str, ...], expect: dict[str, int]) -> int:
         if UNLOGGED + "slow" in delete:
             await over
-        await commit(put, delete, expect)
+        return await commit(put, delete, expect)
 
     monkeypatch.setattr(writer, "_commit", hold_up)
     spawn(writer.mark_logged("slow"))

@@ -34,6 +34,18 @@ def test_a_product_at_one_site(draft: Draft) -> None:
     draft.breaks(Rule.GROUND_COPIES, "is at 1 ground sites")
 
 
+@pytest.mark.parametrize(("hosts", "after_s", "is_fair"), [(2, 1.9, True), (2, 2.1, False), (1, 0.1, False)])
+def test_only_another_hosts_clock_may_date_a_copy_after_its_delivery(
+    draft: Draft, hosts: int, after_s: float, is_fair: bool
+) -> None:
+    draft.summary["hosts"] = hosts
+    draft.event("stored", node="beta")["t"] = draft.event("delivered")["t"] + after_s
+    if is_fair:
+        draft.passes()
+    else:
+        draft.breaks(Rule.GROUND_COPIES, "is at 1 ground sites")
+
+
 def test_a_site_that_releases_a_product(draft: Draft) -> None:
     draft.piece(500, "beta", "released", "mask")
     draft.breaks(Rule.GROUND_COPIES, "released by beta")

@@ -97,10 +97,12 @@ class Products:
     ) -> str | None:
         audit, wanted = self._audit, 2
         remade_s: dict[tuple[str, float], float] = {}
+        # Another host's clock may date a copy after the delivery that it has caused.
+        by_s = delivered_s + (SKEW_S if audit.record.summary.hosts > 1 else 0)
         for part in parts:
             sites = assumed_holders(audit, part, decided_s, acceptor) | part.holders(delivered_s - SKEW_S)
             # A second copy may come and be erased again within the skew, before any node can know of that.
-            lately_s = (h.from_s for h in part.holdings if delivered_s - SKEW_S < h.from_s <= delivered_s)
+            lately_s = (h.from_s for h in part.holdings if delivered_s - SKEW_S < h.from_s <= by_s)
             if max(map(len, (sites, *map(part.holders, lately_s)))) < wanted:
                 return f"is delivered at {delivered_s:.1f} s, but {part} is at {len(sites)} ground sites"
             for holding in part.holdings:

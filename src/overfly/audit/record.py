@@ -82,6 +82,7 @@ class Summary(Struct, frozen=True):
     cpu_s: float
     peak_memory_mb: float
     simulated: bool = False
+    hosts: int = 1
     stand_ins: tuple[str, ...] = ()
     """The operations that had no plug-in installed during the run, and were replaced by a built-in one."""
 

@@ -54,6 +54,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [orders and incarnations](orders-and-incarnations.md) | why orders are kept in memory only |
 | [pauses](pauses.md) | how a satellite knows that it was frozen |
 | [wire and radio](wire-and-radio.md) | BPv7 and TCPCLv4, paced on a fast clock |
+| [other DTN nodes](other-dtn-nodes.md) | reading what real nodes send, and a job through HDTN |
 | [a satellite's processor time](what-a-satellite-costs.md), [its memory](a-satellites-memory.md), [fewer telecommands](fewer-telecommands.md) | where they go, and what was saved |
 | [guards](guards.md) | how much slack plans need for real processes |
 | [imaging](imaging.md) | real pixels, the same on every machine; coasts, clipping and resolution |
@@ -91,6 +92,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [schedules and forecasts](schedules-and-forecasts.md) | handing out each node's hours ahead, and taking in denied passes and GRIB |
 | [studies](studies.md) | comparing fleets over seeds, and running them on Dask |
 | [console](console.md) | showing what only the leader knows |
+| [live latency](live-latency.md) | splitting a running fleet's waits by cause and by customer |
 | [contact formats](contact-formats.md) | exports for ION and HDTN |
 | **Checking** | |
 | [the trail and alerts](trail-and-alerts.md) | an audit trail that agrees with the records and does not grow; pausing admission; what to page on |
@@ -116,6 +118,7 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 
 | | |
 |---|---|
+| [spoilt objects](bug-spoilt-objects.md) | what a failed upload had left counted as a copy |
 | [restores and upgrades trusted too much](bug-restores-and-upgrades-trusted-too-much.md) | what a second look at eras and migrations found |
 | [scattered fragments](bug-scattered-fragments.md) | nobody gathered the parts of a grown piece |
 | [a bad disk kept its place](bug-a-bad-disk-kept-its-place.md) | no third site copied the product |
@@ -187,6 +190,11 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 
 | | |
 |---|---|
+| [later segments of an ephemeris](bug-later-segments-of-an-ephemeris.md) | a manoeuvre in an OEM was ignored |
+| [a cut-off leader gave a quote](bug-a-cut-off-leader-gave-a-quote.md) | a dry run did not confirm the term |
+| [things that are gone](bug-what-was-shown-of-things-that-are-gone.md) | retired satellites in schedules, and expired jobs that were never admitted |
+| [wide excuses](bug-wide-excuses.md) | four that the check should not have accepted |
+| [a share beside plans not yet summed](bug-a-share-beside-plans-not-yet-summed.md) | a new leader took booked time for free |
 | [scenes were misread](bug-scenes-were-misread.md) | bands, offsets and dates were guessed |
 | [files as users save them](bug-files-as-users-save-them.md) | areas and orbits were misread without a word |
 | [a nameless backup took any folder](bug-a-nameless-backup-took-any-folder.md) | a restore merged another fleet's jobs |
@@ -274,6 +282,8 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 
 | | |
 |---|---|
+| [a change of leader at ten times](bug-change-of-leader-at-ten-times.md) | four leaders in a row were deposed by their backlog |
+| [a collected term](bug-a-collected-term-crashed-its-site.md) | freeing it crashed its site |
 | [the first token went to strangers](bug-first-token-sent-to-strangers.md) | anybody could take a down site's port |
 | [bursts](bug-bursts.md) | 150 orders at once deposed the leader |
 | [a ping lost its batch](bug-a-ping-lost-its-batch.md) | a slow shard skipped replies, and their jobs never ended |
@@ -352,6 +362,9 @@ One page for each: how it showed, who found it, its cause, the fix, the test tha
 
 | | |
 |---|---|
+| [radios followed what their nodes had heard](bug-radios-followed-what-their-nodes-had-heard.md) | new orbits set a job back without a cause |
+| [taken room had no true cause](bug-taken-room-had-no-true-cause.md) | after variation, a lost end or a chain of jobs |
+| [a camera given up too early](bug-a-camera-given-up-too-early.md) | a lone job took a slower plan for nothing |
 | [surplus copies that stayed](bug-surplus-copies-that-stayed.md) | an overloaded fleet kept five copies of a piece for hours |
 | [an order for spares that never left](bug-an-order-for-spares-that-never-left.md) | it counted as given, though it had no route |
 | [room taken while a job closed](bug-room-taken-while-a-job-closes.md) | the ledger changed only after the write |

@@ -39,6 +39,7 @@ def test_only_another_hosts_clock_may_date_a_copy_after_its_delivery(
     draft: Draft, hosts: int, after_s: float, is_fair: bool
 ) -> None:
     draft.summary["hosts"] = hosts
+    draft.event("delivered")["wait_s"] = 100  # Ground control has not seen all of its client's wait.
     draft.event("stored", node="beta")["t"] = draft.event("delivered")["t"] + after_s
     if is_fair:
         draft.passes()

@@ -101,6 +101,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [damage campaign](damage-campaign.md) | damaging real nodes' files under load, and knowing from outside that they have healed |
 | [checks under faults](checks-under-faults.md) | what clients saw of real fleets under faults, bursts, read errors and a proxy |
 | [the fault check of the new parts](fault-check-of-the-new-parts.md) | shards, exposures, new orbits and the order desk, as their clients saw them |
+| [the fault check of removals and fleet changes](fault-check-of-removals-and-fleet-changes.md) | batches, expiry, an object store, and nodes that come and go |
 | [kept seeds](kept-seeds.md) | why a bug is kept as a scenario and not as a seed; the test that catches each |
 | [unusual inputs](unusual-inputs.md) | fleets and jobs far from the reference day, and what they showed |
 | [input formats](input-formats.md) | one way to check input, what fuzzing found, and what ties a data folder to a fleet |

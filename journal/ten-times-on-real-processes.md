@@ -46,3 +46,35 @@ admission in 2 to 19 mission seconds at the mean. The sequencer's process used 0
 **Run 3, at `53f05be5` with the throttle: a host that never started, and a slow site.** One machine of satellites hung while it fetched the contact plan, so a tenth of the fleet was
 missing from the start. Other tenants took up to 4.7 of one site's 8 cores. Deliveries now went on in overload, but admission fell to a fifth of the demand, and sequencers twice lost their
 term with no fault of their own. We stopped it after 70 mission minutes.
+
+- The hang fits a cancellation that `asyncio.wait_for` lost, which a test then reproduced. We gave the machine back before we had its stack. That function is now banned.
+- The changes of leader have [their own page](bug-change-of-leader-at-ten-times.md).
+- The throttle was wrong. It halved planning once telemetry had waited half a second, but the inbox lets telemetry wait for two on purpose. So it stayed at two plans for good.
+
+**Run 4, at `71895f6a`: the mass failure.** The sequencer used 0.62 of a core, or 28 ms a job, and was already a few mission minutes behind from minute 52. At minute 70 the 480 satellites lost power,
+and at minute 75 the sequencer's machine. There was one election, and deliveries went on. But admission paused for 12 s and then for 10, and 25 mission minutes later it was still at a sixth of the demand.
+Then the new sequencer lost its term. A quarter of its time had gone on the review of crowded stores, which did not rest. It now does. We stopped the run, so it was not checked.
+
+**Run 5, the same with that fix, no power cuts and no `--sync-events`: played to its end.**
+
+| | |
+|---|---|
+| jobs; delivered; refused; late or failed | 15,463; 15,259; 204; 0 |
+| wait, p50 and p95; p95 of urgent jobs | 37.0 and 82.9 min; 63.0 |
+| p95 of the delivered jobs, from when ground control first knew of each | 64.7 min |
+| admission at the mean, in the first 100 minutes; at minute 130 | 4 to 20 mission seconds; 256 |
+| CPU; memory | 42,600 s; 143 GB |
+| a machine of 480 satellites | 1.6 to 2.1 cores, 10 GB |
+| overruns, nearly all on satellites | 30,060 |
+| `merge`; `check`, on 8 cores | 131 s; 126 s |
+
+The sequencer filled its core after two hours, and admitted about half of the demand until the peak was over. Kestrel was not played on the same map, so we cannot say how much of the wait is the map's.
+
+**The check failed, in two ways.**
+
+- It found 17 products at only one site when they were delivered. In the two that we read, both sites' copies were dated 10 ms of wall time after the delivery that they had caused, by other hosts' clocks.
+  The check's allowance for clocks was used up whenever a client had waited before ground control knew of its job. With the contract's 2 s counted from the delivery, all five promises hold.
+- One site, whose machine was starved, stored 13 pieces up to 140 mission seconds after their sender had let them go, where 62 are allowed. They were surplus copies. **That is not fixed.**
+
+**Run 6, at `393689e6`, with `--sync-events` and two hours of arrivals: stuck again.** The sequencer lost its term at minute 51, before any power cut, and we do not know why. Its successor admitted under a tenth of the demand for the 40 minutes
+until we stopped it, though the live jobs fell from 2,600 to 1,800. Of its loop's wall time, 18% went on syncing the event log, 22% on being a station, which includes a third of those syncs, and 10% on conflicts with unsaved plans.

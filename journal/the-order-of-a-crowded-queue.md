@@ -93,3 +93,14 @@ Their slow jobs are mostly at the map's two busiest places, far from the batch a
   The p95 of the wait went from 219 to 222.
 
 Hours 10 to 16 of the reference day have the same waits on paper before and after (p95 53.1), at 90 and 89 ms a plan.
+
+## Whole days
+
+Each is one simulation of the 8,511 jobs in daylight, under churn.
+
+| fleet | commit | p50, p95, min | refused | late | failed | named by `room_taken` | check |
+|---|---|---|--:|--:|--:|--:|---|
+| `kestrel-flight` | `b5c31896` | 64.8, 284.0 | 224 | 27 | 2 | 26 | held |
+
+**So the whole day's p95 did not gain:** it was 277 before. The half hour that is kept at dusk refuses more jobs, and a refused job counts as infinite.
+Both failed jobs still lost a capture, and found no other in daylight.

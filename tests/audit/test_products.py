@@ -35,7 +35,7 @@ def test_a_product_at_one_site(draft: Draft) -> None:
 
 
 @pytest.mark.parametrize(("hosts", "after_s", "is_fair"), [(2, 1.9, True), (2, 2.1, False), (1, 0.1, False)])
-def test_only_another_hosts_clock_may_date_a_copy_after_its_delivery(
+def test_hosts_clocks_may_differ_also_for_a_job_whose_client_has_waited(
     draft: Draft, hosts: int, after_s: float, is_fair: bool
 ) -> None:
     draft.summary["hosts"] = hosts

@@ -78,3 +78,20 @@ The sequencer filled its core after two hours, and admitted about half of the de
 
 **Run 6, at `393689e6`, with `--sync-events` and two hours of arrivals: stuck again.** The sequencer lost its term at minute 51, before any power cut, and we do not know why. Its successor admitted under a tenth of the demand for the 40 minutes
 until we stopped it, though the live jobs fell from 2,600 to 1,800. Of its loop's wall time, 18% went on syncing the event log, 22% on being a station, which includes a third of those syncs, and 10% on conflicts with unsaved plans.
+
+**Run 7, the same at speed 8: the mass failure with room to spare.** Admission took 1 to 2 mission seconds, yet the sequencer still used 0.52 of a core. So much of its cost does not follow the speed.
+It bore the loss of the 480 satellites, and went on admitting all jobs. Its own machine lost power five mission minutes later. The successor was elected after 8 s, and admission paused for 13.6 s.
+**It never caught up.** Admission fell to a third of the demand, and then to nearly nothing, while deliveries went on. An hour after the fault, 2,600 of 10,219 jobs had no answer, and none had failed.
+We stopped it there, unchecked. The profile was as flat as in run 6.
+
+## Where that leaves it
+
+Speed 15 is about the limit without a mass failure. No successor of a sequencer has yet worked off its backlog at this size, and a whole day was not played.
+The sequencer's loop is the limit, and no one function is. By the profiles, these would come next:
+
+1. Give the sequencer a process of its own. A site that does not lead already uses 0.2 to 0.45 of a core as a station, a depot of products and an entry for clients.
+2. Sync its event log once in a turn, and not for each event: 17% with `--sync-events`.
+3. Keep the unsaved reservations as one array, which `may_need_unsaved` now unpacks at each call: 10 to 14% in overload.
+4. Pass a repair's request from shard to planner unread: most of the 8 to 22% that goes on decoding and encoding.
+
+We do not know why a successor does worse than a first sequencer. One difference is that products avoid the first site, which led at first in every run.

@@ -16,6 +16,9 @@ One run of each, on 32 quiet cores, asked for speed 120. They were not run in tu
 
 We had guessed that p95 would fall once ground control kept up. It keeps up now, and p95 has not moved. Routine jobs make way for urgent ones more often, which may have taken the gain, but that was not measured by itself.
 
+A later run, at `d80a7040`, had speed 120 and waits of 37.1 / 63.1 / 85.7 min, with 13 refused and none late or failed. The check held. Tests shared the host for its first minute and a half.
+**Urgent jobs got slower, at 56.3 min, and the day dearer, at 7,165 s and 11.4 GB.** [Bargains](bargains.md) are the likely cause of the gain and of both losses, but many other changes came with them.
+
 ## The roofline
 
 The floors are estimates from the work that a job cannot do without. They add up to 520 ms a job, and the day above took 752. The last column comes from several smaller runs, and so does not add up to that.

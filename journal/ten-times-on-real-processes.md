@@ -81,8 +81,8 @@ until we stopped it, though the live jobs fell from 2,600 to 1,800. Of its loop'
 
 **Run 7, the same at speed 8: the mass failure with room to spare.** Admission took 1 to 2 mission seconds, yet the sequencer still used 0.52 of a core. So much of its cost does not follow the speed.
 It bore the loss of the 480 satellites, and went on admitting all jobs. Its own machine lost power five mission minutes later. The successor was elected after 8 s, and admission paused for 13.6 s.
-**It never caught up.** Admission fell to a third of the demand, and then to nearly nothing, while deliveries went on. An hour after the fault, 2,600 of 10,219 jobs had no answer, and none had failed.
-We stopped it there, unchecked. The profile was as flat as in run 6.
+**It did not catch up while jobs arrived.** Admission fell to a third of the demand, and then to nearly nothing, while deliveries went on. An hour after the fault, 2,600 of 10,219 jobs had no answer, and none had failed.
+Admission was just rising again, 20 mission minutes after the last arrival, when we stopped the run, unchecked. The profile was as flat as in run 6.
 
 ## Where that leaves it
 

@@ -6,7 +6,7 @@ READY := .venv/.ready
 # Some tests start a whole small fleet, so each worker gets two cores.
 WORKERS ?= $(shell n=$$(( $$(nproc) / 2 )); echo $$(( n < 1 ? 1 : n > 12 ? 12 : n )))
 
-.PHONY: demo bench test lint docs coverage setup lock
+.PHONY: demo bench test quick lint docs coverage setup lock
 
 demo: $(READY)
 	$(BIN)/overfly demo
@@ -18,6 +18,12 @@ bench: $(READY)
 test: lint
 	$(BIN)/pytest -q -n $(WORKERS) --dist worksteal
 
+# The packages whose tests start no node and play no whole simulation. `make test` has these too.
+QUICK := aio api audit backup cli contacts dtn ground interchange manual model orbits orders planning \
+	reports resources runs satellite security weather workloads
+quick: $(READY)
+	$(BIN)/pytest -q -n $(WORKERS) --dist worksteal $(addprefix tests/,$(QUICK)) --ignore tests/dtn/wire/test_hdtn.py
+
 lint: $(READY)
 	$(BIN)/ruff check
 	$(BIN)/ruff format --check
@@ -26,9 +32,10 @@ lint: $(READY)
 
 # The site goes to build/site. A broken link fails the build.
 docs: $(READY)
-	rm -rf build/pages && mkdir -p build/pages/benchmarks
+	rm -rf build/pages && mkdir -p build/pages/benchmarks build/pages/tests
 	ln -sr README.md CHANGELOG.md CONTRIBUTING.md LICENSE docs journal examples deploy build/pages
 	ln -sr benchmarks/README.md build/pages/benchmarks
+	ln -sr tests/README.md build/pages/tests
 	$(BIN)/mkdocs build
 
 # The tests again, measured in every process that they start. `make coverage TESTS=tests/model` runs only some.

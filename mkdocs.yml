@@ -13,31 +13,48 @@ validation:
 
 nav:
   - Home: README.md
-  - Using it:
+  - Start here:
+      - docs/README.md
       - docs/tutorial.md
+      - docs/concepts.md
+      - docs/promises.md
+      - docs/limits.md
+  - Analysts:
       - docs/analysts.md
-      - docs/reference.md
-      - docs/console.md
-      - docs/explaining.md
-      - docs/studies.md
-      - docs/extending.md
-  - Running it:
+      - docs/api.md
+  - Operators:
       - docs/operations.md
-      - docs/orbits.md
-      - docs/storage.md
-      - docs/schedules.md
+      - docs/upgrading.md
+      - docs/console.md
       - docs/alerts.md
       - docs/security.md
-  - How it works:
-      - docs/architecture.md
-      - docs/promises.md
+      - docs/schedules.md
+      - docs/orbits.md
+      - docs/storage.md
+      - docs/recovery.md
+  - Designers:
+      - docs/studies.md
+      - docs/extending.md
       - docs/wire.md
-      - docs/glossary.md
-      - journal/README.md
-  - Developing it:
+  - Reference:
+      - docs/reference.md
+      - reference/commands.md
+      - reference/http-api.md
+      - reference/fleet-file.md
+      - reference/policy.md
+      - reference/job-file.md
+      - reference/study-file.md
+      - reference/metrics.md
+      - reference/events.md
+  - Developers:
       - CONTRIBUTING.md
+      - docs/architecture.md
+      - tests/README.md
       - benchmarks/README.md
+      - journal/README.md
       - CHANGELOG.md
+
+hooks: [scripts/reference.py]
 
 # The journal's index links to its entries.
 not_in_nav: |
@@ -64,7 +81,7 @@ plugins:
   # One page for each module that is found, so the API reference follows the code when it moves.
   - api-autonav:
       modules: [src/overfly]
-      nav_section_title: API reference
+      nav_section_title: Python API
       api_root_uri: api
       nav_item_prefix: ""
   - mkdocstrings:

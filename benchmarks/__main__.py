@@ -19,6 +19,7 @@ NAMES = (
     "alternatives",
     "scale",
     "weeks",
+    "month",
     "year",
     "full_size",
     "cloud_mask",

@@ -6,7 +6,7 @@ the slowest tenth of jobs spent 3.5 min on the way down, and 1.9 with 16 antenna
 
 ## What was built
 
-Half of a crowded station's antennas stay out of the standing plan, and the route search books them (`docs/architecture.md`).
+Half of a crowded station's antennas stay out of the standing plan, and the route search books them.
 
 The figures are means over four paired seeds of the reference day's first 12 hours with 5% churn, simulated, and every run
 passed `overfly check` (`python -m benchmarks overload main --hours 12`). One seed's p95 moves by about half a minute by chance.
@@ -78,3 +78,20 @@ restarts during that pass and is given another for the same antenna, the two row
 reserved while its station is suspected, so this also needs a lost message that nobody notices. The swarm has not met it.
 
 Untried: letting an idle bookable antenna serve commands until it is booked, which might win back some of their delay.
+
+## The design as of 8 January 2027
+
+The standing contact plan follows from the fleet file alone (`contacts/plan.py`), so every node knows it. Where many satellites
+compete for few antennas, it uses only some of them, which keeps everyone in touch. The others are *bookable*: the route search
+may book one, with the satellite's radio, for just as long as a product needs (`planning/routing/booking.py`).
+
+| who | has word of a booked pass from | where |
+|---|---|---|
+| the satellite that made the product | the route in its command | `satellite/worker.py` |
+| a relay | the route in the first piece that it receives | `dtn/custody.py` |
+| the station | its whole schedule, which the leader sends again until a heartbeat confirms it | `ground/sequencer/pass_schedule.py` |
+
+Each end points only if it has word before the pass begins, and logs `pointed` (`dtn/bookings.py`). If both have, the pass is
+in `contacts.csv`, with its `added_s`. If only one has, nobody is suspected, and the pieces take a detour over standing passes.
+Commands and telemetry never depend on a booked pass. A repair frees the passes that it gives up, unless it is too late to tell
+their satellites. Such a pass stays on its station's schedule. A job that has ended keeps its passes reserved until they are over.

@@ -63,7 +63,7 @@ had all three of its later changes undone. That is the stated limit.
 ## What was found
 
 **`restore --events` delivered jobs that were under way in the backup.** A change had made it act as `--disks` does. All 40 jobs had their true endings and bytes,
-so no data was at risk. But the last release promises that such jobs are failed, and [that choice had been made before](bug-restore-left-the-disks-behind.md).
+so no data was at risk. But the last release promises that such jobs are failed, and [that choice had been made before](bugs/restore-left-the-disks-behind.md).
 The test that held it had been rewritten with the change. Both are back. The cost is that an operator who gives only `--events` must restore again to have those jobs delivered.
 
 **Four of five sites were up, none served, and nothing said why.** One site was down, and two others restarted. A member of etcd never restarts, so two voters were left,

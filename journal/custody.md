@@ -164,3 +164,70 @@ passed on for 25 minutes, in the storage that no plan reserves, and a repair may
 | **kept**: 25 minutes | 64.4, 64.0, 65.0, 63.0 | 104.5 |
 
 Keeping those copies until the job ends would have been simpler, but every relay would then have to be told of the end.
+
+## The design as of 8 January 2027
+
+An output is *saved* once every piece has two holders.
+
+```mermaid
+sequenceDiagram
+    participant O as Origin
+    participant R as Relay
+    participant D as Destination
+    O->>R: piece
+    R-->>O: custody accepted
+    Note over O,R: two holders, since the origin keeps its copy
+    R->>D: piece
+    D-->>R: custody accepted
+    Note over R: the relay deletes its copy, 25 minutes later
+```
+
+A job's first plan books that, as a transfer, or as a *backup* on a neighbour for an output that stays where it was made.
+From then on one class owns the job's copies: `Copies`, in `ground/jobs/copies.py`. It keeps each needed piece on two or three
+satellites, besides those that are to read or send it.
+
+| a piece | what `Copies` does |
+|---|---|
+| has one holder, and the plan protects it | asks for a repair, which reserves a backup |
+| has one holder, and no plan will copy it soon | tells the holder to send a *spare* to a neighbour or a station, on idle link time |
+| has lost a holder | tells the others and its relays, through `Losses` in `ground/jobs/losses.py` |
+| has had two holders for a while | tells each that the other still has it |
+| has more than three holders, or is not needed | tells the surplus holders to delete it |
+
+`satellite/copies.py` carries out those orders. It sends a spare as soon as it has word that the other holder may be lost. It also sends one
+unasked once it has had no word of that holder for 75 minutes, or has lost touch with its neighbours, so a lost copy is made again even if no
+order can get through. A station with a limited line does the same. What is *needed* is
+`unneeded_steps` in `model/job.py`, for the satellites, the planner and ground control alike.
+
+After 50 minutes without word, a satellite first asks the other holder itself, through relays (`satellite/other_holders.py`). So copies do not multiply
+while no site leads. A spare gives way to another if three satellites whose names come before its holder's have lately said that they keep it.
+
+A piece that has found no spare for ten minutes is *lone*, and comes before new bookings. A satellite whose spare storage is full asks for a *loan*
+(`satellite/borrowing.py`), and ground control reserves for it what no plan has booked (`ground/sequencer/loans.py`). A holder whose contacts have no time
+for a lone piece is kept out of new plans until the piece has left.
+
+A relay keeps what it has passed on for a while, in storage that no plan reserves (`dtn/spare_storage.py`). This *trail* counts
+as no second copy, but if the route breaks further on, a repair can send from there and not from the origin.
+
+On the wire this is BPv7 (RFC 9171) over TCPCLv4 (RFC 9174), one session for each contact, with the custody extension of
+CCSDS 734.6. Both ends prove their names, as security describes.
+
+## What the design leaves open
+
+- A capture is exposed until it, or all that reads it, is saved. If it is lost then, or both holders are, it is taken again.
+- Until word of a loss reaches a node, it still counts that copy, as the contract allows. Ground control sends that word to every holder
+  and relay of the output as soon as it knows, and repeats it. A node that has it keeps what it passes on, and sends a spare on its next contact.
+  A holder that no word can reach, as when no site leads, sends one unasked once it has heard nothing of the other copy for 75 minutes.
+  It asks the other holder before that, so that no room goes to spares of pieces that still have two.
+- A copy needs a contact with a working node, and room there that no other job has booked. A piece that finds neither for ten minutes comes
+  before new jobs. Its neighbours are lent storage for it, and its holder gets no new job, nor a repair that can do without it, while its contacts are full. It still waits for the jobs that were admitted before.
+  The check fails a run in which a holder stayed alone for three hours and had three contacts with time for the piece, or for two hours and had 24, or for six hours and had three without.
+- A satellite that asks for such a loan and whose answer is half an hour overdue takes lone pieces anyway, until its store is half full. So it does if the holder's own
+  answer is that overdue. After an answer it waits two hours. It cannot know what is booked there, so a job that needs more than the other half may find
+  its room taken. That job is then named in a `room_taken` and repaired, and it may be late.
+- A piece has at most three holders, besides those that are to read or send it, once ground control has heard of them. A holder
+  may take half an hour to report, so a surplus can last that long. None is freed in the last 15 minutes before a delivery,
+  nor one that is still to be passed on by a reserved route or within the hour, nor one on which a relay still counts.
+  The relays' trails come on top, for 25 minutes and only in room that nothing else needs. A relay keeps its trail for good if it
+  doubts the origin or a later node of the route. It cannot know of the holders on a later detour.
+- Nothing in orbit is kept beyond six hours after its job's deadline.

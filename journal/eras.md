@@ -45,7 +45,7 @@ that cannot decode the body, such as a later release's migration.
 ## What it cost
 
 - A minority disk of another fleet, or an own disk that has missed an earlier loss and has a forgotten segment, now costs the operator one more step.
-- After the first era, attempts have numbers of 16 digits: see `bug-restores-and-upgrades-trusted-too-much.md`.
+- After the first era, attempts have numbers of 16 digits: see `bugs/restores-and-upgrades-trusted-too-much.md`.
 - Format 1 kept no digests. After its upgrade, the copy of a segment that most sites have supplies one.
 
 `ground/records/loss.py` went from 371 lines to 160, `strays.py` from 143 to 105, and `archive.py` from 430 to 391.

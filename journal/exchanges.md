@@ -76,3 +76,33 @@ repair and a setback, and chooses a look with a limit on cloud again. What that 
 
 A reservation holds its aim to within a kilometre. An urgent job that took the slot of a capture 100 m away seemed to be joining that exposure, so its holder
 was never asked to move, and the exchange did not fit. The exact aims are now compared.
+
+## The design as of 8 January 2027
+
+Planning has a second stage, in which an admitted job gets a better plan by an *exchange* with a few others
+(`ground/sequencer/exchanges.py`). Nobody waits for one, so it has the lowest priority. Its jobs follow their old plans until their
+shards hold them all still. The new plans are then committed as one change, and saved in one write.
+
+An **urgent job** is admitted, or repaired, with the plan that it can get unaided. If that is slow, it then *moves* up to three routine
+jobs (`planning/moves.py`). Only an urgent job that would otherwise be refused moves others before it is answered.
+
+1. A worker plans it as if the steps of routine jobs with slack were not there, and names the jobs that are most in its way.
+2. The sequencer asks again with those jobs' progress. The worker plans their displaced steps again, and the urgent job around any
+   that cannot make way. Unless the urgent job is very slow, a worker first tries several choices among those jobs, and only the one
+   that is best worth its cost to them is made (`planning/bargains.py`).
+
+A **waiting job**, whose commands are still held back, can be planned again from nothing (`planning/waiting.py`). Over a crowded place a large job
+first books late overflights, and so leaves the early ones to small jobs and repairs (`planning/candidates/queue.py`). It is called forward to
+whatever is still free an hour ahead. The last half hour before dusk is for repairs alone. Shortly before its commands leave, a job is planned around satellites
+that are down, and a look with a limit on cloud is chosen again by the newest forecast.
+
+A **patient job**, which is routine and has a deadline of eight hours or more, starts later where cameras are in demand
+(`planning/patience.py`). So a batch spreads over the hours that it has, and leaves room for others.
+
+A moved job is still delivered 20 minutes before its deadline, and its client sees the new expected time. An exchange is no setback: each
+job logs `replanned` with the cause `moved` and blames nobody. A satellite hears four minutes before a moved job's work changes, which
+is time to send a lost command again. The job also keeps its old link time and storage, so a satellite that never hears
+disturbs no other job.
+
+In a long surge, routine jobs would fill the cameras right up to their deadlines, and none could make way. So where an urgent job
+has had to queue for cameras, routine jobs are admitted only with a wider margin (`planning/headroom.py`).

@@ -90,11 +90,11 @@ On a whole day with `varied.jsonl`, at `7e066b6`, p95 was 67.0 with processors a
 **On real processes the day did not hold.** At `4b75acf` and speed 100, on a host with a load average near 35, it followed the simulation until 13:00, with a p95 of 45.4 so far.
 Then the sites began to overrun, and repairs went from 100 an hour to 800. We stopped it at 16:56, with 757 jobs under way where the simulation has about 400. The leader was at 90% of a core.
 Our guess is that a turn on a line needs a prompt answer from both ends, so a site that lags costs pieces their slots, and each repair makes the leader lag more. That has since been
-[traced, and mended so far that the day ends and holds](bug-lags-that-lose-slots.md).
+[traced, and mended so far that the day ends and holds](bugs/lags-that-lose-slots.md).
 
 **A false refusal, since mended.** If a step was far too slow for any satellite, and the station below the first overflight was avoided, the job could be refused for
 processors although another station could run it in time. Since `17045fa` a thorough search offloads such a tile, and it now
-[looks further for the way down](bug-way-to-a-station-was-overlooked.md).
+[looks further for the way down](bugs/way-to-a-station-was-overlooked.md).
 
 ## Where the rest lies
 
@@ -104,3 +104,62 @@ slow job's last tile waits 10 min for a processor in orbit, and a raw tile takes
 an overflight, and for a second one when a satellite fails with a tile that it has not yet processed.
 
 Untried: letting one job lengthen a pass that another has booked, and a standing plan that favours satellites which have just crossed land.
+
+## The design as of 8 January 2027
+
+A fleet file with a `[ground]` table limits the *lines* between stations, and may give stations processors. A plan may then bring
+tiles down and merge them at a station. Without the table none of this section applies.
+
+```mermaid
+flowchart LR
+    camera[Capturing satellites] -- tiles, by passes --> landing[Any stations]
+    landing -- tiles, by lines --> aggregator[Station with processors]
+    aggregator -- product, by lines --> sites[The plan's two sites]
+```
+
+There is no second planner. Each station is one more node of the route search, and one with processors is one more candidate for the
+aggregator, and for processing a raw tile. So the same objective decides for each job where it leaves orbit, and a repair may start from
+data on stations, move to another station or go back to orbit. Passes and lines cannot carry every job's tiles, so each station's
+have prices that rise with their backlog (`planning/problem/stations.py`), and they go to the jobs that gain most. A share of every
+line's time is kept for repairs and urgent jobs (`planning/routing/lines.py`). If a station with processors has a line as fast as a pass,
+every antenna is in the standing plan unless the file says `bookable`: a pass booked for one tile would mostly be spent repointing.
+
+Every station is also a *worker*, as a satellite is (`satellite/worker.py`, and `ground/computing.py`). It takes the same
+commands and sends the same telemetry, but over the terrestrial network. So attempts, custody, repairs and plug-in limits are the
+same code in both places, and ground control treats a silent station as it does a satellite that is down.
+
+| | a satellite | a station |
+|---|---|---|
+| steps | one at a time | as many as it has processors; it deals them out itself (`satellite/processors.py`) |
+| on real processes, pixels are computed | in its own process | in processes of lower priority, apart from ground control and the API (`runtime/node/step_processes.py`). One that shows no sign of life is woken after a second, and after ten the station restarts |
+| a piece that it relays | is deleted once the next holder has it | stays until the job ends, and a repair can start from it |
+| a piece that is late for its hop | takes a detour | crosses the line in idle time |
+
+A line carries one piece at a time each way. Its two ends agree on *turns* of up to 2 s, and the bytes are sent when the last is
+over (`ground/network/line.py`). That is part of the core, so it is the same in both drivers. A piece has its turns in its reserved
+slot. Detours and spares get idle time, and the copies that replace a lost product what they leave of that. Such a copy keeps
+its place for as long as it takes, and while copies fall behind their share of the line, new jobs may book only the rest (`ground/products/fetcher.py`).
+Last come the products that one site fetches for a client. A satellite's detour
+goes to any station, which passes the piece on.
+
+The plan chooses the product's two sites and books its way to them, by lines or by a second pass (`planning/placement/delivery.py`).
+The delivery records those sites, and the product stays there while they are up. If it has landed but lost a site or its slots, a repair
+books the lines again. Until then the stations send it in idle time (`ground/jobs/collection.py`), so a product that is on the ground never
+depends on the planner.
+
+A station that runs late loses slots, and would lose a repair's too. So its heartbeats say that it lags (`ground/network/lag.py`), and for that long
+ground control lets a job's late pieces and steps on the ground finish in idle time. It still repairs at once what has failed.
+
+## What the design leaves open
+
+- A site that has lost its disk gets its products back in its line's idle time, which at 1,000 Mbps is at best 450 GB an hour. Jobs that
+  are admitted keep their slots, but no more are admitted while it is getting less than four fifths of its line. The check allows a
+  second copy two hours, besides the time that other lost products took on the same line.
+- A client may download a product at a site that does not hold it. That site fetches it over the lines, after all other job data, and
+  keeps none of it. If they have no time for it within ten minutes, the answer is 503. The record does not show these bytes.
+  Clients that want it at once share one crossing, but each request takes all of the product's time on the line. So a client must
+  wait that long in one try, or ask a site that holds the product. The Python client waits longer with each round of tries.
+- Ground control treats a station whose passes fail as down, though it could still run steps. They are planned again elsewhere, unless stations lag.
+- A station that has been silent for a second of wall time loses its steps to a repair, even if it is back soon. A shorter lag costs no repair, unless
+  it holds a job's work on the ground up by half an hour, or by half of the time that the job has to spare.
+- A step's inputs are read whole in the station's main process, so at full size a large step does hold up that site for a moment.

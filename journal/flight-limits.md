@@ -41,7 +41,7 @@ a satellite that had just restarted, again and again: one job had 7 plans for on
 With a weak array it is the four hours that bind, and not the reserve. Steps that had lost their slots used them up before the planner knew, and
 a job that no fault had touched lost its capture. Work that is on plan now has six hours, and other work is reported as it starts.
 
-**Left open then**, and since [mended](bug-flight-gaps.md). Ground control can book energy before it hears that a step out of its slot has taken it. Holding such steps to the margin that
+**Left open then**, and since [mended](bugs/flight-gaps.md). Ground control can book energy before it hears that a step out of its slot has taken it. Holding such steps to the margin that
 plans never book would close that, but the margin is one bin of work, so longer steps would run only on the array's surplus. That has not
 been built or measured. An unreported restart also still costs the longest turn, which a capture that is booked meanwhile may not have.
 
@@ -88,7 +88,7 @@ The targets were a p95 of 180 min, at most 2% refused and none failed, on the re
 
 Of those 1,132, 1,048 were refused for room that is kept for urgent jobs, smaller jobs and repairs. That is [the price of reserving room until the data expires](#the-stores-are-full-on-paper).
 The real run had over 5,000 overruns, so its figures do not count. Each of its nine failed jobs had been set back, and then had no daylight capture left before its deadline.
-A second real run, on ten cores, [starved its sites](bug-starved-sites-deposed-each-other.md) and was stopped at 12:58. So this day has not been played to its end since the fixes.
+A second real run, on ten cores, [starved its sites](bugs/starved-sites-deposed-each-other.md) and was stopped at 12:58. So this day has not been played to its end since the fixes.
 
 **The cameras are full.** The night's orders all start at dawn. At the busiest place 1,350 captures then wait for cameras that take about
 95 an hour. Over the four busiest places an overflight takes 5.4 captures, 21 s apart, and 511 of their jobs are refused or take over 180 min on
@@ -117,7 +117,7 @@ Each failure whose reason we read needed a capture again after sunset, and the n
 ## The stores are full on paper
 
 Nine in ten of the refusals at `c43132e` were of jobs that would have started after 21:18. So we booked only such jobs on paper, the 3,264 that were submitted by then,
-with flight limits and no faults. The variants put back one or both of the shorter reservations that [a fix took away](bug-stranded-data-took-booked-room.md).
+with flight limits and no faults. The variants put back one or both of the shorter reservations that [a fix took away](bugs/stranded-data-took-booked-room.md).
 
 | code | refused by 15:00, of 1,346 | by 21:18, of 3,264 | ms a plan, just before 15:00 |
 |---|--:|--:|--:|
@@ -148,3 +148,45 @@ Refusing fewer in the same stores would take a new design, such as routes that a
 Without these limits the swarm's events are the same byte for byte. On one shared core the median plan of the main job took 31.8 ms, against 32.3
 before. In a profile of the day in daylight, turns took 5% of the planner's time and batteries 2%: the rest is the wider
 search of jobs that queue for hours.
+
+## The design as of 8 January 2027
+
+A fleet file may say that satellites need time to turn, and that they live on batteries. Both limits are booked by the planner,
+kept by each satellite whatever it is commanded to do, and audited by `overfly check` (`audit/flight.py`).
+
+| | the planner | the satellite | after a restart it assumes |
+|---|---|---|---|
+| turns | A capture's reservation carries its target. A new one keeps clear of all within the longest turn, and is at least that far ahead (`resources/turns.py`) | waits until it has turned, and drops a capture that would spoil a later booking (`satellite/attitude.py`) | where its gauge says that it pointed, or without one the longest turn |
+| batteries | reads each battery off the time reserved on its camera, processor and radio, and puts a step off until the battery can bear it (`resources/batteries.py`) | asks its own books before each capture, step and booked pass, and again while a step runs long (`satellite/battery.py`) | what the battery's gauge reads (the `Gauge` port), or without one the lowest charge that its rules could have left |
+
+Both sides hold a battery to one rule (`contacts/energy.py`): a load must leave it above its reserve until it is full again, which must
+be within four hours. The planner leaves a margin to the satellite's limit. Work that has lost its slot may use only what is left after the work that is
+booked. No step draws more than that margin outside its slot, since more may have been booked than its satellite has heard of. A slow one
+that needs more is cut short, and its repair books a longer slot. Telemetry carries each satellite's charge. Ground control adds what has been
+booked since, and sends the result with each request to a planner (`resources/flight.py`). It also writes that to the records whenever a
+plan leaves them, for the next leader.
+
+Contacts draw power whatever they carry. So the standing plan leaves out the slowest crosslinks that a battery could not pay for
+(`contacts/thinning.py`). And where booked work takes a battery near its limit, ground control *cancels* its idle crosslinks ten minutes
+ahead, and tells both ends (`ground/sequencer/savings.py`). Each logs `link_cancelled`, and `contacts.csv` has no row for the link.
+An end that has no word of it points in vain, and pays for that. The record lists such contacts, and the booked passes for which only the
+satellite pointed, in `unanswered.csv`. The check charges each to its `a`.
+No plan counts on that energy until the satellite has reported it, so lost word costs only the saving.
+
+## What the design leaves open
+
+- A satellite's gauge, which tells of its battery and of where its camera points, survives a reboot, a dropout and an old or damaged disk.
+  It counts every standing contact as paid for, so the charge that is shown is a lower bound. After a restart of the whole host
+  (`overfly up`, or a host of a cluster) it may be old. That host's satellites then allow for the longest turn, so no capture is ever booked sooner than that.
+  They take themselves to have done all that they had been commanded, and to have worked flat out from their next contact on. If every site has restarted
+  too, the leader assumes as much until each has reported. A `battery_low` has that restart as its `detail`, until the battery has been full.
+  In a cluster, one host may restart unheard. So its satellites report their charge every five minutes, and a new job is booked as if each had worked flat out since its last report.
+  The leader sends that report back once it hears of a new start, and with each command. So a satellite whose gauge is lost or older assumes no more than that, unless the leader is new too. A refusal that is only for the slack says so. A repair may use it. `overfly simulate` and `overfly up` keep none.
+- A step that is out of its slot, is slow, or has been drawn out by a pause, may take only what is booked in its job's other slots on that processor, and the margin of the battery that no plan books. If it needs more, it
+  waits for a repair or for the Sun, or is given up as `battery_low`. A slow one is then booked again, for at least half as long again as it had run. Its job's steps also get the time in which their satellite would be idle, and all that is left if the job could not outlast another cut. A cut may cost an orbit or two, so steps that need nearly all the time until the job must end can still fail it.
+- The array, the bus and passes come first. If the bus alone would drain a battery in an eclipse, Overfly cannot prevent that, and
+  `overfly check` reports it.
+- A battery must be full again within four hours of any load that is booked. A large one with a weak array is used only that deeply.
+- The check counts the captures and steps that ended, since the record has no others. Satellites also count those that they gave up.
+- A leader that finds no record of the batteries, as after a restore, takes each to be empty until its satellite reports. In a fleet's first
+  four hours it takes them to have been full at the epoch.

@@ -3,7 +3,7 @@
 ## The problem
 
 Heartbeats came from the loop that does a station's work. So a station that was busy for over a second looked like one that was down. That cost an election, repairs, and new
-copies of its products, which all made a busy host lag more. With `[ground]`, [a real day](bug-lags-that-lose-slots.md) refused 433 jobs for it.
+copies of its products, which all made a busy host lag more. With `[ground]`, [a real day](bugs/lags-that-lose-slots.md) refused 433 jobs for it.
 
 ## The options
 

@@ -30,7 +30,7 @@ with under eight borrows those of all ops. So a merge is planned for well before
 
 **Less than the declared time is booked only as far as nearly all steps need less.** If steps take 0.6 to 1 times their figure and are booked
 at 0.8, a job can be late although nothing was worse than its figure, and promise 5 allows no such excuse. So a fleet that is quicker than
-declared but varies gains less than it could. (Nearly all was [not enough](bug-slow-step-kept-to-its-figure.md). Now less is never booked.)
+declared but varies gains less than it could. (Nearly all was [not enough](bugs/slow-step-kept-to-its-figure.md). Now less is never booked.)
 
 **A task's size stays the declared one.** Every node works out the number of pieces from it, and a repair must cut an output as the first plan did.
 
@@ -117,3 +117,29 @@ These are of `7e066b6`, with the wider margins:
 Two aims were missed. The varied day's p95 is 1.25 to 1.29 times the main job's, and the aim was 1.2; on a slice, a world that is merely as slow as the mean already has 1.13. And ranges
 that were not used in tuning should have stayed within 1.15 times their mean's world. `narrow` does, at 1.06. `wide` does not, at 1.54. New plans are 1.6 times the main job's, and with
 variation alone 7.8% of jobs are planned again. Twice the load does not jam, but 0.8% of its jobs are late.
+
+## The design as of 8 January 2027
+
+Satellites measure each step and each contact, and the leader keeps a running mean and spread for each op and each kind of link
+(`ground/estimation/performance.py`). Every request to a planner carries them. `planning/problem/expectations.py` turns them into a plan's figures:
+
+- Steps, outputs and links are booked near their means, and not for the worst case. None is booked as better than its figure.
+- An output's first hop is booked a *buffer* after its step should end. The buffer reserves nothing.
+- A slot ends some way before its contact closes, since a piece that misses a contact is minutes late.
+- A new job must leave a wider margin before its deadline.
+
+Each margin is a multiple of the observed spread, so an exact world has none. A backup gets wider ones, since no step waits for it.
+A repair that cannot be made with margins is tried again without.
+The leader also ranks how far recent deliveries slipped behind their plans, and so tells each analyst a time that is met nine
+times in ten (`ground/estimation/slips.py`). Both estimates are in the records, for the next leader.
+
+What the margins do not cover is absorbed on the way, since nodes keep the booked order rather than the booked second.
+
+| where | what happens |
+|---|---|
+| a processor (`satellite/booked_order.py`) | A slow step pushes the later ones back. A step whose input is late may push other jobs' steps only so far that their outputs still make their first hops. A step starts early if it delays no earlier one, and its output fits in unreserved storage. |
+| a link (`dtn/pacing.py`) | If the contact is below its rate or a piece is oversize, late pieces keep their places in the queue. |
+| ground control (`ground/estimation/timetable.py`) | Satellites say which steps are *behind*, and when those will end. That is carried forward through later steps and transfers. It breaks a plan only if a piece would miss a contact, and it blames nobody. |
+
+How far a step may move, and how long a piece may be overdue before it counts as lost, is the *allowance*. It follows the observed spread
+too, so in an exact world no step starts early and none is pushed back. A repair books the real size of any output that has turned out larger.

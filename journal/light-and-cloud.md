@@ -81,3 +81,28 @@ it still takes the best look of each day.
 
 On an empty Kestrel, a first plan with a limit takes 32 ms at the median and 99 ms at p95, against 18 and 46 without one.
 No day of Kestrel has been played with cloud.
+
+## The design as of 8 January 2027
+
+A job for tomorrow has a whole plan, with all its reservations, from its admission on. The ledger's window of time grows to hold it
+(`resources/window.py`), so it takes nothing from any other day. But a restart voids a satellite's commands, so
+those of a job that begins over two hours ahead stay on the ground until half an hour before its first step (`planning/uplink.py`).
+The plan is reviewed only then, and a fault that is over by that time has cost it nothing.
+
+Only the world knows the true cloud (`weather/truth.py`), which it draws into captures (`imaging/conditions.py`). The planner has a forecast
+(`weather/forecast.py`). For a capture with a limit on cloud it searches only the times whose chance of being clear, discounted for the wait, is near the
+best (`planning/candidates/clear_looks.py`), and all times only if those miss the deadline. A mask that finds too much cloud yields no output,
+so no fault can let such a tile through. Ground control then has it captured again, settles for its clearest capture, or gives up
+(`ground/jobs/retakes.py`). `settling.py` finds out which of several cloudy tiles still have time.
+
+The mask on board measures each capture that has a `max_cloud_percent`, within its tile or its outline. One with more cloud goes no further: its satellite logs a
+`failure` of kind `cloudy`, and that tile alone is captured again, half an hour later at the soonest. The planner chooses the time by
+the forecast, and waits up to 30 hours for a better chance. A job is admitted if one capture of each tile can meet its deadline, whatever the forecast.
+
+Once no further capture could be delivered by the deadline, or the tile's `window` has closed, the job fails with a reason that begins `too cloudy`. With
+`"if_cloudy": "deliver_best"` it is instead made from each such tile's clearest capture, which two satellites have kept. If both have lost it, the next best is used.
+A tile that can still be captured in time is not settled for because another cannot. If no plan can mask the clearest capture and bring it down,
+for lack of a pass or of room, the job fails as `too cloudy` after all.
+
+In a fleet with `[weather]`, the STAC item has `eo:cloud_cover`, and each capture's own in `overfly:captures`. Both are of the ground that has data. For a large capture that is delivered without any processing, they are estimates from a thumbnail. It is left out if a capture was too dark to tell,
+and for that reason a limit on cloud in a `dark` fleet needs a `min_sun_elevation_deg` of 5 or more.

@@ -1,7 +1,7 @@
 # A lone piece comes before new bookings
 
 **The problem.** A spare could use only idle link time and a tenth of a store. With half of an overloaded fleet down, a piece had
-one holder for over three hours, beside stores that were mostly empty: see [the bug](bug-no-room-for-a-spare.md).
+one holder for over three hours, beside stores that were mostly empty: see [the bug](bugs/no-room-for-a-spare.md).
 
 **What makes it hard.** An empty store may be booked, and a relay has no command that says so. A spare that is let in may never be
 dropped (promise 2), and a booked piece may never be turned away (promise 5).

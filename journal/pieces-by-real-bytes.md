@@ -1,8 +1,8 @@
 # Pieces are cut by their real bytes
 
 **The problem.** A plan names an output's pieces by number, long before the output exists. Plug-ins in a row can each return up to four times what they declare,
-and the planned pieces then shared those bytes. Past about 31 MB a piece, no radio took them and [the job failed](bug-output-that-stayed-failed-its-job.md).
-A station could make larger ones, which [no other could store in time](bug-grown-spare-stalled-a-station.md), so they had no second copy.
+and the planned pieces then shared those bytes. Past about 31 MB a piece, no radio took them and [the job failed](bugs/output-that-stayed-failed-its-job.md).
+A station could make larger ones, which [no other could store in time](bugs/grown-spare-stalled-a-station.md), so they had no second copy.
 
 **Options.** Only the last was built.
 
@@ -26,7 +26,7 @@ logs `large_output`, since promise 5 asks for that cause.
 - Satellites asked each other about planned pieces. Nobody answered for a stray fragment, so it was copied again and again, to eight satellites. They now ask about each fragment.
 
 After that, 507 of 510 seeds held. In the other three, a fragment stayed on four to six satellites where three are allowed, since ground control orders only whole pieces deleted.
-[Stray fragments are now reported](bug-scattered-fragments.md), and deleted or gathered.
+[Stray fragments are now reported](bugs/scattered-fragments.md), and deleted or gathered.
 
 **What it replaced.** The two bounds on what a step may write, the question whether an output will leave its node, the eightfold limit on a station's messages,
 and a line's back-off for pieces that no radio takes. What a step reads is now limited by its host's memory.

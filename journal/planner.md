@@ -65,3 +65,45 @@ takes 28 min in the slowest jobs instead of 10. The toll of 0.3 moves 18% less d
 - The slowest 5% spend 41 min until their last capture (22 when alone), 13 in processor queues, 8 computing,
   10 gathering and 5 going down. That points to busy processors over popular targets, and no longer to links.
 - For larger fleets, see `scale.md`.
+
+## The design as of 8 January 2027
+
+```mermaid
+flowchart LR
+    problem["problem<br/>the job, or what is<br/>left of a broken plan"] --> candidates["candidates<br/>options for each tile, and<br/>a ranking of aggregators"]
+    candidates --> placement["placement<br/>schedule the best in full,<br/>improve, add backups"]
+    placement --> commit["commit<br/>tasks, transfers,<br/>commands, reservations"]
+    routing["routing<br/>on the contact graph"] -. used by .-> candidates & placement
+```
+
+One search serves first plans and repairs, and jobs of every shape. It chooses the overflights, the satellite that processes
+each tile and the aggregator together, by one objective (`planning/problem/objective.py`): the cost of the job's latency,
+plus that of the link time and processor time that it takes. A second of latency costs more the slower the job is. So a quick
+job keeps off busy processors and long routes, and a slow one takes what it needs and gets more search. In a repair, the data
+that still exists is one more option for its tile, beside capturing it again.
+
+Each planner worker has a replica of the ledger, and plans on the capacity that is left in it. The leader checks each
+proposal against the real ledger before it commits it. A plan that has lost a conflict is mended, starting from its aggregator.
+Over a crowded place, the search begins at the head of the cameras' queue. If no plan meets the deadline, the job is refused with what ran out.
+`planning/planner.py` lists what is tried before that, and `model/refusals.py` has every cause and its sentence.
+Repairs get a worker first, by slack and few at a time for one place, but admission keeps a quarter (`ground/sequencer/triage.py`). The leader also borrows workers from hosts that only plan, and from other control sites (`runtime/node/lending.py`).
+A plan starts far enough ahead to allow for making it, however long that takes (`ground/sequencer/lead_time.py`). A worker that is frozen is
+replaced, and a spare one is started if slow requests hold all the others (`runtime/node/planners.py`).
+
+Planning is not quite first come, first served. Processor time has a price where a satellite is about to cross places in
+demand, and where cameras are crowded a job leaves some overflights to smaller and urgent jobs. So where more is asked than
+the cameras can take, the largest jobs wait or are refused. Each analyst also has a quota and a fair share of the fleet.
+
+Crosslinks are what jams a fleet whose satellites fail: plans over busy links are longer, so they break sooner, and their repairs
+send the data again. So the planner watches the *backlog*, the crosslink time that is reserved for each working terminal
+(`planning/problem/backlog.py`). As it grows, link time gets dearer. Then new jobs are refused, those that would take most
+link time first, and are told when to come back.
+
+Reservations hold because nothing that is off plan can push aside anything that is on plan:
+
+- On a link, pieces go in the order of their slots. A piece on a detour gets only idle time, and so does one that was
+  already on its way when a repair gave its slot to a later booking.
+- On a camera or processor, a task that has lost its slot runs only in a gap, and is interrupted if that is reserved.
+  If two jobs' tasks overlap, word of a new plan is late or lost, and the slot belongs to the one that was booked later.
+- In a store, plans leave a tenth free, and pieces on a detour may use only that. Room that a plan has used stays reserved
+  until the satellite reports it free, so data that a fault strands there takes nothing from the next job.

@@ -208,3 +208,68 @@ left six plans, just within the bound, and only then did we see the trails. `gro
 
 A satellite whose contact has broken still gets no new work until that contact's end, since its other contacts may have broken unreported.
 We did not measure doing without that.
+
+## The design as of 8 January 2027
+
+A station that is only busy has not failed. While its loop is held up, a thread repeats its last heartbeat for up to five seconds of wall time
+(`ground/network/stand_in.py`), so its lag causes no election and no new copies. A station that is killed, paused or cut off is missed after one second.
+
+Nothing in orbit sends heartbeats. A node is *suspected* when a contact with it carries nothing, and is *down* when two
+witnesses agree, one of which had another contact that worked. A witness that misses everyone is blamed itself
+(`ground/estimation/failure_detector.py`). Operators see one incident for each fault.
+
+One table for each job says who holds each piece, by the nodes' latest reports (`ground/estimation/holders.py`). Ground control walks through
+the plan with it, and finds where the data will be and where the plan *breaks* (`timetable.py`). The nodes to blame follow from
+those breaks (`blame.py`). It plans again what is left of a job when:
+
+1. the product would come late, or never, because something is lost or a piece will miss a contact;
+2. a saved output is down to one holder;
+3. an operator has announced an outage of a node that the plan needs;
+4. a capture was too cloudy; or
+5. after a repair, a lost node or output has come back or a step has begun early, and a clearly sooner plan exists.
+
+An exchange may also move it. No repair or command is routed over a contact that is known to have broken, and no
+repair repeats a guess that has broken an earlier one (`ground/jobs/precautions.py`).
+
+A large loss can overcommit the fleet. Repairs that keep their jobs on time then go first. A job that will be late anyway is
+*parked* until the backlog has fallen, which is logged as `parked`, or is failed at once if it could not be delivered within four hours of its deadline.
+
+The holder of a piece that misses a contact finds it another route by itself, and on the way to the ground that needs no new plan.
+A step runs again only if no copy of its output is left. It then gets a new attempt, and so does every step after it, so a product
+never mixes two attempts of one step.
+
+```mermaid
+stateDiagram-v2
+    [*] --> Evaluating: started, commands sent
+    [*] --> Draining: a new leader finds it ended
+    Evaluating --> Following: the plan holds
+    Following --> Evaluating: telemetry or timer
+    Following --> SavingPlan: moved in an exchange
+    Evaluating --> SavingStatus: it has progressed
+    SavingStatus --> Evaluating
+    Evaluating --> Planning: it needs a new plan
+    Planning --> SavingPlan: committed
+    Planning --> Evaluating: none found
+    SavingPlan --> Evaluating: commands sent
+    Evaluating --> Collecting: the product is on the ground
+    Collecting --> Evaluating: a station's report or timer
+    Evaluating --> SavingEnd: delivered, cancelled or failed
+    SavingEnd --> Draining: satellites may still follow the plan
+    SavingEnd --> Closed
+    Draining --> Closed
+    Closed --> [*]
+```
+
+*Evaluating* is a choice made within one event, and not a state in which a controller waits. `TRANSITIONS` lists, for each
+state, the events that it acts on and where they can lead. An event that cannot happen in a state raises an error.
+
+While it is *Collecting*, a second table follows the product's way to its two sites (`ground/jobs/collection.py`). If no site gains a piece, the
+delivery goes from *gaining* to *stuck*, when further sites are asked to take it. It then becomes *unread* and at last *stranded*, when a repair
+may bring it down again elsewhere. Any gain starts that over.
+
+Commands and telemetry are whole states and not changes: all that one job wants of a satellite, and all that the satellite
+has of the job. So they can be lost, repeated or overtaken. A command that is not answered in time is sent again.
+
+A satellite keeps its commands in memory only. When it starts, it refuses every attempt that was planned before then, since
+it may have run that attempt already, and it reports what it finds on its disk. That one rule covers a reboot, an empty disk
+and an old one.

@@ -1,3 +1,15 @@
+# Results of release 0.3.0
+
+The reference day with its churn, by `overfly run --speed 120` at `054b10c0`, which lacks one later fix of one line. It is one run, and `overfly check` passed.
+The 32 cores were not quiet: a large check, an installation and, for the last minutes, the tests ran beside it.
+
+| latency p50 / p95 / p99, min | p95 of urgent jobs | refused, late, failed | speed | CPU | memory |
+|---|--:|---|--:|--:|--:|
+| 37.3 / 63.4 / 89.1 | 57.0 | 13, 0, 0 | 120 | 8,096 s | 11.5 GB |
+
+That is 13% more CPU than [the run before](half-the-cost.md), on a quieter host. We did not tell the host's part from the code's.
+Ten times Kestrel has [its own page](ten-times-on-real-processes.md#a-whole-day-simulated).
+
 # Results of release 0.2.0
 
 The reference day with its churn, by `overfly run --speed 120` at `46979328`. It is one run, on 32 cores that had no other work to speak of. `overfly check` passed.
@@ -221,3 +233,57 @@ that we did not trace. In 60710325 a job that waits for daylight was admitted la
 
 An independent client and judge, written from the contract, recorded 631,000 calls under 882 faults in 15 runs on real processes, the last and shortest at `b480224`. No promise was broken.
 They found that a satellite sent pieces which it had released, which is mended.
+
+# Whole days in each setting, and other designs
+
+The reference fleet, Kestrel, has 480 satellites and 14 stations, and gets 9,000 jobs of 5 to 40 steps a day. A job's
+latency runs from submission to a product on two ground disks, and a job that is not delivered counts as infinite. Under
+5% churn, one satellite in twenty reboots or drops out each hour. `overfly check` passed on each of these.
+
+These jobs ask for no daylight, so every figure here but one is of captures by night as well as by day. An order asks for daylight
+unless it says otherwise, and starts at the next one. With a limit on cloud it may [take days](light-and-cloud.md).
+
+| one day | how | latency p50 / p95 / p99, min | refused | failed | late |
+|---|---|---|---|---|---|
+| **5% churn** | 494 nodes on real processes, speed 120, at `d80a7040` | 37.1 / **63.1** / 85.7 | 13 | 0 | 0 |
+| 5% churn | simulated, at `ececc37` | 37.6 / 63.0 / 87.3 | 13 | 0 | 0 |
+| no faults | simulated, as of `5c3985c` | 32.9 / 52.3 / 71.4 | 4 | 0 | 0 |
+| 5% churn, with steps, outputs and links that [vary](learning.md) by 10 to 30% | real processes, speed 75, at `d5aeb95` | 45.5 / 78.3 / 107.7 | 14 | 0 | 1 |
+| 5% churn, with [processors on the ground](finishing-on-the-ground.md) | simulated, as of `1f8994e` | 32.0 / 51.1 / 71.7 | 9 | 0 | 0 |
+| | real processes on a shared host, speed 59, at `ecbdffeb` | 34.3 / 163.2 / inf | 433 | 0 | 6 |
+| 5% churn, with [slews and batteries](flight-limits.md), and 8,511 jobs that ask for daylight | simulated, at `b5c31896` | 64.8 / 284.0 / inf | 224 | 2 | 27 |
+| 5% churn, the best and worst of three other maps of demand | simulated, at `00eba32` | 38.1 / 71.9 / inf | 101 | 0 | 2 |
+| | | 38.9 / 79.1 / inf | 124 | 0 | 2 |
+| 5% churn and twice the jobs | real processes, speed 50, at `0e2fef5` | 57.3 / 123.1 / inf | 339 | 0 | 26 |
+| 20% churn, the worst of three | simulated, at `53ff74e` | 57.4 / 164.4 / inf | 93 | 1 | 241 |
+
+Each is one run, the real ones on 32 cores. "As of" names the commit that recorded a figure, where the one that was run is not known.
+All but the first two, and those at `ecbdffeb` and `b5c31896`, are from before the [fixes of many bugs](what-the-fixes-cost.md), some of which refuse more jobs when the load is high or many wait for daylight.
+The first took 7,200 s of CPU and 11.4 GB, and its urgent jobs had a p95 of 56.3 minutes.
+
+More load gives more deliveries. Past capacity, jobs are refused at once and told when to come back. These are simulated days
+with 5% churn at `53ff74e` and `1929621`, on which no job failed: see [overload.md](overload.md).
+
+![Jobs delivered against jobs submitted in a day](../docs/images/load.svg)
+
+Against the usual designs, on the same fleet, contacts and jobs, without faults. This is of `1170729`, before the present planner:
+
+| design | how it was run | latency p50 / p95, min | within 3 h | moved |
+|---|---|---|---|---|
+| Overfly | its own node code, simulated | 35.2 / 59.3 | 99.9% | 86 TB |
+| contact graph routing as in ION, with Overfly's placement | an event-by-event model, no second copies | 37.5 / 79.7 | 99.9% | 73 TB |
+| contact graph routing as in ION, steps where the data is | the same model | 46.3 / 122.1 | 99.9% | 57 TB |
+| all raw captures down, refusing late jobs | reserved on paper, processing instant | 180.0 / inf | 71% | 328 TB |
+
+![Share of jobs delivered against latency, for each design](../docs/images/alternatives.svg)
+
+Most of Overfly's lead over contact graph routing comes from placement, that is, from choosing which satellites capture
+and process. That gives two thirds of the gain at p95, and reserving the links and processors gives the other third.
+Contact graph routing moves less data, and on a quiet fleet sending raw captures down is the quickest of all:
+see [alternatives.md](alternatives.md).
+
+# Figures behind the limits
+
+- With 80 ms between control sites, a change of leader stopped admission for 3 to 8 s (at `34b49e4`).
+- Over very popular places, up to 2% of all jobs waited or were refused because the cameras were full (at `34b49e4`).
+- Where steps varied by half their time or so, p95 was 1.5 times that of a fleet that was merely as slow on average (as of `4b75acf`).

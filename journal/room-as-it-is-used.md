@@ -37,3 +37,11 @@ Both simulations were stopped at about seven hours, in the morning's peak, so ne
 | 41 km | 1,248 | 17 | 0 |
 
 With the wide frame that is above the aim of one job in a thousand, and it was still rising. Whether those stores would really have overflowed is not known.
+
+## The design as of 8 January 2027
+
+A plan books room from its first use until word of the job's end can have come, which is half an hour or more after the delivery. A relay's room ends
+ten minutes after the piece has left. A very large output, and a job that cloud or a plug-in can hold up, keep theirs until the data expires (`planning/problem/lifetimes.py`).
+
+A fault can make data *overstay*, and saved data is never deleted for room. The tenth of a store that plans leave free takes that up first. If a store would still be too
+small, ground control names the jobs that need the room, and plans them again. Those whose commands have not left go first (`ground/sequencer/overstays.py`).

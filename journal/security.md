@@ -85,3 +85,69 @@ all the unknown tokens that are waiting: 1,000 strangers at once cost two reads.
 
 **What failed.** uvloop's `connect_accepted_socket` returns its TLS layer where asyncio returns the protocol. The
 stations' test passed, since they never wait to write, and the first real fleet crashed at its gate.
+
+## The design as of 8 January 2027
+
+### Credentials
+
+`issue_credentials` in `security/trust.py` makes an authority, and a P-256 key and certificate for each node. They
+last ten years. A certificate names its node, and what a node may do follows from that name in the fleet file. So
+a node that is taken out of the file is turned away. There is no other revocation: if a key is stolen and its node
+stays, issue everything anew. No node needs `ca.key`, and in a cluster only the operator's bundle has it.
+
+| service | protection | who gets in |
+|---|---|---|
+| `api` | TLS 1.3, except on loopback without `--tls`. Only a control site's certificate names a host. `ca` in `endpoints.json` is what to trust | a token |
+| `contact` | TCPCLv4's TLS (RFC 9174), both ways. The node ID in `SESS_INIT` must be the certificate's. On loopback without `--tls`: an HMAC in each `SESS_INIT`, under a key that is made at each start and never leaves memory | the peer of a contact that is open now |
+| `terrestrial` | mutual TLS. The sender is whom the certificate names | any host, but only to fetch the contact plan from a control site; stations. Only control sites have shards. They and the hosts that only plan may lend planners, so those hosts see every job |
+| `etcd peer`, `etcd status` | mutual TLS from site to site. etcd itself has no port: it listens on Unix sockets in a folder that only the site's user can enter | control sites |
+| `control_bundle` | a signature from end to end | ground control, or the satellite that it names |
+
+A custody signal never leaves its contact, so TLS is all that it needs: one that is changed, repeated or recorded
+from another contact ends the session.
+
+Whatever is turned away is logged as a `rejected` event with its `service`, `caller` and `why`: at most 60 a minute
+for each service, and then a count. A failed handshake at the API is the exception, and is not logged.
+
+No port can be filled with connections that prove nothing. The API holds 1,024 that have shown no token, and every
+other port 128 that have not named their node, or fewer where a process may open few files. A new one is always let in, and the oldest from the address that has the
+most is closed (at a radio, simply the oldest). A flood of handshakes still uses a node's processor, so on an open
+network put a firewall before the ports between nodes.
+
+Within a site, the API process passes requests on over a Unix socket in a private folder, and the site reads from it only
+if the kernel says that the caller is in its own process group. Workers have unnamed socket pairs, which nobody can dial.
+
+### Control bundles
+
+Commands and telemetry cross relays as control bundles, so each carries an HMAC-SHA256 under a key that only its
+satellite and the control sites have (`dtn/signatures.py`). This does the work of a BPSec integrity block, but is not in
+that format, and does not hide the control bundle. A node accepts a control bundle once, and none that is six hours old.
+A genuine control bundle often arrives twice by accident, and a replay cannot be told from that. So the second is
+dropped without a `rejected` event. A node logs `duplicate_control_bundles` instead, at most every ten minutes, with the
+`count` since the last.
+
+One satellite may also ask another whether it still has a piece. They share no key, so each signs with that of its certificate, which goes along
+(`security/seals.py`). Each such message has its time, so a replay tells nothing new. A satellite that lies there can put off a spare only where it
+is the other holder, and cannot have one of the last two copies deleted.
+
+A station's own commands and telemetry cross no relay. They go over the terrestrial network, which has mutual TLS, and are not signed.
+Every message there is checked against the name on its sender's certificate, and `ground/network/border.py` lists what a plain station may send.
+
+A job's commands, pieces and reports bear its *seal*, an HMAC of its key that only a control site can make. After an accepted loss, a report of a job that
+the records lack counts only with that seal, so no member can take a key by making a job up.
+
+A satellite that restarts, or a new leader, has forgotten what was accepted. A control bundle of the last six hours can
+then be replayed once. That is no more than the network may do by delaying it: control bundles are whole states with a
+revision or a time, and a satellite refuses any attempt that was planned before it started.
+
+### Job data
+
+With each command, ground control signs a *warrant*, which lets that node make just those attempts at those steps. The node signs each output once,
+with its lineage and the SHA-256 of every piece. Each piece carries both signatures, which are Ed25519 (`dtn/proofs.py`).
+
+A node verifies them before it keeps a piece. So no step reads a changed piece, no site accepts one into a product, and none is reported as a copy. A relay
+that only passes an output on checks no signature, until it is to keep a piece of it or is sent one twice. A changed piece is logged as `rejected` by the
+service `store`, and its job is repaired as if that copy had been lost.
+
+The key of the warrants follows from the token that the fleet began with, and its public half is in every node's key file. So pieces stay valid when the keys
+are renewed. A simulation signs and verifies in the same way, with fixed keys.

@@ -92,3 +92,23 @@ These are lines of code in `src/`, without docstrings, comments and blank lines.
 
 We had hoped that one way to call between processes and one way to check input would each save hundreds of lines. Typed messages
 cost what the old schemes had, and so did the declarations of the input formats.
+
+## Adding a resource
+
+Suppose that each satellite has a recorder which a capture keeps busy for some time afterwards.
+
+1. **Say which nodes have one.** Add `record_s: NonNegative = 0` to `Hardware` in `model/fleet.py`, which makes it a key of
+   the fleet file. Add the same field to `Capabilities`, and pass it on in `Fleet.capabilities`.
+2. **Name the kind.** In `resources/kinds.py`, add `Kind("recorder", True, lambda node: node.record_s > 0)` among the
+   exclusive kinds of `KINDS`, and `RECORDER` at the same place in the line below. Such a satellite now has the resource
+   `a-017/recorder/0`, and the ledger has a timeline for it. A level would have `False`, and come after the exclusive kinds.
+3. **Name the purpose.** Add `"record"` to `PURPOSES` in `resources/timelines.py`, and `RECORD` to the line below.
+4. **Reserve it.** In `Draft.capture` (`planning/placement/draft.py`), call `try_reserve` for the recorder after the camera
+   has been placed, and undo to a mark if it does not fit. Trials, the commit, the replicas, a change of leader and the job's
+   end all handle the new reservation without any change.
+5. **Say what a repair keeps.** `ResidualPlan._is_still_needed` (`planning/problem/residual.py`) decides that for each purpose.
+6. **Let the estimates see it**, if it is often what runs out: `find_on_board` in `planning/candidates/opportunities.py`.
+   Give it a shortage in `planning/tier.py`, an `Obstacle` with its sentence in `model/refusals.py`, and a row that joins them in
+   `planning/diagnosis.py`, so that a refusal can name it.
+7. **Enforce it and check it.** The satellite must keep the limit for work that has lost its slot, and `audit/` gets a rule of
+   its own, with a broken record in `tests/audit` that shows it bite.

@@ -14,7 +14,7 @@ The promise is that no job has two controllers that can both act, and that nothi
 3. **Only the latest sequencer can write,** or give an order that follows from no write. That is the old fence, and it is unchanged.
 4. **A shard is resumed only if nobody else has had its slots.** Each term records its shards' seats, with its own number, and an heir gets its jobs only once the records name it.
    A new sequencer believes that entry only if it bears the term that its own election replaced. A term that recorded nothing, because it had one shard, was of an earlier release or was cut short, so voids all seats.
-5. **A controller is kept only if it was settled:** no write of its job was under way, and the sequencer had confirmed that all its deeds were done, but for those that can be [done again](bug-change-of-leader-at-ten-times.md). Its record and its plan's revision must also be those in the records.
+5. **A controller is kept only if it was settled:** no write of its job was under way, and the sequencer had confirmed that all its deeds were done, but for those that can be [done again](bugs/change-of-leader-at-ten-times.md). Its record and its plan's revision must also be those in the records.
    Any other job is inherited from the records, exactly as when a shard dies. So nothing that was in flight needs a rule of its own. A job that only waited for a planner hears that there was no plan, and asks again.
 6. **A controller never learns less than it knew.** It believes a report only if the node has not restarted since. A new sequencer used to know of no restarts, which was harmless beside controllers that knew of no reports.
    It now takes over the failure detector of the shard that had heard most. The shards heard prefixes of one sequence, so that includes what all the others know.

@@ -1,7 +1,7 @@
 # The swarm
 
 Stories test the faults that someone thought of. The swarm is for the rest: `tests/swarm/` draws a fleet, a workload, faults
-and noise from a seed, watches the nodes, and gives the record to the check. `docs/promises.md` says what it holds.
+and noise from a seed, watches the nodes, and gives the record to the check. `tests/README.md` says what it holds.
 
     python -m tests.swarm run --seeds 10000
     python -m tests.swarm replay SEED
@@ -120,7 +120,7 @@ repair between, which no promise covers. The sites answer 503 for ever, and neve
 
 **The system is right to stay at 503.** Without the segments it cannot know which keys are in use, so going on could answer 404 for
 an acknowledged job, or give one key two products. What was wrong is that nobody was told. Each site now logs `archive_lost`, and
-`docs/operations.md` has the ways out. There is still no command that gives a segment up.
+`docs/recovery.md` has the ways out. There is still no command that gives a segment up.
 
 **The swarm was wrong** to take half an hour for a repair. It now withholds a wipe that would leave most sites not caught up, and
 draws the same random numbers. Of seeds 0 to 599 that changed the events of one, 156, where a site was 19 s short of having caught up.

@@ -1,6 +1,6 @@
 # How long a repair books a step after a cut
 
-**The problem.** A battery cuts a slow step short once it has outlasted its job's slots. The repair then guessed at a longer slot, [2.25 times at most](bug-slow-step-was-cut-twice.md).
+**The problem.** A battery cuts a slow step short once it has outlasted its job's slots. The repair then guessed at a longer slot, [2.25 times at most](bugs/slow-step-was-cut-twice.md).
 In the test's job it booked 1,890 s for a step that needed 2,153, although the satellite had nothing to do for an hour before its pass. The second cut failed the job.
 
 **Options.** Each bisects for the widest margin, up to five times, for which there is a plan. They differ in how late that plan may deliver.
@@ -20,5 +20,6 @@ On 132 other jobs, which played no part in the choice, failures fell from two to
 slots may be promised to a job of which the satellite has yet to hear.
 
 **Cost.** Up to six more searches for each repair of a job that has had a cut, where a late job had up to nine and others none. Such a job holds longer slots.
+That was too dear on Kestrel, so a job that is on time [now gets them only if it has idle time](repairs-in-a-crowded-queue.md).
 
 **Test.** `test_an_idle_fleet_without_crosslinks_delivers_a_job_that_is_cut_short_twice`.

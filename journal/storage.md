@@ -38,7 +38,7 @@ Jobs that wait for daylight are booked many hours ahead, 3,400 at once. All of t
 | bookings over two hours ahead end two hours after the delivery | 159 | 90% |
 | **kept**: one hour after it | 68 | 76% |
 
-Before any of this, 91 were refused in the whole day. The last two exceptions left gaps, and have since been taken back: see [stranded data](bug-stranded-data-took-booked-room.md).
+Before any of this, 91 were refused in the whole day. The last two exceptions left gaps, and have since been taken back: see [stranded data](bugs/stranded-data-took-booked-room.md).
 
 ## Where stores are the limit
 

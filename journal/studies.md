@@ -104,3 +104,30 @@ the end: a run takes 11 minutes, so with only two runs for each core the last fe
 - The seeds of a variant each work out the same contact plan.
 - A run that never ends is not timed out.
 - Any edit to Overfly's source, even to a comment, makes the kept runs unusable. That errs on the safe side.
+
+## Which helps Kestrel most?
+
+[`examples/kestrel-study.toml`](../examples/kestrel-study.toml) sets a third crosslink terminal, four more stations and
+processors twice as fast against Kestrel as it is. Each of 25 seeds is a whole day of 9,000 jobs with 5% churn, on a map
+of its own, which makes 100 runs. These figures are as of `eaff814`, before seeds varied the orbits' phase.
+
+```sh
+overfly study examples/kestrel-study.toml --scheduler tls://HEAD:8786 --out out/kestrel-study
+overfly study examples/kestrel-study.toml --quick --churn 0 --seeds 5     # a first look, on one machine
+```
+
+| fleet | p95 latency, min | change, with its 95% interval | p50 latency, min | jobs refused |
+|---|---|---|---|---|
+| Kestrel as it is | 80.3 | | 39.6 | 96 |
+| a third terminal | 73.7 | -6.6 (-7.0 to -6.1) | 37.0 | 96 |
+| four more stations | 78.5 | -1.7 (-2.1 to -1.4) | 38.4 | 96 |
+| processors twice as fast | 66.0 | -14.3 (-15.2 to -13.3) | 27.1 | 96 |
+
+![The p95 latency of each fleet, and its change seed by seed](../docs/images/kestrel-study.svg)
+
+**Faster processors help most.** They take twice as much off the p95 as a third terminal, and eight times as much as four more
+stations. Each of the three helped on all 25 maps. None of them changes how many jobs are refused, which is about 1%; none adds
+a camera either. These maps are harder than the reference day's, whose p95 was then 67 minutes.
+
+The study took 32 minutes on seven machines of eight cores, though one of them was switched off half way. One run after another, it
+would have taken 19 hours.

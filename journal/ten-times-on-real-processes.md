@@ -48,7 +48,7 @@ missing from the start. Other tenants took up to 4.7 of one site's 8 cores. Deli
 term with no fault of their own. We stopped it after 70 mission minutes.
 
 - The hang fits a cancellation that `asyncio.wait_for` lost, which a test then reproduced. We gave the machine back before we had its stack. That function is now banned.
-- The changes of leader have [their own page](bug-change-of-leader-at-ten-times.md).
+- The changes of leader have [their own page](bugs/change-of-leader-at-ten-times.md).
 - The throttle was wrong. It halved planning once telemetry had waited half a second, but the inbox lets telemetry wait for two on purpose. So it stayed at two plans for good.
 
 **Run 4, at `71895f6a`: the mass failure.** The sequencer used 0.62 of a core, or 28 ms a job, and was already a few mission minutes behind from minute 52. At minute 70 the 480 satellites lost power,
@@ -84,7 +84,7 @@ It bore the loss of the 480 satellites, and went on admitting all jobs. Its own 
 **It did not catch up while jobs arrived.** Admission fell to a third of the demand, and then to nearly nothing, while deliveries went on. An hour after the fault, 2,600 of 10,219 jobs had no answer, and none had failed.
 Admission was just rising again, 20 mission minutes after the last arrival, when we stopped the run, unchecked. The profile was as flat as in run 6.
 
-## Where that leaves it
+## Where that left it
 
 Speed 15 is about the limit without a mass failure. No successor of a sequencer has yet worked off its backlog at this size, and a whole day was not played.
 The sequencer's loop is the limit, and no one function is. By the profiles, these would come next:
@@ -95,3 +95,31 @@ The sequencer's loop is the limit, and no one function is. By the profiles, thes
 4. Pass a repair's request from shard to planner unread: most of the 8 to 22% that goes on decoding and encoding.
 
 We do not know why a successor does worse than a first sequencer. One difference is that products avoid the first site, which led at first in every run.
+
+## The question for a leaner sequencer
+
+One machine cannot hold this fleet's peak, and its clock would slow where these machines' cannot. **With those steps taken, does a successor now work off the backlog of the same mass failure, and does the check then hold?**
+
+[What was changed](an-overloaded-sequencer.md) has its own page. Each run played two peak hours (10,219 jobs, 5% churn) at speed 15 on 20 machines, with `--sync-events`.
+In each, 480 satellites lost power, and the sequencer's machine five mission minutes later. Both were started again after 20 mission minutes.
+
+| run | commit | power cut at minute | delivered; refused; late; failed | p50, p95, min | longest pause of admission | check |
+|---|---|--:|---|---|--:|---|
+| 8 | `ca8a7e62` | 178 | 10,132; 87; 0; 0 | 35.1, 74.6 | 2.4 s | held |
+| 9 | `39978420` | 69 | stopped with a quarter answered at minute 93 | | | not run |
+| 10 | `39978420` | 70 | 10,184; 35; 3; 0 | 50.5, 119.1 | 17.7 s | held |
+
+**Run 8 tested no mass failure under load,** since we cut the power too late, after the last arrival. It is the first run of this size that passed the whole check.
+
+**Run 9 collapsed before its power cut.** One machine of satellites had ten times the overruns of the others from the start, and ground control called hundreds of sound satellites down.
+Admission fell to an eighth of the demand. After the cut there were at least four elections, and some shards filled their cores. So one slow machine can still overload this fleet.
+
+**Run 10 repeated it with that machine only planning.** The successor admitted nearly the whole demand in minutes 80 to 90. Then the lost machines came back, and it fell behind:
+next to nothing was admitted from minute 110 to 150, and there were two more elections with no fault. The last job was answered by minute 190, over an hour after it had arrived.
+So a mass failure has now been played to its end with nothing lost, but the targets of 5 s and 30 minutes are missed, and the backlog went only once arrivals had stopped.
+
+## A whole day, simulated
+
+`python -m benchmarks scale run OUT --times 10 --hours 24 --cores 14` at `b34e4619` took 129 minutes, 35,900 s of CPU and 32.6 GB, on 32 cores with a load of 10 to 115. The check held.
+Of 90,000 jobs, 88,824 were delivered, 1,176 refused, 5 late and none failed. p50 was 30.0 minutes and p95 66.0. Kestrel was not played on the same map.
+In one profile at the peak, the process that simulates ground control waited for the others for about 40% of its time.

@@ -101,6 +101,7 @@ Each is one simulation of the 8,511 jobs in daylight, under churn.
 | fleet | commit | p50, p95, min | refused | late | failed | named by `room_taken` | check |
 |---|---|---|--:|--:|--:|--:|---|
 | `kestrel-flight` | `b5c31896` | 64.8, 284.0 | 224 | 27 | 2 | 26 | held |
+| the same, with a frame of 41 km | `546586da` | 63.3, 204.6 | 6 | 4 | 1 | 87 | held |
 
 **So the whole day's p95 did not gain:** it was 277 before. The half hour that is kept at dusk refuses more jobs, and a refused job counts as infinite.
-Both failed jobs still lost a capture, and found no other in daylight.
+Both failed jobs still lost a capture, and found no other in daylight. [Repairs in a crowded queue](repairs-in-a-crowded-queue.md) has why, and later days.

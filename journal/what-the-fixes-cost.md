@@ -1,6 +1,6 @@
 # What the fixes cost
 
-Each [bug's page](README.md#bugs) has its own cost. This page has the sum, and the dearest.
+Each [bug's page](bugs/index-of-bugs.md) has its own cost. This page has the sum, and the dearest.
 
 The reference day with its churn, one run each. `overfly check` passed on each.
 
@@ -27,41 +27,41 @@ The last run had a load average near 35, so its 2.4 minutes more may be the host
 
 Only the batteries' cost was measured in runs. The rest follows from the fixes.
 
-- **Batteries.** A slow step is [cut short](bug-slow-step-took-energy.md), and no capture is booked [within the longest turn](bug-host-was-down-before-a-booking.md). In 56 seeds that vary,
-  869 jobs were admitted in place of 874, with 592 new plans in place of 496. A job that needs three times its battery was [delivered in one run of five](bug-slow-step-failed-on-full-batteries.md), where it had been in three. That is [mostly mended](bug-slow-chain-was-cut-in-its-own-slots.md), though a late job that was cut short [may be up to two hours later](bug-slow-step-was-cut-twice.md) for its wider margins.
-  In a cluster, [slack for a host's restart](bug-host-was-down-before-a-booking.md) took the p95 of half an hour's jobs from 43.8 to 52.6 minutes.
-- **Availability.** A recovery with no plain station in reach [takes 21 s longer](bug-old-disks-raised-no-alarm.md), and a node with [a bad sector](bug-bad-sector-kept-a-node-down.md) is down for about 25 s.
-  While a station is silent, a job that is beyond repair [may fail three hours later](bug-detour-to-a-silent-station.md). While stations lag, a repair [may wait half an hour](bug-lags-that-lose-slots.md).
-  A node that is nearly full [refuses pieces sooner](bug-members-were-not-rationed.md), and one token gets [a quarter of the geometry worker](bug-one-analyst-stalled-stapi.md) at most.
-- **Work.** Each change costs [a round trip to its client](bug-given-up-tries-carried-out.md) for each question. Some refused jobs are [planned twice](bug-refusals-known-by-their-words.md), and a fleet with batteries
-  [writes their charge](bug-full-batteries-called-empty.md) every two minutes.
-- **Disk.** The products of [failed jobs](bug-product-deleted-after-an-outage.md) are never freed. A database or an event log with a bad sector is kept beside its replacement.
+- **Batteries.** A slow step is [cut short](bugs/slow-step-took-energy.md), and no capture is booked [within the longest turn](bugs/host-was-down-before-a-booking.md). In 56 seeds that vary,
+  869 jobs were admitted in place of 874, with 592 new plans in place of 496. A job that needs three times its battery was [delivered in one run of five](bugs/slow-step-failed-on-full-batteries.md), where it had been in three. That is [mostly mended](bugs/slow-chain-was-cut-in-its-own-slots.md), though a late job that was cut short [may be up to two hours later](bugs/slow-step-was-cut-twice.md) for its wider margins.
+  In a cluster, [slack for a host's restart](bugs/host-was-down-before-a-booking.md) took the p95 of half an hour's jobs from 43.8 to 52.6 minutes.
+- **Availability.** A recovery with no plain station in reach [takes 21 s longer](bugs/old-disks-raised-no-alarm.md), and a node with [a bad sector](bugs/bad-sector-kept-a-node-down.md) is down for about 25 s.
+  While a station is silent, a job that is beyond repair [may fail three hours later](bugs/detour-to-a-silent-station.md). While stations lag, a repair [may wait half an hour](bugs/lags-that-lose-slots.md).
+  A node that is nearly full [refuses pieces sooner](bugs/members-were-not-rationed.md), and one token gets [a quarter of the geometry worker](bugs/one-analyst-stalled-stapi.md) at most.
+- **Work.** Each change costs [a round trip to its client](bugs/given-up-tries-carried-out.md) for each question. Some refused jobs are [planned twice](bugs/refusals-known-by-their-words.md), and a fleet with batteries
+  [writes their charge](bugs/full-batteries-called-empty.md) every two minutes.
+- **Disk.** The products of [failed jobs](bugs/product-deleted-after-an-outage.md) are never freed. A database or an event log with a bad sector is kept beside its replacement.
 - **Now refused.** A query or a body on a change that takes none, `--data` with `--url`, two control sites on one host, an update that changes the clock, a scene or mask that is cut short,
-  `change` between scenes with and without near infrared, and [an output](bug-plug-ins-outgrew-the-radios.md) that no other node would take.
-- **Messages.** Heartbeats, commands, reports, refusals, labels and source routes have new fields. Satellites [ask each other](bug-spares-crowded-out-spares.md) for their copies, and stations ask for budgets.
+  `change` between scenes with and without near infrared, and [an output](bugs/plug-ins-outgrew-the-radios.md) that no other node would take.
+- **Messages.** Heartbeats, commands, reports, refusals, labels and source routes have new fields. Satellites [ask each other](bugs/spares-crowded-out-spares.md) for their copies, and stations ask for budgets.
 - **Records and files.** Live jobs, gauges, and the records of batteries and learned figures have new fields. A site's copy may have the file `rescued`, and a bundle has `credentials/sites.json`.
   The event log has `set_aside` and `read_again`, and new fields in `booked`, `delivered` and `ordered`. Products over a masked scene, with an odd band name or `nodata`, or of
-  [a `change` with holes](bug-change-looked-back-through-a-hole.md) may have other bytes, so `overfly check` must be of the release that made them.
+  [a `change` with holes](bugs/change-looked-back-through-a-hole.md) may have other bytes, so `overfly check` must be of the release that made them.
 - **The API.** A change may get 428 if its client sends `Overfly-Confirm`, and otherwise gets the first bytes of its answer ahead. Another's STAPI order gets 403, and no longer 404.
 
 ## Since `4966c4d`
 
-- **Latency.** After a [step is cut short](bug-slow-chain-had-all-its-margin-or-none.md), a late job books longer slots. Repairs [leave slack](bug-slack-made-a-job-late.md) after a step that is behind,
+- **Latency.** After a [step is cut short](bugs/slow-chain-had-all-its-margin-or-none.md), a late job books longer slots. Repairs [leave slack](bugs/slack-made-a-job-late.md) after a step that is behind,
   which can take slots that another job wanted. A cluster with batteries refuses some jobs for its slack, and says so.
-- **Availability.** After the upgrade, archived and unknown keys get 503 until the sites have [compared their segments](bug-nothing-vouched-for-a-segment.md). A wall clock that is
-  [set back](bug-site-served-on-a-standing-clock.md) costs an election. A part [under repair](bug-repair-served-unchecked-parts.md) comes from another site or gets 503.
-  A job in a hurry [uses up its tries](bug-tiles-shared-their-tries.md) at an unreadable scene sooner.
+- **Availability.** After the upgrade, archived and unknown keys get 503 until the sites have [compared their segments](bugs/nothing-vouched-for-a-segment.md). A wall clock that is
+  [set back](bugs/site-served-on-a-standing-clock.md) costs an election. A part [under repair](bugs/repair-served-unchecked-parts.md) comes from another site or gets 503.
+  A job in a hurry [uses up its tries](bugs/tiles-shared-their-tries.md) at an unreadable scene sooner.
 - **Room.** One more copy of the scenes under `run` and `simulate`, 19 MB of coasts in some processes, and one more process at a site that draws detections. A product that
-  [makes way](bug-first-old-disk-destroyed-a-product.md) for another of its key is never freed.
-- **Now refused.** Another cluster's folder, one from an earlier version until it is [adopted](bug-foreign-records-won-a-recovery.md), a bundle with other sites or another clock than its folder, `change` over a mosaic without its tag, and a restore whose logs are cut short or out of reach.
+  [makes way](bugs/first-old-disk-destroyed-a-product.md) for another of its key is never freed.
+- **Now refused.** Another cluster's folder, one from an earlier version until it is [adopted](bugs/foreign-records-won-a-recovery.md), a bundle with other sites or another clock than its folder, `change` over a mosaic without its tag, and a restore whose logs are cut short or out of reach.
 - **Formats.** `cluster.toml`, `status.json`, the records, gauges, telecommands and the sites' own messages have new fields. Products of a fleet with `[weather]` have other checksums.
 
 ## Since `a62aabc7`
 
-- **An upgrade of a cluster** needs [`overfly cluster adopt`](bug-foreign-records-won-a-recovery.md) on each host. A moved site's old host [stays down](bug-swapped-sites-started-empty.md) until its folder is moved too.
-- **Time.** `up` and `run` [keep the clock slow](bug-starved-sites-deposed-each-other.md) for longer on a busy host. With the user's scenes, `change` takes about [three times as long](bug-ground-between-clouds-showed-change.md) on an input with holes.
-  Each copy of a product is [read back](bug-pieces-went-before-their-product-was-read-back.md), which was not measured. A [stranded product](bug-product-stranded-at-its-station.md) may be captured again.
-- **Products.** Those of the user's scenes, of [narrow areas](bug-a-narrow-area-was-smeared.md) and of large captures with `[weather]` have other checksums. `change` leaves out [faint changes](bug-a-fine-product-showed-change.md) of a pixel or two.
+- **An upgrade of a cluster** needs [`overfly cluster adopt`](bugs/foreign-records-won-a-recovery.md) on each host. A moved site's old host [stays down](bugs/swapped-sites-started-empty.md) until its folder is moved too.
+- **Time.** `up` and `run` [keep the clock slow](bugs/starved-sites-deposed-each-other.md) for longer on a busy host. With the user's scenes, `change` takes about [three times as long](bugs/ground-between-clouds-showed-change.md) on an input with holes.
+  Each copy of a product is [read back](bugs/pieces-went-before-their-product-was-read-back.md), which was not measured. A [stranded product](bugs/product-stranded-at-its-station.md) may be captured again.
+- **Products.** Those of the user's scenes, of [narrow areas](bugs/a-narrow-area-was-smeared.md) and of large captures with `[weather]` have other checksums. `change` leaves out [faint changes](bugs/a-fine-product-showed-change.md) of a pixel or two.
 - **Formats.** Captures have the new field `baselines`, cursors have a mark of their key, and the records' copies have two new files. A STAPI order's `id` is no longer percent-encoded.
 
 ## The leader's loop
@@ -84,10 +84,10 @@ Every promise held in every quiet run, and no job failed. The third mend makes n
 
 Three mistakes were found and mended.
 
-1. [Every report made the leader go over its whole job](bug-every-report-redid-the-job.md).
-2. [Requests for confirmations bred more of them](bug-doubts-bred-requests.md). In two hours on the busy host there were 186 before the fixes, 11,865 after
+1. [Every report made the leader go over its whole job](bugs/every-report-redid-the-job.md).
+2. [Requests for confirmations bred more of them](bugs/doubts-bred-requests.md). In two hours on the busy host there were 186 before the fixes, 11,865 after
    them, 5,194 with this mend, and 1,774 with the next one too.
-3. [Telemetry had the inbox's longer turn](bug-unread-reports.md) when it could have waited. From minute 50 to 130, deliveries were held up 6 to 32 times
+3. [Telemetry had the inbox's longer turn](bugs/unread-reports.md) when it could have waited. From minute 50 to 130, deliveries were held up 6 to 32 times
    in three runs before the fixes, 7 to 411 times in five runs with that turn, and 3 and 123 times in two without it. That is weak evidence, and the whole
    run in the table's last row was no better for it.
 

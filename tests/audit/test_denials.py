@@ -32,3 +32,30 @@ def test_the_pass_must_have_been_booked_and_denied(
         draft.passes()
     else:
         draft.breaks(Rule.LATE, "names no pass that the job had booked")
+
+
+@pytest.mark.parametrize(
+    ("withdrawal", "is_denied_again", "is_cause"),
+    [
+        ({}, False, False),
+        ({}, True, True),
+        ({"t": 199}, False, True),  # Word of it was still on its way.
+        ({"satellite": WORKER}, False, True),  # That was another denial.
+    ],
+)
+def test_a_denial_that_was_withdrawn_excuses_nothing(
+    draft: Draft, withdrawal: Line, is_denied_again: bool, is_cause: bool
+) -> None:
+    make_late(draft)
+    draft.event("booked")["spans"] = {node: [10, 330] for node in draft.event("booked")["nodes"]}
+    denial = {"station": "alpha", "from_s": 490, "until_s": 600}
+    for time_s in (50, 150) if is_denied_again else (50,):
+        draft.log(time_s, "alpha", "passes_denied", **denial)
+    draft.log(60, "alpha", "denial_withdrawn", **denial)
+    draft.event("denial_withdrawn").update(withdrawal)
+    blame(draft, 200, "alpha", "pass_denied")
+    draft.event("failure")["lost"] = [{"nodes": [WORKER, "alpha"], "start_s": 300, "end_s": 500}]
+    if is_cause:
+        draft.passes()
+    else:
+        draft.breaks(Rule.LATE, "names no pass that the job had booked")

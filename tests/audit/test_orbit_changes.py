@@ -111,3 +111,40 @@ def test_a_new_orbit_excuses_only_if_it_took_something_away(
         draft.passes()
     else:
         draft.breaks(Rule.LATE, "no new orbit that took away anything")
+
+
+_CROSSLINK = {"nodes": [CAMERA, WORKER], "start_s": 210, "end_s": 300}
+_MASK = {"nodes": [CAMERA], "step": "mask", "start_s": 210, "end_s": 235}
+
+
+@pytest.mark.parametrize(
+    ("hardware", "lost", "is_cause"),
+    [
+        ("capture_s = 30", capture_at(195), True),
+        ("capture_s = 30", capture_at(145), False),  # That was before the change.
+        ("capture_s = 30", _CROSSLINK, False),
+        ("capture_s = 30", _MASK, False),
+        ("capture_s = 30", None, False),  # The job's only capture had been taken.
+        ("max_off_nadir_deg = 25", capture_at(195), True),
+        ("max_off_nadir_deg = 25", capture_at(162), False),  # It is still in view.
+        ("speedup = 0.5", _MASK, True),
+        ("speedup = 0.5", None, True),
+        ("speedup = 0.5", capture_at(195), False),
+        ("terminals = 1", _CROSSLINK, True),
+        ("terminals = 1", _CROSSLINK | {"nodes": [CAMERA, "alpha"]}, False),
+        ("terminals = 1", _CROSSLINK | {"nodes": [CAMERA, SPARE]}, False),  # The plan has no such node.
+    ],
+)
+def test_less_hardware_excuses_only_a_job_that_needed_it(
+    draft: Draft, hardware: str, lost: Line | None, is_cause: bool
+) -> None:
+    make_late(draft)
+    change(draft, 50, 162, 0)
+    with (draft.folder / "fleets" / "2" / "fleet.toml").open("a") as file:
+        file.write(f'[[variant]]\nsatellites = ["{CAMERA}"]\n{hardware}\n')
+    blame(draft, 170, CAMERA, "orbit_changed")
+    draft.event("failure")["lost"] = [lost] if lost else []
+    if is_cause:
+        draft.passes()
+    else:
+        draft.breaks(Rule.LATE, "no lost hardware that the job had booked")

@@ -1,6 +1,7 @@
 """The real command, on a fleet that two cores can carry."""
 
 import json
+import os
 import subprocess
 import sys
 import time
@@ -30,9 +31,13 @@ def three_site_fleet(folder: Path, *settings: str) -> Path:
 
 
 @contextmanager
-def overfly(*arguments: object) -> Iterator["subprocess.Popen[str]"]:
+def overfly(*arguments: object, source: Path | None = None) -> Iterator["subprocess.Popen[str]"]:
+    """Run the command of this release, or of the one in `source`."""
+    env = os.environ | {"PYTHONPATH": str(source)} if source else None
     command = [sys.executable, "-m", "overfly", *map(str, arguments)]
-    with subprocess.Popen(command, stderr=subprocess.PIPE, stdout=subprocess.DEVNULL, text=True) as process:
+    with subprocess.Popen(
+        command, stderr=subprocess.PIPE, stdout=subprocess.DEVNULL, text=True, env=env
+    ) as process:
         try:
             yield process
         finally:

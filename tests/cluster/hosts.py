@@ -20,8 +20,8 @@ from tests.cluster.fleets import PATIENCE_WALL_S, eventually, family, overfly, s
 NAMES = ("h0", "h1", "h2")
 
 
-def command(*arguments: object, fails: bool = False) -> str:
-    with overfly(*arguments) as process:
+def command(*arguments: object, fails: bool = False, source: Path | None = None) -> str:
+    with overfly(*arguments, source=source) as process:
         said = process.communicate(timeout=PATIENCE_WALL_S)[1]
     assert bool(process.returncode) == fails and "Traceback" not in said, said
     return " ".join(said.split())
@@ -38,18 +38,22 @@ class Hosts:
         self.fleet = three_site_fleet(folder)
         self._running: dict[str, subprocess.Popen[str]] = {}
 
-    def init(self, speed: float, start_in_s: float = 0, *options: object) -> None:
+    def init(self, speed: float, start_in_s: float = 0, *options: object, source: Path | None = None) -> None:
         net = f"127.{random.SystemRandom().randrange(1, 255)}.{random.SystemRandom().randrange(256)}"
         hosts = [f"--host={name}={net}.{i + 1}" for i, name in enumerate(NAMES)]
         timing = ("--speed", speed, "--start-in", start_in_s, "--first-port", 9000)
-        command("cluster", "init", self.bundles, "--fleet", self.fleet, *hosts, *timing, *options)
+        command(
+            "cluster", "init", self.bundles, "--fleet", self.fleet, *hosts, *timing, *options, source=source
+        )
 
     def arguments(self, name: str) -> tuple[object, ...]:
         return ("host", self.bundles / "hosts" / name, "--data", self.folder / name)
 
-    def start(self, *names: str, options: tuple[object, ...] = ()) -> None:
+    def start(self, *names: str, options: tuple[object, ...] = (), source: Path | None = None) -> None:
         for name in names:
-            self._running[name] = self._held.enter_context(overfly(*self.arguments(name), *options))
+            self._running[name] = self._held.enter_context(
+                overfly(*self.arguments(name), *options, source=source)
+            )
 
     def status(self, name: str) -> dict[str, Any]:
         """One that is written after this call."""
@@ -65,6 +69,20 @@ class Hosts:
 
     def await_serving(self) -> None:
         eventually(lambda: all(self.status(name)["serving"] for name in NAMES))
+
+    def await_ready(self) -> None:
+        """Wait until every site serves and has caught up, so that any one of them may be stopped."""
+        bundle = HostBundle.open(self.bundles)
+        trust = ssl.create_default_context(cafile=bundle.credentials / "ca.pem")
+
+        def is_ready(url: str) -> bool:
+            with suppress(httpx.TransportError):
+                return httpx.get(f"{url}/readyz", verify=trust).is_success
+            for launcher in self._running.values():
+                assert launcher.poll() is None, launcher.communicate()[1]
+            return False
+
+        eventually(lambda: all(map(is_ready, bundle.cluster.layout(bundle.fleet).urls(tls=True).values())))
 
     def stop(self, *names: str, kill: bool = False) -> None:
         for name in names:

@@ -1,7 +1,6 @@
 """What an operator sees of a real fleet: the console in headless Chromium, the metrics, the checks and the log."""
 
 import json
-import shutil
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -12,17 +11,17 @@ from urllib.parse import quote
 import httpx
 import pytest
 from msgspec.structs import replace
-from playwright.sync_api import Page, expect, sync_playwright
+from playwright.sync_api import Page, expect
 from prometheus_client.parser import text_string_to_metric_families
 
 from overfly.api.fleet import doubts_about
 from overfly.client import Client, Principal
 from overfly.model.errors import InputError, NotFound
+from tests.cluster.browser import page_at, sign_in
 from tests.cluster.fleets import PATIENCE_WALL_S, eventually, three_site_fleet
 from tests.cluster.test_up import JOB, Up, up
 from tests.fleets import small
 
-CHROMIUM = shutil.which("chromium") or shutil.which("chromium-browser")
 KEY = "<img src=x> & a/b"
 """It would show if text were ever taken for markup, or a key for a path."""
 
@@ -44,29 +43,13 @@ def fleet(data: Path) -> Iterator[Up]:
 
 @pytest.fixture
 def page(fleet: Up) -> Iterator[Page]:
-    if CHROMIUM is None:
-        pytest.skip("Chromium is not installed")
-    expect.set_options(timeout=1000 * PATIENCE_WALL_S / 4)
-    errors, asked = [], []
-    with sync_playwright() as driver:
-        page = driver.chromium.launch(executable_path=CHROMIUM).new_page()
-        page.set_default_timeout(1000 * PATIENCE_WALL_S / 4)
-        page.on("pageerror", lambda error: errors.append(error))
-        page.on("request", lambda request: asked.append(request.url.removeprefix("blob:")))
-        page.goto(fleet.urls[-1])
+    with page_at(fleet.urls[-1]) as page:
         yield page
-    assert errors == []
-    assert all(url.startswith(fleet.urls[-1]) for url in asked)
 
 
 def command(data: Path, *words: str) -> subprocess.CompletedProcess[str]:
     line = [sys.executable, "-m", "overfly", *words, "--data", str(data)]
     return subprocess.run(line, capture_output=True, text=True, check=False)
-
-
-def sign_in(page: Page, token: str) -> None:
-    page.get_by_label("Token").fill(token)
-    page.get_by_role("button", name="Open the console").click()
 
 
 def test_an_operator_follows_a_job_and_a_failure(fleet: Up, data: Path, page: Page) -> None:
@@ -228,6 +211,7 @@ def test_a_url_with_a_path_is_not_taken_for_a_job_that_was_never_admitted(fleet:
 def test_an_analyst_sees_nothing_of_the_fleet_or_of_other_jobs(fleet: Up, data: Path, page: Page) -> None:
     token = command(data, "token", "add", "ann").stdout.strip()
     sign_in(page, token)
+    page.get_by_role("link", name="Jobs").click()
     expect(page.locator("#list")).to_contain_text("No jobs yet")
     expect(page.locator("#globe")).to_be_hidden()
     for path in (

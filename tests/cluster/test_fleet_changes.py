@@ -12,9 +12,9 @@ from overfly.model.overview import Overview
 from overfly.runtime.cluster.file import read_cluster
 from overfly.workloads.faults import Fault
 from overfly.workloads.workload import Submission, write_workload
+from tests.cluster.browser import CHROMIUM, sign_in
 from tests.cluster.fleets import PATIENCE_WALL_S, events, eventually, overfly, three_site_fleet
 from tests.cluster.hosts import NAMES, command, hosts_in
-from tests.cluster.test_console import CHROMIUM, sign_in
 from tests.cluster.test_hosts import SPEED
 from tests.cluster.test_run import JOBS, play
 from tests.cluster.test_up import up

@@ -21,6 +21,7 @@ from overfly.model.messages import (
     Holding,
     Release,
     Telemetry,
+    encode,
 )
 from overfly.model.plan import Hop, Output, Target, Task, Transfer
 from overfly.satellite.assignment import UNDER_WAY_S
@@ -126,6 +127,7 @@ def test_a_restarted_satellite_reports_what_it_kept_and_does_not_run_or_send_it_
         "started",
         "kept cap",
         "kept mask",
+        "failure transfer_lost",
         "reported port at revision 0: off plan, holds cap mask",
     ]
     assert b.is_told(USUAL) == [
@@ -495,3 +497,13 @@ def test_telemetry_is_pressing_only_if_some_news_in_it_is() -> None:
     outbox.send_soon(UNHURRIED_S)
     b.until(20)
     assert pressing == [True, False]
+
+
+def test_a_satellite_that_has_not_heard_of_new_nodes_obeys_their_station_and_raises_no_alarm() -> None:
+    b, holding = holding_a_backup()
+    rejected: list[object] = []
+    b.reject = lambda *why: rejected.append(why)
+    question = codec.encode(Word(b.now(), (holding,), (holding,)))
+    assert b.receives(C, ControlBundle("newcomer", B, EXPIRES_S, question)) == rejected == []
+    order = encode(Release((holding,), revision=1, keepers={A: 6, C: 6}))
+    assert "released ortho" in b.receives(C, ControlBundle("new-station", B, EXPIRES_S, order))

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from overfly.ground.jobs.confirmations import Confirmations
+from overfly.ground.jobs.collection import Collection
 from overfly.ground.network.messages import StationReport
 from overfly.ground.network.stations import StationNews, Unread
 from overfly.simulation.costs import Costs
@@ -58,7 +58,7 @@ def test_the_stations_repeats_do_not_keep_a_shard_behind_for_good(
     jobs = [chain(f"j{i}", lon=i * 7 % 360 - 180, size_mb=50, deadline_s=40000) for i in range(100)]
     stage = Overloadable(tmp_path, *jobs, gap_s=5, shape="dense")
     with monkeypatch.context() as patch:
-        patch.setattr(Confirmations, "fresh", lambda _: None)
+        patch.setattr(Collection, "delivery", lambda _: None)
         stage.run(1200)
         stage.run(max(stage.plan(job["key"]).delivery_s for job in jobs) + 300 - stage.now_s)
         stage.slow_down_shard(to_ms=8)

@@ -1,6 +1,7 @@
 """A piece that has one holder comes before new bookings, and takes nothing from the bookings that there are."""
 
 from pathlib import Path
+from typing import Any
 
 import pytest
 from msgspec.structs import replace
@@ -10,13 +11,15 @@ from overfly.ground.records.schema import LOAN, LOAN_OWNER, UNLOGGED
 from overfly.ground.sequencer.loans import LEASE_S
 from overfly.ground.station import StationCore
 from overfly.model.bundles import DataBundle, SourceRoute
+from overfly.model.contact import Contact
+from overfly.model.fleet import Fleet
 from overfly.model.future import Future, spawn
-from overfly.model.plan import Reservations
+from overfly.model.plan import Hop, Reservations
 from overfly.resources import timelines as tl
 from overfly.resources.kinds import STORE
 from overfly.satellite.borrowing import UNANSWERED_S
 from tests.pieces import cut
-from tests.simulation.stage import Stage, chain, job
+from tests.simulation.stage import Stage, chain, diamond, job
 from tests.swarm.fleets import text_of
 
 HOLDER, SIZE_MB = "s-000", 100
@@ -281,3 +284,45 @@ def test_a_holder_whose_contacts_are_full_gets_no_new_job_until_its_lone_piece_h
     stage.until("stored", job="a", **{"from": HOLDER})
     stage.run(3600)
     assert not stage.ground_control.state.stores.crowded_out()
+
+
+def a_repairs_bundle(folder: Path, monkeypatch: pytest.MonkeyPatch) -> DataBundle:
+    """Return a booked piece of a job that has lost a holder, as it is handed to a radio."""
+    stage, offer, offered = Stage(folder, diamond("repaired")), Pacer.offer_data_bundle, list[DataBundle]()
+    stage.strike("dropout", stage.until("captured")["node"], for_s=12 * 3600)
+    repaired_s = stage.now_s
+    with monkeypatch.context() as patch:
+        patch.setattr(Pacer, "offer_data_bundle", lambda *given: offered.append(given[1]) or offer(*given))
+        stage.until("delivered")
+    return next(b for b in offered if b.source_route.issued_s > repaired_s and not b.source_route.detours)
+
+
+def test_a_lone_piece_gets_its_second_copy_though_repairs_book_every_contact_of_its_holder(
+    tmp_path_factory: pytest.TempPathFactory, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    repair = a_repairs_bundle(tmp_path_factory.mktemp("repair"), monkeypatch)
+    begin, take, unsent = Pacer.__init__, Pacer.take, Pacer.unsent
+
+    def fully_booked(
+        pacer: Pacer, fleet: Fleet, node: str, contact: Contact, *more: Any, **named: Any
+    ) -> None:
+        begin(pacer, fleet, node, contact, *more, **named)
+        slot_mb = contact.out_mbps * (1 - fleet.settings.control_share) / 8 * 0.999
+        [(piece, _)] = cut(repair.piece.output, bytes(1), 1, slot_mb, {"cap": 1}, 2e5)
+        for start_s in range(int(contact.start_s), int(contact.end_s)) if node == HOLDER else ():
+            route = replace(
+                repair.source_route, route=(Hop(contact.peer, contact.start_s, start_s, start_s + 1),)
+            )
+            pacer.offer_data_bundle(DataBundle(piece, route, b"", -1 - start_s), contact.start_s)
+
+    def real(bundles: list[Any]) -> list[Any]:
+        return [bundle for bundle in bundles if not isinstance(bundle, DataBundle) or bundle.sequence > 0]
+
+    monkeypatch.setattr(Pacer, "__init__", fully_booked)
+    monkeypatch.setattr(Pacer, "take", lambda *given: real(take(*given)))
+    monkeypatch.setattr(Pacer, "unsent", lambda pacer: real(unsent(pacer)))
+    stage = with_a_lone_piece(tmp_path_factory.mktemp("jam"))
+    stage.run(1800)
+    assert stage.holders("a", "cap") == {HOLDER}
+    stage.run(5400)
+    assert len(stage.holders("a", "cap")) > 1

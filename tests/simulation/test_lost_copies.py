@@ -247,6 +247,36 @@ def test_a_piece_that_waited_out_a_pause_is_dropped_and_sent_again(
     assert stage.keeps_every_promise().figures["delivered"] == 1
 
 
+@pytest.mark.parametrize("is_fetched", [False, True])
+def test_a_slow_site_stores_no_piece_that_its_sender_has_long_let_go(
+    tmp_path: Path, lost: list[Loses], is_fetched: bool
+) -> None:
+    stage = Stage(tmp_path, job("a", ("cap", "capture"), size_mb=100), shape="five-sites")
+    unread = list[tuple[str, str, msg.Forward]]()
+
+    def leave_unread(sender: str, station: str, message: msg.Message) -> bool:
+        if isinstance(message, msg.Forward) and not unread:
+            unread.append((sender, station, message))
+        return (
+            bool(unread)
+            and station == unread[0][1]
+            and (isinstance(message, msg.Forward) or has_bytes(message))
+        )
+
+    lost.append(leave_unread)
+    stage.until("delivered")
+    stage.run(600)
+    ((sender, site, forward),) = unread
+    machine = stage.world.machines[site]
+    if is_fetched:
+        stage.lag(site, 80)  # That is too short to count as a freeze.
+        stage.run(81)
+        machine.core._take_fetched(sender, msg.encode(forward))
+    else:
+        machine.hear(sender, msg.encode(forward))
+    assert not stage.all("stored", node=site)
+
+
 def with_products(folder: Path, shape: str, count: int) -> tuple[Stage, set[str]]:
     stage = Stage(folder, *(chain(f"j{i}", size_mb=100, lon=20 * i - 150) for i in range(count)), shape=shape)
     while sum(record.status == "delivered" for record in stage.records()) < count:

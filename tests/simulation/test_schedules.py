@@ -8,7 +8,8 @@ import pytest
 
 from overfly.ground.sequencer import schedules as book
 from overfly.model.plan import hops_of
-from overfly.model.schedule import Activity, DeniedPass, Schedules, as_csv, date_at
+from overfly.model.schedule import Activity, DeniedPass, Schedules, as_csv
+from overfly.model.times import date_at
 from overfly.model.trail import TrailQuery
 from overfly.reports.from_history import explain_history
 from overfly.reports.text import render
@@ -159,6 +160,8 @@ def test_the_audit_trail_tells_a_denial_from_an_outage(tmp_path: Path) -> None:
         answer(stage, service(stage).deny(denied, is_withdrawn=is_withdrawn))
     entries = answer(stage, service(stage).trail(TrailQuery(subject=denied.station))).entries
     assert [entry.action for entry in entries] == ["denial_withdrawn", "passes_denied"]
+    (logged,) = stage.all("passes_denied")
+    assert stage.all("denial_withdrawn", **{key: logged[key] for key in ("station", "from_s", "until_s")})
 
 
 def test_a_job_that_is_still_on_time_is_told_that_its_pass_was_denied(tmp_path: Path) -> None:

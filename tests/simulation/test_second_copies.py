@@ -10,7 +10,7 @@ from overfly.contacts.routes import Router
 from overfly.dtn.links import Links
 from overfly.dtn.spare_storage import SpareStorage
 from overfly.ground.jobs.actions import RequestPlan, Terms
-from overfly.ground.jobs.confirmations import Confirmations
+from overfly.ground.jobs.collection import Collection
 from overfly.ground.jobs.controller import State
 from overfly.ground.jobs.copies import Copies
 from overfly.model.bundles import DataBundle, SourceRoute
@@ -308,7 +308,7 @@ def test_surplus_copies_are_freed_while_the_job_waits_hours_for_a_planner(
 def test_surplus_copies_are_freed_while_no_confirmation_of_the_product_is_read_in_time(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(Confirmations, "fresh", lambda _: None)
+    monkeypatch.setattr(Collection, "delivery", lambda _: None)
     with monkeypatch.context() as patch:
         patch.setattr(Copies, "release_orders", lambda *_: {})
         stage = Stage(tmp_path, chain(size_mb=100))

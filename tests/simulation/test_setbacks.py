@@ -306,3 +306,26 @@ def test_a_relay_names_a_job_whose_piece_comes_for_a_contact_that_has_failed_alr
     stage.strike("blackout", last.to, for_s=1)
     failure = stage.until("failure", node=before.to, jobs=["a"])
     assert failure["about"] == [last.to, before.to]
+
+
+def test_a_satellite_that_restarts_with_an_unsent_product_names_its_job_though_no_site_leads(
+    tmp_path: Path,
+) -> None:
+    stage = Stage(tmp_path, chain(deadline_s=3000))
+    maker = stage.until("computed", step="ortho")["node"]
+    stage.strike("reboot", maker, for_s=100)
+    stage.strike("reboot", *stage.world.fleet.sites[:3], for_s=9000)
+    started = stage.until("started", node=maker)
+    entries = [(event["kind"], event["t"], event["about"]) for event in naming(stage)]
+    assert entries == [("transfer_lost", started["t"], [maker])]
+    assert stage.keeps_every_promise().figures["late"] == 1
+
+
+def test_a_satellite_that_restarts_after_its_product_has_left_names_no_job(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain())
+    maker = stage.until("computed", step="ortho")["node"]
+    stage.until("saved", node=maker, step="ortho")
+    stage.strike("reboot", maker, for_s=100)
+    stage.until("kept", node=maker, step="ortho")
+    stage.keeps_every_promise()
+    assert not stage.all("failure", kind="transfer_lost")

@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 from overfly.ground.jobs.commands import Commands
+from overfly.ground.jobs.confirmations import Confirmations
 from overfly.ground.network import messages as msg
 from overfly.ground.network.membership import Unread
 from overfly.ground.uplink import Uplinks
@@ -13,7 +14,7 @@ from overfly.model.timeouts import CALL_WALL_S
 from tests.simulation.stage import Stage, chain
 
 
-def fall_behind(stage: Stage, by_s: float, monkeypatch: pytest.MonkeyPatch) -> list[msg.Message]:
+def read_late(stage: Stage, by_s: float, monkeypatch: pytest.MonkeyPatch) -> list[msg.Message]:
     """Have each station's report wait for `by_s` at the leader. Return a list that the reports are added to."""
     site = stage.world.machines[stage.leader()]
     handle, reports = site.core.handle, list[msg.Message]()
@@ -28,6 +29,41 @@ def fall_behind(stage: Stage, by_s: float, monkeypatch: pytest.MonkeyPatch) -> l
     monkeypatch.setattr(site.core, "handle", handle_late)
     monkeypatch.setattr(site.core.membership, "unread", lambda: Unread(by_s))
     return reports
+
+
+def fall_behind(stage: Stage, by_s: float, monkeypatch: pytest.MonkeyPatch) -> list[msg.Message]:
+    """Read the reports late, and keep the product from being delivered on them."""
+    monkeypatch.setattr(Confirmations, "standing", lambda *_, **__: None)
+    return read_late(stage, by_s, monkeypatch)
+
+
+@pytest.mark.parametrize("by_s", [70, 900])
+def test_a_product_is_delivered_though_every_confirmation_is_read_late(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, by_s: float
+) -> None:
+    stage = Stage(tmp_path, chain())
+    stage.until("booked")
+    read_late(stage, by_s, monkeypatch)
+    planned_s = stage.plan("a").delivery_s
+    assert stage.until("delivered")["t"] < planned_s + by_s + 120
+    monkeypatch.undo()
+    assert stage.all("replanned") == []
+
+
+def test_no_old_confirmation_counts_if_its_site_is_lost_and_the_shard_has_yet_to_hear(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage = Stage(tmp_path, chain(), shape="five-sites")
+    stage.until("booked")
+    reports = read_late(stage, 900, monkeypatch)
+    monkeypatch.setattr(stage.shard.state, "has_run_since", lambda *_: len(stage.all("booked")) == 1)
+    stage.run(stage.plan("a").delivery_s + 100 - stage.now_s)
+    holders = {r.station for r in reports if any(arrival.whole for arrival in r.arrivals)}
+    stage.strike("dropout", *sorted(holders, key=lambda site: site != stage.leader())[1:], for_s=3000)
+    stage.run(1200)
+    assert stage.all("delivered") == []
+    monkeypatch.undo()
+    assert stage.keeps_every_promise().figures["delivered"] == 1
 
 
 @pytest.mark.parametrize("by_s", [200, 900])

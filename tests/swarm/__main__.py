@@ -1,7 +1,8 @@
 """python -m tests.swarm run --seeds 10000     many seeds, on every core, or on a Dask cluster with --scheduler
+python -m tests.swarm run --every-family    the same, with each seed from a family that is drawn for it
 python -m tests.swarm replay 17 --out DIR   one seed, keeping its record
 
-Seeds from 4000000 on are surges on one place, in which urgent jobs move routine ones.
+`seeds.py` lists the families.
 """
 
 import math
@@ -16,6 +17,7 @@ import typer
 from overfly.cli.exits import with_exit_codes
 from overfly.studies.child import Failure
 from overfly.studies.pool import Pool, local_cores
+from tests.swarm.families import of_any_family
 from tests.swarm.seeds import Result, play, play_all
 
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
@@ -26,11 +28,17 @@ LARGEST_BATCH = 120
 
 @app.command()
 @with_exit_codes
-def run(seeds: int = 200, first: int = 0, workers: int | None = None, scheduler: str | None = None) -> None:
+def run(
+    seeds: int = 200,
+    first: int = 0,
+    workers: int | None = None,
+    scheduler: str | None = None,
+    every_family: bool = False,
+) -> None:
     """Play many seeds, and show those that fail."""
     began_s, failed, totals, played = time.monotonic(), [], Counter(), 0
     pool = Pool(play_all, scheduler, workers)
-    every = range(first, first + seeds)
+    every = tuple(of_any_family(n) if every_family else n for n in range(first, first + seeds))
     size = max(1, min(LARGEST_BATCH, math.ceil(seeds / (workers or local_cores()))))
     for start in range(0, seeds, size):
         pool.add(every[start : start + size], every[start : start + size])
@@ -39,7 +47,7 @@ def run(seeds: int = 200, first: int = 0, workers: int | None = None, scheduler:
             if isinstance(results, Failure):
                 if len(batch) > 1:  # Play them one by one, to find the seed that is to blame.
                     for seed in batch:
-                        pool.add(range(seed, seed + 1), range(seed, seed + 1))
+                        pool.add((seed,), (seed,))
                     continue
                 results = [Result(batch[0], "not finished", [results.reason], {}, "unknown")]
             for result in results:

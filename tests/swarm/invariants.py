@@ -303,14 +303,14 @@ def leftovers(world: World) -> Iterator[str]:
             yield f"the archive of {site} has a damaged segment"
     for name, machine in world.machines.items():
         if name not in world.radios.off_air:
-            for what, things in _memory(machine).items():
+            for what, things in _memory(machine, world.radios.off_air).items():
                 if things:
                     yield f"{name} still has {what}: {str(list(things)[:3])[:120]}"
     if not any(m.running and isinstance(m.core, SiteCore) and m.core.leads for m in world.machines.values()):
         yield "no site leads"
 
 
-def _memory(machine: Machine) -> dict[str, object]:
+def _memory(machine: Machine, away: set[str]) -> dict[str, object]:
     core, custody = machine.core, machine.core.custody
     memory = {
         "pieces": core.store.jobs,
@@ -328,7 +328,15 @@ def _memory(machine: Machine) -> dict[str, object]:
     memory["mentions"] = core._repeat_s
     if isinstance(core, SiteCore) and core.leader:
         timelines = core.leader.sequencer.committer.ledger.timelines
-        shards = [shard.core for shard in _shards(machine)]
+        # A site that is paused for good can never end the shards that the leader has since replaced.
+        seats = {owner.seat for owner in core.leader.sequencer.shards}
+        frozen = [
+            shard
+            for site in away.intersection(core.fleet.sites)
+            for seat, shard in machine.shards.machines[site].shards.running.items()
+            if seat not in seats and not machine.shards.machines[site].running
+        ]
+        shards = [shard.core for shard in _shards(machine) if shard not in frozen]
         memory["admissions"] = [key for shard in shards for key in shard.submissions.open]
         memory["unsaved plans"] = core.leader.sequencer.committer.unsaved
         memory["reservations"] = ["in the ledger"] * bool(timelines.busy.any() or timelines.level.any())

@@ -1,11 +1,16 @@
 """Checks that a job which is excused by a denied pass had booked a pass that an operator had denied."""
 
+import math
+from itertools import product
+from operator import attrgetter
+
 from overfly.audit.context import Audit
-from overfly.audit.events import Booked, Failure, Lost, PassesDenied
+from overfly.audit.events import Booked, DenialWithdrawn, Failure, Lost, PassesDenied
 from overfly.audit.job_log import JobLog
 from overfly.audit.tolerance import SKEW_S
 
 PASS_DENIED = "pass_denied"
+_passes = attrgetter("station", "satellite", "from_s", "until_s")
 
 
 def denial_objection(audit: Audit, log: JobLog, failure: Failure) -> str | None:
@@ -15,9 +20,16 @@ def denial_objection(audit: Audit, log: JobLog, failure: Failure) -> str | None:
     denials = (
         one for one in audit.record.denials if one.t <= failure.t + SKEW_S and one.station in failure.about
     )
-    if any(_covers(denial, lost) for denial in denials for lost in booked):
-        return None
-    return "names no pass that the job had booked, and that had been denied"
+    for denial, lost in product(denials, booked):
+        stood_until_s = _withdrawn_s(audit, denial) + audit.tolerance.act_s
+        if _covers(denial, lost) and min(failure.t, lost.start_s) <= stood_until_s:
+            return None
+    return "names no pass that the job had booked, and that was still denied"
+
+
+def _withdrawn_s(audit: Audit, denial: PassesDenied) -> float:
+    later = (one for one in audit.record.denials if isinstance(one, DenialWithdrawn) and one.t >= denial.t)
+    return next((one.t for one in later if _passes(one) == _passes(denial)), math.inf)
 
 
 def _had_booked(plan: Booked, lost: Lost) -> bool:

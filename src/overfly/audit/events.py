@@ -36,10 +36,12 @@ class Logged(Struct, tag_field="event", tag=str.lower, gc=False):
 
 
 class Started(Logged):
-    pass
+    """A node has started."""
 
 
 class FleetChanged(Logged, tag="fleet_changed"):
+    """Ground control has committed a new version of the fleet."""
+
     version: int
     from_s: float
     at_s: float = 0.0
@@ -53,14 +55,20 @@ class FleetChanged(Logged, tag="fleet_changed"):
 
 
 class PassesDenied(Logged, tag="passes_denied"):
+    """An operator has denied a station's passes for a time."""
+
     station: str
     from_s: float
     until_s: float
     satellite: str | None = None
 
 
+class DenialWithdrawn(PassesDenied, tag="denial_withdrawn"):
+    """It repeats the denial that it ends."""
+
+
 class Lost(Struct, frozen=True):
-    """A capture `step` at one node, or a contact of two, that a new orbit or a denial has taken from a plan."""
+    """A `step` at one node, or a contact of two, that a new version or a denial has taken from a plan."""
 
     nodes: tuple[str, ...]
     start_s: float
@@ -72,6 +80,8 @@ class Lost(Struct, frozen=True):
 
 
 class Failure(Logged):
+    """A node has noticed something go wrong with the nodes in `about`, which sets `jobs` back."""
+
     kind: str
     about: tuple[str, ...] = ()
     jobs: tuple[str, ...] = ()
@@ -118,6 +128,8 @@ class RemovalAsked(Logged, tag="removal_asked"):
 
 
 class Fault(Logged):
+    """An injected fault has begun, or is about to end."""
+
     kind: str
     at: float
     phase: Literal["begin", "end"]
@@ -130,6 +142,8 @@ class JobEvent(Logged):
 
 
 class Booked(JobEvent):
+    """A job's plan, which relies on `nodes`, has been committed."""
+
     nodes: tuple[str, ...]
     revision: int | None = None
     """The plan's number within its job, from 1.
@@ -151,6 +165,8 @@ class Booked(JobEvent):
 
 
 class Ordered(JobEvent):
+    """A node has taken in a command for the job."""
+
     revision: int | None = None
     tasks: tuple[str, ...] | None = None
     """The steps that have a new task in it. This and `transfers` are None unless it replaces an earlier command."""
@@ -159,12 +175,16 @@ class Ordered(JobEvent):
 
 
 class Replanned(JobEvent):
+    """Ground control has changed the plan of an admitted job."""
+
     about: tuple[str, ...] = ()
     revision: int | None = None
     cause: str = ""
 
 
 class Delivered(JobEvent):
+    """Ground control has accepted the job's product. This may be logged more than once."""
+
     attempts: dict[str, int]
     sha256: str
     wait_s: float | None = None
@@ -176,6 +196,8 @@ class Uploaded(JobEvent):
 
 
 class Failed(JobEvent):
+    """Ground control has given the job up. This may be logged more than once."""
+
     reason: str | None = None
 
 
@@ -189,6 +211,8 @@ class OutputEvent(JobEvent):
 
 
 class Captured(OutputEvent):
+    """A capture has ended."""
+
     start: float
     off_nadir_deg: float = 0.0
     azimuth_deg: float = 0.0
@@ -198,17 +222,19 @@ class Captured(OutputEvent):
 
 
 class Computed(OutputEvent):
+    """A processing step has ended."""
+
     start: float
     inputs: dict[str, int]
     battery_wh: float | None = None
 
 
 class Saved(OutputEvent):
-    pass
+    """Every byte of the output has two durable holders."""
 
 
 class Superseded(OutputEvent):
-    pass
+    """Ground control has chosen another attempt of the step."""
 
 
 class PieceEvent(OutputEvent):
@@ -217,14 +243,18 @@ class PieceEvent(OutputEvent):
 
 
 class Stored(PieceEvent):
+    """The piece is durable at this node."""
+
     source: str | None = field(default=None, name="from")
 
 
 class Kept(PieceEvent):
-    pass
+    """A node that starts has found the piece on its disk."""
 
 
 class Released(PieceEvent):
+    """The node is about to delete the piece."""
+
     why: str | None = None
 
 
@@ -239,7 +269,7 @@ class ReadAgain(PieceEvent, tag="read_again"):
 Event = (
     Started | FleetChanged | Failure | Incident | Fault | Booked | Ordered | Replanned | Delivered | Failed
     | Captured | Computed | Saved | Superseded | Stored | Kept | Released | SetAside | ReadAgain
-    | PassesDenied | RemovalAsked | Uploaded
+    | PassesDenied | DenialWithdrawn | RemovalAsked | Uploaded
 )  # fmt: skip
 
 

@@ -1,11 +1,10 @@
 """Checks what a record says of new orbits: when each version began, and which jobs it has set back."""
 
-import math
 from itertools import product
-from operator import lt
 
 from overfly.audit.context import Audit
 from overfly.audit.events import Booked, Failure, FleetChanged
+from overfly.audit.hardware_losses import HardwareLosses
 from overfly.audit.job_log import JobLog
 from overfly.audit.orbit_losses import OrbitLosses
 from overfly.audit.tolerance import SKEW_S
@@ -42,33 +41,20 @@ def _keeps_to_its_start(event: FleetChanged, version: FleetVersion) -> bool:
     return event.from_s == version.from_s
 
 
-def _has_lost_hardware(audit: Audit, node: str, version: FleetVersion) -> bool:
-    def figures(time_s: float) -> tuple[float, ...]:
-        has = audit.hardware(node, time_s)
-        camera = (
-            (has.camera.max_off_nadir_deg, -has.camera.capture_s, *has.camera.agility)
-            if has.camera
-            else (0, -math.inf)
-        )
-        return has.antennas, has.terminals, has.speedup, *camera
-
-    return any(map(lt, figures(version.from_s), figures(math.nextafter(version.from_s, -1))))
-
-
 def orbit_objection(audit: Audit, log: JobLog, failure: Failure) -> str | None:
     """Return why an `orbit_changed` is no cause for a job's setback, or None if it is.
 
     It must name a satellite whose new orbit had been handed in, and has taken something from an earlier plan.
-    Or it names a node that the plan used after it had lost some of its hardware.
+    Or it names a node that has lost hardware which such a plan needed.
     """
     objection = "names no satellite that the job had booked while it had a new orbit"
     plans = [plan for plan in log.all(Booked) if plan.t <= failure.t + SKEW_S]
     versions = [version for version in audit.record.versions if version.at_s <= failure.t + SKEW_S]
     for version, plan in product(reversed(versions), reversed(plans)):
         for node in version.touched.intersection(failure.about, plan.nodes):
-            until_s = (plan.spans or {}).get(node, (0, math.inf))[1] + audit.fleet.crosslink.max_window_s
-            if version.from_s <= until_s and _has_lost_hardware(audit, node, version):
+            if HardwareLosses(audit, log, plan, node, version).confirm_any(failure):
                 return None
+            objection = "names no lost hardware that the job had booked"
         for satellite in set(failure.about).intersection(plan.nodes, version.satellites):
             losses = OrbitLosses(audit, log, plan, satellite, version)
             if any(map(losses.confirm, failure.lost)) if failure.lost else losses.find_any():

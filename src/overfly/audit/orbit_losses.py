@@ -6,7 +6,7 @@ put one of the job's targets, or another node of the plan, out of reach at some 
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 import numpy as np
 
@@ -37,7 +37,7 @@ class OrbitLosses:
         self._captures = {step.id: step for step in (log.job.steps if log.job else ()) if step.op == CAPTURE}
 
     def confirm(self, lost: Lost) -> bool:
-        if self._satellite not in lost.nodes or not self._is_booked(lost) or self._took_place(lost):
+        if not self.is_within_plan(lost) or (lost.step and lost.step not in self._captures):
             return False
         time_s = needed_s = np.append(np.arange(lost.start_s, lost.end_s), lost.end_s)
         if self._stations(lost):
@@ -51,7 +51,7 @@ class OrbitLosses:
         )
 
     def find_any(self) -> bool:
-        for lost in self._all_that_may_be_booked():
+        for lost in self.all_that_may_be_booked(self._captures):
             time_s = np.arange(math.ceil(max(lost.start_s, self._version.from_s)), lost.end_s + 1.0)
             old_km, new_km = (self._spare_km(lost, self._version.number - back, time_s) for back in (1, 0))
             is_slowed = not (lost.step or self._stations(lost)) and new_km < old_km - _CROSSLINK_MARGIN_KM
@@ -59,27 +59,29 @@ class OrbitLosses:
                 return True
         return False
 
-    def _all_that_may_be_booked(self) -> Iterator[Lost]:
-        if self._fleet.capabilities[self._satellite].camera:
-            span = self._span((self._satellite,))
-            yield from (Lost((self._satellite,), *span, step=step) for step in self._captures)
+    def all_that_may_be_booked(self, steps: Iterable[str]) -> Iterator[Lost]:
+        span = self.span((self._satellite,))
+        yield from (Lost((self._satellite,), *span, step=step) for step in steps)
         for peer in (self._fleet.index.keys() & self._plan.nodes) - {self._satellite}:
-            yield Lost((self._satellite, peer), *self._span((self._satellite, peer)))
+            yield Lost((self._satellite, peer), *self.span((self._satellite, peer)))
 
-    def _span(self, nodes: tuple[str, ...]) -> tuple[float, float]:
+    def span(self, nodes: tuple[str, ...]) -> tuple[float, float]:
         """Return the time in which the plan uses all of `nodes`."""
         spans = [
             (self._plan.spans or {}).get(node, (self._plan.t, self._audit.record.end_s)) for node in nodes
         ]
         return max(start_s for start_s, _ in spans), min(end_s for _, end_s in spans)
 
-    def _is_booked(self, lost: Lost) -> bool:
-        if not set(lost.nodes) <= self._fleet.index.keys() & self._plan.nodes:
+    def is_within_plan(self, lost: Lost) -> bool:
+        """Return whether the plan used these nodes then, and the record does not show that nothing was lost."""
+        if (
+            self._satellite not in lost.nodes
+            or not set(lost.nodes) <= self._fleet.index.keys() & self._plan.nodes
+        ):
             return False
-        has_camera = self._fleet.capabilities[self._satellite].camera is not None
-        is_named = lost.step in self._captures and has_camera if lost.step else len(set(lost.nodes)) == 2
-        from_s, until_s = self._span(lost.nodes)
-        return is_named and from_s - SKEW_S <= lost.start_s <= until_s + SKEW_S
+        from_s, until_s = self.span(lost.nodes)
+        is_named = len(set(lost.nodes)) == (1 if lost.step else 2)
+        return is_named and from_s - SKEW_S <= lost.start_s <= until_s + SKEW_S and not self._took_place(lost)
 
     def _took_place(self, lost: Lost) -> bool:
         """Return whether the record has the contact, for as long and as fast as the plan needed it."""
@@ -91,10 +93,8 @@ class OrbitLosses:
 
     def _spare_km(self, lost: Lost, version: int, time_s: Floats) -> Floats:
         """Return how far within its limits a capture or contact is at each time, by the versions up to this one."""
-        fleet, orbits = (
-            self._fleet,
-            Orbits(self._fleet, self._audit.record.versions[: version - FIRST_VERSION]),
-        )
+        fleet, versions = self._fleet, self._audit.record.versions[: version - FIRST_VERSION]
+        orbits = Orbits(fleet, versions)
 
         def position(satellite: str) -> Floats:
             return orbits.positions(np.full(len(time_s), fleet.index[satellite]), time_s)
@@ -104,8 +104,9 @@ class OrbitLosses:
 
         here = position(self._satellite)
         if lost.step:
-            step, camera = self._captures[lost.step], fleet.capabilities[self._satellite].camera
-            assert camera is not None
+            step, from_s = self._captures[lost.step], versions[-1].from_s if versions else -math.inf
+            if (camera := self._audit.hardware(self._satellite, from_s).camera) is None:
+                return np.full(len(time_s), -math.inf)
             place, up = point(step.lat, step.lon)
             steepest_deg = min(camera.max_off_nadir_deg, step.max_off_nadir_deg or 90)
             spare_deg = np.minimum(

@@ -125,7 +125,7 @@ def up(
         print("".join(f"  {url}\n" for url in endpoints.urls), end="")
         print(f"The console is at {console}")
         print(f"The token is in {data / ENDPOINTS}. Ctrl-C stops the fleet. To order from it:")
-        print(f"  overfly order mosaic --aoi examples/port.geojson --data {data} --download out", flush=True)
+        print(f"  overfly order mosaic --bbox 4,51.9,4.2,52 --data {data} --download out", flush=True)
 
     tell_inputs(fleet)
     drive(fleet, data, speed, announce, tls=tls, replaces_token=new_token)

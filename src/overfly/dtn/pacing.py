@@ -7,6 +7,8 @@ has had its airtime.
 - Data bundles go in the order of their reserved slots, and go early if the link is idle.
 - A data bundle that has no slot, or has missed it, gets only idle time. If it would delay one that has a slot, it is
   preempted and starts again later.
+- A *pressing* spare is the first of those. If the idle time is too short for it, the last pieces of jobs that a fault
+  has set back give up their slots. Other jobs keep theirs, since no failure has named them.
 - One that is only a little late keeps its slot, unless it would make another job's piece miss a contact of its route.
   That absorbs jitter. A piece that something has *held up* may not even make another job's late, since that one could
   lose a contact for it later, and nothing would name its job.
@@ -38,7 +40,12 @@ SLOT_GRACE_S = 20
 """How far past its slot's end a data bundle may finish and still keep the slot's priority. This absorbs jitter."""
 
 _Queued = tuple[float, int, float, DataBundle]
-"""A queue entry: the start of the bundle's slot, its sequence number, when it was offered, and the bundle."""
+"""A queue entry: the start of the bundle's slot, its turn among equals, when it was offered, and the bundle."""
+_AHEAD = 2**62
+
+
+def _turn(data_bundle: DataBundle) -> int:
+    return data_bundle.sequence - _AHEAD * data_bundle.source_route.is_pressing
 
 
 class Pacer:
@@ -78,6 +85,7 @@ class Pacer:
         self._on_air: _Queued | None = None
         self._ends_s = math.inf
         self._woke_s = -math.inf
+        self._close_guard_s = fleet.settings.close_guard_s
 
     def offer_control(self, bundle: ControlBundle | CustodySignal, size_bytes: int, now_s: float) -> None:
         airtime_s = size_bytes / self._control_bytes_per_s
@@ -106,8 +114,10 @@ class Pacer:
             return
         if self._slot_s(data_bundle, ends_s) < math.inf:
             self._withdraw_earlier_bookings(data_bundle)
+        if self._crowds_out_a_spare(data_bundle, now_s):
+            self._withdraw({data_bundle.sequence})
         slot_s = self._slot_s(data_bundle, ends_s)
-        heapq.heappush(self._waiting, (slot_s, data_bundle.sequence, now_s, data_bundle))
+        heapq.heappush(self._waiting, (slot_s, _turn(data_bundle), now_s, data_bundle))
         if self._on_air is None:
             self._start_next(now_s)
         else:
@@ -131,7 +141,7 @@ class Pacer:
         _, sequence, offered_s, data_bundle = self._on_air
         self._on_air = self._slot_s(data_bundle, self._ends_s), sequence, offered_s, data_bundle
         self._waiting = sorted(
-            (self._slot_s(waiting, now_s + self._airtime_s(waiting)), waiting.sequence, now_s, waiting)
+            (self._slot_s(waiting, now_s + self._airtime_s(waiting)), _turn(waiting), now_s, waiting)
             for *_, waiting in self._waiting
         )
         if self._ends_s > self._closes_s:
@@ -204,11 +214,14 @@ class Pacer:
             if start_s < slot.end_s and slot.start_s < route.route[0].end_s and route.issued_s != issued_s:
                 withdrawn.add(sequence if route.issued_s < issued_s else new.sequence)
         if withdrawn:
-            self._withdrawn |= withdrawn
-            self._jitter.forget(withdrawn)
+            self._withdraw(withdrawn)
             self._waiting = sorted((math.inf, *q[1:]) if q[1] in withdrawn else q for q in self._waiting)
             if self._on_air is not None and self._on_air[1] in withdrawn:
                 self._on_air = math.inf, *self._on_air[1:]
+
+    def _withdraw(self, sequences: set[int]) -> None:
+        self._withdrawn |= sequences
+        self._jitter.forget(sequences)
 
     def _queued(self) -> list[_Queued]:
         return [*self._waiting, self._on_air] if self._on_air else self._waiting
@@ -232,11 +245,28 @@ class Pacer:
             ends_s = max(start_s, offered_s) + self._airtime_s(data_bundle)
             if ends_s > self._closes_s:
                 self._give_up(data_bundle, offered_s, ends_s)
+            elif queued[0] < math.inf and self._crowds_out_a_spare(data_bundle, start_s):
+                self._withdraw({data_bundle.sequence})
+                heapq.heappush(self._waiting, (math.inf, *queued[1:]))
             elif (ranked := self._giving_way(queued, ends_s)) is not queued:
                 heapq.heappush(self._waiting, ranked)
             else:
                 self._on_air, self._ends_s = queued, ends_s
                 return
+
+    def _crowds_out_a_spare(self, data_bundle: DataBundle, now_s: float) -> bool:
+        """Return whether a piece must give up its slot, since a pressing spare would not fit beside it."""
+        if not data_bundle.source_route.is_set_back:
+            return False
+        if not any(other.source_route.is_pressing for *_, other in self._queued()):
+            return False
+        firm = (
+            other
+            for slot_s, *_, other in self._waiting
+            if other.source_route.is_pressing or (slot_s < math.inf and not other.source_route.is_set_back)
+        )
+        free_s = self._ends_s if self._on_air else now_s
+        return free_s + sum(map(self._airtime_s, (data_bundle, *firm))) > self._closes_s - self._close_guard_s
 
     def _giving_way(self, queued: _Queued, ends_s: float) -> _Queued:
         """Return `queued`, or the same without its slot if ending so late would harm another job's piece.

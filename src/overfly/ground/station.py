@@ -10,14 +10,14 @@ from overfly.contacts.plan import ContactPlan
 from overfly.dtn.agent import Agent
 from overfly.dtn.index import Held
 from overfly.ground.network import messages as msg
-from overfly.ground.network.border import vetted
+from overfly.ground.network.border import check_release, vetted
 from overfly.ground.network.calls import Calls
 from overfly.ground.network.membership import Membership, Places
 from overfly.ground.network.outbox import Outbox
 from overfly.ground.network.repeat_clock import ToldClocks
 from overfly.ground.products.parts import output_of
 from overfly.ground.products.store import ProductStore
-from overfly.ground.products.transfer import PieceTransfer
+from overfly.ground.products.transfer import PUSH_AGAIN_BYTES, PieceTransfer
 from overfly.ground.station_denials import StationDenials
 from overfly.ground.turns import InTurns
 from overfly.model import codec
@@ -27,15 +27,19 @@ from overfly.model.job import Answer, Delivery
 from overfly.model.messages import Holding, MissedContact
 from overfly.model.plan import BookedPass, Output
 from overfly.model.ports import StationHost
-from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, SILENT_WALL_S
+from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, ROUND_WALL_S, SILENT_WALL_S
 from overfly.model.vetting import Implausible
 
 REPEATS_PER_WALL_S = 20
 """A station repeats no more reports than this. Otherwise a backlog would keep the leader too busy to clear it."""
+SPARES_REPEAT_S = 240
+"""A report of nothing but spares is repeated no sooner than this. After a mass failure most jobs have some."""
 FORWARD_AGAIN_S = 1800
 """Any message may be lost, so a station forwards all that it holds again this often."""
 FRESH_S = 5.0
 """A piece that was sent no longer ago than this can still be durable in time, wherever it has waited."""
+STALE_S = 30.0
+"""The sender may have let go of a piece that it sent so long ago, or `SILENT_WALL_S` ago if that is more."""
 AHEAD_S = 10
 """Another station's clock may be this far ahead, or by `SILENT_WALL_S` if that is more."""
 
@@ -46,6 +50,7 @@ class StationCore(Agent):
     def __init__(self, host: StationHost, fleet: Fleet, contacts: ContactPlan) -> None:
         super().__init__(host, fleet, contacts)
         self.membership = Membership(host, fleet)
+        self.membership.level = host.hosting.first_level
         self.calls = Calls(host, self.membership, self.tell)
         self.products = ProductStore(
             host, fleet, self.store, self.membership, self.calls, self.report_damage, self._report_holdings
@@ -63,6 +68,7 @@ class StationCore(Agent):
         self._places: Places | None = None
         self._forwarded_s = host.now()
         self._frozen_s, self._thawed_s = host.frozen_s, -math.inf
+        self._ticked_s, self._lagged_s = host.now(), -math.inf
         self._to_forward = InTurns[str](host, lambda job: self._forward(self.store.of_job(job)))
         self._to_report_holdings = InTurns[str](host, partial(self._report_holdings, is_repeat=True))
         self._held_up: set[str] = set()
@@ -88,6 +94,8 @@ class StationCore(Agent):
         """Decode a message from the station `sender`. Return None if it is rejected, unknown or unawaited."""
         try:
             message = vetted(self.fleet, sender, encoded, self.host.now())
+            if isinstance(message, msg.Heartbeat):
+                self._compare_releases(message, codec.stamp_of(encoded).format)
         except codec.UnknownKind as unknown:
             if reply := msg.declined(unknown):
                 self.tell(sender, reply)
@@ -98,6 +106,12 @@ class StationCore(Agent):
         if isinstance(message, msg.Heartbeat):
             self._compare_clocks(message)
         return message if sender not in self.membership.ahead and self.awaits(sender, message) else None
+
+    def _compare_releases(self, beat: msg.Heartbeat, release: int) -> None:
+        self.membership.releases[beat.station] = release
+        if beat.station in self.fleet.sites:
+            self.membership.raise_level(beat.level)
+        check_release(release, self.membership.level)
 
     def _compare_clocks(self, beat: msg.Heartbeat) -> None:
         """Shut a station out while its clock is ahead. The times that it tells would hide all earlier ones."""
@@ -116,10 +130,12 @@ class StationCore(Agent):
         match message:
             case msg.Heartbeat():
                 self._notice_thaw()
-                before = self.membership.lead.term if self.membership.leader and self.membership.lead else 0
+                before = self.membership.lead if self.membership.leader else None
                 self.membership.hear(message)
-                if message is self.membership.lead and message.term != before:
+                if message is self.membership.lead and (before is None or message.term != before.term):
                     self.leader_changed()
+                elif message is self.membership.lead and before and message.seats != before.seats:
+                    self._to_report_holdings.add(self.store.jobs)
                 if message is self.membership.lead:
                     self._put_off_repeats(message)
                     self._for_leader.forget_taken(message)
@@ -132,6 +148,11 @@ class StationCore(Agent):
                 self.almanac_keeper.hear(message.word)
             case msg.Uplink():
                 self.forwarder.forward(message.control_bundle)
+            case msg.Forward(piece=piece) if len(message.data) <= PUSH_AGAIN_BYTES and self._is_stale(
+                message.sent_s
+            ):
+                # A fetch shows whether its sender still has it. A larger one may just have met a slow network.
+                self._transfer.offered(msg.Offer(message.station, piece.output, (piece.index,)))
             case msg.Forward():
                 self._take_forwarded(message)
             case msg.Offer():
@@ -240,7 +261,8 @@ class StationCore(Agent):
     def _forward(self, pieces: list[Held], also: tuple[str, ...] = (), *, is_new: bool = False) -> None:
         """Send pieces to their job's two product sites, and `also` to those."""
         for output, run in groupby(pieces, lambda held: held.piece.output):
-            chosen = dict.fromkeys((*self.membership.product_sites(output.job)[:2], *also))
+            sites = self.membership.product_sites(output.job, leader=self.membership.leader)
+            chosen = dict.fromkeys((*sites[:2], *also))
             self._transfer.send(list(run), [site for site in chosen if site != self.host.name], is_new=is_new)
 
     def send_product(self, request: msg.Fetch) -> None:
@@ -256,18 +278,27 @@ class StationCore(Agent):
 
     def _take_forwarded(self, forward: msg.Forward) -> None:
         piece, data = forward.piece, forward.data
-        if piece.index in self.store.pieces(piece.output) or self.has_waited_out_a_freeze(forward.sent_s):
+        if piece.index in self.store.pieces(piece.output) or self.has_kept_waiting(forward.sent_s):
             return
         if self.store.take(piece, data, forward.station) is not None:
             self._piece_stored(piece.output)
 
-    def has_waited_out_a_freeze(self, sent_s: float) -> bool:
-        """Return whether a piece that was sent at `sent_s` may have lain in a socket while this station was frozen.
+    def has_kept_waiting(self, sent_s: float) -> bool:
+        """Return whether a piece that was sent at `sent_s` may have lain unread while this station was frozen or slow.
 
         A piece must be durable soon after it has come, so such a one is dropped. Its sender sends it again.
         """
         self._notice_thaw()
-        return sent_s < min(self._thawed_s, self.host.now() - FRESH_S)
+        self._notice_lag()
+        has_waited_out_a_lag = sent_s < min(self._lagged_s, self.host.now() - STALE_S)
+        return has_waited_out_a_lag or sent_s < min(self._thawed_s, self.host.now() - FRESH_S)
+
+    def _is_stale(self, sent_s: float) -> bool:
+        return self.host.now() > sent_s + max(STALE_S, SILENT_WALL_S * self.host.speed)
+
+    def _notice_lag(self) -> None:
+        if (now_s := self.host.now()) > self._ticked_s + ROUND_WALL_S * self.host.speed:
+            self._lagged_s = now_s
 
     def _notice_thaw(self) -> None:
         if (frozen_s := self.host.frozen_s) > self._frozen_s:
@@ -285,7 +316,8 @@ class StationCore(Agent):
         products, spares = self._products_of(job), self._spares_of(job)
         if (leader := self.membership.leader) is None or not (products or spares):
             return
-        self._repeat_s[job] = self.host.now() + self._repeat_wall_s * self.host.speed
+        repeat_wall_s = max(self._repeat_wall_s, 0 if products else SPARES_REPEAT_S / self.host.speed)
+        self._repeat_s[job] = self.host.now() + repeat_wall_s * self.host.speed
         arrivals = []
         for output, pieces in list(products.items()):
             count = next(iter(pieces.values())).piece.planned_count
@@ -295,7 +327,7 @@ class StationCore(Agent):
         seat = None if is_repeat else self.membership.seat_of(job)
         self.tell(
             seat.site if seat else leader,
-            msg.StationReport(name, job, now_s, tuple(arrivals), spares, self._repeat_wall_s, seal),
+            msg.StationReport(name, job, now_s, tuple(arrivals), spares, repeat_wall_s, seal),
         )
 
     def _put_off_repeats(self, lead: msg.Heartbeat) -> None:
@@ -319,6 +351,8 @@ class StationCore(Agent):
         self.membership.tick()
         self.almanac_keeper.keep()  # A leader changes the almanac of its own site.
         self._notice_thaw()
+        self._notice_lag()
+        self._ticked_s = now_s
         self.send_heartbeat()
         self.calls.give_up_on_unreachable()
         self.forwarder.review()

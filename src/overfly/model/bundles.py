@@ -104,6 +104,10 @@ class SourceRoute(Extensible, frozen=True, array_like=True):
     """Whether this is a spare that has long found no room, or a stray being gathered. Room is borrowed for it."""
     is_unanswered: bool = False
     """Whether the origin of a lone spare has waited in vain for word from ground control."""
+    is_set_back: bool = False
+    """Whether a fault has set the piece's job back, so that a failure has named it already."""
+    is_pressing: bool = False
+    """Whether this is a lone spare that has long found no link time. It takes that from the jobs that are set back."""
 
 
 class DataBundle(Struct, frozen=True):

@@ -62,7 +62,9 @@ class Station(Table, frozen=True):
     lat: Latitude
     lon: Longitude
     antennas: Annotated[int, Meta(ge=1, le=100)]
+    """How many passes it can have at once."""
     control: bool = False
+    """Whether it keeps job records and products. Give three or five such sites. Two work only while both are up."""
     bookable: Annotated[int, Meta(ge=0, le=99)] | None = None
     """How many of the antennas are left out of the standing contact plan, to be booked on demand for products.
 
@@ -81,8 +83,11 @@ class Station(Table, frozen=True):
 
 class Hardware(Table, frozen=True):
     storage_mb: Positive
+    """All that one satellite may hold."""
     max_off_nadir_deg: _OffNadir
+    """How far from straight down the camera may look."""
     capture_s: Positive
+    """How long a capture takes."""
     # With a rate, plans leave time to turn: without, 69% of their captures had none. It is off since only the fleet's
     # owner knows the figure. Give it for any real camera. See `journal/flight-limits.md`.
     slew_deg_per_s: _SlewRate | None = None
@@ -97,10 +102,13 @@ class Power(Table, frozen=True):
     """A satellite's solar array and battery, and what each of its loads takes."""
 
     array_w: Positive
+    """What the array gives outside the Earth's shadow."""
     battery_wh: Positive
+    """What the battery holds at the epoch, and at most."""
     reserve_wh: NonNegative
     """The battery never holds less than this."""
     bus_w: NonNegative
+    """What the satellite always draws. `capture_w` and `compute_w` are added while it captures or runs a step."""
     capture_w: NonNegative
     compute_w: NonNegative
     crosslink_w: NonNegative
@@ -132,6 +140,7 @@ class Variant(Table, frozen=True):
     """In the file these are shells, names or titles, with `*` for any text. The loader replaces them with names."""
     camera: bool | None = None
     processor: bool | None = None
+    """A satellite that has a `camera` needs one."""
     speedup: _Speedup | None = None
     """How many times as fast as the figures in `[op]` its processor runs a step."""
     terminals: _Terminals | None = None
@@ -157,14 +166,20 @@ class Variant(Table, frozen=True):
 
 class Crosslink(Table, frozen=True):
     terminals: _Terminals
+    """How many crosslinks a satellite can have at once."""
     max_range_km: Positive
     min_grazing_km: NonNegative
+    """How far above the Earth the line of sight must stay."""
     full_rate_km: Positive
+    """Beyond this, the rate falls from `max_mbps` with the square of the range, up to `max_range_km`."""
     max_mbps: Positive
     min_mbps: NonNegative
+    """A slower contact is not made."""
     min_window_s: _Seconds
     max_window_s: Positive
+    """A contact lasts from `min_window_s` to this long."""
     repoint_s: _Seconds
+    """The gap that a terminal needs between two contacts."""
 
     @property
     def tick_s(self) -> int | None:
@@ -179,9 +194,11 @@ class Crosslink(Table, frozen=True):
 
 class GroundLink(Table, frozen=True):
     min_elevation_deg: Annotated[float, Meta(ge=0, le=89)]
+    """A pass lasts while the satellite is at least this high."""
     down_mbps: Positive
     up_mbps: Positive
     repoint_s: _Seconds
+    """The gap that an antenna needs between two passes."""
 
 
 class Ground(Table, frozen=True):
@@ -210,7 +227,7 @@ class Weather(Table, frozen=True):
     grib: Text | None = None
     """In place of `seed`, a GRIB file with the total cloud cover."""
     # These two let a study use any week or region. They are off since a limit on cloud would then be judged by weather
-    # that the file does not state. See `journal/bug-a-limit-on-cloud-passed-without-weather.md`.
+    # that the file does not state. See `journal/bugs/a-limit-on-cloud-passed-without-weather.md`.
     repeats: bool = False
     """Whether a job may have a limit on cloud outside the file's times, where its weather repeats."""
     clear_elsewhere: bool = False
@@ -230,13 +247,17 @@ BUILT_IN_OPS = ("cloud_mask", "orthorectify", "mosaic", "change")
 
 class OpCost(Table, frozen=True):
     mb_per_s: Annotated[float, Meta(ge=0.001, le=LARGEST)]
+    """A step takes the size of its inputs divided by this."""
     output_ratio: Positive
+    """A step yields the size of its inputs times this."""
     time_limit_s: Positive | None = None
+    """The real seconds for which one plug-in step may compute or sleep. Waiting for a busy host does not count."""
     memory_limit_mb: Positive | None = None
     """The memory that one plug-in step may use on the host. `imaging/plug_ins.py` has the defaults of all limits."""
     size_limit: Annotated[float, Meta(ge=1, le=4)] | None = None
     """How many times its declared size a plug-in's result may be. `real_sizes.py` bounds a chain of them."""
     yields: Yield = "raster"
+    """The kind of result that a plug-in returns."""
 
     def duration_s(self, output_mb: float) -> float:
         """Return how long a step takes, by these figures, that yields `output_mb` by them."""
@@ -527,6 +548,11 @@ class Fleet(Struct, frozen=True, dict=True):
     def titles(self) -> dict[str, str]:
         """The title of each satellite that has one, by name."""
         return {satellite.name: satellite.title for satellite in self.satellites if satellite.title}
+
+    def name_of(self, node: str) -> str:
+        """Return the name of the only satellite with the title `node`, or else `node` itself."""
+        named = [] if node in self.index else [name for name, title in self.titles.items() if title == node]
+        return named[0] if len(named) == 1 else node
 
     def without_batteries(self) -> "Fleet":
         return replace(self, power=None)

@@ -56,11 +56,14 @@ class _Shell(Table, frozen=True):
     """A Walker delta constellation."""
 
     name: NodeName
+    """Its satellites are called NAME-000, NAME-001 and so on."""
     altitude_km: Annotated[float, Meta(ge=100, le=50_000)]
     inclination_deg: Annotated[float, Meta(ge=0, le=180)]
     satellites: Annotated[int, Meta(ge=1, le=100_000)]
+    """How many there are in all planes together."""
     planes: Annotated[int, Meta(ge=1, le=100_000)]
     phasing: Annotated[int, Meta(ge=0, le=100_000)]
+    """Walker's F, which sets the offset between neighbouring planes."""
 
     def __post_init__(self) -> None:
         if self.satellites % self.planes:
@@ -75,23 +78,31 @@ class _FleetFile(Table, frozen=True, kw_only=True):
 
     name: Text
     epoch: ZonedTime
+    """Mission time 0, with a zone and no quotes, such as 2027-01-04T00:00:00Z."""
     shell: Annotated[tuple[_Shell, ...], _ONE_OR_MORE] | None = None
+    """The satellites, as Walker deltas."""
     elements: Text | None = None
+    """In place of `shell`, a file of TLEs or OMMs, relative to this one."""
     orbits_ahead_s: Annotated[float, Meta(ge=0, le=1e9)] = 0
     """Every satellite is where its orbit would take it this much later. The Earth and the Sun are not moved."""
     stations: Annotated[tuple[Station, ...], _ONE_OR_MORE] = field(name="station")
     satellite: Hardware
     variants: tuple[Variant, ...] = field(name="variant", default=())
+    """Where several name one satellite, the later overrides the earlier."""
     crosslink: Crosslink = _NO_CROSSLINKS
+    """Without this table there are no crosslinks."""
     ground_link: GroundLink
     # Processors on the ground took the simulated reference day's p95 from about 63 min to 51.1. They are off since
     # they are hardware that a fleet may not have, and the table also limits the lines. Give it if your stations have
     # them. See `journal/finishing-on-the-ground.md`.
     ground: Ground | None = None
+    """Without this table, stations have no processors and their backhaul is not limited."""
     # With batteries, plans keep to their reserve: without, they took 195 of 480 under it. They are off since only the
     # fleet's owner knows the figures. Give them if energy can run short. See `journal/flight-limits.md`.
     power: Power | None = None
+    """Without this table, energy is not limited."""
     ops: dict[str, OpCost] = field(name="op")
+    """The cost of each operation, by its name. Any but the four built-in ones is a plug-in."""
     settings: Settings = field(name="overfly", default=Settings())
     policy: Policy = Policy()
     # Weather lets cloud spoil a capture, and the planner avoid it: its forecast saved 46% of the captures for each

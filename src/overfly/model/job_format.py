@@ -60,12 +60,25 @@ _STEP_COUNT = Meta(min_length=1, max_length=MAX_STEPS)
 
 class _JobJson(Table, frozen=True):
     key: _Name
+    """The job's name, of 1 to 256 printable characters. The same job under the same key is one job."""
     steps: Annotated[tuple[object, ...], _STEP_COUNT, Meta(description="a list of one or more steps")]
+    """In any order. They form a graph without cycles, with one `downlink` as its only sink."""
     priority: Literal["routine", "urgent"] = "routine"
+    """An urgent job may move the steps of routine jobs, but never makes an admitted job late."""
     deadline_s: Annotated[float, Meta(gt=0, le=MAX_DEADLINE_S)] = DEFAULT_DEADLINE_S
+    """The time from the job's start to its delivery.
+
+    With eight hours or more, a routine job leaves the next overflights of a crowded place to others.
+    """
     not_before_s: Annotated[float, Meta(ge=0, le=MAX_NOT_BEFORE_S)] = 0.0
+    """The job starts this long after its first submission. Nothing is captured before that."""
     start: Start = "now"
+    """With `when_possible`, the start is put off until a capture has its daylight and its `window`.
+
+    With under two hours of daylight left, that is the next morning.
+    """
     if_cloudy: IfCloudy = "fail"
+    """What happens when a tile has been too cloudy, and cannot be captured again in time."""
 
     def __post_init__(self) -> None:
         if not is_name(self.key):
@@ -88,17 +101,30 @@ class _CaptureJson(Table, frozen=True):
 
     id: str
     op: str
+    """This is `capture`."""
     lat: Latitude
     lon: Longitude
     size_mb: Annotated[float, Meta(gt=0, le=MAX_SIZE_MB)]
+    """The size of the raw capture: of the whole tile, or of the box around its `outline`."""
     min_sun_elevation_deg: Annotated[float, Meta(ge=-90, le=90)] | None = None
+    """How high the Sun must be. Without this, the capture may be taken by night."""
     window: Annotated[tuple[str, str], Meta(description=_WINDOW)] | None = None
+    """Two times with their zones, between which the capture begins and ends."""
     max_off_nadir_deg: Annotated[float, Meta(ge=0.1, le=90)] | None = None
+    """The steepest view, if that is less than the camera's."""
     max_cloud_percent: Annotated[float, Meta(ge=0, le=100)] | None = None
+    """A capture with more cloud is taken again. Its only reader must be a `cloud_mask` with no other input."""
     outline: Annotated[tuple[_Ring, ...], Meta(description=_RINGS)] = ()
+    """The part of the tile that is wanted, as rings of `[lon, lat]` with 256 positions at most.
+
+    A ring within another is a hole.
+    """
     baseline_s: _PastTime | None = None
+    """The mission time, which may be negative, with which `change` compares this capture."""
     baselines: Annotated[tuple[tuple[Latitude, Longitude, _PastTime], ...], _BASELINES] = ()
+    """Up to nine tiles within which another such time holds, each as `[lat, lon, time]`. Later ones lie on top."""
     inputs: Annotated[tuple[object, ...], Meta(description="left out")] = ()
+    """A capture has none."""
 
     def __post_init__(self) -> None:
         if self.inputs:
@@ -128,9 +154,11 @@ class _OperationJson(Table, frozen=True):
 
     id: str
     op: str
+    """An operation from the fleet's `[op]` table, or `downlink`, whose one input is the product."""
     inputs: Annotated[
         tuple[str, ...], _STEP_COUNT, Meta(description="a list of one or more step ids in quotes")
     ]
+    """The ids of the steps that it reads. Later ones lie on top in a mosaic, and are the later state in a change."""
 
     def __post_init__(self) -> None:
         if len(set(self.inputs)) < len(self.inputs):

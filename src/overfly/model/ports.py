@@ -19,6 +19,7 @@ from overfly.model.errors import OverflyError
 from overfly.model.fleet import OpCost
 from overfly.model.future import Future
 from overfly.model.plan import Output, PlanRequest, Proposal, Reservations
+from overfly.model.releases import Hosting
 from overfly.model.timeouts import TURN_WALL_S
 
 
@@ -497,6 +498,9 @@ class SatelliteHost(WorkerHost, Protocol):
 
 
 class StationHost(WorkerHost, Protocol):
+    @property
+    def hosting(self) -> Hosting: ...
+
     def tell(self, station: str, message: bytes) -> None:
         """Send a message to any station, even this one. It may be lost, but the call never blocks.
 
@@ -536,6 +540,10 @@ class Seat(NamedTuple):
 
 
 class ShardProcess(Protocol):
+    @property
+    def lag_s(self) -> float:
+        """For how long the shard's latest message had waited to be read."""
+
     def send(self, message: Message, /) -> None:
         """Send a message of the stream. The call never blocks, and does nothing once the stream has ended."""
 

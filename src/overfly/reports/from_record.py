@@ -28,6 +28,7 @@ _FAILURES = {
     "spoiled_capture": "{node} could not finish a capture while its target was in view",
     "battery_low": "{node} could not count on enough charge in its battery for a step",
     "paused_sender": "{node} was paused while it had data to send",
+    "transfer_lost": "{node} restarted, and so lost its command to send the product",
     "operation_failed": "{node} could not run a step",
     "plug_in_failed": "{node} gave it up, since a plug-in that fails once would fail again",
     "internal_error": "{node} met an error in Overfly's own code as it followed the job",
@@ -78,6 +79,7 @@ def explain_record(folder: Path, key: str) -> Explanation:
         routes=merged(_routes(log, record)),
         spent_s=time_spent_s(legs) if legs else {},
         setbacks=tuple(sorted(_setbacks(log, record), key=lambda setback: (setback.at_s, setback.what))),
+        epoch=record.fleet.epoch,
     )
 
 

@@ -28,7 +28,8 @@ it unsure of that.
 A piece that has found no spare for `LONE_S` is *lone*, and comes before new bookings. A peer borrows room for it (see
 `borrowing.py`), so it is offered again to one that has refused it. If contacts end before they have had time for it,
 this satellite says that it is *crowded out*, and gets no new jobs until the piece has left: see
-`ground/sequencer/loans.py`.
+`ground/sequencer/loans.py`. Repairs of the jobs whose data is here can still fill its contacts for hours. So after
+`PRESSING_S` a piece that was crowded out is *pressing*, and takes their time: see `dtn/pacing.py`.
 """
 
 import math
@@ -57,6 +58,8 @@ LONE_S = 600
 """A piece that has wanted a spare for this long is lone. It is also the time between two offers on one contact."""
 CROWDED_CONTACTS = 2
 """A satellite is crowded out once so many contacts have ended without time for one of its lone pieces."""
+PRESSING_S = 3600
+"""For so long a lone piece waits for idle link time, since a repair that gives way to it may fail."""
 
 
 @dataclass(slots=True)
@@ -255,4 +258,8 @@ class CopyKeeper:
 
     def _as_lone(self, spare: SourceRoute, held: Held) -> SourceRoute:
         suspects = self._custody.copies.suspects(held)
-        return replace(spare, avoid=suspects, is_lone=True, is_unanswered=self._is_unanswered())
+        want = self._wants[held]
+        is_pressing = want.crowded_contacts > 0 and self._host.now() >= want.since_s + PRESSING_S
+        return replace(
+            spare, avoid=suspects, is_lone=True, is_unanswered=self._is_unanswered(), is_pressing=is_pressing
+        )

@@ -94,9 +94,24 @@ class SatelliteCore(Worker):
         if self.host.now() > 0:
             self._sure.doubt()
         super().start()
+        self._log_unsent_products()
         clear_spools(self.host)
         if self.host.witness.sealed:
             self._show_marks_after(_FIRST_SHOWING_S)
+
+    def _log_unsent_products(self) -> None:
+        """Name the jobs whose product was still to leave, since the commands to send it have been lost in a restart.
+
+        Ground control may be away until a spare copy has come down, and would then find nothing wrong with the plan.
+        """
+        jobs = {
+            job
+            for job, outputs in self.store.jobs.items()
+            for pieces in outputs.values()
+            if all(held.piece.is_product and held.is_as_made for held in pieces.values())
+        }
+        if jobs:
+            self.host.log("failure", kind="transfer_lost", about=[self.host.name], jobs=sorted(jobs))
 
     def _keep_reporting_charge(self) -> None:
         self.report_charge()
@@ -118,7 +133,7 @@ class SatelliteCore(Worker):
         if (
             isinstance(bundle, ControlBundle)
             and bundle.destination == self.host.name
-            and self._others.is_other_satellite(bundle.source)
+            and self._others.is_word(bundle.source, bundle.body)
         ):
             self._others.hear(bundle.source, bundle.body)
             for release in self._others.orders_answered_by(bundle.source):

@@ -93,7 +93,7 @@ class OtherHolders:
             known = self._known.setdefault(held, _Known())
             if known.asked_s < now_s - ASK_AGAIN_S and (is_stale or known.to_ask):
                 peers = known.to_ask.union(self._custody.copies.counts_on(held) if is_stale else ())
-                for peer in filter(self.is_other_satellite, sorted(peers)):
+                for peer in filter(self._is_other_satellite, sorted(peers)):
                     questions[peer].append(held)
                 known.to_ask, known.asked_s = set(), now_s
         for peer, pieces in questions.items():
@@ -106,7 +106,7 @@ class OtherHolders:
         unsure = set[Held]()
         for keeper in (keeper for keeper, since_s in release.keepers.items() if doubts(keeper, since_s)):
             unsure.update(unheard := [held for held in pieces if keeper not in self._keepers(held)])
-            if unheard and not is_asked and self.is_other_satellite(keeper):
+            if unheard and not is_asked and self._is_other_satellite(keeper):
                 self._ask(keeper, unheard)
         if unsure:
             self._doubted[job] = release, pieces
@@ -120,12 +120,29 @@ class OtherHolders:
             if keeper in release.keepers and any(keeper in self._keepers(held) for held in pieces)
         ]
 
+    def is_word(self, sender: str, sealed: bytes) -> bool:
+        """Return whether a control bundle is from another satellite, and not from ground control.
+
+        If this satellite has not heard that the sender has joined the fleet, only the content can tell.
+        """
+        if sender in self._fleet.index:
+            return self._is_other_satellite(sender)
+        try:
+            self._open(sender, sealed)
+        except (codec.UnknownKind, Implausible, *UNDECODABLE):
+            return False
+        return True
+
     def hear(self, sender: str, sealed: bytes) -> None:
-        """Take in another satellite's question or answer."""
+        """Take in another satellite's question or answer.
+
+        No route leads to a sender that is not known here yet. It gets no answer, and so makes a spare.
+        """
+        if sender not in self._fleet.index:
+            return
         now_s = self._host.now()
         try:
-            require((body := self._host.seals.open(sender, sealed)) is not None, "the signature is invalid")
-            word = _decode(body or b"")
+            word = self._open(sender, sealed)
             check_past(now_s, word.at_s)
         except codec.UnknownKind:
             return
@@ -146,8 +163,12 @@ class OtherHolders:
             return False
         return sum(keeper < self._host.name for keeper in self._keepers(held)) >= self._enough
 
-    def is_other_satellite(self, name: str) -> bool:
+    def _is_other_satellite(self, name: str) -> bool:
         return name != self._host.name and name in self._fleet.index and not self._fleet.is_station(name)
+
+    def _open(self, sender: str, sealed: bytes) -> Word:
+        require((body := self._host.seals.open(sender, sealed)) is not None, "the signature is invalid")
+        return _decode(body or b"")
 
     def _note(self, held: Held, sender: str, at_s: float, others: tuple[str, ...]) -> None:
         known = self._known.setdefault(held, _Known())

@@ -61,7 +61,7 @@ class SimulatedStream:
         self.down = Pipe(site, caller.delay_wall_s, ToShard)
         self.up = Pipe(caller.machine, caller.delay_wall_s, ToSequencer)
         self.shard: SimulatedShard | None = None
-        self._is_broken = False
+        self._is_broken, self.lag_s = False, 0.0
 
     def send(self, message: Message) -> None:
         if self.is_whole():
@@ -69,7 +69,7 @@ class SimulatedStream:
 
     def reply(self, message: Message) -> None:
         if self.is_whole():
-            self.up.carry(message, self._take)
+            self.up.carry(message, partial(self._take, self._site.now()))
 
     def leave(self) -> None:
         self._close(lambda shard: shard.detach())
@@ -102,9 +102,10 @@ class SimulatedStream:
         if self.shard and self.shard.stream is self:
             act(self.shard)
 
-    def _take(self, message: Message) -> None:
+    def _take(self, sent_s: float, message: Message) -> None:
         self._hear(message)
         if costs := self._caller.machine.costs:
+            self.lag_s = self._site.now() - sent_s
             self._caller.machine.charge(costs.from_shard_ms)
 
 

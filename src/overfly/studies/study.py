@@ -27,7 +27,9 @@ class Generator(Struct, frozen=True, forbid_unknown_fields=True):
 
 class Study(Struct, frozen=True, forbid_unknown_fields=True):
     fleet: str
+    """The baseline's fleet file. Paths in a study file are relative to that file."""
     title: str = ""
+    """The heading of the page."""
     workload: str | None = None
     """The path of a workload file. Without one, each seed generates a workload with its own geography of demand."""
     generate: Generator | None = None
@@ -36,10 +38,13 @@ class Study(Struct, frozen=True, forbid_unknown_fields=True):
     hours: Annotated[float, Meta(gt=0, le=24 * 366)] | None = None
     """The length of the period in which jobs arrive. The default covers the whole workload file, or else is 24."""
     faults: str | None = None
+    """A fault file, in place of `churn`."""
     churn: Annotated[float, Meta(ge=0, le=1)] = 0.0
+    """The share of the satellites that go down each hour."""
     variation: dict[str, Any] = {}
     """The ranges `step_time`, `output_size` and `link_rate`, as in a `vary` line. Each seed draws its own factors."""
     seeds: Annotated[int, Meta(ge=1, le=100_000)] = 5
+    """How many seeds to run, from `first_seed` on."""
     first_seed: Annotated[int, Meta(ge=-(10**18), le=10**18)] = 1
     base: list[str] = []
     """Changes, such as `crosslink.terminals = 3`, that are applied to the baseline and to every variant."""
@@ -50,14 +55,17 @@ class Study(Struct, frozen=True, forbid_unknown_fields=True):
     target_min: Positive | None = None
     """A latency target in minutes. If it is set, the study searches for the most jobs a day that still meet it."""
     percentile: Literal[50, 95, 99] = 95
+    """The percentile of the latency that must meet the target."""
     # A quick study runs no nodes, so it is sooner done; the journal has no figure for how much. It is off since it
     # knows no faults or repairs. Turn it on for a first look: without faults, Kestrel's p95 was 59.1 min on paper and
     # 59.9 simulated. See `journal/studies.md`.
     quick: bool = False
+    """Whether to only plan the jobs, with no nodes, faults or repairs."""
     # The check shows whether each run kept the promises. It is off since it adds to each run's time and changes no
     # figure; neither its gain nor that time was measured. Turn it on for an unusual fleet, or a result that you will
     # rely on. See `journal/audit.md`.
     check: bool = False
+    """Whether to run `overfly check` on each run's record."""
 
     @property
     def seed_range(self) -> range:

@@ -1,6 +1,7 @@
 """A disk's error ends its node where it arises. A core would take it for a bug, and refuse or fail a job."""
 
 import errno
+import math
 import os
 import shutil
 import sqlite3
@@ -68,3 +69,9 @@ def test_a_disk_that_has_gone_has_no_room(host: ports.ProcessHost, tmp_path: Pat
     assert host.room().disk_bytes > 0
     shutil.rmtree(tmp_path)
     assert host.room().disk_bytes == 0
+
+
+def test_a_disk_that_has_gone_is_not_reported_as_full(host: ports.ProcessHost, tmp_path: Path) -> None:
+    """One full site gets every job refused, at all sites."""
+    shutil.rmtree(tmp_path)
+    assert host.room().spare_bytes == math.inf

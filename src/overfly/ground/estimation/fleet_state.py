@@ -26,6 +26,7 @@ from overfly.model.messages import ON_TIME_S
 from overfly.model.performance import Performance
 from overfly.model.plan import Plan
 from overfly.model.ports import NamedClock
+from overfly.model.releases import THIS_RELEASE
 from overfly.model.timeouts import BEAT_WALL_S, SILENT_WALL_S
 from overfly.resources.timelines import BIN_S
 
@@ -36,6 +37,8 @@ class FleetState:
     ) -> None:
         self._host = host
         self.term_number = 0
+        self.level = THIS_RELEASE
+        """The fleet's level, which is the same all through a term: see `model/releases.py`."""
         self.fleet, self.contacts, self.membership, self.term = fleet, contacts, membership, term
         self.detector = FailureDetector(fleet.policy.detection, {})
         self.orbits = OrbitReview(fleet, contacts)
@@ -182,6 +185,10 @@ class FleetState:
     def doubts(self, node: str, since_s: float) -> bool:
         """Return whether `node` may have lost its disk: it has since restarted, missed a contact or been blamed."""
         return since_s < max(self.detector.troubled_s(node), self.notes.blamed_s(node))
+
+    def has_run_since(self, station: str, since_s: float) -> bool:
+        """Return whether `station` is heard, and has not restarted since that time. It then has the same disk."""
+        return self.membership.hears(station) and self.detector.boot_s(station) <= since_s
 
     def troubled_since(self, nodes: frozenset[str], time_s: float) -> set[str]:
         """Return the nodes that have restarted, missed a contact or been unreachable since `time_s`.

@@ -125,6 +125,8 @@ class Save(Struct):
 class SaveEnd(Struct):
     history: JobHistory
     earliest_due_s: float
+    standing_s: dict[str, float] = {}
+    """As in `confirmations.Confirmed`."""
 
 
 class MarkLogged(Struct):

@@ -10,9 +10,9 @@ from enum import Enum, auto
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs.actions import Action, SendToStation
-from overfly.ground.jobs.confirmations import Confirmations
+from overfly.ground.jobs.confirmations import Confirmations, Confirmed
 from overfly.ground.network.messages import Resend, StationReport
-from overfly.model.job import Delivery, Job
+from overfly.model.job import Job
 from overfly.model.messages import ON_TIME_S
 from overfly.model.plan import Plan
 from overfly.model.timeouts import PATIENCE_WALL_S, ROUND_WALL_S, STUCK_WALL_S
@@ -70,9 +70,11 @@ class Collection:
         self._confirmations.expect(report)
         return self._holders.add_station(report)
 
-    def delivery(self) -> Delivery | None:
-        """Return the `Delivery` of a product that two sites have just confirmed holding, or else None."""
-        return self._confirmations.fresh()
+    def delivery(self) -> Confirmed | None:
+        """Return the product that two sites have confirmed holding, or else None."""
+        if delivery := self._confirmations.fresh():
+            return Confirmed(delivery, {})
+        return self._confirmations.standing(is_round_over=self._state.now_s >= self.resend_s)
 
     def confirm_again(self) -> None:
         """Disregard the sites' confirmations of the product so far, and make a request for new ones due at once."""
@@ -144,7 +146,7 @@ class Collection:
         one at a time, since the cause may be overload.
         """
         state = self._state
-        preferred = state.membership.product_sites(self._key, plan.sites)
+        preferred = state.membership.product_sites(self._key, plan.sites, state.site)
         sites = tuple(sorted(preferred, key=lambda site: site in self._unable)[:2])
         if self.phase is Phase.GAINING or (_has_first_slots(plan) and state.now_s <= plan.delivery_s):
             attempts = {output for output, _ in self._holders.product_pieces()}

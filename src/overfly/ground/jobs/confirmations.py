@@ -1,7 +1,12 @@
-"""Decides when a product counts as delivered: two sites have just confirmed that the same bytes are on their disks."""
+"""Decides when a product counts as delivered: two sites have just confirmed that the same bytes are on their disks.
+
+If ground control or a site is slow, no two confirmations may ever be fresh together. Older ones then *stand* for as
+long as their sites run on. A shard that is behind cannot tell that, so the sequencer checks it before the write.
+"""
 
 import math
 from collections.abc import Iterable
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -11,10 +16,17 @@ from overfly.ground.jobs.actions import Action, SendToStation
 from overfly.ground.network.messages import Resend, StationReport
 from overfly.model.job import Delivery
 from overfly.model.messages import SKEW_S
+from overfly.model.releases import Feature
 from overfly.model.timeouts import BEAT_WALL_S, ROUND_WALL_S
 
 MAX_HURRIES = 2
 """How often a job may ask for confirmations between two of its rounds."""
+
+
+class Confirmed(NamedTuple):
+    delivery: Delivery
+    standing_s: dict[str, float]
+    """When each site confirmed it, unless two have only just done so."""
 
 
 class Confirmations:
@@ -36,6 +48,20 @@ class Confirmations:
             state.now_s - max(state.wall(ROUND_WALL_S), state.wall(BEAT_WALL_S) + SKEW_S), self._void_s
         )
         return self._confirmed_by(r for r in self._since(since_s) if not state.doubts(r.station, r.at_s))
+
+    def standing(self, *, is_round_over: bool) -> Confirmed | None:
+        """Return what two sites that run on have ever confirmed, if fresh confirmations are not to be had."""
+        state = self._state
+        is_slow = state.is_behind or (is_round_over and self._round_s > -math.inf)
+        if not (is_slow and state.level.allows(Feature.STANDING_CONFIRMATIONS)):
+            return None
+        reports = [r for r in self._reports.values() if state.has_run_since(r.station, r.at_s)]
+        if (delivery := self._confirmed_by(reports)) is None:
+            return None
+        whole = replace(delivery, sites=())
+        return Confirmed(
+            delivery, {r.station: r.at_s for r in reports for a in r.arrivals if a.whole == whole}
+        )
 
     def void(self) -> None:
         self._void_s = self._state.now_s
@@ -70,14 +96,21 @@ class Confirmations:
         return (report for report in self._reports.values() if report.at_s >= time_s)
 
     def _confirmed_by(self, reports: Iterable[StationReport]) -> Delivery | None:
-        """Return the `Delivery` of a product that two sites have whole according to `reports`, or else None.
-
-        It names those that hold data under their own names, since it took line time to bring it there.
-        """
+        """Return the `Delivery` of a product that two sites have whole according to `reports`, or else None."""
         confirmed = [(r.station, a.whole) for r in reports for a in r.arrivals if a.whole]
         for _, delivery in confirmed:
             if len(sites := [site for site, other in confirmed if other == delivery]) >= 2:
-                return replace(
-                    delivery, sites=tuple(s for s in sites if s in self._state.fleet.working_stations)
-                )
+                return replace(delivery, sites=self._to_name(sites))
         return None
+
+    def _to_name(self, sites: list[str]) -> tuple[str, ...]:
+        """Return those of a product's `sites` at which it is to stay, whatever its key says.
+
+        Either it took line time to bring it there, or it has kept off the leader's site, which must not fetch it.
+        """
+        state = self._state
+        if state.fleet.working_stations:
+            return tuple(site for site in sites if site in state.fleet.working_stations)
+        by_key = state.membership.product_sites(self._key)
+        has_kept_off = state.site in by_key[:2] and state.site not in sites
+        return tuple(site for site in by_key if site in sites) if has_kept_off else ()

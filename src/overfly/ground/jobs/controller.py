@@ -9,7 +9,7 @@ Telemetry is taken in at any time. If the controller is busy then, it evaluates 
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from enum import Enum, auto
 
@@ -349,8 +349,10 @@ class JobController:
             self._landings.note_on_ground()
         if self._setbacks.notice_wait_on_ground(self.live, is_on_ground=is_on_ground):
             self._collection.confirm_again()  # The sites just blamed for the delay may have lost the product.
-        if delivery := self._collection.delivery():
-            self._end(replace(self.record, status="delivered", delivery=delivery))
+        if confirmed := self._collection.delivery():
+            self._end(
+                replace(self.record, status="delivered", delivery=confirmed.delivery), confirmed.standing_s
+            )
         elif self._is_cancelled:
             self._end(replace(self.record, status="cancelled"))
         elif is_on_ground and self._may_collect():
@@ -498,10 +500,11 @@ class JobController:
     def _fail(self, reason: str) -> None:
         self._end(replace(self.record, status="failed", reason=reason))
 
-    def _end(self, record: JobRecord) -> None:
+    def _end(self, record: JobRecord, standing_s: Mapping[str, float] = {}) -> None:
         # After so many exceptions, it may be the details that raise them.
         has_details = self._errors < self._fleet_state.fleet.policy.repair.max_errors
-        self._enter(State.SAVING_END, self._entries.ending(record, self.live, has_details=has_details))
+        save = self._entries.ending(record, self.live, has_details=has_details)
+        self._enter(State.SAVING_END, replace(save, standing_s=dict(standing_s)))
 
     def _ended(self) -> None:
         """Announce the end that the records have. Close the job, unless satellites may still follow its plan.

@@ -18,7 +18,7 @@ from overfly.ground.term import Term
 from overfly.model.codec import Message
 from overfly.model.fleet import Fleet
 from overfly.model.ports import Host
-from overfly.model.timeouts import SAMPLE_WALL_S
+from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, ROUND_WALL_S, SAMPLE_WALL_S
 
 _Effect = TypeVar("_Effect")
 
@@ -33,12 +33,28 @@ class FleetKeeper(FleetState):
         if lead := membership.lead:
             self.detector = FailureDetector(fleet.policy.detection, lead.down, lead.suspicions)
         self._shards, self.term_number = shards, shards.term
+        self.level = membership.level
         self._news = StationNews()
         self._stores: dict[str, changes.StoreReported] = {}
         self.behind: dict[str, int] = {}
         """The satellites that have not confirmed the fleet's latest version, and the one that each is taken to have."""
         self.emptiness: dict[str, tuple[float, bool]] = {}
         """When each leaving node last spoke, and whether it was drained."""
+
+    @property
+    def stream_lag_s(self) -> float:
+        """For how long the shards' messages wait here to be read."""
+        return max((owner.process.lag_s for owner in self._shards), default=0)
+
+    @property
+    def is_overloaded(self) -> bool:
+        """The inbox lets telemetry wait for the time of a call before it hurries, so only a longer wait counts."""
+        unread = self.membership.unread()
+        return (
+            unread.reports_s > self.wall(BEAT_WALL_S)
+            or unread.telemetry_s > self.wall(CALL_WALL_S + ROUND_WALL_S)
+            or self.stream_lag_s > self.wall(ROUND_WALL_S)
+        )
 
     def publish(self, change: Change[_Effect]) -> _Effect:
         """Make a change here and in the replicas, and return its effect."""
@@ -74,7 +90,7 @@ class FleetKeeper(FleetState):
         """Return the messages that make a new replica equal to the others."""
         self.tell_of_stations()
         return [
-            changes.SequencerChanged(self.site),
+            changes.SequencerChanged(self.site, int(self.level)),
             self._news,
             changes.EvidenceRecalled.of(self),
             *self._stores.values(),

@@ -11,13 +11,17 @@ from overfly.ground.sequencer.planner_queue import PlannerQueue
 from overfly.ground.sequencer.shards import Shards
 from overfly.ground.sequencer.triage import Priority
 from overfly.ground.stream import messages as said
+from overfly.model.errors import Unavailable
 from overfly.model.plan import PlanChange, PlanRequest
+from overfly.model.ports import Clock, sleep
+from overfly.model.timeouts import REST_WALL_S
 from overfly.planning.problem.storage import HeldStorage
 
 
 class Repairs:
     def __init__(
         self,
+        clock: Clock,
         state: FleetState,
         shards: Shards,
         committer: Committer,
@@ -25,7 +29,7 @@ class Repairs:
         jobs: LiveJobs,
         exchanges: Exchanges,
     ) -> None:
-        self._state, self._shards, self._committer = state, shards, committer
+        self._clock, self._state, self._shards, self._committer = clock, state, shards, committer
         self._planners, self._jobs, self._exchanges = planners, jobs, exchanges
         shards.serve(said.PlanRepair, self._plan)
         shards.serve(said.ExtendStorage, self._extend_storage)
@@ -66,5 +70,10 @@ class Repairs:
         ).extended()
         if too_large := refusal_for_size(plan):
             return said.Outcome(refusal=too_large)
+        owner = self._shards.of(plan.job)
+        while owner.is_open and committer.may_need_unsaved([plan.reservations]):
+            await sleep(self._clock, state.wall(REST_WALL_S))
+        if not owner.is_open:
+            raise Unavailable("the job has another owner")
         committer.force(PlanChange(plan))
         return said.Outcome(plan)

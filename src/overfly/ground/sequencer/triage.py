@@ -25,7 +25,7 @@ from overfly.ground.workers import workers_wanted
 from overfly.model.future import Future
 from overfly.model.job import CAPTURE, Job
 from overfly.model.ports import SiteHost
-from overfly.model.timeouts import BEAT_WALL_S, SILENT_WALL_S
+from overfly.model.timeouts import BEAT_WALL_S, SAMPLE_WALL_S, SILENT_WALL_S
 
 _LOOKED_AT = 64
 """So many of the first repairs are searched for one that has few rivals."""
@@ -105,13 +105,18 @@ class Triage:
         self._hand_out()
 
     def lend_turn_if_slow(self, reply: Future[Any]) -> None:
-        """Let others have the caller's turn, if it waits long for a shard's `reply`. That shard may be frozen."""
+        """Let others have the caller's turn, if it waits long for a shard's `reply`. That shard may be frozen.
+
+        No turn is lent while the reply may lie unread here. The further behind, the more would otherwise be planned.
+        """
 
         def take_back() -> None:
             self._lent -= 1
 
         def lend() -> None:
-            if not reply.done:
+            if not reply.done and self._state.stream_lag_s > self._state.wall(SAMPLE_WALL_S):
+                self.lend_turn_if_slow(reply)
+            elif not reply.done:
                 self._lent += 1
                 reply.when_done(take_back)
                 self._hand_out()
@@ -127,7 +132,7 @@ class Triage:
     def _hand_out(self, own: Turn | None = None) -> None:
         """Begin as many turns as may be. Only the caller's `own` begins within this call."""
         host, state = self._host, self._state
-        self._throttle.adjust(state.membership.unread(), len(self._running))
+        self._throttle.adjust(len(self._running), is_overloaded=state.is_overloaded)
         while turn := self._next():
             (self._repairs if turn.is_repair else self._others).remove(turn)
             self._running.add(turn)

@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
-from overfly.ground.network.calls import UNSURE, Calls
+from overfly.ground.network.calls import BUSY, UNSURE, Calls
 from overfly.ground.network.first_try import ThisTry
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Admit, AskRuns, Cancel, DryRun
@@ -24,6 +24,7 @@ from overfly.ground.records.registry import Expired, Registry
 from overfly.ground.records.removals import Removals
 from overfly.ground.repeats import answer_cancel, answer_repeat
 from overfly.ground.service.entry_points import answered
+from overfly.ground.service.gate import Gate
 from overfly.model import codec
 from overfly.model.errors import InputError, Unavailable
 from overfly.model.expiry import DELETED
@@ -55,6 +56,9 @@ class JobService:
     _catalogue: Catalogue
     _removals: Removals
 
+    def __post_init__(self) -> None:
+        self._gate = Gate(self._host, self._membership)
+
     def now(self) -> float:
         return self._host.now()
 
@@ -84,9 +88,12 @@ class JobService:
             raise
         # If this site was just paused, the request may be hours old, and the job's time must not count from now.
         if self._membership.leader is not None and not self._membership.has_just_woken:
+            if not self._gate.lets_in(who.name, job):
+                return BUSY
+            tried_s = self._membership.first_tries.tried_s(this_try, received_s)
             wall_s = DATED_WALL_S if dates_s else LEADER_WALL_S
             crowded_wall_s, speed = this_try.crowded_wall_s, self._host.speed
-            return await self._calls.ask_for_change(
+            answer = await self._calls.ask_for_change(
                 wall_s,
                 is_waiting,
                 Admit,
@@ -95,9 +102,11 @@ class JobService:
                 who.as_owner,
                 left=this_try.left,
                 until_s=received_s + wall_s * speed,
-                tried_s=self._membership.first_tries.tried_s(this_try, received_s),
+                tried_s=self._gate.tried_s(who.name, job) if tried_s is None else tried_s,
                 crowded_since_s=received_s - crowded_wall_s * speed if crowded_wall_s else None,
             )
+            self._gate.note(who.name, job, answer)
+            return answer
         record = await self._registry.shown(job.key)
         return answer_repeat(record, job, who) if record else UNSURE
 

@@ -266,7 +266,7 @@ class JobRunner:
         self.handle(controller, events.Saved(save.record, save.live or controller.live))
 
     def _start_again(self, old: JobController) -> None:
-        """Go back to a job's saved plan, since its new one has been taken back. What has been reported is kept."""
+        """Go back to a job's saved plan, since a write has been turned down. What has been reported is kept."""
         if self.controllers.get(old.record.key) is not old:
             return  # Its stream has ended.
         if controller := self._add(old.record, old.live, telemetry=old.telemetry):
@@ -278,7 +278,12 @@ class JobRunner:
         record = controller.record
         if isinstance(action, act.SaveEnd):
             record, by = action.history.record, self._cancelled_by.get(record.key, "")
-            await self.link.ask(said.SaveEnd(action.history, action.earliest_due_s, by))
+            try:
+                await self.link.ask(
+                    said.SaveEnd(action.history, action.earliest_due_s, by, action.standing_s)
+                )
+            except Unavailable:
+                return self._start_again(controller)
         else:
             await self.link.ask(said.MarkLogged(record.key))
         self.handle(controller, events.Saved(record, controller.live))

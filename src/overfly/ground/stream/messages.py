@@ -191,6 +191,8 @@ class SaveEnd(Request[None], frozen=True):
     history: JobHistory
     earliest_due_s: float
     cancelled_by: str
+    standing_s: dict[str, float] = {}
+    """When sites confirmed the product, if that is some time ago. This fails unless two of them have run on since."""
 
 
 class MarkLogged(Request[None], frozen=True):

@@ -110,18 +110,31 @@ def claim(folder: Path, folders: Folders, held: ExitStack) -> None:
 
 
 def until_signalled(work: Coroutine[Any, Any, None]) -> bool:
-    """Run a coroutine on a new loop, and cancel it on SIGINT, SIGTERM or SIGHUP. Return whether it finished."""
+    """Run a coroutine on a new loop, and cancel it on SIGINT, SIGTERM or SIGHUP. Return whether it finished.
+
+    Any other cancellation is a bug, and is raised.
+    """
 
     async def main() -> bool:
-        task = asyncio.create_task(work)
+        task, signalled = asyncio.create_task(work), asyncio.Event()
+
+        def stop(number: signal.Signals) -> None:
+            signalled.set()
+            task.cancel()
+            if number != signal.SIGINT:  # Whoever presses Ctrl-C knows why it stops.
+                with suppress(OSError):
+                    print(f"overfly: stopping for {number.name}", file=sys.stderr, flush=True)
+
         if threading.current_thread() is threading.main_thread():
             for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
                 # nohup ignores SIGHUP, and it must stay ignored.
                 if number != signal.SIGHUP or signal.getsignal(number) != signal.SIG_IGN:
-                    asyncio.get_running_loop().add_signal_handler(number, task.cancel)
+                    asyncio.get_running_loop().add_signal_handler(number, stop, number)
         try:
             await task
         except asyncio.CancelledError:
+            if not signalled.is_set():
+                raise
             return False
         return True
 

@@ -66,6 +66,7 @@ _TOLD_BY_INCIDENTS = (
     "plan_broken",
     "plan_slipped",
     "copy_lost",
+    "transfer_lost",
 )
 """The failures of which one fault causes dozens. The leader's `incident` events tell of them all."""
 _ROUTINE = ("slow_step", "slow_contact", "large_output", "cloudy")

@@ -57,12 +57,16 @@ class SummonedShard:
     ) -> None:
         self._host, self._summons, self._hear, self._lost = host, summons, hear, lost
         self._is_cut = partial(host.link_faults.cut, host.name, summons.seat.site)
-        self._stream = ShardStream(host, ToSequencer, self._is_cut)
+        self._stream = ShardStream(host, ToSequencer, self._is_cut, host.sync_events)
         self._site: Channel[Lost] | None = None
         self._later = asyncio.get_running_loop().call_later
         self.has_called = False
         self.task = asyncio.create_task(self._hear_site())
         self._later(FROZEN_WALL_S, lambda: None if self.has_called else self._lost("unreachable"))
+
+    @property
+    def lag_s(self) -> float:
+        return self._stream.lag_s
 
     def send(self, message: Message) -> None:
         self._stream.send(message)

@@ -1,0 +1,16 @@
+# Bright roofs showed an old change
+
+**How it showed.** Two equal, cloudless scenes had bright roofs on 6% of their ground. `change` marked 99% of it as grown, since an older scene was bare.
+
+**Found by.** A tester of an earlier fix.
+
+**Cause.** The search for [small clouds](small-clouds-showed-as-growth.md) took roofs for clouds, and the pixels that they spoilt came from an older scene.
+
+**Fix.** Specks that the next or the previous scene has at the same places are ground. Any others leave a hole, and no older scene fills it.
+
+**Test.** `test_bright_roofs_are_compared_with_the_scene_before_and_no_older_one`, `test_a_loss_shows_among_roofs_that_an_older_scene_has_too`, `test_specks_that_no_other_scene_has_are_holes`.
+
+**Cost.** Where a scene has specks, its neighbours in time are read finely too. Roofs that neither of them shows leave holes, as when a town is in the first scene and gone in the second. That is a known issue.
+
+Small clouds in the earlier scene now leave holes too, where an older scene filled them. With 3% of such cloud over unchanged fields, a second look found data in 65% of the pixels, and 0.6% marked as grown where none had been.
+The fix stays, since the old bug marked 99%. That is part of the known issue of the scraps between holes.

@@ -1,0 +1,67 @@
+"""A station syncs the events of one turn together, and says nothing before that."""
+
+import asyncio
+import os
+from collections.abc import Iterator
+from pathlib import Path
+from unittest.mock import MagicMock, Mock
+
+import pytest
+
+from overfly.runs.events import EventLog
+from overfly.runtime.node import ports
+
+STOOD_IN_FOR = (
+    *("MissionClock", "LinkFaults", "SqliteDisk", "upgrade_disk", "Identity", "maker_keys", "Addresses"),
+    *("TrueOrbits", "NoticeFile", "Radio", "OnBoardComputer", "Terrestrial", "message_bytes", "Witness"),
+    "_give_back_large_blocks",
+)
+
+
+@pytest.fixture
+def done(monkeypatch: pytest.MonkeyPatch) -> list[object]:
+    """The syncs and the messages, in their order."""
+    deeds = list[object]()
+    monkeypatch.setattr(os, "fdatasync", lambda _: deeds.append("sync"))
+    return deeds
+
+
+@pytest.fixture
+def host(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, done: list[object]
+) -> Iterator[ports.StationProcessHost]:
+    for name in STOOD_IN_FOR:
+        monkeypatch.setattr(ports, name, MagicMock(), raising=False)
+    deployment, log = MagicMock(), EventLog(tmp_path / "north.jsonl", synced=True)
+    deployment.folders.open_events.return_value, deployment.folders.record = log, None
+    station = ports.StationProcessHost(deployment, "north", Mock(), Mock())
+    station.clock.now.return_value = 0.0
+    station.network.tell = station.radio.transmit = lambda _, message: done.append(message)
+    yield station
+    log.close()
+
+
+def test_the_events_of_a_turn_share_one_sync_which_its_messages_wait_for(
+    host: ports.StationProcessHost, done: list[object]
+) -> None:
+    async def turn() -> None:
+        host.tell("south", b"before")
+        for key in (b"a", b"b"):
+            host.log("admitted", job=key.decode())
+            host.tell("south", key)
+        await asyncio.sleep(0)
+
+    asyncio.run(turn())
+    assert done == [b"before", "sync", b"a", b"b"]
+
+
+def test_no_bundle_leaves_and_no_piece_is_deleted_before_the_sync(
+    host: ports.StationProcessHost, done: list[object]
+) -> None:
+    async def turn() -> None:
+        host.log("stored", job="a")
+        host.transmit("s-001", bundle := Mock())
+        host.log("released", job="a")
+        assert done == ["sync", bundle, "sync"]
+
+    asyncio.run(turn())

@@ -19,7 +19,6 @@ NAMES = (
     "alternatives",
     "scale",
     "weeks",
-    "month",
     "year",
     "full_size",
     "cloud_mask",

@@ -9,7 +9,6 @@ from overfly.contacts.routes import Router
 from overfly.ground.uplink import CommandRouter
 from overfly.model.messages import Report, Run, Telemetry
 from overfly.model.policy import RepairPolicy
-from overfly.model.times import mission_text
 from overfly.satellite.payload import Camera
 from overfly.workloads.faults import Fault
 from overfly.workloads.workload import Submission
@@ -112,8 +111,7 @@ def test_a_late_job_points_to_its_entry_in_the_failure_log(tmp_path: Path) -> No
     assert record.ended_s > record.due_s
     entry = stage.all("failure", jobs=["a"])[-1]
     assert lost in entry["about"]
-    date = mission_text(stage.world.fleet.epoch, entry["t"])
-    assert all(word in record.setback for word in (entry["kind"], lost, entry["node"], date))
+    assert all(word in record.setback for word in (entry["kind"], lost, entry["node"], f"{entry['t']:.0f} s"))
 
 
 def test_a_job_that_cannot_finish_fails_with_a_reason(tmp_path: Path) -> None:

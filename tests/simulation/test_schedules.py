@@ -8,8 +8,7 @@ import pytest
 
 from overfly.ground.sequencer import schedules as book
 from overfly.model.plan import hops_of
-from overfly.model.schedule import Activity, DeniedPass, Schedules, as_csv
-from overfly.model.times import date_at
+from overfly.model.schedule import Activity, DeniedPass, Schedules, as_csv, date_at
 from overfly.model.trail import TrailQuery
 from overfly.reports.from_history import explain_history
 from overfly.reports.text import render

@@ -41,13 +41,6 @@ def guard(app: ASGIApp, public: ASGIApp, tokens: Tokens, reject: Rejections) -> 
 
     async def guarded(scope: Scope, receive: Receive, send: Send) -> None:
         scope["path"], on_token = scope["raw_path"].decode("latin-1"), scope.pop(ON_TOKEN)
-        if (
-            scope["path"] == "/"
-            and _token_in(scope)
-            and b"html" not in dict(scope["headers"]).get(b"accept", b"")
-        ):
-            # STAPI's reference client looks for its landing page here, whatever URL it was given.
-            scope["path"], scope["raw_path"] = "/v1/stapi/", b"/v1/stapi/"
         if not scope["path"].startswith(("/v1", "/metrics", CATALOGUE)):
             return await public(scope, receive, send)
         if refusal := await _authenticate(scope, tokens, reject, FRESH_WALL_S):

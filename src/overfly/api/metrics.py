@@ -18,7 +18,6 @@ from prometheus_client.registry import Collector
 
 from overfly.ground.products.scrubber import RepairProgress
 from overfly.ground.site import SiteCore
-from overfly.model.releases import THIS_RELEASE
 from overfly.model.timeouts import SAMPLE_WALL_S
 
 _LATENCIES_S = [60 * minutes for minutes in (10, 20, 30, 40, 50, 60, 75, 90, 110, 140, 180, 240, 360, 720)]
@@ -82,16 +81,6 @@ class _Vitals(Collector):
                 "disks_full",
                 "Control sites whose full disks have stopped admission.",
                 len(self._site.full_disks()),
-            ),
-            (
-                "release_format",
-                "The format of the release that this site runs, which is 4 for 0.3.",
-                THIS_RELEASE,
-            ),
-            (
-                "level_format",
-                "The same for the fleet's level. It is lower until an upgrade has ended.",
-                self._site.membership.level,
             ),
             ("admission_paused", "1 while an operator has paused admission.", vitals.is_paused),
         ]

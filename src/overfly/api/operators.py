@@ -3,7 +3,6 @@
 from fastapi import APIRouter
 
 from overfly.api.admission import admission_routes
-from overfly.api.cloud_chances import cloud_chance_routes
 from overfly.api.console import console_routes
 from overfly.api.expiry import expiry_routes
 from overfly.api.fleet import fleet_routes
@@ -16,7 +15,6 @@ from overfly.api.orbits import orbit_routes
 from overfly.api.outages import outage_routes
 from overfly.api.schedules import schedule_routes
 from overfly.api.trail import trail_routes
-from overfly.api.upgrades import upgrade_routes
 from overfly.contacts.plan import ContactPlan
 from overfly.ground.site import SiteCore
 
@@ -29,12 +27,10 @@ def operator_routes(site: SiteCore, contacts: ContactPlan, metrics: Metrics) -> 
         orbit_routes(site.operators, contacts),
         schedule_routes(site.operators),
         forecast_routes(site.operators, contacts.fleet.epoch),
-        cloud_chance_routes(site.operators, contacts.fleet),
         incident_routes(site.operators),
         admission_routes(site.operators),
         expiry_routes(site),
         loss_routes(site.operators),
-        upgrade_routes(site.operators),
         trail_routes(site.operators),
         monitoring_routes(site, metrics),
         console_routes(),

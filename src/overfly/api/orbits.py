@@ -46,7 +46,7 @@ def orbit_routes(service: OperatorService, contacts: ContactPlan) -> APIRouter:
             asked = convert(await json_body(request), NewOrbits, "body")
             from_s = now_s if asked.from_s is None else asked.from_s
             if from_s > now_s + MOST_AHEAD_S and not asked.version:
-                raise InputError(f"from_s: is over a day away; {service.clock_text}")
+                raise InputError(f"from_s: is over a day away; give mission time, which is now {now_s:.0f} s")
             if isinstance(earlier := await awaited(service.fleet_versions()), Answer):
                 return respond(earlier)
             # A file may have several orbits for a satellite, and the one that counts is that of their real start.

@@ -51,7 +51,6 @@ from overfly.model.fleet_file import load_fleet
 from overfly.model.identity import Era, next_era
 from overfly.model.inventory import Damaged
 from overfly.model.job import JobRecord
-from overfly.model.times import mission_text
 from overfly.model.trail import Act, appending, records_of
 from overfly.runtime.cluster import credentials
 from overfly.runtime.cluster.host import host_folders, prepare_restored_host
@@ -116,10 +115,9 @@ def restore_cluster(
     now_s = bundle.cluster.mission_s(time.time())
     if now_s < backup.manifest.mission_s:
         starts = backup.manifest.taken - timedelta(seconds=backup.manifest.mission_s / bundle.cluster.speed)
-        then, now = (mission_text(bundle.fleet.epoch, at_s) for at_s in (backup.manifest.mission_s, now_s))
         raise InputError(
             f"{bundles_folder / credentials.CLUSTER}: mission time would go back from "
-            f"{then} to {now}; check this machine's clock. If this cluster was "
+            f"{backup.manifest.mission_s:.0f} s to {now_s:.0f} s; check this machine's clock. If this cluster was "
             f"made anew, write `starts = {starts.isoformat(timespec='seconds')}` in that file, and restore again"
         )
     _refuse_other_fleets(left, {backup.manifest.fleet_id, bundle.id})
@@ -227,8 +225,7 @@ def _restoring(backup: Backup, now_s: float, kept: list[TokenHash], failed: int)
     """Return what the audit trail is to say of a restore. It takes no token, so the trail cannot say who ran it."""
     manifest, names = backup.manifest, ", ".join(token.holder.name for token in kept)
     detail = (
-        f"from the backup of {manifest.taken:%Y-%m-%d %H:%M:%S} UTC, "
-        f"at {mission_text(manifest.epoch, manifest.mission_s)} by the fleet's clock; later entries are "
+        f"from the backup of {manifest.taken:%Y-%m-%d %H:%M:%S} UTC, at {manifest.mission_s:.0f} s; later entries are "
         f"lost; jobs given up: {failed}; tokens kept: {names or 'none'}"
     )
     return Act(now_s, "(overfly restore)", "restored", detail=detail)

@@ -31,7 +31,6 @@ from overfly.cli import (
     study,
     tokens,
     trail,
-    upgrades,
     webhooks,
 )
 from overfly.cli.address import with_address_options
@@ -177,9 +176,6 @@ _add_group(
 )
 _add_group(
     "forecast", "Give a running fleet a cloud forecast.", forecast.update, forecast.status, panel=_RUNNING
-)
-_add_group(
-    "upgrade", "Follow an upgrade of one host at a time.", upgrades.status, upgrades.finish, panel=_RUNNING
 )
 _add_group(
     "admission",

@@ -11,9 +11,6 @@ from overfly.cli.fleet import Faults, Out, Workload, suggest_check
 from overfly.cli.inputs import tell_inputs
 from overfly.cli.options import AsJson, FleetFile, Speed, positive
 from overfly.cli.output import print_json, show
-from overfly.cli.times import duration
-from overfly.model.releases import THIS_RELEASE
-from overfly.model.times import mission_text
 
 if TYPE_CHECKING:
     from overfly.runtime.cluster.credentials import HostBundle
@@ -40,7 +37,9 @@ def init(
     speed: Speed = 1,
     start_in: Annotated[
         float | None,
-        duration("The wall time until mission time 0, such as 5m. Without it, 0 is the fleet's epoch."),
+        typer.Option(
+            min=0, max=1e9, help="Wall seconds until mission time 0. Without it, 0 is the fleet's epoch."
+        ),
     ] = None,
     as_json: AsJson = False,
 ) -> None:
@@ -53,11 +52,9 @@ def init(
     if start_in is None and speed != 1:
         raise InputError("--speed: only at speed 1 can mission time be real time; give --start-in too")
     loaded = tell_inputs(fleet)
-    if start_in is not None and start_in > 1e9:
-        raise InputError("--start-in: is over thirty years; give a wait such as 5m")
     starts = loaded.epoch if start_in is None else datetime.now(UTC) + timedelta(seconds=start_in)
     hosts = place(loaded, _hosts(host, first_port), _hosts(ground or [], first_port))
-    cluster = Cluster(speed, starts, hosts, planners=tuple(planner or ()), first_level=THIS_RELEASE)
+    cluster = Cluster(speed, starts, hosts, planners=tuple(planner or ()))
     _announce(credentials.create(folder, fleet, cluster), as_json)
 
 
@@ -165,19 +162,12 @@ def host(
     as_json: AsJson = False,
 ) -> None:
     """Start and supervise one host's nodes, until Ctrl-C."""
-    from overfly.runtime.cluster.credentials import HostBundle
     from overfly.runtime.cluster.host import HostOptions, Status
     from overfly.runtime.cluster.host import host as drive
 
-    epoch = HostBundle.open(bundle).fleet.epoch
-
     def announce(status: Status) -> None:
         started = f"{status.nodes} nodes are" if status.nodes else "The host is"
-        show(
-            status,
-            f"{started} started, at {mission_text(epoch, status.mission_s)} by the fleet's clock.",
-            as_json,
-        )
+        show(status, f"{started} started, at mission time {status.mission_s:.0f} s.", as_json)
 
     drive(bundle, data, HostOptions(node or (), faults, keep_mb, sync_events), announce)
 
@@ -186,7 +176,7 @@ def play(
     folder: ClusterFolder,
     workload: Workload,
     out: Out,
-    linger: Annotated[float, duration("The mission time for the stores to empty in.")] = 3600,
+    linger: Annotated[float, typer.Option(min=0, help="Mission seconds for the stores to empty in.")] = 3600,
     as_json: AsJson = False,
 ) -> None:
     """Play a workload against a running cluster."""

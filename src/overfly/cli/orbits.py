@@ -1,6 +1,5 @@
 """Commands with which an operator changes a running fleet."""
 
-from datetime import datetime
 from pathlib import Path
 from typing import Annotated
 
@@ -11,7 +10,6 @@ from overfly.cli.options import AsJson
 from overfly.cli.output import print_json, show
 from overfly.cli.times import start_in
 from overfly.model.almanac import Manoeuvre, OrbitsChanged
-from overfly.model.times import mission_text
 
 _NAMED = 10
 _SOON = "+1800"
@@ -35,11 +33,10 @@ def update(
 ) -> None:
     """Hand in new orbits. Only the jobs that lose a capture or a contact by them are planned again."""
     with address.connect() as client:
-        epoch = client.epoch
         done = client.update_orbits(
             file, start_in(start or _SOON, client), dry_run=dry_run, may_wait=not start
         )
-    show(done, _in_words(done, epoch, is_dry_run=dry_run), as_json)
+    show(done, _in_words(done, is_dry_run=dry_run), as_json)
 
 
 def change(
@@ -56,14 +53,13 @@ def change(
     path = address.data and address.data / CLUSTER
     places = read_cluster(path).places if path and path.exists() else {}
     with address.connect() as client:
-        epoch = client.epoch
         done = client.change_fleet(
             file, start_in(start or _SOON, client), dry_run=dry_run, may_wait=not start, places=places
         )
-    show(done, _in_words(done, epoch, is_dry_run=dry_run), as_json)
+    show(done, _in_words(done, is_dry_run=dry_run), as_json)
 
 
-def _in_words(done: OrbitsChanged, epoch: datetime, *, is_dry_run: bool) -> str:
+def _in_words(done: OrbitsChanged, *, is_dry_run: bool) -> str:
     parts = {
         "New orbits": done.satellites,
         "Joining": done.joining,
@@ -73,38 +69,37 @@ def _in_words(done: OrbitsChanged, epoch: datetime, *, is_dry_run: bool) -> str:
     lines = [f"Nothing in this file is new. The fleet stays at version {done.version}."]
     if any(parts.values()):
         lines = [
-            f"Version {done.version} {'would hold' if is_dry_run else 'holds'} from {mission_text(epoch, done.from_s)}."
+            f"Version {done.version} {'would hold' if is_dry_run else 'holds'} from {done.from_s:.15g} s."
         ]
         lines += [f"  {what}: {_some(names)}" for what, names in parts.items() if names]
         lines += [f"  Jobs that lose something by it: {_some(done.jobs)}"]
-    return "\n".join((*lines, *(_manoeuvre(one, epoch) for one in done.manoeuvres)))
+    return "\n".join((*lines, *map(_manoeuvre, done.manoeuvres)))
 
 
 def list_versions(address: FleetAddress, as_json: AsJson = False) -> None:
     """List the versions of the fleet."""
     with address.connect() as client:
-        known, epoch = client.fleet_versions(), client.epoch
+        known = client.fleet_versions()
     if as_json:
         return print_json(known)
-    print(f"The fleet's time is {mission_text(epoch, known.now_s)}.\n  Version 1 is the fleet file.")
+    print(f"Mission time is {known.now_s:.0f} s.\n  Version 1 is the fleet file.")
     for one in known.versions:
-        start = mission_text(epoch, one.from_s)
-        print(f"  Version {one.version} holds from {start}. New orbits: {one.satellites}, by {one.by}.")
+        print(
+            f"  Version {one.version} holds from {one.from_s:.15g} s. New orbits: {one.satellites}, by {one.by}."
+        )
         if one.joining:
             print(f"    Joining: {_some(one.joining)}")
         if one.leaving:
-            state = (
-                "Draining" if one.settled_s is None else f"Retired from {mission_text(epoch, one.settled_s)}"
-            )
+            state = "Draining" if one.settled_s is None else f"Retired from {one.settled_s:.15g} s"
             print(f"    {state}: {_some(one.leaving)}")
         if one.refitted:
             print(f"    Other hardware: {one.refitted}")
     for manoeuvre in known.manoeuvres:
-        print(_manoeuvre(manoeuvre, epoch))
+        print(_manoeuvre(manoeuvre))
 
 
-def _manoeuvre(one: Manoeuvre, epoch: datetime) -> str:
-    return f"  Satellite {one.satellite} changes its orbit at {mission_text(epoch, one.from_s)}."
+def _manoeuvre(one: Manoeuvre) -> str:
+    return f"  Satellite {one.satellite} changes its orbit at {one.from_s:.15g} s."
 
 
 def _some(names: tuple[str, ...]) -> str:

@@ -9,8 +9,7 @@ import typer
 from overfly.cli.address import FleetAddress
 from overfly.cli.options import AsJson
 from overfly.cli.output import printable, show
-from overfly.cli.times import mission_s_in
-from overfly.model.times import mission_text
+from overfly.cli.times import mission_s_in, mission_text
 from overfly.model.trail import MAX_PER_PAGE, TOPIC_OF, Action, TrailEntry, TrailQuery
 
 
@@ -41,7 +40,7 @@ def trail(
             limit=min(limit, MAX_PER_PAGE),
         )
         entries = list(islice(client.trail(query), limit))
-        lines = [f"{mission_text(client.epoch, entry.at_s)}  {_line(entry)}" for entry in entries]
+        lines = [f"{mission_text(entry.at_s, client)}  {_line(entry)}" for entry in entries]
     show(entries, "\n".join(lines) or "No entry matches.", as_json)
 
 

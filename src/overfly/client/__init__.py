@@ -18,7 +18,6 @@ from overfly.client.orders import OrderCalls
 from overfly.client.products import Files, files_for
 from overfly.client.removals import RemovalCalls
 from overfly.client.schedules import ScheduleCalls
-from overfly.client.upgrades import UpgradeCalls
 from overfly.model.batch import BatchAnswer
 from overfly.model.errors import Gone, InputError, NoAnswer, NotFound, OverflyError, Refused
 from overfly.model.listing import Query
@@ -50,7 +49,5 @@ __all__ = [
 ]
 
 
-class Client(
-    BatchCalls, OrderCalls, CatalogueCalls, RemovalCalls, OperatorCalls, ScheduleCalls, UpgradeCalls
-):
+class Client(BatchCalls, OrderCalls, CatalogueCalls, RemovalCalls, OperatorCalls, ScheduleCalls):
     """A connection to a fleet's control sites, which fails over between them."""

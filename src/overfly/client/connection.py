@@ -205,7 +205,6 @@ class Connection:
         pause_s = _FIRST_PAUSE_S
         while True:
             troubles: list[_Trouble] = []
-            unserved = None
             for _ in self._urls:
                 try_s = min(self._timeout_s, max(until_s - time.monotonic(), _LAST_TRY_S))
                 timeout = httpx.Timeout(try_s, read=read_s or try_s)
@@ -227,12 +226,6 @@ class Connection:
                     troubles.append(_Trouble(f"{self._urls[0]}: {str(error) or type(error).__name__}", error))
                 else:
                     code = response.status_code
-                    if code == 405 or (code == 404 and _complaint(response).reason == NO_SUCH_PAGE):
-                        unserved = (
-                            response  # Another site may have been upgraded to a release that has this call.
-                        )
-                        self._move_on()
-                        continue
                     if code < 500 and code not in _PASSING and not _is_question(response):
                         return _checked(response)
                     complaint = _complaint(response)
@@ -244,8 +237,6 @@ class Connection:
                         self._move_on()
                         break  # All sites share the leader's queue.
                 self._move_on()
-            if unserved is not None and all(trouble.error for trouble in troubles):
-                return _checked(unserved)
             if (now_s := time.monotonic()) + pause_s > give_up_s or now_s >= until_s:
                 _give_up(troubles)
             time.sleep(min(pause_s, until_s - now_s))

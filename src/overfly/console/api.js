@@ -1,13 +1,5 @@
 // Calls to the site that served the page.
 
-import { html } from "./dom.js";
-
-/** A site may first have to fetch the product from another over a limited line, and each try starts that again. */
-export const PRODUCT_WAIT_WALL_S = 3600;
-/** A large order's quote takes up to a minute. */
-const SEND_WAIT_WALL_S = 120;
-const TRIES = 10;
-
 export class Refusal extends Error {
   constructor(status, reason) {
     super(reason);
@@ -17,39 +9,18 @@ export class Refusal extends Error {
 
 export const sleep = (wallS) => new Promise((wake) => setTimeout(wake, 1000 * wallS));
 // A browser tidies the segments "." and ".." away, even if they are escaped. The API takes them after a DEL.
-export const segmentOf = (key) => `${/^\.\.?$/.test(key) ? "%7F" : ""}${encodeURIComponent(key)}`;
-export const jobPath = (key) => `jobs/${segmentOf(key)}`;
-export const authorization = () => ({ Authorization: `Bearer ${sessionStorage.token}` });
+export const jobPath = (key) => `jobs/${/^\.\.?$/.test(key) ? "%7F" : ""}${encodeURIComponent(key)}`;
 
-/** The call is given up after `limitWallS`, or sooner by `signal`. */
-export async function call(path, limitWallS = 10, signal = null, { method, body } = {}) {
-  const headers = { ...authorization(), ...(body && { "Content-Type": "application/json" }) };
-  const ends = [AbortSignal.timeout(1000 * limitWallS), signal].filter(Boolean);
-  const response = await fetch(`../v1/${path}`, { method, headers, body: JSON.stringify(body), signal: AbortSignal.any(ends) });
+/** The call is given up after `limitWallS`, or else by `signal`. */
+export async function call(path, limitWallS = 10, signal = AbortSignal.timeout(1000 * limitWallS)) {
+  const headers = { Authorization: `Bearer ${sessionStorage.token}` };
+  const response = await fetch(`../v1/${path}`, { headers, signal });
   if (response.ok) return response;
   const { reason } = await response.json().catch(() => ({ reason: response.statusText }));
   throw new Refusal(response.status, reason);
 }
 
-export const get = async (path, signal) => (await call(path, undefined, signal)).json();
-
-/** Makes a call that is safe to repeat, and repeats it while the site says to ask again. */
-export async function send(method, path, body, signal) {
-  for (let left = TRIES; ; await sleep(1)) {
-    try {
-      return await (await call(path, SEND_WAIT_WALL_S, signal, { method, body })).json();
-    } catch (error) {
-      if (error.status !== 503 || !--left) throw error;
-    }
-  }
-}
-
-export async function download(key) {
-  const product = await (await call(`${jobPath(key)}/product`, PRODUCT_WAIT_WALL_S)).blob();
-  const href = URL.createObjectURL(product);
-  html("a", { href, download: `${key}.${product.type === "image/tiff" ? "tif" : "geojson"}` }).click();
-  URL.revokeObjectURL(href);
-}
+export const get = async (path) => (await call(path)).json();
 
 /** Repeats the work while the tab is in view. A site that fails shows up as old data in the header. */
 export async function repeat(everyWallS, work) {

@@ -20,7 +20,6 @@ export class Jobs {
   #byKey = new Map();
   #cursor = null;
   #changed = false;
-  #following = null;
   /** Newest first. */
   all = [];
   /** Of the jobs that were delivered or failed, sorted. */
@@ -31,9 +30,8 @@ export class Jobs {
     return this.all.length >= MAX;
   }
 
-  /** Begins to follow the jobs, unless it has begun. */
   follow() {
-    this.#following ??= repeat(1, async () => {
+    repeat(1, async () => {
       this.#cursor ??= await this.#list();
       for await (const { id, data } of events(`changes?after=${this.#cursor}`)) {
         if (data) this.#take(JSON.parse(data));

@@ -15,7 +15,6 @@ import { drawLatencies } from "./latency-plot.js";
 const TARGET_MINUTES = 110;
 const STALE_WALL_S = 4;
 const FRAME_MS = 30;
-const MAP_PANELS = ["map", "order", "standing", "pictures", "new"];
 
 const fleet = await signIn();
 for (const [name, title] of Object.entries(fleet.titles)) titles.set(name, title);
@@ -25,9 +24,6 @@ const rosterOf = (some) => JSON.stringify([some.satellites.length, some.stations
 const seesAll = fleet.role !== "analyst";
 const [jobs, list, jobPage] = [new Jobs(), new JobList(), new JobPage(fleet)];
 const targetS = () => 60 * (Number($("#target").value) > 0 ? Number($("#target").value) : TARGET_MINUTES);
-/** An observer can neither order nor see products. */
-const hasMap = fleet.role !== "observer";
-let map = null;
 let pause = null;
 let orbits = { decayed: new Set(), unreached: [], doubts: [] };
 let overview = null;
@@ -47,15 +43,9 @@ async function signIn() {
 }
 
 function route() {
-  const [[name, key] = [seesAll ? "jobs" : "map", ""]] = new URLSearchParams(location.hash.slice(1));
-  const page = name === "job" ? "job" : hasMap && MAP_PANELS.includes(name) ? "map" : "home";
-  for (const main of document.querySelectorAll("main")) main.hidden = main.id !== page;
-  for (const link of $("#pages").children) link.ariaCurrent = (link.hash === "#map") === (page === "map");
-  if (page === "home") jobs.follow();
-  if (page === "map") map ??= import("./map/page.js").then(({ startMap }) => startMap(fleet, name));
-  map?.then((open) => open(name, key), ({ message }) =>
-    show($("#map"), [html("p", { class: "bad", role: "alert" }, `The map could not start. It needs WebGL. ${message}`)]));
-  jobPage.open(page === "job" ? key : null);
+  const key = new URLSearchParams(location.hash.slice(1)).get("job");
+  [$("#home").hidden, $("#job").hidden] = [key !== null, key === null];
+  jobPage.open(key);
   jobPage.refresh(targetS()).catch(console.warn);
   drawJobs();
 }
@@ -153,8 +143,6 @@ clock.epochMs = Date.parse(fleet.epoch);
 clock.set(fleet.clock);
 $("#sign-in").hidden = true;
 $("#fleet").textContent = `${fleet.name} · ${inService(fleet.satellites)} satellites · ${inService(fleet.stations.map(({ name }) => name))} stations`;
-$("#pages").hidden = !hasMap;
-$("#pages").lastElementChild.textContent = seesAll ? "Fleet" : "Jobs";
 $("#home").classList.toggle("analyst", !seesAll);
 $("#target").value = localStorage.targetMinutes ?? TARGET_MINUTES;
 $("#target").oninput = () => {
@@ -163,6 +151,7 @@ $("#target").oninput = () => {
 };
 onhashchange = route;
 route();
+jobs.follow();
 if (seesAll) watchFleet();
 setInterval(drawHeader, 200);
 // Nodes are numbered by the roster, so the page begins again when one has joined or retired.

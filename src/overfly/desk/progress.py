@@ -14,7 +14,6 @@ from datetime import datetime, timedelta
 from msgspec.structs import replace
 
 from overfly.model.job import UNDER_WAY, ErrorBody, JobRecord
-from overfly.model.times import date_text
 from overfly.orders.order import Order, OrderStatus, Part, StandingOrder
 from overfly.orders.parts import Cut
 from overfly.orders.recipes import Terms
@@ -122,7 +121,9 @@ def without_unwanted(order: Order, now: datetime) -> Order:
         if order.status == "cancelling":
             return replace(part, status="cancelled", reason="its order was cancelled")
         why = part.reason or "the order desk or ground control was too busy, or out of service"
-        return replace(part, status="failed", reason=f"not admitted by {date_text(order.waits_until)}: {why}")
+        return replace(
+            part, status="failed", reason=f"not admitted by {order.waits_until:%Y-%m-%d %H:%M %Z}: {why}"
+        )
 
     if order.status != "cancelling" and now < order.waits_until:
         return order

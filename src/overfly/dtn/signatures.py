@@ -79,15 +79,9 @@ class Signer:
         self._seen: set[bytes] = set()
         self._expiries: list[tuple[float, bytes]] = []
         self._duplicates = 0
-        self._body = b""
         self._counted_s = -math.inf
         self.sent_s = -math.inf
         """When the last bundle that was accepted was sent, by its sender's clock. If it is unsigned, when it came."""
-
-    @property
-    def format(self) -> int:
-        """The format in which the last bundle that was accepted is written."""
-        return codec.stamp_of(self._body).format
 
     def sign(self, satellite: str, message: Telecommand | Telemetry) -> bytes:
         """Return the signed body of a control bundle to or from that satellite."""
@@ -110,7 +104,7 @@ class Signer:
     def _read(self, data: bytes, decode: Callable[[bytes], _Message]) -> _Message | None:
         try:
             if (key := self._host.signing_key) is None:
-                self.sent_s, self._body = self._host.now(), data
+                self.sent_s = self._host.now()
                 return decode(data)
             if (signed := self._verify(key, data)) is None:
                 return None
@@ -122,7 +116,7 @@ class Signer:
             self._host.reject("control_bundle", "a relay", str(error))
             return None
         self._host.witness.hear(signed.satellite, signed.marks)
-        self.sent_s, self._body = signed.sent_s, signed.body
+        self.sent_s = signed.sent_s
         return message
 
     def _verify(self, key: bytes, data: bytes) -> Signed | None:

@@ -56,7 +56,7 @@ class SiteCore(StationCore):
         self._reaper = Reaper(host, self.archive, self.products.discard)
         self.products.is_removed = self._reaper.is_removed
         self.products.uploads = Uploads(host.objects, host.disk) if host.objects else None
-        self.uploader = Uploader(host, self.membership, self.products, self.registry)
+        self.uploader = Uploader(host, self.products, self.registry)
         self.expiry = ExpiryService(self._removals)
         self.service = JobService(
             host, fleet, self.membership, self.calls, self.products, self.registry, catalogue, self._removals
@@ -196,12 +196,7 @@ class SiteCore(StationCore):
     def heartbeat(self) -> msg.Heartbeat:
         if (now_s := self.host.now()) >= self._measured_s + SILENT_WALL_S * self.host.speed:
             self._spare_bytes, self._measured_s = self.host.room().spare_bytes, now_s
-        beat = replace(
-            super().heartbeat(),
-            reach=self.membership.reach,
-            level=int(self.membership.level),
-            spare_bytes=self._spare_bytes,
-        )
+        beat = replace(super().heartbeat(), reach=self.membership.reach, spare_bytes=self._spare_bytes)
         if self.leader is None:
             return replace(
                 beat, claim=self._election.recovering_term, heard_claim=self._election.heard_claim()

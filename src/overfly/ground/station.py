@@ -10,7 +10,7 @@ from overfly.contacts.plan import ContactPlan
 from overfly.dtn.agent import Agent
 from overfly.dtn.index import Held
 from overfly.ground.network import messages as msg
-from overfly.ground.network.border import check_release, vetted
+from overfly.ground.network.border import vetted
 from overfly.ground.network.calls import Calls
 from overfly.ground.network.membership import Membership, Places
 from overfly.ground.network.outbox import Outbox
@@ -50,7 +50,6 @@ class StationCore(Agent):
     def __init__(self, host: StationHost, fleet: Fleet, contacts: ContactPlan) -> None:
         super().__init__(host, fleet, contacts)
         self.membership = Membership(host, fleet)
-        self.membership.level = host.hosting.first_level
         self.calls = Calls(host, self.membership, self.tell)
         self.products = ProductStore(
             host, fleet, self.store, self.membership, self.calls, self.report_damage, self._report_holdings
@@ -94,8 +93,6 @@ class StationCore(Agent):
         """Decode a message from the station `sender`. Return None if it is rejected, unknown or unawaited."""
         try:
             message = vetted(self.fleet, sender, encoded, self.host.now())
-            if isinstance(message, msg.Heartbeat):
-                self._compare_releases(message, codec.stamp_of(encoded).format)
         except codec.UnknownKind as unknown:
             if reply := msg.declined(unknown):
                 self.tell(sender, reply)
@@ -106,12 +103,6 @@ class StationCore(Agent):
         if isinstance(message, msg.Heartbeat):
             self._compare_clocks(message)
         return message if sender not in self.membership.ahead and self.awaits(sender, message) else None
-
-    def _compare_releases(self, beat: msg.Heartbeat, release: int) -> None:
-        self.membership.releases[beat.station] = release
-        if beat.station in self.fleet.sites:
-            self.membership.raise_level(beat.level)
-        check_release(release, self.membership.level)
 
     def _compare_clocks(self, beat: msg.Heartbeat) -> None:
         """Shut a station out while its clock is ahead. The times that it tells would hide all earlier ones."""
@@ -261,8 +252,7 @@ class StationCore(Agent):
     def _forward(self, pieces: list[Held], also: tuple[str, ...] = (), *, is_new: bool = False) -> None:
         """Send pieces to their job's two product sites, and `also` to those."""
         for output, run in groupby(pieces, lambda held: held.piece.output):
-            sites = self.membership.product_sites(output.job, leader=self.membership.leader)
-            chosen = dict.fromkeys((*sites[:2], *also))
+            chosen = dict.fromkeys((*self.membership.product_sites(output.job)[:2], *also))
             self._transfer.send(list(run), [site for site in chosen if site != self.host.name], is_new=is_new)
 
     def send_product(self, request: msg.Fetch) -> None:

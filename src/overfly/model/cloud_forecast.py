@@ -4,13 +4,11 @@ import math
 import zlib
 from datetime import datetime
 from itertools import pairwise
-from typing import Annotated
 
-from msgspec import Meta, Struct
+from msgspec import Struct
 
 from overfly.model.codec import Extensible
 from overfly.model.errors import InputError
-from overfly.model.fields import Latitude, Longitude
 
 GRIB = "application/x-grib"
 MOST_VALUES = 1_300_000
@@ -18,9 +16,6 @@ MOST_VALUES = 1_300_000
 STEP_PERCENT = 10
 MOST_TIMES = 200
 NO_VALUE = 255
-MOST_LOOKS = 1000
-
-_MissionTime = Annotated[float, Meta(ge=0, le=1e10)]
 
 
 class Grid(Extensible, frozen=True):
@@ -68,12 +63,6 @@ class GivenForecast(Extensible, frozen=True):
     at_s: float
     by: str
     forecast: CloudForecast
-
-
-class CloudQuestion(Struct, frozen=True, forbid_unknown_fields=True):
-    looks: Annotated[tuple[tuple[Latitude, Longitude, _MissionTime], ...], Meta(max_length=MOST_LOOKS)]
-    percent: Annotated[float, Meta(ge=0, le=100)]
-    """A look is cloudy if cloud covers more than this."""
 
 
 class ForecastStatus(Struct, frozen=True):

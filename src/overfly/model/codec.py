@@ -35,7 +35,7 @@ from msgspec import Raw, Struct, ValidationError, msgpack
 
 from overfly.model.identity import Era
 
-FORMAT = 4
+FORMAT = 3
 """The number of the format that this release writes. Each release that adds to the format raises it by one."""
 _FIRST_STAMPED_FORMAT = 3
 

@@ -549,11 +549,6 @@ class Fleet(Struct, frozen=True, dict=True):
         """The title of each satellite that has one, by name."""
         return {satellite.name: satellite.title for satellite in self.satellites if satellite.title}
 
-    def name_of(self, node: str) -> str:
-        """Return the name of the only satellite with the title `node`, or else `node` itself."""
-        named = [] if node in self.index else [name for name, title in self.titles.items() if title == node]
-        return named[0] if len(named) == 1 else node
-
     def without_batteries(self) -> "Fleet":
         return replace(self, power=None)
 

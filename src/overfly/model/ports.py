@@ -19,7 +19,6 @@ from overfly.model.errors import OverflyError
 from overfly.model.fleet import OpCost
 from overfly.model.future import Future
 from overfly.model.plan import Output, PlanRequest, Proposal, Reservations
-from overfly.model.releases import Hosting
 from overfly.model.timeouts import TURN_WALL_S
 
 
@@ -498,9 +497,6 @@ class SatelliteHost(WorkerHost, Protocol):
 
 
 class StationHost(WorkerHost, Protocol):
-    @property
-    def hosting(self) -> Hosting: ...
-
     def tell(self, station: str, message: bytes) -> None:
         """Send a message to any station, even this one. It may be lost, but the call never blocks.
 

@@ -3,7 +3,7 @@
 import csv
 import io
 from collections.abc import Iterable
-from datetime import datetime
+from datetime import UTC, datetime, timedelta
 from typing import Literal
 
 import msgspec
@@ -54,6 +54,10 @@ class DeniedPass(Table, frozen=True):
     start: ZonedTime
     end: ZonedTime
     satellite: Text | None = None
+
+
+def date_at(epoch: datetime, time_s: float) -> datetime:
+    return epoch.astimezone(UTC) + timedelta(seconds=time_s)
 
 
 def as_csv(activities: Iterable[Activity], *, has_header: bool = True) -> str:

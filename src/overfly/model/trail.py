@@ -42,7 +42,6 @@ Action = Literal[
     "forecast_given",
     "passes_denied",
     "denial_withdrawn",
-    "level_raised",
 ]
 TOPIC_OF: dict[str, Topic] = {
     "token_added": "tokens",
@@ -63,7 +62,6 @@ TOPIC_OF: dict[str, Topic] = {
     "forecast_given": "settings",
     "passes_denied": "settings",
     "denial_withdrawn": "settings",
-    "level_raised": "settings",
 }
 KEPT = 10_000
 MAX_SUBJECT = 200

@@ -20,7 +20,6 @@ from overfly.model.element_file import read_epoch
 from overfly.model.errors import InputError
 from overfly.model.fields import shown
 from overfly.model.fleet import Elements, Fleet
-from overfly.model.times import mission_text
 from overfly.orbits.earth import days_since_j2000, earth_fixed
 from overfly.orbits.ephemeris import Propagator
 from overfly.orbits.kernel import Floats
@@ -94,7 +93,7 @@ class _Arc:
         if len(rows) < _FEWEST_SAMPLES or (is_last and np.ptp(times_s[rows]) < _SHORTEST_S):
             raise InputError(
                 f"{self._where}: satellite {name} needs an hour of states, and at least {_FEWEST_SAMPLES}, in the day "
-                f"from {mission_text(self._fleet.epoch, from_s)}; give a later ephemeris"
+                f"from {from_s:.0f} s; give a later ephemeris"
             )
         teme = _in_teme(self._segment, [self._times[row] for row in rows], self._states[rows], self._where)
         return _fit(self._fleet, name, self._times[rows[0]], times_s[rows], teme, self._where)

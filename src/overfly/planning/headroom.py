@@ -6,7 +6,6 @@ spread that is observed in steps and links.
 A routine job must also leave headroom, so that under overload it is refused while an urgent job or a repair still fits.
 The headroom is a longer margin when the processors are heavily reserved or urgent jobs queue for the cameras, and a
 share of each satellite's storage. The longer margin also gives routine jobs the slack to make way for urgent ones.
-The storage must also be left by a routine job that is planned again while it waits, or only for a sooner delivery.
 
 Crosslink time is kept for repairs in another way. The longer the crosslinks' backlog, the less of their time a new plan
 may take. So the jobs that would load them most are refused first, and the backlog stays short of a jam.
@@ -43,11 +42,9 @@ class Admission:
         self._spread_share = min(policy.spread_margin * request.performance.spread, policy.busy_margin_share)
         self.headroom = 0
         """How much of each satellite's storage the plan must leave free, in parts of `FULL`."""
-        is_on, is_repair = request.now_s >= policy.starts_s, request.progress and request.aim != "improve"
-        if is_on and not (is_repair or self._is_urgent):
-            self.headroom = max(0, min(int(policy.storage_share * FULL), (FULL - 2 * largest_parts) // 2))
-        is_controlled = is_on and request.progress is None and not request.revision
+        is_controlled = request.progress is None and not request.revision and request.now_s >= policy.starts_s
         if is_controlled and not self._is_urgent:
+            self.headroom = max(0, min(int(policy.storage_share * FULL), (FULL - 2 * largest_parts) // 2))
             from_s, (busy, saturated) = max(request.now_s, request.start_s), policy.processor_loads
             pressure = (ledger.processor_load(from_s, from_s + 3600) - busy) / (saturated - busy)
             captures = (step for step in request.job.steps if step.op == CAPTURE)

@@ -2,10 +2,8 @@
 
 1. Captures with a limit on cloud get the quick tier over their clearest looks, and then over more and more of them.
 2. The quick tier searches the next hours from the job's place in the cameras' queue, over all looks. If a job that
-   gives way there has no plan, it takes the head of the queue. If that has none either, the captures alone are tried
-   out, and the quick tier runs again from where they really fit.
-3. The thorough tiers search wider and wider. None runs if the queue alone makes the job late, or if the job has a plan
-   that works, and the queue is long or the stores are full.
+   gives way there has no plan, it takes the head of the queue.
+3. The thorough tiers search wider and wider. None runs if the queue alone makes the job late.
 
 Until some plan has been found, the tiers do not depend on the deadline. So if a job is refused and resubmitted with the
 longer deadline that the refusal suggests, the same plan can be found again. After a late plan, the search looks no
@@ -39,7 +37,7 @@ from overfly.planning.problem.horizon import beyond_horizon
 from overfly.planning.problem.job_graph import Work
 from overfly.planning.problem.problem import Problem
 from overfly.planning.problem.residual import ResidualPlan
-from overfly.planning.tier import SHORT_QUEUE_S, STORAGE, Tier, Times, first_span_s
+from overfly.planning.tier import Tier, Times, first_span_s
 from overfly.resources.timelines import NEVER
 from overfly.weather.forecast import Forecast
 
@@ -91,7 +89,7 @@ class Search:
         largest_parts = problem.parts(problem.smallest_store, graph.largest_need()[1])
         admission = Admission(request, problem.ledger, problem.policy.admission, largest_parts)
         probe = Tier(problem, 0, times, admission.headroom)
-        queues = [Queue(probe, scene, work.steps) for scene in scenes]
+        queues = (Queue(probe, scene, work.steps) for scene in scenes)
         places = [queue.join(admission.deliver_by_s, gives_way=gives_way) for queue in queues]
         head_s = max((place.head_s for place in places), default=0)
         if any(place.has_reserve for place in places if place.head_s == NEVER):
@@ -108,14 +106,7 @@ class Search:
         for number in range(tiers := min(tiers, len(problem.policy.search.horizons_s))):
             tier = Tier(problem, number, times, admission.headroom)
             plan = self._run(tier, work, scenes, residual)
-            may_retry, tried_s = not plan and number == 0 < tiers - 1, 0
-            if may_retry and not has_given_way:
-                tried_s = _tried_head_s(tier, work, residual, queues)
-            if tier.head_s + SHORT_QUEUE_S < tried_s < NEVER:
-                times = times.queued_until(tried_s + SHORT_QUEUE_S)
-                tier = Tier(problem, number, times, admission.headroom)
-                plan = self._run(tier, work, scenes, residual)
-            if may_retry and not plan and tier.gathered_s > tier.head_s + tier.horizon_s:
+            if not plan and number == 0 < tiers - 1 and tier.gathered_s > tier.head_s + tier.horizon_s:
                 # The processors have a longer queue than the cameras, and no wider search would shorten that either.
                 tier = Tier(problem, number, times.queued_until(tier.gathered_s), admission.headroom)
                 plan = self._run(tier, work, scenes, residual)
@@ -125,10 +116,6 @@ class Search:
                 return self._in_tiers(problem, residual, work, scenes, tiers, gives_way=False)
             if tier.gather_by_s < tier.limit_s:
                 return Refusal(Obstacle.NOTHING_SOONER)
-            is_full = tried_s > times.covered_s + tier.horizon_s
-            is_full |= request.revision > 0 and int(tier.shortages.argmax()) == STORAGE
-            if not plan and request.aim != "deliver" and is_full:
-                break
             if plan:
                 late.append((plan, tier))
                 times = times._replace(last_s=min(last_s, int(request.due_s) + _ESTIMATE_ERROR_S))
@@ -172,16 +159,6 @@ def _times(problem: Problem, work: Work, windows_s: Collection[int]) -> Times:
     covered_s = max(windows_s, default=uplink_s)
     from_s = uplink_s if problem.is_repair else min(windows_s)
     return Times(from_s, covered_s, max(covered_s, 0, *held_s), problem.last_s)
-
-
-def _tried_head_s(tier: Tier, work: Work, residual: ResidualPlan | None, queues: list[Queue]) -> int:
-    with tier.problem.ledger.trial():
-        draft, until_s = Draft(tier, work, residual), min(tier.head_s + tier.horizon_s, tier.limit_s)
-
-        def take(step: str, satellite: int, from_s: int, by_s: int) -> int:
-            return draft.placed[step].end_s if draft.capture(step, satellite, from_s, by_s) else NEVER
-
-        return max((queue.tried_head_s(take, until_s) for queue in queues), default=0)
 
 
 def _least_s(problem: Problem, work: Work) -> float:

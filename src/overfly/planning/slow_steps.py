@@ -25,8 +25,6 @@ _SEARCHES = 6
 _CUT_COSTS_S = 3 * 3600
 """What a cut may cost: an orbit until ground control hears of it, and another until the next slot."""
 _NO_DELAY_S = 60
-_LEAST_IDLE_S = 900
-"""A product that is down this soon after its last step has no idle time that is worth the searches."""
 
 
 def with_longer_slots(fleet: Fleet, request: PlanRequest) -> PlanRequest:
@@ -46,8 +44,6 @@ def with_idle_time_booked(
     slowness = max(cut_s.get(step, 0) / max(takes_s, 1) for step, takes_s in declared_s.items())
     slowness = min(slowness, policy.slowest_guess)
     is_late, is_last_chance = plan.delivery_s > deadline_s, plan.delivery_s + _CUT_COSTS_S > request.due_s
-    if not is_late and plan.delivery_s < max(task.end_s for task in plan.tasks) + _LEAST_IDLE_S:
-        return plan
     low, high = 1.0, float(_WIDEST_MARGIN)
     margin = high
     for _ in range(_SEARCHES):

@@ -2,7 +2,6 @@
 
 from collections import defaultdict
 from collections.abc import Iterable
-from datetime import datetime
 from typing import Literal
 
 from msgspec import Struct
@@ -80,8 +79,6 @@ class Explanation(Struct, frozen=True):
     """The number of the attempts in the job's first plan, from which the text counts."""
     removed: str | None = None
     """As in `JobRecord`."""
-    epoch: datetime | None = None
-    """The date from which the times count."""
 
 
 def merged(routes: Iterable[Route]) -> tuple[Route, ...]:

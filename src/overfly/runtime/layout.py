@@ -15,7 +15,6 @@ from overfly.model.almanac import FleetVersion
 from overfly.model.codec import Extensible
 from overfly.model.errors import InputError, OverflyError
 from overfly.model.fleet import Fleet
-from overfly.model.releases import Hosting
 from overfly.model.variation import EXACT, Variation
 from overfly.runs.events import EventLog
 from overfly.runtime.etcd.address import MemberAddress
@@ -165,9 +164,6 @@ class Deployment(Struct, frozen=True):
     """The versions that the world of a run follows, whatever its nodes hear. They are for the radio and the camera."""
     planning_name: str | None = None
     """The name in this host's certificate, if it has no nodes and only plans."""
-    hosting: Hosting = Hosting()
-    host_folder: Path | None = None
-    """The data folder of a cluster's host."""
 
     def __post_init__(self) -> None:
         for node, host in () if self.tls else self.layout.hosts.items():

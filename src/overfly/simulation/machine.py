@@ -26,7 +26,6 @@ from overfly.model.ports import (
     Room,
     ShardProcesses,
 )
-from overfly.model.releases import Hosting
 from overfly.model.timeouts import BEAT_WALL_S, ROUND_WALL_S
 from overfly.runs.overruns import OverrunReports, log_overrun, tolerance_s
 from overfly.simulation.costs import Costs
@@ -81,7 +80,6 @@ class Machine:
     signing_key: bytes | None = None
     sealing_key = b""
     is_in_cluster = False
-    hosting = Hosting()
     witness = _NoWitness()
     seals = _NoSeals()
 

@@ -100,9 +100,7 @@ def _parse_fault(raw: dict[str, object], place: str, fleet: Fleet) -> Fault:
     isolate, rollback = raw.get("kind") == "isolate", raw.get("kind") == "rollback"
     unused: dict[str, object] = {"node" if isolate else "nodes": None} | ({} if rollback else {"age_s": None})
     # A satellite may be named by its catalogue number, so accept a JSON number as well as a string.
-    fault = convert(
-        raw | ({"node": fleet.name_of(str(raw["node"]))} if "node" in raw else {}) | unused, Fault, place
-    )
+    fault = convert(raw | ({"node": str(raw["node"])} if "node" in raw else {}) | unused, Fault, place)
     if fault.kind in STRIKES and fault.for_s is not None:
         raise InputError(f"{place}: a {fault.kind} strikes once and has no `for_s`; remove it")
     if rollback and fault.age_s is None:

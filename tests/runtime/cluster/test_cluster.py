@@ -16,7 +16,6 @@ from msgspec.structs import replace
 from overfly.contacts.plan import ContactPlan
 from overfly.model.errors import InputError, Refused
 from overfly.model.fleet_file import load_fleet
-from overfly.model.releases import THIS_RELEASE
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.cluster import credentials
 from overfly.runtime.cluster import host as hosting
@@ -357,9 +356,7 @@ def test_a_restored_cluster_whose_bundles_were_lost_keeps_its_folders_by_doing_a
     for folder, its in ("before", bundle), ("data", restored):
         (tmp_path / folder).mkdir()
         hosting.prepare_restored_host(tmp_path / folder, its, 0)
-    credentials.create(
-        anew := tmp_path / "anew", SMALL, replace(bundle.cluster, speed=60, first_level=THIS_RELEASE)
-    )
+    credentials.create(anew := tmp_path / "anew", SMALL, replace(bundle.cluster, speed=60))
     with pytest.raises(InputError, match="keep the folder") as refusal:
         start_up_to_its_nodes(anew, tmp_path / "data")
     file = anew / "cluster.toml"

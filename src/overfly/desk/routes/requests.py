@@ -14,17 +14,15 @@ from overfly.api.access import holder_of
 from overfly.api.replies import key_in
 from overfly.api.waiting import waiting_for
 from overfly.desk.desk import Desk
-from overfly.desk.progress import holds_up_all
 from overfly.model.decoding import decode_json
 from overfly.model.errors import InputError, NotFound, Refused, Unavailable
 from overfly.model.fields import is_name, suggestion
 from overfly.model.future import spawn
 from overfly.model.job import ErrorBody
 from overfly.model.principal import Principal
-from overfly.orders.finest import FinestSearch
 from overfly.orders.order import Order, OrderRequest, StandingOrder
 from overfly.orders.parts import Cut
-from overfly.orders.recipes import TILE_MB, Terms, at_resolution, job_over
+from overfly.orders.recipes import Terms, at_resolution, job_over
 
 MAX_KEY_CHARS = 200
 MAX_EARLIER = 500
@@ -97,23 +95,6 @@ async def cuts_of(desk: Desk, asked: OrderRequest, terms: Terms, who: Principal)
 
 async def check_terms(desk: Desk, recipe: str, terms: Terms, cuts: list[Cut], who: Principal) -> None:
     """Raise `InputError` if ground control finds the order's jobs invalid. A dry run of one tile shows that."""
-    await _check_resolution(desk, recipe, terms, cuts, who)
     answer = await desk.ground.quote(job_over(cuts[0].tiles[:1], recipe, terms), who)
     if isinstance(answer, ErrorBody) and not answer.refused:
         raise InputError(answer.reason)
-
-
-async def _check_resolution(desk: Desk, recipe: str, terms: Terms, cuts: list[Cut], who: Principal) -> None:
-    """Raise `Refused` if the order's largest part fits only at a coarser resolution, and name the finest."""
-
-    async def refusal_at(terms: Terms) -> ErrorBody | None:
-        answer = await desk.ground.quote(job_over(largest.tiles, recipe, terms), who)
-        return answer if isinstance(answer, ErrorBody) else None
-
-    largest = max(cuts, key=lambda cut: cut.area_km2)
-    if terms.tile_mb > TILE_MB and (refusal := await refusal_at(terms)) and not holds_up_all(refusal):
-        for coarser in (search := FinestSearch(recipe, terms, desk.ground.fleet.resolution_m)):
-            if not await refusal_at(coarser):
-                search.fits()
-        if search.advice:
-            raise Refused(refusal.reason + search.advice, refusal.earliest_deadline_s)

@@ -26,7 +26,6 @@ from overfly.model.messages import ON_TIME_S
 from overfly.model.performance import Performance
 from overfly.model.plan import Plan
 from overfly.model.ports import NamedClock
-from overfly.model.releases import THIS_RELEASE
 from overfly.model.timeouts import BEAT_WALL_S, SILENT_WALL_S
 from overfly.resources.timelines import BIN_S
 
@@ -37,8 +36,6 @@ class FleetState:
     ) -> None:
         self._host = host
         self.term_number = 0
-        self.level = THIS_RELEASE
-        """The fleet's level, which is the same all through a term: see `model/releases.py`."""
         self.fleet, self.contacts, self.membership, self.term = fleet, contacts, membership, term
         self.detector = FailureDetector(fleet.policy.detection, {})
         self.orbits = OrbitReview(fleet, contacts)

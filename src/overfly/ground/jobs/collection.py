@@ -146,7 +146,7 @@ class Collection:
         one at a time, since the cause may be overload.
         """
         state = self._state
-        preferred = state.membership.product_sites(self._key, plan.sites, state.site)
+        preferred = state.membership.product_sites(self._key, plan.sites)
         sites = tuple(sorted(preferred, key=lambda site: site in self._unable)[:2])
         if self.phase is Phase.GAINING or (_has_first_slots(plan) and state.now_s <= plan.delivery_s):
             attempts = {output for output, _ in self._holders.product_pieces()}

@@ -16,7 +16,6 @@ from overfly.ground.jobs.actions import Action, SendToStation
 from overfly.ground.network.messages import Resend, StationReport
 from overfly.model.job import Delivery
 from overfly.model.messages import SKEW_S
-from overfly.model.releases import Feature
 from overfly.model.timeouts import BEAT_WALL_S, ROUND_WALL_S
 
 MAX_HURRIES = 2
@@ -53,7 +52,7 @@ class Confirmations:
         """Return what two sites that run on have ever confirmed, if fresh confirmations are not to be had."""
         state = self._state
         is_slow = state.is_behind or (is_round_over and self._round_s > -math.inf)
-        if not (is_slow and state.level.allows(Feature.STANDING_CONFIRMATIONS)):
+        if not is_slow:
             return None
         reports = [r for r in self._reports.values() if state.has_run_since(r.station, r.at_s)]
         if (delivery := self._confirmed_by(reports)) is None:
@@ -96,21 +95,14 @@ class Confirmations:
         return (report for report in self._reports.values() if report.at_s >= time_s)
 
     def _confirmed_by(self, reports: Iterable[StationReport]) -> Delivery | None:
-        """Return the `Delivery` of a product that two sites have whole according to `reports`, or else None."""
+        """Return the `Delivery` of a product that two sites have whole according to `reports`, or else None.
+
+        It names those that hold data under their own names, since it took line time to bring it there.
+        """
         confirmed = [(r.station, a.whole) for r in reports for a in r.arrivals if a.whole]
         for _, delivery in confirmed:
             if len(sites := [site for site, other in confirmed if other == delivery]) >= 2:
-                return replace(delivery, sites=self._to_name(sites))
+                return replace(
+                    delivery, sites=tuple(s for s in sites if s in self._state.fleet.working_stations)
+                )
         return None
-
-    def _to_name(self, sites: list[str]) -> tuple[str, ...]:
-        """Return those of a product's `sites` at which it is to stay, whatever its key says.
-
-        Either it took line time to bring it there, or it has kept off the leader's site, which must not fetch it.
-        """
-        state = self._state
-        if state.fleet.working_stations:
-            return tuple(site for site in sites if site in state.fleet.working_stations)
-        by_key = state.membership.product_sites(self._key)
-        has_kept_off = state.site in by_key[:2] and state.site not in sites
-        return tuple(site for site in by_key if site in sites) if has_kept_off else ()

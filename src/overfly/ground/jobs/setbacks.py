@@ -20,7 +20,6 @@ from overfly.ground.workers import shards_wanted
 from overfly.model.job import JobRecord
 from overfly.model.messages import SKEW_S
 from overfly.model.plan import Output
-from overfly.model.times import mission_text
 
 SLIP_S = 40
 """A delay up to this long is not logged, since it fits in the margin that every first plan keeps before its deadline.
@@ -55,8 +54,7 @@ class Setbacks:
             self._actions.append(LogFailure(kind, sorted(about), fields))
             self._state.notes.blame(about)
             nodes = ", ".join(sorted(about)) or "no known node"
-            now = mission_text(self._state.fleet.epoch, self._state.now_s)
-            self.latest = f"{kind} about {nodes}, logged by {self._state.site} at {now}"
+            self.latest = f"{kind} about {nodes}, logged by {self._state.site} at {self._state.now_s:.0f} s"
 
     def causes(self, estimate: JobEstimate, live: LiveJob, short: Collection[Output] = ()) -> set[str]:
         """Return the nodes to blame for the plan's breaks, for missed contacts, and for outputs `short` of a copy."""
@@ -124,10 +122,7 @@ class Setbacks:
         if now_s > (late_s if self._down_since_s > planned_s else planned_s) + max(
             SLIP_S, state.wall(SLIP_WALL_S)
         ):
-            sites = (
-                *live.plan.sites,
-                *state.membership.product_sites(self._key, live.plan.sites, state.site)[:2],
-            )
+            sites = *live.plan.sites, *state.membership.product_sites(self._key, live.plan.sites)[:2]
             stations = frozenset((*self._telemetry.holders.stations, *sites, *state.sites))
             self.log("delivery_held_up", stations | state.troubled_since(stations, planned_s), live)
         return len(self._logged) > entries

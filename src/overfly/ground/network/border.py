@@ -15,7 +15,6 @@ from overfly.model.decoding import UNDECODABLE
 from overfly.model.fields import is_name
 from overfly.model.fleet import Fleet
 from overfly.model.messages import Holding
-from overfly.model.releases import Release, release_text
 from overfly.model.vetting import Implausible, require
 
 _FROM_ANY_STATION = (
@@ -35,14 +34,6 @@ _FROM_ANY_STATION = (
     msg.LineSignal,
     msg.Reply,
 )
-
-
-def check_release(release: int, level: Release) -> None:
-    """Raise `Implausible` if a node's release is older than the fleet's level. The node then counts as silent."""
-    if release < level:
-        raise Implausible(
-            f"it runs release {release_text(release)}; upgrade its host to {release_text(level)}"
-        )
 
 
 def vetted(fleet: Fleet, sender: str, encoded: bytes, now_s: float) -> msg.Message:

@@ -27,7 +27,6 @@ from overfly.ground.network.stand_in import StandIn
 from overfly.ground.network.stations import StationNews, Unread
 from overfly.model.fleet import Fleet
 from overfly.model.ports import Host, Seat
-from overfly.model.releases import THIS_RELEASE, Release
 from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, LEADER_WALL_S, PATIENCE_WALL_S, SILENT_WALL_S
 
 FIRST_BEAT_WALL_S = CALL_WALL_S + SILENT_WALL_S
@@ -53,10 +52,6 @@ class Membership:
         self._boot_s: dict[str, float] = {}
         self.copies = fleet.settings.product_copies
         """How many sites keep each product."""
-        self.level = THIS_RELEASE
-        """The fleet's level, as far as it is known here: see `model/releases.py`."""
-        self.releases: dict[str, int] = {}
-        """The release of each station's latest heartbeat."""
         self._behind: set[str] = set()
         self._spare_bytes: dict[str, float] = {}
         self._cannot_keep: dict[str, tuple[str, ...] | str] = {}
@@ -220,10 +215,6 @@ class Membership:
     def hears(self, station: str) -> bool:
         return self._is_recent(self._heard_s.get(station, -math.inf))
 
-    def raise_level(self, level: int) -> None:
-        if level > self.level:
-            self.level = Release.up_to(level)
-
     def was_busy(self, station: str, at_s: float) -> bool:
         """Return whether `station` was alive at about that time, but too busy to answer."""
         near_s = 2 * BEAT_WALL_S * self._host.speed
@@ -279,22 +270,23 @@ class Membership:
         """Return the product sites that are up, and when each started."""
         return {site: self._boot_s[site] for site in self._sites if self.hears(site)}
 
-    def product_sites(self, job: str, chosen: Sequence[str] = (), leader: str | None = None) -> list[str]:
+    def product_sites(self, job: str, chosen: Sequence[str] = ()) -> list[str]:
         """Return the product sites that are up, in order of preference for `job`.
 
         The first `copies` should hold its product. The sites that its plan has `chosen` for that come first, and those
-        that cannot keep it last. A product that has yet to be delivered keeps off the `leader`.
+        that cannot keep it last.
         """
-        return product_sites_in_order(
-            job, self.live_product_sites(), self._sites, chosen, self._cannot_keep, leader
-        )
+        return self._in_order(job, self.live_product_sites(), chosen)
 
     def usual_sites(self, job: str, chosen: Sequence[str] = ()) -> list[str]:
         """Return the sites at which the product of `job` belongs while all are up."""
-        return product_sites_in_order(job, self._sites, self._sites, chosen, self._cannot_keep)[: self.copies]
+        return self._in_order(job, self._sites, chosen)[: self.copies]
 
     def places(self) -> Places:
         return Places(self.live_product_sites(), dict(self._cannot_keep), self.woke_s)
+
+    def _in_order(self, job: str, sites: Iterable[str], chosen: Sequence[str]) -> list[str]:
+        return product_sites_in_order(job, sites, self._sites, chosen, self._cannot_keep)
 
     def news(self) -> StationNews:
         """Return what the shards need to know of the stations."""
@@ -346,24 +338,16 @@ def product_sites_in_order(
     sites: Sequence[str],
     chosen: Sequence[str] = (),
     cannot_keep: Mapping[str, tuple[str, ...] | str] = {},
-    leader: str | None = None,
 ) -> list[str]:
     """Order the product sites for one job, by rendezvous hashing (Thaler and Ravishankar, 1998) after those `chosen`.
 
     The first control site comes after the other control sites. It is usually the leader, which should be spared a disk
-    sync for every piece. A `leader` that is named comes later still, and the sites that `cannot_keep` the job's
-    product come last of all.
+    sync for every piece. The sites that `cannot_keep` the job's product come last of all.
     """
     unable = {site for site, jobs in cannot_keep.items() if jobs == "any" or job in jobs}
 
-    def rank(product_site: str) -> tuple[bool, bool, bool, bool, bytes]:
+    def rank(product_site: str) -> tuple[bool, bool, bool, bytes]:
         weight = hashlib.blake2s(f"{product_site} {job}".encode()).digest()
-        return (
-            product_site in unable,
-            product_site not in chosen,
-            product_site == leader,
-            product_site == sites[0],
-            weight,
-        )
+        return product_site in unable, product_site not in chosen, product_site == sites[0], weight
 
     return sorted(product_sites, key=rank)

@@ -113,8 +113,6 @@ class Heartbeat(codec.Message, frozen=True):
     """Where each of the leader's shards runs."""
     renews: int = 0
     """The term that the leader has ended by choice to begin this one, if it has."""
-    level: int = 0
-    """The fleet's level, if the sender is a control site."""
     is_behind: bool = False
     """Whether the leader has more to read than it can: see `service/gate.py`."""
 
@@ -480,13 +478,6 @@ class NoteBackup(Request, frozen=True):
     by: str
 
 
-class FinishUpgrade(Request, frozen=True):
-    """Asks the leader to raise the fleet's level without these hosts."""
-
-    without: tuple[str, ...]
-    by: str
-
-
 class GiveUpArchive(Request, frozen=True):
     """Asks the leader to accept the loss of the archive's segments that no site has."""
 
@@ -506,7 +497,6 @@ OperatorMessage = (
     | ChangeOrbits
     | ChangeFleet
     | NoteBackup
-    | FinishUpgrade
 )
 
 

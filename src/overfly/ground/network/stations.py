@@ -37,7 +37,7 @@ class Stations(Protocol):
     def heard_s(self, station: str) -> float:
         """Return when a station that is silent was last heard."""
 
-    def product_sites(self, job: str, chosen: Sequence[str] = (), leader: str | None = None) -> list[str]: ...
+    def product_sites(self, job: str, chosen: Sequence[str] = ()) -> list[str]: ...
 
 
 class StationNews(Message, frozen=True):

@@ -3,7 +3,6 @@
 from dataclasses import dataclass
 from itertools import islice
 
-from overfly.ground.network.membership import Membership
 from overfly.ground.products.store import ProductStore
 from overfly.ground.products.uploads import Uploads
 from overfly.ground.records.registry import Registry
@@ -11,7 +10,6 @@ from overfly.model.errors import Unavailable
 from overfly.model.future import spawn
 from overfly.model.job import JobRecord
 from overfly.model.ports import PRODUCTS, SiteHost, next_turn, sleep
-from overfly.model.releases import Feature
 from overfly.model.timeouts import SILENT_WALL_S
 
 _AT_ONCE = 4
@@ -20,7 +18,6 @@ _AT_ONCE = 4
 @dataclass(eq=False)
 class Uploader:
     _host: SiteHost
-    _membership: Membership
     _products: ProductStore
     _registry: Registry
     trouble: str | None = None
@@ -30,8 +27,6 @@ class Uploader:
         host = self._host
         while (uploads := self._products.uploads) is not None:
             await sleep(host, SILENT_WALL_S * host.speed)
-            if not self._membership.level.allows(Feature.OBJECT_STORE):
-                continue
             try:
                 trouble = await self._round(uploads)
             except Unavailable:

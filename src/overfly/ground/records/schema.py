@@ -18,7 +18,6 @@
     digest/N     what segment N must be: see `archive.py`.
     taken-in/SITE the latest era in which that site's products were given records: see `strays.py`.
     fleet/BASIS/N version N of the fleet: see `sequencer/versions.py`.
-    releases     the fleet's level, and each host's release: see `releases.py`.
     pause        why admission is paused, while it is.
     backed-up    the mission time that the latest backup shows.
     trail/...    the audit trail: see `model/trail.py`.
@@ -61,7 +60,6 @@ BATCH = "batch"
 TAKEN_IN = "taken-in/"
 VERSION = "fleet/"
 CANCELLED = "cancelled-links"
-RELEASES = "releases"
 PAUSE = "pause"
 BACKED_UP = "backed-up"
 HEAD = "job.archive"

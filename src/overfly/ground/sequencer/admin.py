@@ -15,7 +15,6 @@ from overfly.ground.network.messages import (
     AskSchedules,
     ChangeOrbits,
     Deny,
-    FinishUpgrade,
     NoteBackup,
     OperatorMessage,
     SetForecast,
@@ -34,13 +33,11 @@ from overfly.ground.sequencer.learning import Learning
 from overfly.ground.sequencer.pass_schedule import PassSchedule
 from overfly.ground.sequencer.schedules import ScheduleBook
 from overfly.ground.sequencer.shards import Shards
-from overfly.ground.sequencer.upgrading import Upgrading
 from overfly.ground.sequencer.versions import Versions
 from overfly.ground.stream.changes import OutageAdded, OutageRemoved
 from overfly.ground.stream.messages import OutageAnnounced
 from overfly.model import codec
 from overfly.model.errors import Outdated
-from overfly.model.fleet import Fleet
 from overfly.model.job import Answer
 from overfly.model.outage import PlannedOutage
 from overfly.model.overview import Overview
@@ -55,7 +52,6 @@ from overfly.model.preconditions import (
     require,
     version_of,
 )
-from overfly.model.times import duration_text, mission_text
 from overfly.model.trail import Act
 from overfly.resources.utilization import CARRYING_AHEAD_S, load_of
 
@@ -82,7 +78,6 @@ class Admin:
         denying: Denying,
         schedules: ScheduleBook,
         forecasts: Forecasts,
-        upgrading: Upgrading,
     ) -> None:
         self._host, self._state, self._shards, self._writer = host, state, shards, writer
         self._committer, self._incidents, self._passes, self._learning = (
@@ -95,7 +90,6 @@ class Admin:
         self._made_s = -math.inf
         self._admissions, self._versions = admissions, versions
         self._denying, self._schedules, self._forecasts = denying, schedules, forecasts
-        self._upgrading = upgrading
         self._decisions = Decisions(writer.term)
         self.backed_up_s = 0.0
         """The mission time that the latest backup shows, or 0 if there has been none."""
@@ -121,8 +115,6 @@ class Admin:
             case ChangeOrbits():
                 async with self._in_turn(message, _ORBITS, ORBITS_VERSION) as version:
                     return await self._versions.change(message, version)
-            case FinishUpgrade():
-                return await self._upgrading.finish(message)
             case NoteBackup():
                 return await self._note_backup(message.mission_s, message.by)
             case _:
@@ -212,8 +204,7 @@ class Admin:
         """Record a backup, unless this one or a later one is known already."""
         now_s = self._host.now()
         if (mission_s := min(mission_s, now_s)) > self.backed_up_s:
-            date = mission_text(self._state.fleet.epoch, mission_s)
-            act = Act(now_s, by, "backup_taken", detail=f"it shows the fleet at {date}")
+            act = Act(now_s, by, "backup_taken", detail=f"it shows the fleet at {mission_s:.0f} s")
             await self._writer.enact(act, {BACKED_UP: codec.encode(mission_s)})
             self.backed_up_s = mission_s
         return Answer(200)
@@ -226,7 +217,7 @@ class Admin:
         if sum(key_of(other) != key_of(outage) for other in outages) >= MAX_OUTAGES:
             await self._writer.write(version)
             return Answer(409, reason=f"{MAX_OUTAGES} outages are planned already; remove some")
-        act = Act(self._host.now(), by, "outage_planned", outage.node, _span_of(outage, self._state.fleet))
+        act = Act(self._host.now(), by, "outage_planned", outage.node, _span_of(outage))
         await self._writer.enact(act, version | {key_of(outage): codec.encode(outage)})
         self._state.publish(OutageAdded(outage))
         self._host.log("outage_planned", about=[outage.node], from_s=outage.from_s, for_s=outage.for_s)
@@ -239,14 +230,12 @@ class Admin:
             await self._writer.write(version)
             return Answer(404, reason=f"no such outage of {node!r} is planned; `overfly outage list` has all")
         for outage in meant:
-            act = Act(self._host.now(), by, "outage_withdrawn", node, _span_of(outage, self._state.fleet))
+            act = Act(self._host.now(), by, "outage_withdrawn", node, _span_of(outage))
             await self._writer.enact(act, version, (key_of(outage),))
             self._state.publish(OutageRemoved(outage))
         self._host.log("outage_withdrawn", about=[node])
         return Answer(200)
 
 
-def _span_of(outage: PlannedOutage, fleet: Fleet) -> str:
-    """Describe an outage, beginning with the exact `from_s` by which the API knows it."""
-    date = mission_text(fleet.epoch, outage.from_s)
-    return f"from {outage.from_s:.15g} s ({date}) for {duration_text(outage.for_s)}"
+def _span_of(outage: PlannedOutage) -> str:
+    return f"from {outage.from_s:.15g} s for {outage.for_s:g} s"

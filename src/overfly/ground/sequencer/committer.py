@@ -12,7 +12,6 @@ from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from overfly.contacts.plan import ContactPlan
 from overfly.ground.term import Term
@@ -42,11 +41,6 @@ class Committer:
         self._revisions: dict[str, int] = {}
         self.unsaved: dict[str, dict[str, _Before]] = {}
         """For each job of an unsaved change, all the jobs of that change."""
-        self._freed: dict[str, tl.Rows] = {}
-        self._booked: dict[str, NDArray[np.int32]] = {}
-        """For each of those jobs, the reservations that it had, and the resources that it has now."""
-        self.saves = 0
-        """How often jobs have ceased to be unsaved. A plan that waits for them need not look again before that."""
         replicas.reset()
 
     def commit(self, change: PlanChange) -> bool:
@@ -71,18 +65,12 @@ class Committer:
         keys, held = [plan.job for plan in change.plans], self.ledger.held
         before = {key: _Before(self._revisions.get(key), held.get(key, Reservations(key))) for key in keys}
         self.unsaved |= dict.fromkeys(keys, before)
-        for plan in change.plans:
-            self._freed[plan.job] = self.ledger.unpack(before[plan.job].reservations)
-            self._booked[plan.job] = self.ledger.unpack(plan.reservations)[:, tl.RESOURCE]
         self.adopt(change.plans)
 
     def note_saved(self, keys: Iterable[str]) -> None:
         """Note that these jobs' plans are queued for the records, so that any later write comes after them."""
         for key in keys:
             self.unsaved.pop(key, None)
-            self._freed.pop(key, None)
-            self._booked.pop(key, None)
-            self.saves += 1
 
     def revert(self, key: str) -> list[str]:
         """Take back the unsaved change that this job is part of, if there is one. Return all its jobs."""
@@ -109,15 +97,14 @@ class Committer:
         if self._overfills_unsaved(change):
             return True
         ledger = self.ledger
-        if not any(map(len, self._freed.values())):
+        replaced = [old for key, jobs in self.unsaved.items() if (old := jobs[key].reservations).packed]
+        if not replaced:
             return False
-        old_rows = np.concatenate(list(self._freed.values()))
-        rows = np.concatenate(list(map(ledger.unpack, change)))
+        old_rows, rows = (np.concatenate(list(map(ledger.unpack, some))) for some in (replaced, change))
         if self.flight.limits.memory_s:
             nodes = (ledger.resources.node[some[:, tl.RESOURCE]] for some in (old_rows, rows))
             if (np.intersect1d(*nodes) < self._satellites).any():
                 return True
-        old_rows = old_rows[np.isin(old_rows[:, tl.RESOURCE], rows[:, tl.RESOURCE], kind="table")]
         new = rows[:, None]
         is_then = (new[..., tl.START] < old_rows[:, tl.END]) & (old_rows[:, tl.START] < new[..., tl.END])
         shared = old_rows[(is_then & (new[..., tl.RESOURCE] == old_rows[:, tl.RESOURCE])).any(axis=0)]
@@ -130,8 +117,11 @@ class Committer:
         ledger, rows = self.ledger, np.concatenate(list(map(self.ledger.unpack, change)))
         if not len(stores := rows[rows[:, tl.FLAGS] & tl.SUNK > 0, tl.RESOURCE]):
             return False
-        is_booked = np.isin(np.concatenate(list(self._booked.values())), stores, kind="table").any()
-        return bool(is_booked) and ledger.would_overbook(change, self._now())
+        others = self.unsaved.keys() & ledger.held.keys()
+        booked = (ledger.unpack(ledger.held[key])[:, tl.RESOURCE] for key in others)
+        return ledger.would_overbook(change, self._now()) and any(
+            np.isin(stores, some).any() for some in booked
+        )
 
     def _has_room_beside(self, change: Sequence[Reservations], shared: tl.Rows) -> bool:
         """Return whether the `shared` reservations are all of levels that hold both them and `change`.

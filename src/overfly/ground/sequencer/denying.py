@@ -12,7 +12,6 @@ from overfly.model import codec
 from overfly.model.denial import MAX_DENIALS, Denial
 from overfly.model.job import Answer
 from overfly.model.ports import Records, SiteHost
-from overfly.model.times import mission_text
 from overfly.model.trail import AnyEntry
 
 _DENIALS = f"{VERSION}denied-passes"
@@ -53,8 +52,7 @@ class Denying:
                 Answer(200) if is_known else Answer(409, reason=f"{MAX_DENIALS} denials stand; withdraw some")
             )
         denials = others if is_known else [*others, replace(denial, at_s=now_s)]
-        start, end = (mission_text(self._state.fleet.epoch, at_s) for at_s in (denial.from_s, denial.until_s))
-        detail = f"passes of {denial.satellite or 'all'} from {start} to {end}"
+        detail = f"passes of {denial.satellite or 'all'} from {denial.from_s:.15g} to {denial.until_s:.15g} s"
         act = AnyEntry(
             now_s, asked.by, "denial_withdrawn" if is_known else "passes_denied", denial.station, detail
         )

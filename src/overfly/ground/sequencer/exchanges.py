@@ -219,7 +219,6 @@ class Exchanges:
                 performance=own.performance,
                 flight=own.flight,
                 may_ride=own.may_ride,
-                books_room_as_used=own.books_room_as_used,
             )
             for other in await self._planners.holds.requests(keys, own.now_s)
         )

@@ -33,7 +33,6 @@ class FleetKeeper(FleetState):
         if lead := membership.lead:
             self.detector = FailureDetector(fleet.policy.detection, lead.down, lead.suspicions)
         self._shards, self.term_number = shards, shards.term
-        self.level = membership.level
         self._news = StationNews()
         self._stores: dict[str, changes.StoreReported] = {}
         self.behind: dict[str, int] = {}
@@ -90,7 +89,7 @@ class FleetKeeper(FleetState):
         """Return the messages that make a new replica equal to the others."""
         self.tell_of_stations()
         return [
-            changes.SequencerChanged(self.site, int(self.level)),
+            changes.SequencerChanged(self.site),
             self._news,
             changes.EvidenceRecalled.of(self),
             *self._stores.values(),

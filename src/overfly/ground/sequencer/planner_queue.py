@@ -22,7 +22,6 @@ from overfly.model.job import Job
 from overfly.model.plan import LostPlan, Plan, PlanChange, PlanRequest, Proposal
 from overfly.model.ports import SiteHost, sleep
 from overfly.model.refusals import Obstacle, PlannedOutages, Refusal, SlowPlanning
-from overfly.model.releases import Feature
 from overfly.model.timeouts import BEAT_WALL_S, LEADER_WALL_S, REST_WALL_S, SAMPLE_WALL_S, TICK_WALL_S
 
 MakeRequest = Callable[[float], Awaitable[PlanRequest]]
@@ -184,9 +183,7 @@ class PlannerQueue:
                 avoid=request.avoid | will_be_out,
                 broken=request.broken | self._state.cancelled.ahead(asked_s),
                 performance=self._state.performance,
-                may_ride=self._state.level.allows(Feature.SHARED_EXPOSURES)
-                and not self._state.stores.unable_to_share,
-                books_room_as_used=self._state.level.allows(Feature.ROOM_AS_USED),
+                may_ride=not self._state.stores.unable_to_share,
                 flight=flight.state_if_hosts_were_down(self._state.unsure_of_charge(asked_s))
                 if keeps_slack
                 else flight.state(),
@@ -249,9 +246,7 @@ class PlannerQueue:
         rest_s, wanted = self._state.wall(REST_WALL_S), [plan.reservations for plan in change.plans]
         until_s = min(last_s, self._host.now() + self._state.wall(BEAT_WALL_S)) - 2 * rest_s
         while self._host.now() < until_s and self._committer.may_need_unsaved(wanted):
-            saves = self._committer.saves
-            while self._host.now() < until_s and self._committer.saves == saves:
-                await sleep(self._host, rest_s)
+            await sleep(self._host, rest_s)
 
     async def _commit(
         self, change: PlanChange, unasked: tuple[Plan, ...], from_s: float, is_wanted: Callable[[], bool]

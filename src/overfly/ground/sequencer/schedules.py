@@ -24,8 +24,7 @@ from overfly.model import codec
 from overfly.model.job import Answer
 from overfly.model.plan import Plan
 from overfly.model.ports import Clock, next_turn
-from overfly.model.schedule import Activity, Schedules
-from overfly.model.times import date_at
+from overfly.model.schedule import Activity, Schedules, date_at
 
 _PER_PAGE = 2000
 """A page ends with the node that brings it to so many activities, where each node counts as ten more."""

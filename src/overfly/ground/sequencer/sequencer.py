@@ -50,9 +50,8 @@ from overfly.ground.sequencer.schedules import ScheduleBook
 from overfly.ground.sequencer.seats import Seats
 from overfly.ground.sequencer.shards import Shards
 from overfly.ground.sequencer.succession import Succession
-from overfly.ground.sequencer.upgrading import Upgrading
 from overfly.ground.sequencer.vacating import Vacating
-from overfly.ground.sequencer.versions import OtherRoster, Versions
+from overfly.ground.sequencer.versions import Versions
 from overfly.ground.sequencer.vitals import Vitals, vitals_of
 from overfly.ground.sequencer.watch import FleetWatch
 from overfly.ground.site_parts import SiteParts
@@ -86,7 +85,7 @@ class Sequencer:
     def __init__(self, site: SiteParts, term: int) -> None:
         host, fleet, contacts, router, membership, registry, tell = site
         self._host, self._registry = host, registry
-        self.shards = shards = Shards(host, term, shards_wanted(fleet), membership.level)
+        self.shards = shards = Shards(host, term, shards_wanted(fleet))
         self.state = state = FleetKeeper(host, fleet, contacts, membership, shards)
         self.term = state.term
         self.writer = writer = FencedWriter(host.records, term)
@@ -118,7 +117,6 @@ class Sequencer:
         self._versions = Versions(
             host, state, writer, herald, Draining(state, uplinks, jobs.saved), jobs.saved
         )
-        self._upgrading = Upgrading(host, state, writer, uplinks)
         self.watch = FleetWatch(
             host,
             state,
@@ -133,7 +131,6 @@ class Sequencer:
             passes,
             vacating,
             herald,
-            self._upgrading,
             jobs.saved,
         )
         self._denying = Denying(host, state, writer, passes)
@@ -152,7 +149,6 @@ class Sequencer:
             self._denying,
             ScheduleBook(host, state, writer, jobs.saved),
             self._forecasts,
-            self._upgrading,
         )
         self._acceptances = Decisions(term)
         self._budgeted = -math.inf, b""
@@ -166,9 +162,6 @@ class Sequencer:
         `Unavailable`. The election relies on that.
         An exception about one job costs that job alone: see `unfollowed.py`.
         """
-        await self._upgrading.recover()
-        if self.state.membership.level != self.state.level:
-            raise OtherRoster
         await self._versions.recover()
         await self.succession.start(previous_term)
         lives: dict[str, LiveJob | None] = {}
@@ -220,7 +213,6 @@ class Sequencer:
         self.term.spawn(self._exchanges.watch)
         self._forecasts.begin()
         self.term.spawn(self._savings.watch)
-        self.term.spawn(self._upgrading.watch)
         self.term.spawn(self._keep_flight_recent)
 
     async def _read_records(self, keys: list[str]) -> list[JobRecord]:

@@ -16,7 +16,6 @@ from overfly.ground.stream.messages import Undecided
 from overfly.ground.term import Term
 from overfly.model.codec import Message
 from overfly.model.ports import Seat, ShardLoss, SiteHost
-from overfly.model.releases import THIS_RELEASE, Feature, Release
 from overfly.model.timeouts import HUNG_WALL_S, SILENT_WALL_S
 
 _Item = TypeVar("_Item")
@@ -107,10 +106,10 @@ class Owner(Link):
 class Shards(Handlers):
     """The owners of all slots. A handler takes its kind of message from any of them."""
 
-    def __init__(self, host: SiteHost, term: int, wanted: int, level: Release = THIS_RELEASE) -> None:
+    def __init__(self, host: SiteHost, term: int, wanted: int) -> None:
         super().__init__()
         self._host, self.term, self.wanted = host, term, wanted
-        self.are_spread = wanted > 1 and level.allows(Feature.SPREAD_SHARDS)
+        self.are_spread = wanted > 1
         """Whether the shards run at several sites, and outlive the term: see `seats.py`."""
         self._owners: dict[int, Owner] = {}
         self._epochs = count(1)

@@ -8,7 +8,6 @@ term, and stands again at once. The next term is built for the new roster, from 
 
 import math
 from collections.abc import Mapping, Sequence
-from datetime import datetime
 from operator import attrgetter
 
 from msgspec import json
@@ -37,7 +36,6 @@ from overfly.model.job import Answer
 from overfly.model.plan import Plan
 from overfly.model.ports import Records, SiteHost, next_turn, sleep
 from overfly.model.roster import RosterChange, without_leavers
-from overfly.model.times import mission_text
 from overfly.model.trail import AnyEntry
 from overfly.orbits.doubts import ages_days, out_of_orbit
 from overfly.orbits.lru import LruCache
@@ -54,7 +52,7 @@ async def read_versions(records: Records, fleet: Fleet) -> list[FleetVersion]:
 
 
 class OtherRoster(Exception):
-    """The records have other nodes, hardware or level than this sequencer was built for. Its site now has them."""
+    """The records have other nodes or hardware than this sequencer was built for. Its site has now taken them up."""
 
 
 class Versions:
@@ -235,9 +233,7 @@ class Versions:
         delete = tuple(_key(fleet, number) for number in before.numbers if number not in after.numbers)
         if planned != self._planned:
             put[manoeuvres.key_of_planned(fleet)] = codec.encode(planned)
-        await self._writer.change_settings(
-            [_act_of(one, fleet.epoch) for one in after.after(known)], also | put, delete
-        )
+        await self._writer.change_settings([_act_of(one) for one in after.after(known)], also | put, delete)
         self._log(changed)
         self._planned = planned
         self._await_manoeuvre()
@@ -296,7 +292,7 @@ def _key(fleet: Fleet, number: int) -> str:
     return f"{_prefix(fleet)}{number:08}"
 
 
-def _act_of(version: FleetVersion, epoch: datetime) -> AnyEntry:
+def _act_of(version: FleetVersion) -> AnyEntry:
     nodes = version.nodes or RosterChange()
     parts = {
         "new orbits": version.satellites,
@@ -305,7 +301,7 @@ def _act_of(version: FleetVersion, epoch: datetime) -> AnyEntry:
         "other hardware": nodes.refitted,
     }
     detail = (
-        f"from {mission_text(epoch, version.from_s)}",
+        f"from {version.from_s:.15g} s",
         *(f"{what}: {len(names)}" for what, names in parts.items() if names),
     )
     return AnyEntry(version.at_s, version.by, "fleet_changed", f"version {version.number}", ", ".join(detail))

@@ -10,7 +10,6 @@ from dataclasses import dataclass
 
 from overfly.ground.estimation.incidents import IncidentLog
 from overfly.ground.network import messages as msg
-from overfly.ground.network.border import check_release
 from overfly.ground.records.writer import FencedWriter
 from overfly.ground.sequencer.hearings import Hearings
 from overfly.ground.sequencer.herald import Herald
@@ -20,7 +19,6 @@ from overfly.ground.sequencer.live_jobs import SavedJob
 from overfly.ground.sequencer.pass_schedule import PassSchedule
 from overfly.ground.sequencer.reports import JobReports
 from overfly.ground.sequencer.shards import Shards
-from overfly.ground.sequencer.upgrading import Upgrading
 from overfly.ground.sequencer.vacating import Vacating
 from overfly.ground.stream import messages as said
 from overfly.ground.stream.changes import ChargeReported, Heard, Missed, OverdueGivenUp
@@ -54,7 +52,6 @@ class FleetWatch:
     _passes: PassSchedule
     _vacating: Vacating
     _herald: Herald
-    _upgrading: Upgrading
     _jobs: Mapping[str, SavedJob]
     telemetry_s: float = -math.inf
     """When any satellite's telemetry last came."""
@@ -78,7 +75,6 @@ class FleetWatch:
             case msg.Heartbeat():
                 self._passes.hear(message)
                 self._herald.hear_station(message)
-                self._upgrading.hear_station(message)
                 if self._hear(message.station, message, message.linked_s):
                     self._node_changed(message.station)
 
@@ -88,8 +84,6 @@ class FleetWatch:
             try:
                 require(not self._state.fleet.has_retired(telemetry.node, self._host.now()), "it has retired")
                 check_telemetry(self._state.fleet, telemetry, self._host.now())
-                self._upgrading.hear(telemetry.node, telemetry.at_s, release := self._uplinks.signer.format)
-                check_release(release, self._state.level)
             except Implausible as error:
                 self._host.reject("control_bundle", telemetry.node, str(error))
                 return None

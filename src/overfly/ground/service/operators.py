@@ -21,7 +21,6 @@ from overfly.ground.network.messages import (
     ChangeFleet,
     ChangeOrbits,
     Deny,
-    FinishUpgrade,
     GiveUpArchive,
     NoteBackup,
     SetForecast,
@@ -29,7 +28,6 @@ from overfly.ground.network.messages import (
     Withdraw,
 )
 from overfly.ground.network.tickets import IsWaiting, always_waiting
-from overfly.ground.records.releases import read_status
 from overfly.ground.records.schema import PAUSE, pause_of
 from overfly.ground.records.trail import search
 from overfly.ground.sequencer import manoeuvres
@@ -52,10 +50,8 @@ from overfly.model.pause import AdmissionStatus
 from overfly.model.ports import SiteHost
 from overfly.model.preconditions import Precondition, version_of
 from overfly.model.principal import FIRST_OPERATOR, Principal
-from overfly.model.releases import UpgradeStatus
-from overfly.model.schedule import DeniedPass
+from overfly.model.schedule import DeniedPass, date_at
 from overfly.model.timeouts import LEADER_WALL_S
-from overfly.model.times import date_at, mission_text
 from overfly.model.trail import TrailPage, TrailQuery
 from overfly.weather.gridded import cover_of
 
@@ -147,9 +143,9 @@ class OperatorService:
         if not 0 < outage.for_s <= _DECADE_S:
             raise InputError(f"for_s: must be a number of seconds above 0 and at most {_DECADE_S:,}")
         if outage.from_s > now_s + _DECADE_S:
-            raise InputError(f"from_s: is over ten years away; {self.clock_text}")
+            raise InputError(f"from_s: is over ten years away; give mission time, which is now {now_s:.0f} s")
         if not now_s < outage.until_s:
-            raise InputError(f"from_s: the outage would be over, since {self.clock_text}")
+            raise InputError(f"from_s: the outage would be over, since mission time is {now_s:.0f} s")
         return await self._calls.ask_for_change(
             LEADER_WALL_S, is_waiting, Announce, outage, who.signature, precondition
         )
@@ -165,13 +161,7 @@ class OperatorService:
         """Withdraw the node's planned outage that starts at `from_s`, or all its outages if `from_s` is None."""
         return spawn(
             self._calls.ask_for_change(
-                LEADER_WALL_S,
-                is_waiting,
-                Withdraw,
-                self._fleet.name_of(node),
-                from_s,
-                who.signature,
-                precondition,
+                LEADER_WALL_S, is_waiting, Withdraw, self._by_title(node), from_s, who.signature, precondition
             )
         )
 
@@ -200,7 +190,7 @@ class OperatorService:
         is_withdrawn: bool = False,
     ) -> Answer:
         """Validate a denial of passes, and have the leader record or withdraw it."""
-        fleet, satellite = self._fleet, denied.satellite and self._fleet.name_of(denied.satellite)
+        fleet, satellite = self._fleet, denied.satellite and self._by_title(denied.satellite)
         from_s, until_s = ((date - fleet.epoch).total_seconds() for date in (denied.start, denied.end))
         if denied.station not in (stations := [station.name for station in fleet.stations]):
             raise InputError(
@@ -212,7 +202,7 @@ class OperatorService:
             not (is_withdrawn or max(from_s, self.now_s) < until_s <= self.now_s + _DECADE_S)
             or from_s < -_DECADE_S
         ):
-            now = mission_text(fleet.epoch, self.now_s)
+            now = f"{date_at(fleet.epoch, self.now_s):%Y-%m-%dT%H:%M:%SZ}"
             raise InputError(
                 f"end: must be after `start` and after now, which is {now}, and both within ten years"
             )
@@ -225,11 +215,6 @@ class OperatorService:
     async def forecast(self) -> ForecastStatus:
         given = await read_forecast(self._host.records)
         return self._status_of(given) if given else ForecastStatus()
-
-    @answered
-    async def given_forecast(self) -> CloudForecast | None:
-        given = await read_forecast(self._host.records)
-        return given.forecast if given else None
 
     @answered
     async def set_forecast(
@@ -254,12 +239,6 @@ class OperatorService:
     def now_s(self) -> float:
         return self._host.now()
 
-    @property
-    def clock_text(self) -> str:
-        """The time, for an error about a field that takes mission seconds, and that an option gives as a date."""
-        now_s = self.now_s
-        return f"the fleet's time is {mission_text(self._fleet.epoch, now_s)}, or {now_s:.0f} in mission time"
-
     @answered
     async def fleet_versions(self) -> FleetVersions:
         versions = await read_versions(self._host.records, self._fleet)
@@ -283,18 +262,13 @@ class OperatorService:
             return spawn(ask(ChangeOrbits, draft, is_dry_run, precondition))
         return spawn(ask(ChangeFleet, draft, is_dry_run, precondition, later=later, may_wait=may_wait))
 
-    @answered
-    async def upgrade_status(self) -> UpgradeStatus:
-        return await read_status(self._host.records, self._host.hosting)
-
-    @answered
-    async def finish_upgrade(self, without: tuple[str, ...], who: Principal) -> UpgradeStatus | Answer:
-        """Have the leader raise the fleet's level without these hosts."""
-        answer = await self._calls.ask_leader(LEADER_WALL_S, FinishUpgrade, without, who.signature)
-        return await self.upgrade_status() if answer.code == 200 else answer
+    def _by_title(self, node: str) -> str:
+        """Return the name of the only satellite with the title `node`, or else `node` itself."""
+        named = [name for name, title in self._fleet.titles.items() if title == node]
+        return named[0] if len(named) == 1 and node not in self._fleet.index else node
 
     def _node_called(self, node: str) -> str:
-        if (node := self._fleet.name_of(node)) not in self._fleet.index:
+        if (node := self._by_title(node)) not in self._fleet.index:
             like = f"{self._fleet.names[0]!r} or {self._fleet.names[-1]!r}"
             raise InputError(f"node: the fleet has no {node!r}; give a name such as {like}")
         return node

@@ -34,6 +34,6 @@ class ToldStations:
     def heard_s(self, station: str) -> float:
         return self._news.silent[station]
 
-    def product_sites(self, job: str, chosen: Sequence[str] = (), leader: str | None = None) -> list[str]:
+    def product_sites(self, job: str, chosen: Sequence[str] = ()) -> list[str]:
         live = filter(self.hears, self._sites)
-        return product_sites_in_order(job, live, self._sites, chosen, self._news.cannot_keep, leader)
+        return product_sites_in_order(job, live, self._sites, chosen, self._news.cannot_keep)

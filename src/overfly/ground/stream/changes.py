@@ -18,7 +18,6 @@ from overfly.model.job import JobRecord
 from overfly.model.messages import MissedContact, Telemetry
 from overfly.model.outage import PlannedOutage
 from overfly.model.performance import Performance
-from overfly.model.releases import THIS_RELEASE, Release
 
 _Effect = TypeVar("_Effect")
 
@@ -47,11 +46,9 @@ class SequencerChanged(Change[None], frozen=True):
     """A sequencer's first change. The next ones tell all that it knows."""
 
     site: str
-    level: int = THIS_RELEASE
 
     def apply(self, state: FleetState) -> None:
         state.begin_again(self.site)
-        state.level = Release.up_to(self.level)
 
 
 class EvidenceRecalled(Change[None], frozen=True):

@@ -6,7 +6,6 @@ window would find nothing in it, and would go on to search the whole fleet, alth
 Where there is a crowd, a job that is not under way yet also leaves some overflights to others:
 
 1. The last ones before dusk, or before its window closes, are for repairs. A capture that is lost then has no other.
-   Where overflights thin out by then, repairs get earlier ones too, so that they have their share of the cameras.
 2. A large routine job *steps back* towards its deadline, since the time that it needs would serve several small ones.
    Its plan is sure, and `planning/waiting.py` calls it forward if they do not come. It is refused if only the very last
    overflights are left, which small jobs can still use.
@@ -14,20 +13,19 @@ Where there is a crowd, a job that is not under way yet also leaves some overfli
    be exposed to faults for hours, and could be all that another job needs.
 """
 
-from collections import Counter
-from collections.abc import Callable, Set
+from collections.abc import Set
 from typing import NamedTuple
 
 import numpy as np
 
 from overfly.orbits.light import allowed_spans
-from overfly.planning.candidates.opportunities import READY, WHERE, Load
+from overfly.planning.candidates.opportunities import READY, Load
 from overfly.planning.candidates.options import find_captures
 from overfly.planning.candidates.overflights import Scene
 from overfly.planning.candidates.rides import Ride, all_ready_s, find_rides
 from overfly.planning.problem.own_time import may_be_called
 from overfly.planning.tier import SHORT_QUEUE_S, Tier
-from overfly.resources.timelines import NEVER, undo
+from overfly.resources.timelines import NEVER
 
 _TOGETHER_S, _TOGETHER_COST_S = 1800, 900
 """A job's captures are kept within the first time of each other, if that puts the last off by at most the second."""
@@ -35,9 +33,6 @@ _CHOICE = 2
 """A job steps back only so far that this many times its tiles could still be taken."""
 _DUSK_SHARE = 0.25
 """Repairs get at most this share of the time in which a job's captures are possible."""
-
-Take = Callable[[str, int, int, int], int]
-"""Reserves a capture on trial, given its step, its satellite and its window. It returns the capture's end, or NEVER."""
 
 
 class Place(NamedTuple):
@@ -93,40 +88,6 @@ class Queue:
             self._scene.open_s = from_s, closes_s
         return Place(chances.head_s(len(self._tiles), from_s), from_s, closes_s < NEVER)
 
-    def tried_head_s(self, take: Take, until_s: int) -> int:
-        """Return by when the cameras have all tiles if each takes the first slot that really fits it, or NEVER.
-
-        The chances are only estimates. Between other jobs' captures, many a gap is too short for the turns, or lies
-        outside the window of the very tile that is missing. Return 0 if there is no crowd before `until_s`.
-        """
-        if not (self._tiles and self._is_crowded(until_s)):
-            return 0
-        mark = self._tier.timelines.log_length.item()
-        while True:
-            head_s = self._try_out(take, until_s)
-            undo(self._tier.timelines, mark)
-            if head_s < NEVER or until_s >= self._problem.last_s:
-                return head_s
-            until_s = min(2 * until_s - self._tier.covered_s, self._problem.last_s)
-
-    def _try_out(self, take: Take, until_s: int) -> int:
-        scene, left, last_s = self._scene, set(self._tiles), self._problem.last_s
-        flights, found = find_captures(self._tier, scene, until_s, self._smallest_capture(), last_s)
-        rides = find_rides(self._tier, scene, self._tiles, until_s, self._smallest_capture(), last_s)
-        taken_s = dict.fromkeys(left, NEVER) | {ride.tile: ride.ready_s for ride in reversed(rides)}
-        for flight, chances in Counter(found[:, WHERE].tolist()).items():
-            satellite, starts_s, ends_s = (column[flight].tolist() for column in flights)
-            if min(starts_s) >= max(taken_s.values()):
-                break
-            least_left = len(left) - chances
-            for tile in sorted(left, key=ends_s.__getitem__):
-                if len(left) > least_left and starts_s[tile] < taken_s[tile]:
-                    end_s = take(scene.pipelines[tile].capture.id, satellite, starts_s[tile], ends_s[tile])
-                    if end_s < NEVER:
-                        taken_s[tile] = min(taken_s[tile], end_s)
-                        left.remove(tile)
-        return max(taken_s.values())
-
     def _first_chances(self) -> _Chances:
         """Return enough chances for all tiles, or else all that there are by the end of the whole search."""
         tier, span_s, last_s = self._tier, self._tier.first_span_s, self._problem.last_s
@@ -139,13 +100,10 @@ class Queue:
 
     def _chances(self, until_s: int) -> _Chances:
         tier, scene, last_s = self._tier, self._scene, self._problem.last_s
-        load, until_s = self._smallest_capture(), min(until_s, last_s)
+        size_mb = min(scene.pipelines[tile].capture.size_mb for tile in self._tiles)
+        load, until_s = Load(np.empty(0, np.int64), float(size_mb)), min(until_s, last_s)
         own_s = find_captures(tier, scene, until_s, load, last_s)[1][:, READY]
         return _Chances(own_s.tolist(), find_rides(tier, scene, self._tiles, until_s, load, last_s))
-
-    def _smallest_capture(self) -> Load:
-        size_mb = min(self._scene.pipelines[tile].capture.size_mb for tile in self._tiles)
-        return Load(np.empty(0, np.int64), float(size_mb))
 
     def _loads(self, until_s: int) -> tuple[float, float]:
         """Return the share of the cameras' time in view until then that all jobs have reserved, and smaller jobs."""
@@ -170,15 +128,7 @@ class Queue:
         spans_s = allowed_spans(capture, self._problem.fleet.epoch, self._tier.covered_s, until_s)
         if not len(spans_s) or (end_s := spans_s[-1, 1]) >= until_s:
             return NEVER
-        possible_s = np.diff(spans_s).sum()
-        kept_s = min(kept_s, _DUSK_SHARE * possible_s)
-        if end_s > self._problem.last_s:
-            return int(end_s - kept_s)
-        flights = self._scene.overflights(int(end_s))
-        starts_s = flights.start_s.min(axis=1)
-        offered_s = np.cumsum(flights.end_s.max(axis=1) - starts_s)
-        first_kept = np.searchsorted(offered_s, offered_s[-1] * (1 - kept_s / possible_s), "right")
-        return int(min([end_s - kept_s, *starts_s[first_kept:]]))
+        return int(end_s - min(kept_s, _DUSK_SHARE * np.diff(spans_s).sum()))
 
     def _back_s(self, exposures: int, head_s: int, last_s: int) -> int:
         """Return the time to which a job that needs so many exposures of its own steps back, or 0 if it does not.

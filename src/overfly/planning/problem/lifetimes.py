@@ -29,11 +29,11 @@ def ended_by_delivery(rows: Rows, problem: Problem, delivery_s: int) -> Rows:
     nodes, ends_s = problem.ledger.resources.node[rows[:, tl.RESOURCE]], rows[:, tl.END].astype(float)
     is_intermediate = is_open_ended & (rows[:, tl.PURPOSE] == tl.HOLD_INTERMEDIATE)
     ends_s[is_intermediate] = delivery_s + policy.release_s
-    left_s, is_as_used = _left_s(rows, nodes), problem.request.books_room_as_used
-    is_relayed = is_open_ended & (rows[:, tl.PURPOSE] == tl.RELAY) & (left_s > 0) & is_as_used
+    left_s = _left_s(rows, nodes)
+    is_relayed = is_open_ended & (rows[:, tl.PURPOSE] == tl.RELAY) & (left_s > 0)
     ends_s[is_relayed] = left_s[is_relayed] + policy.relay_s
     rows[is_intermediate | is_relayed, tl.FLAGS] &= ~tl.UNTIL_JOB_ENDS
-    if is_as_used and not _may_wait_without_a_fault(problem.graph.job):
+    if not _may_wait_without_a_fault(problem.graph.job):
         router, spare = Router(problem.fleet, problem.contacts), problem.fleet.settings.spare_storage_share
         is_small = rows[:, tl.PARTS] * (1 - spare) <= tl.FULL * spare
         awaits_word = is_open_ended & is_small & ~is_intermediate & ~is_relayed

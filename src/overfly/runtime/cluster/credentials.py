@@ -41,7 +41,6 @@ from overfly.model.errors import InputError
 from overfly.model.fields import suggestion
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import copy_fleet, load_fleet
-from overfly.model.releases import THIS_RELEASE
 from overfly.runtime.cluster.file import Cluster, Host, JoinedHost, check_cluster, cluster_text, read_cluster
 from overfly.runtime.cluster.placement import place_again
 from overfly.runtime.durable import replacing_files, write_durably
@@ -285,7 +284,7 @@ def _has_taken_another_id(folder: Path, cluster: Cluster) -> bool:
 def renew_for_restore(folder: Path) -> HostBundle:
     """Reissue all host bundles with new keys and a new token, which locks out the nodes from before a restore."""
     bundle = HostBundle.open(folder, any_clock=True)
-    cluster = replace(bundle.cluster, restored=datetime.now(UTC), id=bundle.id, first_level=THIS_RELEASE)
+    cluster = replace(bundle.cluster, restored=datetime.now(UTC), id=bundle.id)
     return _issue(folder, folder / FLEET, cluster, new_token(), all_named=True)
 
 

@@ -21,7 +21,6 @@ from overfly.model.decoding import read_toml
 from overfly.model.errors import InputError
 from overfly.model.fields import Positive, Table, Text, ZonedTime, convert, suggestion
 from overfly.model.fleet import Fleet, Place
-from overfly.model.releases import OLDEST, THIS_RELEASE, Hosting, Release
 from overfly.runtime.layout import Layout, services_of
 
 FIRST_PORT = 10_000
@@ -57,7 +56,6 @@ class _ClusterFile(Table, frozen=True):
     id: Text | None = None
     planners: Annotated[tuple[Text, ...], Meta(max_length=1000, description="a list of host names")] = ()
     joined: Annotated[tuple[JoinedHost, ...], Meta(max_length=10_000)] = ()
-    first_level: Annotated[int, Meta(ge=int(OLDEST), le=int(THIS_RELEASE))] = int(OLDEST)
 
 
 class Cluster(Struct, frozen=True):
@@ -73,8 +71,6 @@ class Cluster(Struct, frozen=True):
     planners: tuple[str, ...] = ()
     """The names of the hosts that only plan."""
     joined: tuple[JoinedHost, ...] = ()
-    first_level: Release = OLDEST
-    """As in `Hosting`. An earlier release refuses the file."""
 
     def mission_s(self, unix_s: float) -> float:
         """Return the mission time at a Unix time. It is negative before the start."""
@@ -94,11 +90,6 @@ class Cluster(Struct, frozen=True):
         """Where each node listens that has joined, or is about to."""
         return {node: place for host in self.joined for node, place in host.places.items()}
 
-    @property
-    def hosting(self) -> Hosting:
-        hosts = {node: host.name for host in (*self.hosts, *self.joined) for node in host.nodes}
-        return Hosting(hosts, self.first_level)
-
     def layout(self, fleet: Fleet) -> Layout:
         ports: dict[str, dict[str, int]] = {}
         for host in self.hosts:
@@ -114,16 +105,7 @@ def read_cluster(path: Path) -> Cluster:
     if not path.exists():
         raise InputError(f"{path}: is missing; `overfly cluster init` writes it")
     file = convert(read_toml(path), _ClusterFile, str(path))
-    return Cluster(
-        file.speed,
-        file.starts,
-        file.host,
-        file.restored,
-        file.id,
-        file.planners,
-        file.joined,
-        Release(file.first_level),
-    )
+    return Cluster(file.speed, file.starts, file.host, file.restored, file.id, file.planners, file.joined)
 
 
 def cluster_text(cluster: Cluster) -> str:
@@ -137,8 +119,6 @@ def cluster_text(cluster: Cluster) -> str:
         lines.append(f"restored = {cluster.restored.isoformat()}")
     if cluster.id is not None:
         lines.append(f"id = {json.dumps(cluster.id)}")
-    if cluster.first_level > OLDEST:
-        lines.append(f"first_level = {cluster.first_level:d}")
     if cluster.planners:
         lines.append(f"planners = {json.dumps(cluster.planners)}")
     for host in (*cluster.hosts, *cluster.joined):

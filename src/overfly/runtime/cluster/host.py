@@ -118,9 +118,7 @@ def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callab
                 _start_new(bundle, site, folders.node(site) / RECORDS_FOLDER)
             with suppress(OSError):  # A disk that is full must not keep the host from starting.
                 name_site(folders.node(site), bundle.owner)
-        deployment = replace(
-            _deploy(bundle, folders, names), variation=read_variation(options.faults_path), host_folder=data
-        )
+        deployment = replace(_deploy(bundle, folders, names), variation=read_variation(options.faults_path))
         for name in names:
             maker_keys(deployment, name)  # Otherwise its node would fail at every start.
         take_over(data, replace(deployment, token=bundle.token if bundle.has_token else ""), names)
@@ -214,14 +212,7 @@ def _deploy(bundle: HostBundle, folders: Folders, names: Sequence[str]) -> Deplo
     if not names and bundle.host.name in bundle.cluster.planners:
         name = planning_name(bundle.host.name)
         deployment = replace(deployment, planner_workers=usable_cores(), planning_name=name)
-    return replace(
-        deployment,
-        is_in_cluster=several,
-        owner=bundle.owner,
-        fleet_id=bundle.id,
-        has_desks=True,
-        hosting=bundle.cluster.hosting,
-    )
+    return replace(deployment, is_in_cluster=several, owner=bundle.owner, fleet_id=bundle.id, has_desks=True)
 
 
 def _last_status(path: Path, bundle: HostBundle) -> Status | None:

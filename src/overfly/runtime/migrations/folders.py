@@ -28,8 +28,6 @@ FORMAT_FILE = "format"
 _CURRENT = b"%d\n" % codec.FORMAT
 _READABLE = range(1, codec.FORMAT + 2)
 """The next format is among these, so that an upgrade to it can be undone."""
-_CLOSED = b"%d\n" % _READABLE[-1]
-"""The mark that this release still opens, and the one before does not."""
 _COLUMN_OF_FORMAT_0 = b"label BLOB NOT NULL"
 """A column definition that only format 0's SQLite schema has.
 
@@ -72,8 +70,7 @@ def take_over(data: Path, deployment: Deployment, nodes: Sequence[str]) -> None:
     The mark comes first, so that no earlier version opens a folder that is half upgraded. Each node upgrades itself
     too when it starts, which finishes what a crash or a failing disk has left here.
     """
-    mark = read_if_there(data / FORMAT_FILE)
-    if mark == _CURRENT or (mark == _CLOSED and deployment.host_folder):
+    if read_if_there(data / FORMAT_FILE) == _CURRENT:
         return
     if not deployment.secret and any(_has_unsigned_pieces(deployment.folders.node(name)) for name in nodes):
         raise InputError(
@@ -94,12 +91,6 @@ def take_over(data: Path, deployment: Deployment, nodes: Sequence[str]) -> None:
 
 def mark_format(data: Path) -> None:
     write_with_spare(data / FORMAT_FILE, _CURRENT)
-
-
-def close_to_earlier_releases(data: Path) -> None:
-    """Have earlier releases refuse a host's folder, since the fleet's level has risen above them."""
-    if read_if_there(data / FORMAT_FILE) != _CLOSED:
-        write_with_spare(data / FORMAT_FILE, _CLOSED)
 
 
 def upgrade_files(folders: Folders, node: str) -> None:

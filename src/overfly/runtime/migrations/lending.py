@@ -5,12 +5,11 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 from msgspec import Raw
-from msgspec.structs import replace
 
 from overfly.aio.rpc import Channel, Message
 from overfly.aio.waiting import in_time
 from overfly.model import codec
-from overfly.model.plan import InTheWay, PlanRequest, Proposal, Reservations
+from overfly.model.plan import Proposal, Reservations
 from overfly.model.timeouts import HUNG_WALL_S
 from overfly.runtime.node.planner_messages import Apply, Outcome, Reset, Solve, Solved
 from overfly.runtime.node.planners import PlannerPool
@@ -44,13 +43,6 @@ class _Raised(Message, frozen=True):
     """Ends the loan. The leader then gives the request to another worker."""
 
 
-def _within_its_reach(request: PlanRequest) -> PlanRequest:
-    """Rule out what such a leader could not follow, and does not know to forbid."""
-    if isinstance(moves := request.moves, InTheWay):
-        moves = replace(moves, requests=tuple(map(_within_its_reach, moves.requests)))
-    return replace(request, moves=moves, may_ride=False, books_room_as_used=False)
-
-
 async def lend_one_worker(
     new_pool: Callable[[], PlannerPool], _: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
 ) -> None:
@@ -67,8 +59,7 @@ async def lend_one_worker(
     with suppress(TimeoutError):
         while command := await in_time(leader.receive(), HUNG_WALL_S):
             if isinstance(command, _Solve):
-                request = codec.encode(_within_its_reach(codec.decode(bytes(command.request), PlanRequest)))
-                pool.solve(pool, Solve(0, 0, "", True, Raw(request)), answer)
+                pool.solve(pool, Solve(0, 0, "", True, command.request), answer)
             else:
                 pool.update(pool, Apply(command.change) if isinstance(command, _Apply) else Reset())
     running.cancel()

@@ -22,7 +22,6 @@ from overfly.api.deliveries import Deliveries
 from overfly.api.desk import with_desk
 from overfly.api.latency import with_latency
 from overfly.api.loss import explaining_loss, naming_awaited, with_acceptance
-from overfly.api.upgrades import within_level
 from overfly.ground.records.archive import count_in, record_in
 from overfly.ground.records.loss import Remains, records_after_loss, records_without_witness, remains_in
 from overfly.ground.records.schema import HEAD, Head, digest_key, head_of
@@ -96,7 +95,6 @@ async def run_api_process(
 
     desk = DeskProcess(deployment, name, relay) if deployment.has_desks else None
     behind = with_desk(relay_to(relay), desk.app if desk else None)
-    behind = within_level(behind, records, deployment.hosting)
     behind = with_latency(
         behind, Deliveries(records, partial(read_data, folder)), partial(_now_s, deployment)
     )

@@ -82,7 +82,6 @@ class ProcessHost:
 
     def __init__(self, deployment: Deployment, name: str, contacts: ContactPlan) -> None:
         self.is_in_cluster, self._fleet_id = deployment.is_in_cluster, deployment.fleet_id
-        self.hosting = deployment.hosting
         fleet, folders = deployment.fleet, deployment.folders
         self.name, self._folder = name, folders.node(name)
         self.clock = MissionClock.open(folders.clock)
@@ -97,11 +96,7 @@ class ProcessHost:
         self.disk.on_error = partial(end_if_disk_error, name)
         upgrade_disk(self.disk, deployment)
         self._events = folders.open_events(name)
-        self._events.syncs_later = fleet.is_station(name)
         self._held_back: list[tuple[float, str, str, Mapping[str, object]]] | None = None
-        self._is_sync_due = False
-        self._after_sync: list[Callable[[], None]] = []
-        """What is to be sent once the events before it are durable."""
         self.listeners: list[Callable[[str, Mapping[str, Any]], None]] = []
         """Each of these is called with every event that the node logs."""
         if folders.record is not None:
@@ -154,26 +149,8 @@ class ProcessHost:
         except OSError as error:
             end_if_disk_error(self.name, error)
             raise
-        self._sync_soon(event)
         for listener in self.listeners:
             listener(event, fields)
-
-    def sync_events(self) -> None:
-        """Make the events durable, if the log is synced. That must come before anybody hears what follows from them."""
-        if self._events.needs_sync:
-            with ending_for_disk_errors(self.name):
-                self._events.sync()
-        waiting, self._after_sync, self._is_sync_due = self._after_sync, [], False
-        for send in waiting:
-            send()
-
-    def _sync_soon(self, event: str) -> None:
-        """The events of one turn of the loop share a sync. But a piece that is released is deleted at once."""
-        if event == "released":
-            self.sync_events()
-        elif self._events.needs_sync and not self._is_sync_due:
-            self._is_sync_due = True
-            asyncio.get_running_loop().call_soon(self.sync_events)
 
     @contextmanager
     def logging_together(self) -> Iterator[None]:
@@ -186,7 +163,6 @@ class ProcessHost:
         with ending_for_disk_errors(self.name):
             self._events.write_together(events)
         for _, _, event, fields in events:
-            self._sync_soon(event)
             for listener in self.listeners:
                 listener(event, fields)
 
@@ -213,7 +189,6 @@ class ProcessHost:
         self.radio.cancel(contact)
 
     def transmit(self, peer: str, bundle: Bundle) -> None:
-        self.sync_events()
         self.radio.transmit(peer, bundle)
 
     def _stop_for_damage(self, finding: str) -> NoReturn:
@@ -274,10 +249,7 @@ class StationProcessHost(ProcessHost):
         self.witness = self.network.witness = Witness(deployment.folders.node(name), deployment.fleet.sites)
 
     def tell(self, station: str, message: bytes) -> None:
-        if self._is_sync_due:
-            self._after_sync.append(partial(self.network.tell, station, message))
-        else:
-            self.network.tell(station, message)
+        self.network.tell(station, message)
 
     def long_bytes_from(self, station: str) -> int:
         return self.network.long_bytes[station]

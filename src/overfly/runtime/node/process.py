@@ -12,7 +12,6 @@ import signal
 import socket
 import time
 from collections.abc import Callable, Coroutine, Mapping
-from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -32,7 +31,6 @@ from overfly.ground.site import SiteCore, site_core, station_core
 from overfly.ground.station import StationCore
 from overfly.ground.workers import workers_wanted
 from overfly.model.errors import Unavailable
-from overfly.model.releases import THIS_RELEASE
 from overfly.model.timeouts import ROUND_WALL_S, STUCK_WALL_S
 from overfly.planning.moves import Proposer
 from overfly.processes.forks import fork
@@ -43,7 +41,7 @@ from overfly.runtime.etcd.links import make_socket_folder, watch_sockets
 from overfly.runtime.etcd.owner import Owner
 from overfly.runtime.joiners import HostVersions
 from overfly.runtime.layout import Deployment
-from overfly.runtime.migrations.folders import close_to_earlier_releases, upgrade_files
+from overfly.runtime.migrations.folders import upgrade_files
 from overfly.runtime.migrations.lending import BORROWING, lend_one_worker
 from overfly.runtime.node.disk_errors import DISK_ERROR, ending_for_disk_errors
 from overfly.runtime.node.lending import Borrower, Lender, sites_apart
@@ -152,7 +150,7 @@ class NodeProcess:
         steps = await StepProcesses.open(self._step_connections)
         host = SiteProcessHost(deployment, name, self._contacts, steps)
         host.records = proxy = RecordsProxy(
-            await asyncio.open_unix_connection(sock=api_process), host.witness.note_commit, host.sync_events
+            await asyncio.open_unix_connection(sock=api_process), host.witness.note_commit
         )
         host.listeners.append(self._note_loss)
         new_pool = partial(PlannerPool, fork_server, host.log, partial(self._count, Stat.WORKER_CRASHES))
@@ -262,7 +260,6 @@ class NodeProcess:
     async def _beat(self, host: ProcessHost, core: SatelliteCore | StationCore) -> None:
         name, stats = self._name, self._stats
         stats[name, Stat.READY] = 1
-        to_close = self._deployment.host_folder
         scrub_wall_s = SCRUB_WALL_S if self._fleet.is_station(name) else SATELLITE_SCRUB_WALL_S
         # Stagger the nodes' scrubs by their index, since a scrub syncs the disk and many nodes may share one device.
         for beat in itertools.count(self._fleet.index[name]):
@@ -273,10 +270,6 @@ class NodeProcess:
             host.disk.sync()
             if beat % round(scrub_wall_s / ROUND_WALL_S) == 0:
                 host.disk.scrub()
-            if to_close and isinstance(core, StationCore) and core.membership.level == THIS_RELEASE:
-                with suppress(OSError):
-                    close_to_earlier_releases(to_close)
-                    to_close = None
             stats[name, Stat.SERVING] = isinstance(core, SiteCore) and core.serving
             # A site that has yet to hear a leader knows no better than it did before it started.
             open_jobs = core.open_jobs if isinstance(core, SiteCore) else 0

@@ -28,14 +28,7 @@ _DRIFT = 0.002
 class ShardStream:
     """One end. Each batch bears its sender's time, and for how long that has been paused since the stream began."""
 
-    def __init__(
-        self,
-        clock: NodeClock,
-        receives: Any,
-        is_cut: Callable[[], bool] = bool,
-        before_write: Callable[[], None] = lambda: None,
-    ) -> None:
-        self._before_write = before_write
+    def __init__(self, clock: NodeClock, receives: Any, is_cut: Callable[[], bool] = bool) -> None:
         self._clock, self._kinds, self._is_cut = clock, list[receives], is_cut
         self._channel: Channel[_Batch] | None = None
         self._unsent: list[Raw] = []
@@ -85,7 +78,6 @@ class ShardStream:
     def flush(self) -> None:
         self._is_flush_due = False
         if self._channel and self._unsent:
-            self._before_write()
             self._channel.send(
                 (self._clock.now(), self._clock.frozen_s - self._frozen_before_s, self._unsent)
             )

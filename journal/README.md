@@ -28,6 +28,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [codec](codec.md), [migrations](migrations.md), [eras](eras.md) | formats that can be added to; one door for old data; which history a job belongs to |
 | [one table of holders](one-table-of-holders.md) | who holds a piece, and blame that follows from typed breaks |
 | [what is left to delete](what-is-left-to-delete.md) | a search for dead and repeated code, and why it found little |
+| [a change that CI refused](a-change-that-ci-refused.md) | which of it was kept, and the commit that has the rest |
 | [timeouts](timeouts.md) | fifteen wall times, and their order |
 | **Planning** | |
 | [the order of the planner's tries](the-order-of-the-planners-tries.md) | one list of fallbacks, and refusals as types |

@@ -1,5 +1,7 @@
 # An analyst's habits
 
+The code of this page was [never released](a-change-that-ci-refused.md). It is in commit `e03468f4`.
+
 ## A light client
 
 A new environment with the wheel took 1,065 MB. Making the planner an extra would have broken the released `pip install`. Two distributions with files of their own

@@ -1,5 +1,7 @@
 # A lone analyst and an idle fleet
 
+The code of this page was [never released](a-change-that-ci-refused.md). It is in commit `e03468f4`.
+
 **The problem.** Of a batch of 3,000 jobs on an idle Kestrel, [an analyst got about 790 in](batches.md), and an operator 2,190. The rest were refused for the fair share.
 
 ## A larger share

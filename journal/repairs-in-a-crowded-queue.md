@@ -1,5 +1,7 @@
 # Repairs in a crowded queue
 
+The code of this page was [never released](a-change-that-ci-refused.md). It is in commit `e03468f4`.
+
 ## The problem
 
 After [the order of a crowded queue](the-order-of-a-crowded-queue.md), two jobs of the day in daylight still failed, and one with a frame of 41 km.

@@ -1,5 +1,7 @@
 # Upgrades one host at a time
 
+The code of this page was [never released](a-change-that-ci-refused.md). It is in commit `e03468f4`.
+
 Much was added after 0.2.0 that its hosts cannot follow, and the two releases had never run together.
 
 ## The design

@@ -19,6 +19,7 @@ NAMES = (
     "alternatives",
     "scale",
     "weeks",
+    "fresh_orbits",
     "year",
     "full_size",
     "cloud_mask",

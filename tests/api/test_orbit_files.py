@@ -94,6 +94,11 @@ def test_each_segment_of_an_ephemeris_holds_until_the_next(from_s: float) -> Non
     assert np.linalg.norm(off_km[from_s <= TIMES_S], axis=1).max() < 0.3
 
 
+def test_the_same_ephemeris_gives_the_same_orbits_when_it_is_handed_in_later() -> None:
+    asked = NewOrbits(oem_with_burns("05:00", "20:00"))
+    assert read_orbits(asked, FLEET, 1000) == read_orbits(asked, FLEET, 9000)
+
+
 @pytest.mark.parametrize(
     ("old", "new", "saying"),
     [
@@ -127,6 +132,7 @@ def fleet(tmp_path: Path) -> Fleet:
         ("down_mbps = 400", "down_mbps = 300", "`ground_link` differs"),
         ("lat = 78.23", "lat = 78", "`lat` of svalbard cannot change"),
         ("oregon", "utah", "oregon is a control site"),
+        ("oregon", "ca", "name is taken"),
         ("2027-01-04", "2027-01-05", "`epoch` differs"),
         ("[overfly]", '[overfly]\nimagery = "/etc"', "`overfly` differs"),
     ],

@@ -2,6 +2,7 @@
 
 import math
 from datetime import timedelta
+from pathlib import Path
 from random import Random
 from types import SimpleNamespace
 
@@ -12,10 +13,12 @@ from msgspec.structs import replace
 from overfly.audit.contacts import check_contacts
 from overfly.audit.geometry import Orbits
 from overfly.audit.record import Contact
-from overfly.contacts.mending import NOTICE_S
+from overfly.contacts.mending import NOTICE_S, BlockMender
 from overfly.contacts.plan import PUBLISHED_S, ContactPlan
+from overfly.ground.sequencer.updates import Outlook, Update
 from overfly.model.almanac import Almanac, FleetVersion
 from overfly.model.roster import RosterChange
+from overfly.model.timeline import Segment, pack
 from tests.swarm.fleets import ALL_SHAPES, contacts_of, fleet_of
 
 FROM_S, SPAN_S = 5003, 8 * 3600
@@ -41,7 +44,11 @@ def all_by_up_to(shape: str, seconds: float, seed: int = 0) -> dict[str, float]:
 @pytest.mark.parametrize("from_s", [FROM_S, PUBLISHED_S - SPAN_S / 4])
 def test_every_contact_is_legal_by_the_new_orbits(shape: str, seconds: float, from_s: float) -> None:
     plan = mended(shape, all_by_up_to(shape, seconds), all_by_up_to(shape, seconds, seed=1))
-    fleet, flagged = plan.almanac.fleet_at(fleet_of(shape), math.inf), []
+    assert_legal(plan, Orbits(plan.almanac.fleet_at(fleet_of(shape), math.inf)), from_s)
+
+
+def assert_legal(plan: ContactPlan, orbits: Orbits, from_s: float) -> None:
+    fleet, flagged = plan.fleet, []
     contacts = [Contact(*row, 0) for row in plan.rows(from_s, from_s + SPAN_S)]
     audit = SimpleNamespace(
         fleet=fleet,
@@ -50,7 +57,7 @@ def test_every_contact_is_legal_by_the_new_orbits(shape: str, seconds: float, fr
         stations={station.name for station in fleet.stations},
         flag=lambda _, message: flagged.append(message),
     )
-    check_contacts(audit, Orbits(fleet))
+    check_contacts(audit, orbits)
     assert len(contacts) > 10
     assert flagged == []
 
@@ -109,3 +116,67 @@ def test_a_station_that_joins_beside_another_can_be_booked_too() -> None:
     openings = slice(table.first[len(index)], None)
     open_s = np.bincount(table.peer[openings], (table.end_s - table.start_s)[openings], len(index))
     assert open_s[index["twin"]] > open_s[index[fleet.stations[0].name]] / 3
+
+
+def with_burns(shape: str, seed: int) -> Almanac:
+    """Return versions that begin in no order, each with several orbits for some satellites. Not all add contacts."""
+    fleet, rng, almanac = fleet_of(shape), Random(seed), Almanac()
+    for _ in range(10):
+        from_s = rng.uniform(0, SPAN_S / 2)
+        timelines = {
+            one.name: tuple(
+                Segment(
+                    start_s,
+                    pack(
+                        replace(
+                            one,
+                            mean_anomaly_deg=one.mean_anomaly_deg + rng.choice((0.1, 3, 60)) * rng.random(),
+                        )
+                    ),
+                )
+                for start_s in (from_s, *sorted(rng.uniform(from_s, SPAN_S) for _ in range(rng.randrange(3))))
+            )
+            for one in rng.sample(fleet.satellites, 5)
+        }
+        version = almanac.next_version(fleet, FleetVersion.of(0, 0, from_s, ()).with_timelines(timelines), 0)
+        almanac.hear([replace(version, adds_until_s=rng.choice((None, 0.0, SPAN_S / 2)))])
+    return almanac
+
+
+@pytest.mark.parametrize("shape", ["dense", "crowded", "flight"])
+@pytest.mark.parametrize("seed", range(3))
+def test_burns_leave_every_contact_legal_whichever_tables_were_at_hand(
+    shape: str, seed: int, tmp_path: Path
+) -> None:
+    almanac = with_burns(shape, seed)
+    stepwise, afresh = (ContactPlan(fleet_of(shape), cache).following(almanac) for cache in (tmp_path, None))
+    for number in almanac.numbers:
+        stepwise.as_of(number).blocks(0, SPAN_S)
+    for one, other in zip(stepwise.blocks(0, SPAN_S), afresh.blocks(0, SPAN_S), strict=True):
+        assert all(map(np.array_equal, one, other))
+    assert_legal(afresh, Orbits(afresh.fleet, almanac.versions), 0)
+    for row in Random(seed).sample(list(afresh.rows(0, SPAN_S)), 50):
+        assert stepwise.as_of(afresh.added_in(*row[:4])).around(*row[:4])
+
+
+def test_a_block_is_made_after_hundreds_of_versions_and_no_table_between_is_kept(tmp_path: Path) -> None:
+    almanac = mended("sparse", *({"s-001": count / 100} for count in range(1, 251))).almanac
+    assert list(ContactPlan(fleet_of("sparse"), tmp_path).following(almanac).rows(14_400, 21_600))
+    assert len(list(tmp_path.glob("*/2_2_*.table"))) == 1
+
+
+def test_the_work_for_a_block_does_not_grow_with_the_updates(monkeypatch: pytest.MonkeyPatch) -> None:
+    fleet, fills, fill = fleet_of("dense"), [], BlockMender._filled
+    outlook = Outlook(fleet, Almanac())
+    for now_s in range(0, 14 * 86_400, 600):
+        if outlook.due_s <= now_s:
+            outlook = outlook.published(now_s, now_s)
+        first = fleet.satellites[now_s // 600 % 24]
+        draft = FleetVersion.of(
+            0, now_s, now_s + 1800, [replace(first, raan_deg=first.raan_deg + now_s / 1e7)]
+        )
+        outlook, _ = outlook.updated(Update(draft, now_s), now_s, now_s)
+        outlook = outlook._replace(almanac=outlook.almanac.pruned())
+    monkeypatch.setattr(BlockMender, "_filled", lambda *given: fills.append(1) or fill(*given))
+    assert list(ContactPlan(fleet).following(outlook.almanac).rows(14 * 86_400, 14 * 86_400 + 7200))
+    assert len(outlook.almanac.versions) < 12 * 24 and len(fills) < 25

@@ -14,11 +14,11 @@ from overfly.audit.service import was_given_up
 from overfly.audit.variation import check_variation
 from overfly.audit.verdict import Rule
 from overfly.ground.network import messages as msg
-from overfly.model.almanac import OrbitsChanged
+from overfly.model.almanac import FleetVersion, OrbitsChanged
 from overfly.model.trail import TrailQuery
 from overfly.workloads.changes import read_changes
 from tests.new_orbits import Shift
-from tests.simulation.stage import Stage, chain
+from tests.simulation.stage import Stage, chain, early_and_late_capture
 from tests.simulation.test_new_orbits import AT_S, CROWD, last_camera, planned, touched
 from tests.simulation.test_outages import answer, service
 from tests.swarm.seeds import plain_clients
@@ -77,9 +77,33 @@ def test_a_removal_waits_for_a_job_that_is_about_to_finish(tmp_path: Path) -> No
 def test_a_satellite_that_is_lost_for_good_can_be_retired(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain(), shape="dense", shifts=[Shift(AT_S, 1000, {}, leaving=["7"])])
     stage.strike("dropout", "7")
+    stage.run(8 * 3600)
+    assert stage.ground_control.state.fleet.retired == {}
+    nothing = FleetVersion.of(0, 0, 0, ())
+    codes = [answer(stage, service(stage).change_orbits(nothing, give_up=(node,))).code for node in "87"]
+    assert codes == [422, 200]
+    stage.strike("reboot", stage.leader(), for_s=600)
     stage.keeps_every_promise()
     assert stage.ground_control.state.fleet.retired.keys() == {"7"}
     assert stage.ground_control.state.down() == {}
+
+
+def test_a_silent_satellite_does_not_retire_with_the_only_copy(tmp_path: Path) -> None:
+    job = early_and_late_capture("01:00") | {"deadline_s": 20 * 3600}
+    job["steps"][1]["window"] = ["2027-01-04T10:00:00Z", "2027-01-04T16:00:00Z"]
+    rehearsal = Stage(tmp_path / "rehearsal", job, shape="dense", shifts=[Shift(9000, 9000, {})])
+    struck_s = rehearsal.until("saved", step="cap")["t"] + 3600
+    rehearsal.run(3600)
+    silent, other = sorted(rehearsal.holders("a", "cap"))
+    stage = Stage(
+        tmp_path, job, shape="dense", shifts=[Shift(struck_s + 60, struck_s + 60, {}, leaving=[silent])]
+    )
+    stage.run(struck_s)
+    assert stage.holders("a", "cap") == {silent, other}
+    stage.strike("blackout", silent, for_s=7 * 3600)
+    stage.strike("dropout", other, for_s=600)
+    assert stage.keeps_every_promise().figures["delivered"] == 1
+    assert retired_s(stage) > struck_s + 7 * 3600
 
 
 def test_a_station_that_has_retired_is_rejected_and_not_missed(tmp_path: Path) -> None:
@@ -183,13 +207,13 @@ def test_more_antennas_take_no_line_between_stations_from_a_job(tmp_path: Path) 
     assert touched(stage) == set()
 
 
-def test_the_check_lets_no_brief_fault_excuse_an_undrained_node(tmp_path: Path) -> None:
+def test_the_check_lets_no_fault_excuse_an_undrained_node(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain(), shape="dense", shifts=[Shift(5000, 6000, {}, leaving=["7"])])
     stage.keeps_every_promise()
     record, decided_s = read_record(tmp_path / "record"), stage.all("fleet_changed")[-1]["t"]
-    for since_s, is_excuse in ((decided_s - 300, False), (decided_s - 4000, True)):
+    for since_s in (decided_s - 300, decided_s - 4000):
         record.faults = [Fault(t=since_s, node="7", kind="blackout", at=since_s, phase="begin")]
-        assert was_given_up(Audit(record), "7") == is_excuse
+        assert not was_given_up(Audit(record), "7")
 
 
 def test_the_check_calls_no_step_slow_that_was_booked_for_a_slower_processor(tmp_path: Path) -> None:

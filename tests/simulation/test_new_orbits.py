@@ -140,7 +140,9 @@ def test_a_later_manoeuvre_outlasts_a_refresh_and_a_leader_and_holds_back_neithe
     answer(stage, service(stage).change_orbits(refreshed))
     stage.strike("dropout", stage.leader(), for_s=600)
     stage.run(5000)
-    assert {e["version"]: e["from_s"] for e in stage.all("fleet_changed")} == {2: 1000, 3: burn_s}
+    assert {e["version"]: e["from_s"] for e in stage.all("fleet_changed")} == {2: burn_s, 3: 1000}
+    almanac = stage.ground_control.state.contacts.almanac
+    assert [almanac.elements_at(old, time_s).raan_deg for time_s in (1000, burn_s - 1, burn_s)] == [1, 1, 2]
 
 
 def test_a_large_move_waits_until_a_satellite_without_crosslinks_has_heard(tmp_path: Path) -> None:

@@ -6,7 +6,6 @@ from pathlib import Path
 from typing import NamedTuple
 
 from fastapi import APIRouter, Request, Response
-from msgspec.structs import replace
 
 from overfly.aio.bridge import awaited
 from overfly.api.access import OBSERVERS_TOO, holder_of
@@ -25,6 +24,7 @@ from overfly.model.job import Answer
 from overfly.model.new_orbits import MOST_AHEAD_S, NewOrbits, require_same_rules
 from overfly.model.preconditions import ORBITS_VERSION
 from overfly.model.roster import RosterChange
+from overfly.security.trust import require_free_names
 
 
 def orbit_routes(service: OperatorService, contacts: ContactPlan) -> APIRouter:
@@ -47,11 +47,10 @@ def orbit_routes(service: OperatorService, contacts: ContactPlan) -> APIRouter:
             from_s = now_s if asked.from_s is None else asked.from_s
             if from_s > now_s + MOST_AHEAD_S and not asked.version:
                 raise InputError(f"from_s: is over a day away; give mission time, which is now {now_s:.0f} s")
-            if isinstance(earlier := await awaited(service.fleet_versions()), Answer):
-                return respond(earlier)
-            # A file may have several orbits for a satellite, and the one that counts is that of their real start.
-            begins_s = max(from_s, now_s, *(version.from_s for version in earlier.versions))
-            orbits, later, nodes = await asyncio.to_thread(read_orbits, asked, contacts.fleet, begins_s)
+            may_wait = not asked.version and (asked.may_wait or asked.from_s is None)
+            orbits, later, nodes = await asyncio.to_thread(
+                read_orbits, asked, contacts.fleet, max(from_s, now_s), now_s if may_wait else None
+            )
         by = holder_of(request).signature
         answer = await awaited(
             service.change_orbits(
@@ -59,8 +58,9 @@ def orbit_routes(service: OperatorService, contacts: ContactPlan) -> APIRouter:
                 waiting_for(request),
                 precondition,
                 is_dry_run=asked.dry_run,
-                may_wait=not asked.version and (asked.may_wait or asked.from_s is None),
-                later=later and tuple(replace(draft, by=by) for draft in later),
+                may_wait=may_wait,
+                give_up=asked.give_up,
+                later=later,
             )
         )
         return (
@@ -80,17 +80,22 @@ class Orbits(NamedTuple):
     """For a whole fleet file, all its nodes."""
 
 
-def read_orbits(asked: NewOrbits, fleet: Fleet, from_s: float) -> Orbits:
-    """Return the orbits that are handed in. Raise `InputError` if any part of them is wrong."""
+def read_orbits(asked: NewOrbits, fleet: Fleet, from_s: float, since_s: float | None = None) -> Orbits:
+    """Return the orbits that are handed in. Raise `InputError` if any part of them is wrong.
+
+    An ephemeris is read from `since_s` if that is given, so that a manoeuvre before `from_s` keeps its time.
+    """
     from overfly.orbits.oem import fit_oem, is_oem  # loads Skyfield, which every node would otherwise carry
 
     if asked.fleet is not None:
         new = parse_fleet_alone(asked.fleet, asked.elements or "")
         require_same_rules(new, fleet, "fleet")
+        require_free_names(new.index.keys() - fleet.index.keys())
         return Orbits(new.satellites, nodes=RosterChange.listing(new, asked.places))
     if asked.elements is None:
         raise InputError("body: it has no orbits; give the text of a file as `elements` or as `fleet`")
     if is_oem(asked.elements):
+        from_s = from_s if since_s is None else since_s
         fitted = fit_oem(asked.elements, "elements", fleet, from_s)
         first = tuple(fitted.pop(from_s, ()))
         return Orbits(

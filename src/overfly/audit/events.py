@@ -48,7 +48,11 @@ class FleetChanged(Logged, tag="fleet_changed"):
     by: str = ""
     satellites: tuple[str, ...] = ()
     settled_s: float | None = None
+    given_up: tuple[str, ...] = ()
+    """The leaving nodes whose data an operator has given up."""
     asked_from_s: float = 0.0
+    later: dict[str, object] | None = None
+    adds_until_s: float | None = None
     nodes: dict[str, object] | None = None
     orbits: str = ""
     """These are the version itself. Only a record that was merged from a cluster's hosts needs them."""

@@ -13,6 +13,7 @@ from sgp4.api import WGS72, Satrec
 
 from overfly.model.almanac import FleetVersion
 from overfly.model.fleet import Elements, Fleet
+from overfly.model.timeline import unpack
 
 Floats = NDArray[np.float64]
 Ints = NDArray[np.int64]
@@ -31,8 +32,10 @@ class Orbits:
         self._satellites = [[(-math.inf, _propagator(elements))] for elements in fleet.satellites]
         """Each satellite's orbits, with the time from which each holds."""
         for version in versions:
-            for elements in version.elements():
-                self._satellites[fleet.index[elements.name]].append((version.from_s, _propagator(elements)))
+            for name, timeline in version.timelines().items():
+                own = self._satellites[fleet.index[name]]
+                own[:] = [orbit for orbit in own if orbit[0] < version.from_s]
+                own += [(one.from_s, _propagator(unpack(name, one.orbit))) for one in timeline]
 
     def positions(self, satellite: Ints, time_s: Floats) -> Floats:
         """Return the position of each `satellite[i]` at `time_s[i]`. It is NaN if SGP4 fails, as after re-entry."""

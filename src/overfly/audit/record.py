@@ -245,7 +245,7 @@ def _read_versions(folder: Path, record: Record) -> tuple[FleetVersion, ...]:
         return versions_of(read_changes(path, record.fleet))
     almanac = Almanac()
     for number, event in sorted({event.version: event for event in record.commits}.items()):
-        if event.orbits or event.nodes:
+        if event.orbits or event.nodes or event.by:
             version = FleetVersion.from_log(msgspec.structs.asdict(event))
         else:
             fleet = load_fleet(_required(folder, f"fleets/{number}/fleet.toml"))

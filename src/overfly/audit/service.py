@@ -2,11 +2,7 @@
 
 from overfly.audit.context import Audit
 from overfly.audit.holdings import Holding
-from overfly.audit.outages import NO_CONTACT
 from overfly.audit.verdict import Rule
-
-_LASTING_S = 3600
-"""A removal must be put off for a fault that is briefer than this."""
 
 
 def check_contacts_in_service(audit: Audit) -> None:
@@ -32,11 +28,5 @@ def check_holding_in_service(audit: Audit, job: str, holding: Holding) -> None:
 
 
 def was_given_up(audit: Audit, node: str) -> bool:
-    """Return whether a node was retired during a lasting fault, which kept it from being drained."""
-    decided_s = (
-        e.t for e in audit.record.commits if e.settled_s and e.settled_s == audit.fleet.retired.get(node)
-    )
-    time_s = min(decided_s, default=None)
-    return time_s is not None and bool(
-        audit.outages.throughout(node, time_s - _LASTING_S, time_s, NO_CONTACT | {"isolate"})
-    )
+    """Return whether a node was retired on an operator's word that its data may be lost."""
+    return any(node in commit.given_up for commit in audit.record.commits)

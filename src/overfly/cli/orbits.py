@@ -43,6 +43,13 @@ def change(
     address: FleetAddress,
     file: Annotated[Path, typer.Argument(help="The whole new fleet file.")],
     start: From = None,
+    give_up: Annotated[
+        list[str] | None,
+        typer.Option(
+            metavar="NODE",
+            help="Retire this leaving node without draining it. Data that only it holds is lost.",
+        ),
+    ] = None,
     dry_run: DryRun = False,
     as_json: AsJson = False,
 ) -> None:
@@ -54,9 +61,18 @@ def change(
     places = read_cluster(path).places if path and path.exists() else {}
     with address.connect() as client:
         done = client.change_fleet(
-            file, start_in(start or _SOON, client), dry_run=dry_run, may_wait=not start, places=places
+            file,
+            start_in(start or _SOON, client),
+            dry_run=dry_run,
+            may_wait=not start,
+            places=places,
+            give_up=give_up or (),
         )
-    show(done, _in_words(done, is_dry_run=dry_run), as_json)
+    lost = (
+        f"\n  {node} {'would retire' if dry_run else 'retires'} without being drained."
+        for node in give_up or ()
+    )
+    show(done, _in_words(done, is_dry_run=dry_run) + "".join(lost), as_json)
 
 
 def _in_words(done: OrbitsChanged, *, is_dry_run: bool) -> str:

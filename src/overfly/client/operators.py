@@ -98,13 +98,25 @@ class OperatorCalls(JobCalls):
         dry_run: bool = False,
         may_wait: bool = False,
         places: Mapping[str, Place] = {},
+        give_up: Sequence[str] = (),
     ) -> OrbitsChanged:
-        """Hand in a whole new fleet file. In a cluster, `places` has the address and first port of each new node."""
+        """Hand in a whole new fleet file. In a cluster, `places` has the address and first port of each new node.
+
+        The leaving nodes in `give_up` retire without being drained, and whatever only they hold is lost.
+        """
         from overfly.model.fleet_file import texts_of
 
         fleet, elements = texts_of(Path(file))
         return self._hand_in(
-            NewOrbits(elements, fleet, from_s, dry_run, places=dict(places), may_wait=may_wait)
+            NewOrbits(
+                elements,
+                fleet,
+                from_s,
+                dry_run,
+                places=dict(places),
+                may_wait=may_wait,
+                give_up=tuple(give_up),
+            )
         )
 
     def _hand_in(self, change: NewOrbits) -> OrbitsChanged:

@@ -165,6 +165,7 @@ class BlockPlanner:
             end_s,
             np.concatenate([down_mbps, up_mbps, np.full(len(openings), ground.down_mbps)]),
             np.concatenate([rows[:, LANE_A], rows[:, LANE_B], openings[:, LANE_B]]),
+            *every.T[COLUMNS:],
         )
         sender = np.concatenate([rows[:, A], rows[:, B], nodes + openings[:, A]])
         senders = nodes + len(self._fleet.satellites)

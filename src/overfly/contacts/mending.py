@@ -1,4 +1,4 @@
-"""Mends one block of the contact plan for a new version of the fleet, and changes nothing that is still legal.
+"""Mends one block of the contact plan for new versions of the fleet, and changes nothing that is still legal.
 
 Planning a block again would change most of it, since each choice of a contact follows from all earlier ones. So:
 
@@ -10,6 +10,9 @@ Planning a block again would change most of it, since each choice of a contact f
    all its contacts in this way.
 3. A node that leaves keeps its contacts for as long as the plan is published, so that its removal can be put off.
 
+Trimming takes work only for the satellites that have moved, but adding takes work for all. So not every version adds
+contacts to every block: see `FleetVersion.adds_until_s`.
+
 A trimmed contact lies within the old one, so it takes place even if neither end has heard of the new orbits. An added
 one needs word at both ends. Each battery must be able to pay for it, and be full again within the block.
 """
@@ -19,7 +22,6 @@ from collections.abc import Mapping, Sequence
 from functools import cached_property
 
 import numpy as np
-from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from overfly.contacts import crosslinks, encounters
@@ -29,29 +31,28 @@ from overfly.contacts.passes import STATION
 from overfly.contacts.table import ContactTable, senders
 from overfly.contacts.terminals import COLUMNS, END, FREE, KBPS, LANE_A, LANE_B, START, A, B, mark
 from overfly.contacts.thinning import REACH_S
+from overfly.contacts.trimming import Trimmer
 from overfly.contacts.tuning import Tuning
-from overfly.model.almanac import FIRST_VERSION, PUBLISHED_S, Almanac
+from overfly.model.almanac import FIRST_VERSION, PUBLISHED_S, Almanac, FleetVersion
 from overfly.model.fleet import Fleet, Station
-from overfly.orbits.earth import ground_point
-from overfly.orbits.ephemeris import Ephemeris, Propagator, tracks_km
-from overfly.orbits.kernel import Floats, Ints, kernel
+from overfly.orbits.ephemeris import Ephemeris, Propagator
+from overfly.orbits.kernel import Floats, Ints
 
 NOTICE_S = 1800
 """No contact is added that begins sooner than this after its version does, since word must reach both ends."""
 _FAR_KM = 50
-_ELEVATION_MARGIN_KM = 0.1
-"""It allows for interpolation, and is less than a new pass has, so that the smallest shifts trim nothing."""
+_ADDED_IN = COLUMNS
+"""While they are mended, rows have one more column, with the version that added them."""
 
 
 class BlockMender(BlockPlanner):
-    """Mends one block for the latest version in `almanac`."""
+    """Mends one block for the latest versions in `almanac`. Only the last of them may add contacts or change nodes."""
 
     def __init__(
         self, first: Fleet, almanac: Almanac, tuning: Tuning, block: int, bookable: Mapping[str, range]
     ) -> None:
         """`bookable` has each station's antennas that are left out of the standing plan."""
-        roster, self._latest = almanac.roster(first), almanac.fleet_at(first, math.inf)
-        super().__init__(replace(roster, satellites=self._latest.satellites), tuning)
+        super().__init__(roster := almanac.roster(first), tuning)
         self._roster, self._almanac, self._version = roster, almanac, almanac.versions[-1]
         self._bookable = bookable
         self._start_s, self._end_s = block * self.block_s, (block + 1) * self.block_s
@@ -61,39 +62,82 @@ class BlockMender(BlockPlanner):
         self._new_stations: list[int] = []
         self._has_new_antennas = False
 
-    def mend(self, table: ContactTable, legal_in: int, before: Sequence[ContactTable]) -> ContactTable:
+    def mend(
+        self, table: ContactTable, legal_in: int, before: Sequence[ContactTable], *, at_once: bool
+    ) -> ContactTable:
         """Return the mended block, given the `table` that it had in the version `legal_in`.
+
+        It is mended for each later version in turn, or `at_once` if none of them has published it.
 
         `before` has the first version's blocks for the `REACH_S` before this one. What later versions have added there
         takes neither terminals nor energy from this block.
         """
-        is_moved = np.array([self._almanac.has_moved(node, legal_in) for node in self._fleet.names])
-        kept = self._trimmed(self._possible(self._rows(table)), is_moved)
-        is_far = self._is_far(FIRST_VERSION) | self._is_far(legal_in)
+        versions, filled_in = self._almanac.after(legal_in), legal_in
+        if at_once:
+            moved = (one for one in self._roster.satellites if self._almanac.has_moved(one.name, legal_in))
+            timelines = {one.name: self._almanac.timeline(one, self._version.from_s) for one in moved}
+            versions = (self._version.with_timelines(timelines),)
+        else:
+            earlier = reversed(self._almanac.versions[:-1])
+            filled_in = next((one.number for one in earlier if self._has_filled(one)), FIRST_VERSION)
+        kept = self._trimmed(self._possible(self._rows(table, legal_in)), legal_in, versions)
+        if at_once or adds_from(self._version, self._start_s):
+            kept = self._filled(kept, filled_in, before)
+        # The order must not depend on the version at which the mending was taken up.
+        return self._table(Contacts(*(rows[np.lexsort(rows[:, [LANE_B, A, B, START]].T)] for rows in kept)))
+
+    def _has_filled(self, version: FleetVersion) -> bool:
+        return adds_from(version, self._start_s) or not publishes(version, self._start_s)
+
+    @cached_property
+    def _propagator(self) -> Propagator:
+        """Contacts are sought by the orbits at the block's end, and then trimmed to those before."""
+        return Propagator(self._roster, self._almanac.fleet_at(self._roster, self._end_s).satellites)
+
+    def _filled(self, kept: Contacts, filled_in: int, before: Sequence[ContactTable]) -> Contacts:
+        """Add contacts for what has changed since the version `filled_in`."""
+        is_moved = np.array([self._almanac.has_moved(node, filled_in) for node in self._fleet.names])
+        is_far = self._is_far(FIRST_VERSION) | self._is_far(filled_in)
         self._is_in_need[: len(self._terminals)] |= is_moved[: len(self._terminals)] & is_far
-        fitted = {node for v in self._almanac.after(legal_in) if v.nodes for node in v.nodes.hardware}
+        fitted = {node for v in self._almanac.with_nodes if v.number > filled_in for node in v.touched}
         self._is_in_need[[self._roster.index[node] for node in fitted]] = True
-        joined = (node for node in fitted if self._almanac.joined_in(node) > legal_in)
+        joined = (node for node in fitted if self._almanac.joined_in(node) > filled_in)
         self._new_stations = [self._roster.index[node] for node in joined if self._roster.is_station(node)]
         self._has_new_antennas = any(map(self._roster.is_station, fitted))
         from_s = max(self._start_s, self._version.from_s + NOTICE_S)
         first, last = math.ceil(from_s / self._tick_s), self._end_s // self._tick_s
-        if self._is_in_need.any() and last - first > self._footprint:
-            fixed = both(kept, self._rows(before[-1]))
-            self._fixed_passes = fixed.passes.copy()
-            self._fixed_passes[:, [START, END]] -= first
-            # A pass may have been booked in any opening, so the satellite's radio is not free there.
-            fixed = fixed._replace(passes=np.concatenate((fixed.passes, fixed.openings)))
-            added = self._possible(self._fill(first, last - first, fixed))
-            kept = both(
-                kept, self._affordable(added, [*before, self._table(kept)]) if self._fleet.power else added
-            )
-        return self._table(kept)
+        if not self._is_in_need.any() or last - first <= self._footprint:
+            return kept
+        fixed = both(kept, self._rows(before[-1], FIRST_VERSION))
+        fixed = Contacts(*(rows[:, :COLUMNS].copy() for rows in fixed))
+        self._fixed_passes = fixed.passes.copy()
+        self._fixed_passes[:, [START, END]] -= first
+        # A pass may have been booked in any opening, so the satellite's radio is not free there.
+        fixed = fixed._replace(passes=np.concatenate((fixed.passes, fixed.openings)))
+        found = self._possible(self._in_service(self._fill(first, last - first, fixed)))
+        added = Contacts(*(np.insert(rows, _ADDED_IN, self._version.number, axis=1) for rows in found))
+        trimmer = self._trimmer(self._almanac)
+        added, _ = trimmer.trim(added, trimmer.jumping, from_s)
+        if self._fleet.power:
+            added = self._affordable(added, [*before, self._table(kept)])
+        return both(kept, added)
 
-    def _rows(self, table: ContactTable) -> Contacts:
-        """Return the rows that `table` was made from."""
+    def _in_service(self, added: Contacts) -> Contacts:
+        """Leave out what needs a node or an antenna that an earlier version has given only from a later time on."""
+        for version in self._almanac.with_nodes:
+            if version.nodes and version.from_s > self._version.from_s:
+                old = self._almanac.roster(self._roster, math.nextafter(version.from_s, 0)).capabilities
+                lanes = np.array([node.antennas or math.inf for node in old.values()])
+                lanes[[self._roster.index[node] for node in version.nodes.joining]] = 0
+                first = (version.from_s + NOTICE_S) / self._tick_s
+                added = Contacts(*(rows[_fits(rows, lanes) | (rows[:, START] >= first)] for rows in added))
+        return added
+
+    def _rows(self, table: ContactTable, legal_in: int) -> Contacts:
+        """Return the rows that `table` was made from. Unless it says otherwise, its own version has added them."""
         nodes, sender = len(self._fleet.names), senders(table)
-        rows = np.zeros((len(sender), COLUMNS), np.int32)
+        rows = np.zeros((len(sender), COLUMNS + 1), np.int32)
+        rows[:, _ADDED_IN] = table.added_in if len(table.added_in) else legal_in
         rows[:, A], rows[:, B], rows[:, KBPS] = sender % nodes, table.peer, np.round(table.mbps * 1000)
         rows[:, START], rows[:, END] = table.start_s // self._tick_s, table.end_s // self._tick_s
         rows[:, LANE_A], rows[:, LANE_B] = table.lane * (table.peer < len(self._terminals)), table.lane
@@ -105,14 +149,14 @@ class BlockMender(BlockPlanner):
 
     def _possible(self, contacts: Contacts) -> Contacts:
         """Leave out the contacts of nodes that have long left, and those on terminals or antennas that are gone."""
-        nodes = self._latest.capabilities.values()
+        nodes = self._almanac.roster(self._roster, math.inf).capabilities.values()
+        fitted_s = max([self._version.from_s, *(version.from_s for version in self._almanac.with_nodes)])
         terminals, antennas = (
             np.array([(node.terminals, node.antennas) for node in nodes]).T * ~self._has_left
         )
 
         def keep(rows: Ints, lanes: Ints) -> Ints:
-            is_kept = (rows[:, [LANE_A, LANE_B]] < lanes[rows[:, [A, B]]]).all(axis=1)
-            is_kept |= rows[:, END] * self._tick_s <= self._version.from_s
+            is_kept = _fits(rows, lanes) | (rows[:, END] * self._tick_s <= fitted_s)
             self._is_in_need[rows[~is_kept][:, [A, B]]] = True
             return np.asarray(rows[is_kept])
 
@@ -123,22 +167,18 @@ class BlockMender(BlockPlanner):
         leaving_s = np.array([self._roster.leaving.get(node, math.inf) for node in self._roster.names])
         return np.asarray(leaving_s + PUBLISHED_S <= self._start_s)
 
-    def _trimmed(self, contacts: Contacts, is_moved: NDArray[np.bool_]) -> Contacts:
-        tick_s, rules, stations = self._tick_s, self._crosslink_rules, self._fleet.stations
-        first = int(max(self._start_s, self._version.from_s) // tick_s)
-        ticks = (self._end_s + self.longest_s) // tick_s - first + 1
-        ephemeris = self._propagator.ephemeris(first * tick_s, (first + ticks) * tick_s)
-        tracks = tracks_km(ephemeris.km, first * tick_s - ephemeris.first_s, float(tick_s), ticks)
-        points = np.array([ground_point(station.lat, station.lon) for station in stations])
-        sine = math.sin(math.radians(self._fleet.ground_link.min_elevation_deg))
+    def _trimmed(self, contacts: Contacts, legal_in: int, versions: Sequence[FleetVersion]) -> Contacts:
+        trimmer = self._trimmer(self._almanac.up_to(legal_in))
+        for version in versions:
+            trimmer.follow(version)
+            contacts, bereft = trimmer.trim(contacts, version.satellites, version.from_s)
+        self._is_in_need[bereft] = True
+        return contacts
 
-        def trim(rows: Ints, shortest: int) -> Ints:
-            _trim(rows, is_moved, tracks, first, points, sine, rules)
-            is_kept = rows[:, END] - rows[:, START] >= shortest
-            self._is_in_need[rows[~is_kept][:, [A, B]]] = True
-            return np.asarray(rows[is_kept])
-
-        return Contacts(*map(trim, contacts, (rules.shortest, math.ceil(self._pass_rules.shortest / 2), 1)))
+    def _trimmer(self, almanac: Almanac) -> Trimmer:
+        ticks = range(self._start_s // self._tick_s, (self._end_s + self.longest_s) // self._tick_s + 1)
+        shortest_pass = math.ceil(self._pass_rules.shortest / 2)
+        return Trimmer(self._roster, almanac, ticks, self._tick_s, self._crosslink_rules, shortest_pass)
 
     def _affordable(self, added: Contacts, tables: Sequence[ContactTable]) -> Contacts:
         """Return those of the `added` contacts that the batteries can pay for, besides all that are in `tables`."""
@@ -200,37 +240,16 @@ class BlockMender(BlockPlanner):
         return self._bookable[station.name]
 
 
-@kernel
-def _trim(
-    rows: Ints,
-    is_moved: NDArray[np.bool_],
-    tracks: Floats,
-    first: int,
-    points: Floats,
-    sin_elevation: float,
-    rules: crosslinks.Rules,
-) -> None:
-    """Cut each row of a moved satellite down to its longest legal part. The `tracks` begin at the tick `first`."""
+def publishes(version: FleetVersion, start_s: float) -> bool:
+    """Return whether the next version must keep what this one has in the block that starts at `start_s`."""
+    return start_s < version.from_s + PUBLISHED_S
 
-    def kbps_at(row: Ints, tick: int) -> int:
-        if tick < first:
-            return int(row[KBPS])
-        if row[B] < len(tracks):
-            mbps = crosslinks.rate_mbps(tracks, row[A], row[B], tick - first, rules)
-            return min(int(row[KBPS]), int(1000 * mbps)) if mbps else -1
-        place, up = points[row[B] - len(tracks)]
-        line = tracks[row[A], tick - first] - place
-        spare_km = (line * up).sum() - sin_elevation * math.sqrt((line * line).sum())
-        return int(row[KBPS]) if spare_km >= _ELEVATION_MARGIN_KM else -1
 
-    for i, row in enumerate(rows):
-        if row[END] > first and (is_moved[row[A]] or is_moved[row[B]]):
-            since, kbps = int(row[START]), int(row[KBPS])
-            start, end, best_kbps = since, since, kbps
-            for tick in range(row[START], row[END] + 1):
-                kbps = min(kbps, kbps_at(row, tick))
-                if kbps < 0:
-                    since, kbps = tick + 1, int(row[KBPS])
-                elif tick - since > end - start:
-                    start, end, best_kbps = since, tick, kbps
-            rows[i, START], rows[i, END], rows[i, KBPS] = start, end, best_kbps
+def adds_from(version: FleetVersion, start_s: float) -> bool:
+    """Return whether a version may add contacts to the block that starts at `start_s`."""
+    return version.adds_until_s is None or start_s < version.adds_until_s
+
+
+def _fits(rows: Ints, lanes: Ints) -> NDArray[np.bool_]:
+    """Return for each row whether both ends have its terminal or antenna, given how many each node has."""
+    return np.asarray((rows[:, [LANE_A, LANE_B]] < lanes[rows[:, [A, B]]]).all(axis=1))

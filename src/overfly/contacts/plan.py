@@ -3,7 +3,8 @@
 The first version's plan follows from the fleet file alone. A version's plan is *published* for `PUBLISHED_S` ahead: the
 next version keeps all of it that is still legal (see `mending.py`). For later times each version mends the plan of
 the last one that changed the roster, or of the first. So the work for a block does not grow with each refresh, and a
-node that has lost its disk still knows some of its contacts.
+node that has lost its disk still knows some of its contacts. A block is mended from the latest version for which it is
+at hand, and the tables of the versions between are not kept.
 
 The plan comes in blocks of time. Given a cache folder, each block or table is written there once, and all processes map
 that one file into memory. A running fleet has them made ahead of need: see `runtime/shipping`.
@@ -28,7 +29,7 @@ from msgspec.structs import replace
 
 from overfly.contacts.blocks import BlockPlanner
 from overfly.contacts.broken import without_contacts
-from overfly.contacts.mending import BlockMender
+from overfly.contacts.mending import BlockMender, adds_from, publishes
 from overfly.contacts.parcels import stem_of
 from overfly.contacts.table import (
     ContactTable,
@@ -43,7 +44,7 @@ from overfly.contacts.table import (
 from overfly.contacts.thinning import REACH_S, thinned
 from overfly.contacts.tuning import Tuning
 from overfly.model import codec
-from overfly.model.almanac import FIRST_DIGEST, FIRST_VERSION, PUBLISHED_S, Almanac
+from overfly.model.almanac import FIRST_DIGEST, FIRST_VERSION, PUBLISHED_S, Almanac, FleetVersion
 from overfly.model.contact import BrokenContact, Contact
 from overfly.model.fleet import Fleet
 from overfly.model.plan import Hop
@@ -52,7 +53,7 @@ from overfly.model.timeouts import POLL_WALL_S, SILENT_WALL_S
 from overfly.orbits.lru import LruCache
 from overfly.processes.parallel import side_by_side
 
-__all__ = ["MAX_LOOKAHEAD_S", "ContactPlan", "ContactTable", "SearchTable", "Span"]
+__all__ = ["MAX_LOOKAHEAD_S", "PUBLISHED_S", "ContactPlan", "ContactTable", "SearchTable", "Span"]
 
 MAX_LOOKAHEAD_S = 86400
 """A route search looks at most this far ahead."""
@@ -91,7 +92,7 @@ class ContactPlan:
         self.folder = None if cache is None else cache / (published_as or _fingerprint(fleet, tuning))
         self._blocks: LruCache[Span, ContactTable] = LruCache(48)
         self._mended_blocks: LruCache[Span, ContactTable] = LruCache(192)
-        """Each is made from that of the version before, so there are many for one time."""
+        """Jobs are held against the versions that they were planned in, so there are several for one time."""
         self._tables: LruCache[Span, ContactTable] = LruCache(12)
         self.longest_s = self._planner.longest_s
         """No contact lasts longer than this."""
@@ -242,8 +243,16 @@ class ContactPlan:
         for version in self.almanac.with_nodes:
             if version.number <= number and self.as_of(version.number).around(node, peer, start_s, end_s):
                 return version.number
-        while (earlier := self.as_of(number - 1)).around(node, peer, start_s, end_s):
-            number = earlier.almanac.latest
+        index = self.fleet.index
+        for table in self.blocks(start_s, start_s + 1) if node in index and peer in index else ():
+            own = slice(*table.first[index[node] :][:2])
+            is_around = (
+                (table.peer[own] == index[peer])
+                & (table.start_s[own] <= start_s)
+                & (end_s <= table.end_s[own])
+            )
+            if len(table.added_in) and is_around.any():
+                return int(table.added_in[own][is_around][0])
         return number
 
     def closes_s(self, sender: str, hop: Hop) -> float:
@@ -304,7 +313,9 @@ class ContactPlan:
 
     def _search_table(self, at_s: float, period_s: float, ahead_s: float) -> SearchTable:
         from_s, until_s = self._reach_s(at_s, period_s, ahead_s)
-        return SearchTable(self.table(from_s, until_s), from_s, from_s + period_s, until_s)
+        return SearchTable(
+            self.table(from_s, until_s), from_s, from_s + period_s, until_s, self.almanac.digest
+        )
 
     @staticmethod
     def _reach_s(at_s: float, period_s: float, ahead_s: float) -> tuple[float, float]:
@@ -352,16 +363,40 @@ class ContactPlan:
         return join([self._block(block) for block in range(first, last + 1)])
 
     def _mended(self, block: int, almanac: Almanac) -> ContactTable:
-        is_published = block * self._block_s < almanac.versions[-1].from_s + PUBLISHED_S
-        basis = almanac.numbers[-2] if is_published else almanac.up_to(almanac.latest - 1).roster_number
-        first, start_s = self.as_of(FIRST_VERSION), block * self._block_s
+        start_s, first = block * self._block_s, self.as_of(FIRST_VERSION)
         before = first.blocks(start_s - REACH_S, start_s) if block else [self._planner.plan(-1)]
-        view, earlier = self.following(almanac), self.as_of(basis)
-        table = widened(earlier._block(block), earlier.fleet, view.fleet)
-        if start_s + self._block_s + self.longest_s < almanac.last_from_s:
-            return table
-        mender = BlockMender(self._first, almanac, self._tuning, block, view._bookable_lanes())
-        return mender.mend(table, basis, [widened(one, self._first, view.fleet) for one in before])
+        basis, steps = self._steps_to(block, almanac)
+        earlier = self.as_of(basis)
+        table = earlier._block(block)
+        for version in steps:
+            view = self.as_of(version.number)
+            table, legal_in = widened(table, earlier.fleet, view.fleet), earlier.almanac.latest
+            if view.almanac.number_at(start_s + self._block_s + self.longest_s) > legal_in:
+                mender = BlockMender(self._first, view.almanac, self._tuning, block, view._bookable_lanes())
+                around = [widened(one, self._first, view.fleet) for one in before]
+                table = mender.mend(table, legal_in, around, at_once=not publishes(version, start_s))
+            earlier = view
+        return table
+
+    def _steps_to(self, block: int, almanac: Almanac) -> tuple[int, list[FleetVersion]]:
+        """Return the version to mend a block from, and each later one for which a table has to be made on the way."""
+        start_s, steps, wanted = block * self._block_s, list[FleetVersion](), almanac.latest
+        is_needed = True
+        for version in reversed(almanac.versions):
+            if version.number > wanted:
+                continue
+            if steps and self._is_at_hand(Span(block, block, almanac.digest_of(version.number))):
+                return version.number, steps[::-1]
+            is_published = publishes(version, start_s)
+            if is_needed or adds_from(version, start_s) or not is_published:
+                steps.append(version)
+            if not is_published:
+                wanted = almanac.up_to(version.number - 1).roster_number
+            is_needed = bool(version.nodes)  # The versions before it are mended for their own roster.
+        return FIRST_VERSION, steps[::-1]
+
+    def _is_at_hand(self, span: Span) -> bool:
+        return span in self._mended_blocks or (self.folder is not None and self._path(span).exists())
 
 
 @contextmanager

@@ -150,7 +150,7 @@ class Router:
         `_trace` can read it.
         """
         labels, cost_s = self._labels, float(at_s)
-        first, peer, start_s, end_s, _, _, longest_s = self._near_table(at_s).contacts
+        first, peer, start_s, end_s, _, _, longest_s, _ = self._near_table(at_s).contacts
         while True:
             labels.searches += 1
             by_s = mark_cone(
@@ -180,7 +180,7 @@ class Router:
         until_s = min(until_s, at_s + MAX_LOOKAHEAD_S)
         while True:
             labels.searches += 1
-            first, peer, start_s, end_s, mbps, _, longest_s = table.contacts
+            first, peer, start_s, end_s, mbps, _, longest_s, _ = table.contacts
             limit_s, megabits = float(min(until_s, table.until_s)), size_mb * self._megabits_per_mb
             node = search(
                 first, peer, start_s, end_s, mbps, longest_s,
@@ -207,7 +207,7 @@ def _trace(names: tuple[str, ...], labels: NDArray[np.int64], times: Floats, nod
 def warm_up() -> None:
     """Compile or load the numba route searches. Call this before forking, so that no node's process has to."""
     none, labels = np.empty(0, np.int32), _Labels(1)
-    first, peer, start_s, end_s, mbps, _, _ = tabulate(1, none, [none] * 5, 0)
+    first, peer, start_s, end_s, mbps, _, _, _ = tabulate(1, none, [none] * 5, 0)
     common = (0.0, np.zeros(4), 1, _NOBODY, labels.numbers, labels.times)
     search(first, peer, start_s, end_s, mbps, *common, labels.frontier, 1, 0, 0, 0.0, 0.0, 0.0, 0)
     mark_cone(first, peer, start_s, end_s, *common, 1, 0, 0.0, 0.0)

@@ -36,6 +36,8 @@ class ContactTable(NamedTuple):
     longest_s: float
     """An upper bound on a contact's length. A contact that is open at time `t` starts no earlier than `t - longest_s`.
     """
+    added_in: Ints
+    """The version of the fleet that added each row. Only a mended block has this column."""
 
 
 @kernel
@@ -73,9 +75,9 @@ def senders(table: ContactTable) -> Ints:
 def tabulate(
     nodes: int, sender: Ints, columns: Sequence[NDArray[np.generic]], longest_s: float
 ) -> ContactTable:
-    """Build a table from rows in order of start, whose columns are peer, start_s, end_s, mbps and lane."""
+    """Build a table from rows in order of start, with peer, start_s, end_s, mbps, lane and perhaps added_in."""
     order = np.argsort(sender, kind="stable")
-    peer, start_s, end_s, mbps, lane = (column[order] for column in columns)
+    peer, start_s, end_s, mbps, lane, *added_in = (column[order] for column in columns)
     table = ContactTable(
         np.searchsorted(sender[order], np.arange(nodes + 1)).astype(np.int32),
         peer.astype(np.int32),
@@ -84,9 +86,10 @@ def tabulate(
         mbps.astype(np.float64),
         lane.astype(np.int16),
         float(longest_s),
+        np.array(added_in, np.int32).ravel(),
     )
     # Make the columns read-only, like those mapped from a file. Otherwise numba would compile each function twice.
-    for column in table[:6]:
+    for column in (*table[:6], table.added_in):
         column.flags.writeable = False
     return table
 
@@ -104,9 +107,12 @@ def widened(table: ContactTable, old: Fleet, new: Fleet) -> ContactTable:
         return table
     nodes = np.array([new.index[name] for name in old.names], np.int32)
     sender = np.append(nodes, len(new.names) + nodes[: len(old.satellites)])[senders(table)]
-    return tabulate(
-        len(new.names) + len(new.satellites), sender, [nodes[table.peer], *table[2:6]], table.longest_s
-    )
+    columns: list[NDArray[np.generic]] = [
+        nodes[table.peer],
+        *table[2:6],
+        *([table.added_in] if len(table.added_in) else []),
+    ]
+    return tabulate(len(new.names) + len(new.satellites), sender, columns, table.longest_s)
 
 
 def write_table(table: ContactTable, path: Path) -> None:
@@ -114,7 +120,16 @@ def write_table(table: ContactTable, path: Path) -> None:
     head = np.array([len(table.first), len(table.peer), table.longest_s], np.float64)
     parts = [
         column.data
-        for column in (head, table.start_s, table.end_s, table.mbps, table.first, table.peer, table.lane)
+        for column in (
+            head,
+            table.start_s,
+            table.end_s,
+            table.mbps,
+            table.first,
+            table.peer,
+            table.added_in,
+            table.lane,
+        )
     ]
     write_whole(path, *parts, reduce(lambda crc, part: zlib.crc32(part, crc), parts, 0).to_bytes(4))
 
@@ -147,6 +162,8 @@ def map_table(path: Path) -> ContactTable:
     head = np.frombuffer(memory, np.float64, 3)
     offsets, rows = int(head[0]), int(head[1])
     start_s, end_s, mbps = np.frombuffer(memory, np.float64, 3 * rows, 24).reshape(3, rows)
-    numbers = np.frombuffer(memory, np.int32, offsets + rows, 24 + 24 * rows)
-    lane = np.frombuffer(memory, np.int16, rows, 24 + 28 * rows + 4 * offsets)
-    return ContactTable(numbers[:offsets], numbers[offsets:], start_s, end_s, mbps, lane, float(head[2]))
+    lanes_at = len(memory) - 4 - 2 * rows
+    numbers = np.frombuffer(memory, np.int32, (lanes_at - 24 - 24 * rows) // 4, 24 + 24 * rows)
+    first, peer, added_in = np.split(numbers, (offsets, offsets + rows))
+    lane = np.frombuffer(memory, np.int16, rows, lanes_at)
+    return ContactTable(first, peer, start_s, end_s, mbps, lane, float(head[2]), added_in)

@@ -66,8 +66,9 @@ class AlmanacKeeper:
         for number in sorted(self._heard_s.keys() - almanac.numbers):
             disk.delete(_VERSIONS, _key(number))
             del self._heard_s[number]
+        known = set(self._kept.digests)
         for version, digest in zip(almanac.versions, almanac.digests[1:], strict=True):
-            if digest not in self._kept.digests:
+            if digest not in known:
                 self._note(version.number, now_s)
             if version != written.get(version.number):
                 data = codec.encode(version)

@@ -4,18 +4,19 @@ Version 1 is the fleet file that the fleet was started with. Each later version 
 orbits, the nodes that join, leave or have other hardware, and the time from which they do. `roster.py` has the rules
 for nodes.
 
+Versions are ordered by their commits alone. Each gives its satellites their whole timelines from its own start on, and
+leaves all others alone. So a version may begin before an earlier one does.
+
 A version's contact plan is *published* for `PUBLISHED_S`. Once that is over, a version that only gave new orbits no
 longer matters by itself, and is *squashed* into a later one. So the numbers of an almanac's versions may have gaps.
 """
 
 import hashlib
 import math
-import struct
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from datetime import UTC, datetime
 from functools import cached_property, lru_cache
-from itertools import accumulate, pairwise
+from itertools import accumulate
 from typing import Any
 
 from msgspec import convert, to_builtins
@@ -25,6 +26,17 @@ from overfly.model.codec import Extensible, encode_sorted
 from overfly.model.errors import InputError
 from overfly.model.fleet import Elements, Fleet
 from overfly.model.roster import RosterChange, RosterStep, change_to, grown
+from overfly.model.timeline import (
+    PACKED,
+    Segment,
+    Timeline,
+    first_difference_s,
+    pack,
+    since,
+    spliced,
+    tidied,
+    unpack,
+)
 
 FIRST_VERSION = 1
 FIRST_DIGEST = 0
@@ -32,18 +44,9 @@ FIRST_DIGEST = 0
 
 PUBLISHED_S = 10 * 86_400
 _KEPT_S = PUBLISHED_S + 86_400
+_FURTHEST_S = 7 * 86_400
+"""A version with only a later manoeuvre begins at most this far ahead, so that it has begun before it is squashed."""
 _ROSTERS_KEPT = 32
-_NUMBERS = (
-    "inclination_deg",
-    "raan_deg",
-    "mean_anomaly_deg",
-    "mean_motion_rev_per_day",
-    "eccentricity",
-    "arg_perigee_deg",
-    "bstar",
-)
-_PACKED = struct.Struct(f"<{1 + len(_NUMBERS)}d")
-"""One satellite's epoch as a Unix time, and then its `_NUMBERS`."""
 
 
 class FleetVersion(Extensible, frozen=True, dict=True):
@@ -51,18 +54,24 @@ class FleetVersion(Extensible, frozen=True, dict=True):
     at_s: float
     """When it was handed in."""
     from_s: float
-    """When it begins to hold. That is never before the version before it does."""
+    """When it begins to hold."""
     satellites: tuple[str, ...]
     """Those whose orbits differ from the version before, in order of name."""
     orbits: bytes
-    """Their elements, packed, since every node keeps every version."""
+    """Their packed elements at `from_s`."""
     by: str = ""
     """Who handed it in."""
     nodes: RosterChange | None = None
     settled_s: float | None = None
-    """When the nodes that it takes away really retire. This alone is filled in later, and is no part of the digest."""
+    """When the nodes that it takes away really retire. This is filled in later, and is no part of the digest."""
     squashed: tuple[int, int] | None = None
     """If it stands for earlier versions too: the number of the one that it now follows, and the almanac's digest."""
+    later: dict[str, Timeline] = {}
+    """The rest of those satellites' timelines, for each that has more."""
+    adds_until_s: float | None = None
+    """If given, the blocks of the contact plan from this time on are only trimmed, until a later version fills them."""
+    given_up: tuple[str, ...] = ()
+    """The leaving nodes whose data an operator has given up. This too is filled in later, for ground control alone."""
 
     @classmethod
     def of(
@@ -74,18 +83,31 @@ class FleetVersion(Extensible, frozen=True, dict=True):
         by: str = "",
         nodes: RosterChange | None = None,
     ) -> "FleetVersion":
-        packed = dict(sorted((elements.name, _pack(elements)) for elements in orbits))
+        packed = dict(sorted((elements.name, pack(elements)) for elements in orbits))
         return cls(number, float(at_s), float(from_s), tuple(packed), b"".join(packed.values()), by, nodes)
 
-    def elements_of(self, satellite: str) -> Elements | None:
-        """Return a satellite's new elements, or None if this version leaves its orbit as it was."""
+    def with_timelines(self, timelines: Mapping[str, Timeline]) -> "FleetVersion":
+        """Return this version with these satellites, as far as their timelines lie after its start."""
+        cut = {name: since(timelines[name], self.from_s) for name in sorted(timelines)}
+        later = {name: rest for name, own in cut.items() if (rest := own[not own[0].is_manoeuvre :])}
+        return replace(
+            self, satellites=tuple(cut), orbits=b"".join(own[0].orbit for own in cut.values()), later=later
+        )
+
+    def timeline_of(self, satellite: str) -> Timeline:
+        """Return a satellite's new timeline. It is empty if this version leaves that as it was."""
         place = bisect_left(self.satellites, satellite)
         if self.satellites[place : place + 1] != (satellite,):
-            return None
-        epoch_s, *numbers = _PACKED.unpack_from(self.orbits, place * _PACKED.size)
-        return Elements(
-            satellite, datetime.fromtimestamp(epoch_s, UTC), **dict(zip(_NUMBERS, numbers, strict=True))
-        )
+            return ()
+        first = Segment(self.from_s, self.orbits[place * PACKED.size : (place + 1) * PACKED.size])
+        return tidied((first, *self.later[satellite])) if satellite in self.later else (first,)
+
+    def timelines(self) -> dict[str, Timeline]:
+        return {name: self.timeline_of(name) for name in self.satellites}
+
+    def elements_of(self, satellite: str) -> Elements | None:
+        """Return a satellite's elements at `from_s`, or None if this version leaves its orbit as it was."""
+        return next((unpack(satellite, segment.orbit) for segment in self.timeline_of(satellite)), None)
 
     def elements(self) -> Iterator[Elements]:
         return filter(None, map(self.elements_of, self.satellites))
@@ -94,11 +116,14 @@ class FleetVersion(Extensible, frozen=True, dict=True):
         """Return the fields of a `fleet_changed` event. Its `from_s` is that of a removal which has been put off."""
         said = {"at_s": self.at_s, "by": self.by, "satellites": self.satellites, "orbits": self.orbits.hex()}
         said = {"version": self.number, "from_s": self.from_s} | said
+        if self.later or self.adds_until_s is not None:
+            said |= {"later": to_builtins(self.later), "adds_until_s": self.adds_until_s}
         if self.nodes:
             said |= {
                 "nodes": to_builtins(self.nodes),
                 "asked_from_s": self.from_s,
                 "settled_s": self.settled_s,
+                "given_up": self.given_up,
             }
             said["from_s"] = (self.nodes.leaving and self.settled_s) or self.from_s
         return said
@@ -109,7 +134,15 @@ class FleetVersion(Extensible, frozen=True, dict=True):
         nodes = convert(event.get("nodes"), RosterChange | None)
         from_s = event["asked_from_s" if nodes else "from_s"]
         return cls(
-            event["version"], event["at_s"], from_s, *orbits, event["by"], nodes, event.get("settled_s")
+            event["version"],
+            event["at_s"],
+            from_s,
+            *orbits,
+            event["by"],
+            nodes,
+            event.get("settled_s"),
+            later=convert(event.get("later") or {}, dict[str, Timeline]),
+            adds_until_s=event.get("adds_until_s"),
         )
 
     @property
@@ -129,11 +162,15 @@ class FleetVersion(Extensible, frozen=True, dict=True):
     def digest(self) -> int:
         """A hash of all that the contact plan depends on."""
         nodes = [(self.nodes.joining, self.nodes.leaving, self.nodes.hardware)] if self.nodes else []
-        return _hash(self.number, float(self.from_s), self.satellites, self.orbits, *nodes)
+        later = [
+            (name, float(one.from_s), one.orbit) for name, own in sorted(self.later.items()) for one in own
+        ]
+        more = [(later, self.adds_until_s)] if later or self.adds_until_s is not None else []
+        return _hash(self.number, float(self.from_s), self.satellites, self.orbits, *nodes, *more)
 
 
 class Manoeuvre(Extensible, frozen=True):
-    """A later segment of an ephemeris, which ground control keeps until it is time to make a version of it."""
+    """A later segment of an ephemeris, as an operator is told of it."""
 
     from_s: float
     satellite: str
@@ -175,6 +212,7 @@ class Almanac:
         """What a node tells ground control of its almanac."""
         self.roster_number = self.with_nodes[-1].number if self.with_nodes else FIRST_VERSION
         """The latest version that has changed the roster."""
+        self._by_satellite: dict[str, list[FleetVersion]] | None = None
         self._roster_key = self.digest_of(self.roster_number), *self.settled_s.items()
         if self._living:
             self._living.become(self.roster(self._living))
@@ -217,31 +255,31 @@ class Almanac:
         A fleet that is restored from a backup may give a number out twice. The version that is heard then replaces the
         other, and all that came after that.
         """
+        kept, numbers, digests = list(self.versions), list(self.numbers), list(self.digests)
         for version in versions:
-            if (
-                version.follows in self.numbers
-                and _digest_with(self.digest_of(version.follows), version) not in self.digests
-            ):
-                self.set((*self.versions[: self._count_to(version.follows)], version))
+            count = bisect_right(numbers, version.follows)
+            digest = _digest_with(digests[count - 1], version)
+            if numbers[count - 1] == version.follows and digest not in digests[count:]:
+                kept[count - 1 :], numbers[count:], digests[count:] = [version], [version.number], [digest]
+        if digests[-1] != self.digest:
+            self.set(kept)
 
     def pruned(self) -> "Almanac":
         """Return this almanac without the versions that had ceased to matter when the latest was handed in."""
         last_old = self.number_at(self.versions[-1].at_s - _KEPT_S) if self.versions else FIRST_VERSION
-        kept, orbits = list[FleetVersion](), dict[str, Elements]()
-        for version in self.up_to(last_old).versions:
-            orbits |= {elements.name: elements for elements in version.elements()}
-            if version.nodes or version.number == last_old:
-                whole, follows = (
-                    FleetVersion.of(0, 0, 0, orbits.values()),
-                    kept[-1].number if kept else FIRST_VERSION,
-                )
-                squashed = (
-                    None if follows == version.number - 1 else (follows, self.digest_of(version.number))
-                )
-                kept.append(
-                    replace(version, satellites=whole.satellites, orbits=whole.orbits, squashed=squashed)
-                )
-                orbits.clear()
+        kept, timelines = list[FleetVersion](), dict[str, Timeline]()
+        for version in self.versions[: self._count_to(last_old)]:
+            follows = kept[-1].number if kept else FIRST_VERSION
+            is_kept = version.nodes or version.number == last_old
+            if is_kept and follows == version.follows:
+                kept.append(version)
+                continue
+            for name, new in version.timelines().items():
+                timelines[name] = spliced(timelines.get(name, ()), new)
+            if is_kept:
+                squashed = follows, self.digest_of(version.number)
+                kept.append(replace(version, squashed=squashed).with_timelines(timelines))
+                timelines.clear()
         return Almanac((*kept, *self.after(last_old)))
 
     def after(self, number: int) -> tuple[FleetVersion, ...]:
@@ -279,15 +317,31 @@ class Almanac:
             return FIRST_DIGEST
         return self.digest_of(max(self.number_at(time_s), self.roster_number))
 
-    def spans(self, start_s: float, end_s: float) -> Iterator[tuple[float, float]]:
-        """Cut a span of time into parts, in each of which one version holds."""
-        cuts_s = dict.fromkeys(v.from_s for v in self.versions if start_s < v.from_s < end_s)
-        return pairwise((start_s, *cuts_s, end_s))
+    def _versions_of(self, satellite: str) -> Sequence[FleetVersion]:
+        if self._by_satellite is None:
+            found: dict[str, list[FleetVersion]] = {}
+            for version in self.versions:
+                for name in version.satellites:
+                    found.setdefault(name, []).append(version)
+            self._by_satellite = found
+        return self._by_satellite.get(satellite, ())
+
+    def timeline(self, first: Elements, from_s: float) -> Timeline:
+        """Return the timeline from a time on, of the satellite that has `first` in the first version."""
+        segments, until_s = list[Segment](), math.inf
+        for version in reversed(self._versions_of(first.name)):
+            segments += (one for one in version.timeline_of(first.name) if one.from_s < until_s)
+            if (until_s := min(until_s, version.from_s)) <= from_s:
+                break
+        else:
+            segments.append(Segment(-math.inf, pack(first)))
+        return since(tidied(segments), from_s)
 
     def elements_at(self, first: Elements, time_s: float) -> Elements:
         """Return the elements that hold at a time, for the satellite that has `first` in the first version."""
-        found = (v.elements_of(first.name) for v in reversed(self.versions) if v.from_s <= time_s)
-        return next((replace(elements, title=first.title) for elements in found if elements), first)
+        if not self._versions_of(first.name):
+            return first
+        return _elements(first.name, first.title, self.timeline(first, time_s)[0].orbit)
 
     def fleet_at(self, fleet: Fleet, time_s: float) -> Fleet:
         """Return the roster with the orbits and the hardware of a time."""
@@ -296,27 +350,39 @@ class Almanac:
             return roster
         return replace(roster, satellites=tuple(self.elements_at(one, time_s) for one in roster.satellites))
 
-    def has_moved(self, node: str, since: int) -> bool:
-        """Return whether any version after `since` has changed a node's orbit or its hardware."""
-        return any(node in version.touched or version.elements_of(node) for version in self.after(since))
+    def has_moved(self, node: str, number: int) -> bool:
+        """Return whether any version after `number` has changed a node's orbit or its hardware."""
+        changes = (*self._versions_of(node)[-1:], *(v for v in self.with_nodes if node in v.touched))
+        return any(version.number > number for version in changes)
 
     @property
     def last_from_s(self) -> float:
         return self.versions[-1].from_s if self.versions else 0.0
 
     def next_version(self, fleet: Fleet, draft: FleetVersion, at_s: float) -> FleetVersion:
-        """Return the version that would follow the latest, with what is new in `draft`. This may raise `InputError`."""
-        latest = self.fleet_at(fleet, math.inf)
+        """Return the version that would follow the latest, with what is new in `draft`. This may raise `InputError`.
+
+        One that only gives orbits begins with the first that is new. Changes of the roster begin in their order.
+        """
+        latest = self.roster(fleet, math.inf)
         nodes = draft.nodes and change_to(draft.nodes, latest)
-        old = {elements.name: _pack(elements) for elements in latest.satellites}
-        for name in sorted(set(draft.satellites).difference(old, nodes.satellites if nodes else ())):
-            raise InputError(
-                f"the fleet has no satellite {name}; leave it out, or hand in a whole fleet file"
-            )
-        new = (e for e in draft.elements() if _pack(e) != old.get(e.name) and e.name not in latest.leaving)
-        return FleetVersion.of(
-            self.latest + 1, at_s, max(draft.from_s, self.last_from_s), new, draft.by, nodes
-        )
+        from_s = max([draft.from_s, *(version.from_s for version in self.with_nodes[-1:] if nodes)])
+        new, starts_s = dict[str, Timeline](), []
+        for name, timeline in draft.timelines().items():
+            if nodes and name in nodes.satellites:
+                new[name] = timeline
+            elif name not in latest.index or latest.is_station(name):
+                raise InputError(
+                    f"the fleet has no satellite {name}; leave it out, or hand in a whole fleet file"
+                )
+            elif name not in latest.leaving:
+                old = self.timeline(latest.satellites[latest.index[name]], from_s)
+                if (start_s := first_difference_s(old, since(timeline, from_s))) is not None:
+                    new[name] = timeline
+                    starts_s.append(start_s)
+        if starts_s and not (nodes or draft.number):
+            from_s = max(from_s, min(*starts_s, (at_s // 3600 * 3600) + _FURTHEST_S))
+        return FleetVersion.of(self.latest + 1, at_s, from_s, (), draft.by, nodes).with_timelines(new)
 
 
 def _step_of(version: FleetVersion) -> RosterStep:
@@ -329,12 +395,13 @@ def basis_of(fleet: Fleet) -> str:
     """Return a hash of the first version's nodes and orbits. Versions that were made on another basis do not count."""
     first = fleet.first
     # The last digits of a computed number, such as a mean motion, may differ between machines.
-    numbers = [f"{number:.12g}" for one in first.satellites for number in _PACKED.unpack(_pack(one))]
+    numbers = [f"{number:.12g}" for one in first.satellites for number in PACKED.unpack(pack(one))]
     return f"{_hash(first.names, numbers):x}"
 
 
-def _pack(elements: Elements) -> bytes:
-    return _PACKED.pack(elements.epoch.timestamp(), *(getattr(elements, name) for name in _NUMBERS))
+@lru_cache(maxsize=4096)
+def _elements(name: str, title: str, orbit: bytes) -> Elements:
+    return replace(unpack(name, orbit), title=title)
 
 
 def _digest_with(before: int, version: FleetVersion) -> int:

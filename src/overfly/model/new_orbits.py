@@ -17,7 +17,7 @@ ORBITS = "/v1/orbits"
 ORBITS_BYTES = 4 << 20
 """The most that an operator may hand in at once. That is the OMMs of some 15,000 satellites."""
 MOST_AHEAD_S = 86_400
-"""New orbits may begin at most this far ahead, since no later version can begin before they do."""
+"""New orbits may begin at most this far ahead. An ephemeris may plan manoeuvres for later."""
 
 
 class NewOrbits(Table, frozen=True, omit_defaults=True):
@@ -34,6 +34,8 @@ class NewOrbits(Table, frozen=True, omit_defaults=True):
     """In a cluster, the address of each joining node's host, and the node's first port."""
     may_wait: bool = False
     """Whether `from_s` may be put off until each satellite without crosslinks can have heard. Without one, it may."""
+    give_up: tuple[Text, ...] = ()
+    """Leaving nodes that are lost for good. They retire without being drained, and whatever only they hold is lost."""
 
 
 class ListedVersion(Extensible, frozen=True):
@@ -62,7 +64,7 @@ class FleetVersions(Extensible, frozen=True):
     versions: tuple[ListedVersion, ...]
     """All but the first."""
     manoeuvres: tuple[Manoeuvre, ...] = ()
-    """Those that are not yet in any version."""
+    """Those that are yet to be flown."""
 
 
 def require_same_rules(new: Fleet, running: Fleet, place: str) -> None:

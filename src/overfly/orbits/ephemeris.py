@@ -6,6 +6,7 @@ so that NaN fails it, so such a satellite has no access windows and no contacts.
 
 import math
 from collections.abc import Sequence
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -13,8 +14,9 @@ from sgp4.api import WGS72, Satrec, SatrecArray
 
 from overfly.model.almanac import Almanac
 from overfly.model.fleet import Elements, Fleet
+from overfly.model.timeline import Timeline, since, unpack
 from overfly.orbits.earth import J2000_JD, days_since_j2000, earth_fixed, gmst_rad
-from overfly.orbits.kernel import Floats, kernel
+from overfly.orbits.kernel import Floats, Ints, kernel
 from overfly.orbits.lru import LruCache
 
 KNOT_S = 60
@@ -32,23 +34,65 @@ class Ephemeris(NamedTuple):
     """Each satellite's greatest distance from the Earth's centre."""
 
 
+class Layer(NamedTuple):
+    """One orbit each of some satellites, with the time in which it holds."""
+
+    satellites: Ints
+    orbits: tuple[Elements, ...]
+    from_s: Floats
+    until_s: Floats
+
+
+def layers_from(satellites: Sequence[Elements], almanac: Almanac, from_s: float) -> list[Layer]:
+    """Return every satellite's orbit at `from_s`, then the next orbit of each that has one, and so on.
+
+    So work on all orbits takes as many rounds as one satellite has orbits, however many times the fleet changes.
+    """
+    rows: dict[int, list[tuple[int, Elements, float, float]]] = {}
+    for index, first in enumerate(satellites):
+        timeline = almanac.timeline(first, from_s)
+        ends_s = (*(segment.from_s for segment in timeline[1:]), math.inf)
+        for depth, (segment, end_s) in enumerate(zip(timeline, ends_s, strict=True)):
+            rows.setdefault(depth, []).append(
+                (index, unpack(first.name, segment.orbit), segment.from_s, end_s)
+            )
+    columns = (zip(*some, strict=True) for some in rows.values())
+    return [
+        Layer(np.array(which, np.int32), orbits, np.array(a_s), np.array(b_s))
+        for which, orbits, a_s, b_s in columns
+    ]
+
+
 class Propagator:
     def __init__(self, fleet: Fleet, satellites: Sequence[Elements], almanac: Almanac | None = None) -> None:
-        """With an `almanac`, a satellite jumps to each new orbit as its version begins."""
+        """With an `almanac`, a satellite jumps to each new orbit as that begins."""
         self._epoch_days = days_since_j2000(fleet.epoch)
         self._satellites, self._almanac = satellites, almanac or Almanac()
-        self._orbits: LruCache[int, SatrecArray] = LruCache(2)
+        self._layers: LruCache[tuple[int, float], list[tuple[Layer, SatrecArray]]] = LruCache(2)
 
     def positions_km(self, times_s: Floats) -> Floats:
         """Return the positions at some times, which must be in order, indexed by time, satellite and axis."""
-        cuts = np.searchsorted(times_s, [version.from_s for version in self._almanac.versions])
-        return np.concatenate([self._in_one_version(part) for part in np.split(times_s, cuts) if len(part)])
+        if not self._almanac.versions:
+            return self._positions_km(self._first_orbits, times_s)
+        km = np.empty((len(times_s), len(self._satellites), 3))
+        for layer, orbits in self._layers.get(
+            (self._almanac.digest, times_s[0] // 3600 * 3600), self._layers_at
+        ):
+            some = slice(*np.searchsorted(times_s, (layer.from_s.min(), layer.until_s.max())))
+            if len(at_s := times_s[some, None]):
+                time, row = np.nonzero((layer.from_s <= at_s) & (at_s < layer.until_s))
+                km[some][time, layer.satellites[row]] = self._positions_km(orbits, times_s[some])[time, row]
+        return km
 
-    def _in_one_version(self, times_s: Floats) -> Floats:
-        elements = (self._almanac.elements_at(first, times_s[0]) for first in self._satellites)
-        orbits = self._orbits.get(
-            self._almanac.digest_at(times_s[0]), lambda _: SatrecArray(list(map(_satrec, elements)))
-        )
+    @cached_property
+    def _first_orbits(self) -> SatrecArray:
+        return SatrecArray(list(map(_satrec, self._satellites)))
+
+    def _layers_at(self, key: tuple[int, float]) -> list[tuple[Layer, SatrecArray]]:
+        layers = layers_from(self._satellites, self._almanac, key[1])
+        return [(layer, SatrecArray(list(map(_satrec, layer.orbits)))) for layer in layers]
+
+    def _positions_km(self, orbits: SatrecArray, times_s: Floats) -> Floats:
         days = self._epoch_days + times_s / 86400
         errors, teme_km, _ = orbits.sgp4(np.full_like(days, J2000_JD), days)
         teme_km[errors != 0] = np.nan
@@ -77,6 +121,17 @@ class Orbit:
         turn = gmst_rad(days)
         cos, sin = math.cos(turn), math.sin(turn)
         return np.full(3, np.nan) if error else np.array((cos * x + sin * y, cos * y - sin * x, z))
+
+
+def part_by(fleet: Fleet, one: Timeline, other: Timeline, until_s: float, limit_km: float) -> bool:
+    """Return whether two timelines of one satellite get further apart than a limit before `until_s`."""
+    starts_s = {segment.from_s for segment in (*one, *other) if one[0].from_s <= segment.from_s < until_s}
+    for time_s in starts_s.union(np.arange(until_s, one[0].from_s, -2400).tolist()):
+        orbits = {since(timeline, time_s)[0].orbit for timeline in (one, other)}
+        places_km = (Orbit(fleet, unpack("", orbit)).position_km(time_s) for orbit in orbits)
+        if len(orbits) > 1 and not math.dist(*places_km) <= limit_km:
+            return True
+    return False
 
 
 def _satrec(elements: Elements) -> Satrec:

@@ -12,6 +12,9 @@ class LruCache(Generic[K, V]):
         self._size = size
         self._values: dict[K, V] = {}
 
+    def __contains__(self, key: K) -> bool:
+        return key in self._values
+
     def get(self, key: K, make: Callable[[K], V]) -> V:
         """Return the key's value, calling `make` if it is not in the cache."""
         value = self._values[key] = self._values.pop(key) if key in self._values else make(key)

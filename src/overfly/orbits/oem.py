@@ -1,8 +1,10 @@
 """Reads an Orbit Ephemeris Message (CCSDS 502.0-B), in KVN or XML, and fits SGP4 elements to each object in it.
 
 Overfly propagates by SGP4 alone. So it takes the elements that come nearest to the positions, in the least-squares
-sense, over the day from the time at which they are to hold. A manoeuvre begins a new segment, so each is fitted by
-itself, and holds until the next one begins.
+sense. A manoeuvre begins a new segment, so each is fitted by itself, and holds until the next one begins.
+
+A segment is fitted whole, so that the same file gives the same elements whenever it is handed in. Of one that is longer
+than two days, the two of its own days are taken in the first of which it is to begin.
 """
 
 import math
@@ -87,7 +89,6 @@ class _Arc:
         times_s, is_last = self._times_s, until_s == math.inf
         first_s = min(from_s, until_s - _SHORTEST_S)
         rows = np.flatnonzero((first_s <= times_s) & (times_s <= min(until_s, from_s + _FIT_S)))
-        rows = rows[:: len(rows) // _MOST_SAMPLES + 1]
         if len(rows) < _FEWEST_SAMPLES and until_s - from_s < _SHORTEST_S:
             return None
         if len(rows) < _FEWEST_SAMPLES or (is_last and np.ptp(times_s[rows]) < _SHORTEST_S):
@@ -95,6 +96,13 @@ class _Arc:
                 f"{self._where}: satellite {name} needs an hour of states, and at least {_FEWEST_SAMPLES}, in the day "
                 f"from {from_s:.0f} s; give a later ephemeris"
             )
+        end_s = min(until_s, times_s[-1])
+        day = max(0, min((from_s - self.start_s) // _FIT_S, math.ceil((end_s - self.start_s) / _FIT_S) - 2))
+        day_s = self.start_s + day * _FIT_S
+        rows = np.flatnonzero(
+            (min(day_s, until_s - _SHORTEST_S) <= times_s) & (times_s <= min(until_s, day_s + 2 * _FIT_S))
+        )
+        rows = rows[:: len(rows) // _MOST_SAMPLES + 1]
         teme = _in_teme(self._segment, [self._times[row] for row in rows], self._states[rows], self._where)
         return _fit(self._fleet, name, self._times[rows[0]], times_s[rows], teme, self._where)
 

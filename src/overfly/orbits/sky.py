@@ -5,8 +5,9 @@ for.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import cached_property, partial
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -16,7 +17,7 @@ from overfly.model.fleet import Elements, Fleet
 from overfly.model.job import Step
 from overfly.model.plan import Target
 from overfly.orbits.earth import ground_point
-from overfly.orbits.ephemeris import Ephemeris, Orbit, Propagator
+from overfly.orbits.ephemeris import Ephemeris, Layer, Orbit, Propagator, layers_from
 from overfly.orbits.kernel import Floats, Ints
 from overfly.orbits.light import allowed_spans
 from overfly.orbits.lru import LruCache
@@ -28,6 +29,8 @@ _NEAR_SIDE_DEG = 0.25
 """The minimum elevation of a satellite above a target. It clears the horizon on both a sphere and the ellipsoid."""
 _SHARED_SCREEN_KM = 150
 _HOUR_S = 3600
+_LAYERS_KEPT_S = 6 * _HOUR_S
+"""Searches that start within one such period share their layers, and so their positions."""
 
 
 class View(NamedTuple):
@@ -37,19 +40,25 @@ class View(NamedTuple):
 
 
 class Sky:
-    def __init__(self, fleet: Fleet, almanac: Almanac | None = None) -> None:
-        """Each answer is by the orbits that hold at its time, as far as the `almanac` has them by then."""
+    def __init__(self, fleet: Fleet, almanac: Almanac | None = None, layer: Layer | None = None) -> None:
+        """Each answer is by the orbits that hold at its time, as far as the `almanac` has them by then.
+
+        The sky of a `layer` has only its orbits, at all times, and numbers the satellites as that does.
+        """
         self._fleet, self._almanac = fleet, almanac or Almanac()
+        self._layer = layer
         self._steepest_deg = np.zeros(len(fleet.satellites))
         """How far off nadir each satellite can look. It is 0 for one without a camera."""
         for camera, satellites in fleet.cameras.items():
             self._steepest_deg[satellites] = camera.max_off_nadir_deg
         self._sight = Sight(_NEAR_SIDE_DEG, float(self._steepest_deg.max()))
+        if layer:
+            self._steepest_deg = self._steepest_deg[layer.satellites]
         self._is_uniform = bool((self._steepest_deg == self._steepest_deg.max()).all())
         self._orbits: LruCache[Elements, Orbit] = LruCache(512)
         self._hours: LruCache[tuple[int, int], Ephemeris] = LruCache(36)
         self._spans: LruCache[tuple[int, int, int], Ephemeris] = LruCache(8)
-        self._versions: LruCache[tuple[int, int], Sky] = LruCache(2)
+        self._layers: LruCache[tuple[int, float], list[tuple[Layer, Sky]]] = LruCache(4)
 
     def position_km(self, satellite: str, time_s: float) -> Floats:
         """Return the satellite's Earth-fixed position, which is NaN if it has decayed."""
@@ -69,7 +78,8 @@ class Sky:
             view = self.view(satellite, target.lat, target.lon, time_s)
             return bool(is_on_near_side) and view.off_nadir_deg <= steepest_deg
 
-        spans_s = self._almanac.spans(start_s, start_s + camera.capture_s)
+        timeline = self._almanac.timeline(self._fleet.satellites[self._fleet.index[satellite]], start_s)
+        spans_s = _cut_at((segment.from_s for segment in timeline), start_s, start_s + camera.capture_s)
         return all(is_in_view(from_s) and is_in_view(math.nextafter(to_s, 0)) for from_s, to_s in spans_s)
 
     def view(self, satellite: str, lat: float, lon: float, time_s: float) -> View:
@@ -89,17 +99,26 @@ class Sky:
         end_s = max(start_s, end_s)
         if not self._almanac.versions:
             return self._access_windows(targets, start_s, end_s)
-        spans_s = self._almanac.spans(start_s, end_s)
-        parts = [self._fixed_at(from_s)._access_windows(targets, from_s, to_s) for from_s, to_s in spans_s]
+        spans_s = _cut_at((version.from_s for version in self._almanac.with_nodes), start_s, end_s)
+        parts = [part for span_s in spans_s for part in self._by_layer(targets, *span_s)]
         return [_merged(list(of_target)) for of_target in zip(*parts, strict=True)]
 
-    def _fixed_at(self, time_s: float) -> "Sky":
-        """Return a sky that always has the orbits of this time. No position can be interpolated across a jump."""
-        almanac = self._almanac
-        return self._versions.get(
-            (almanac.digest_at(time_s), almanac.roster_number),
-            lambda _: Sky(almanac.fleet_at(self._fleet, time_s)),
-        )
+    def _by_layer(
+        self, targets: Sequence[Step], start_s: float, end_s: float
+    ) -> Iterator[list[AccessWindows]]:
+        """Search each orbit by itself, since no position can be interpolated across a jump."""
+        refits_s = (version.from_s for version in self._almanac.with_nodes if version.from_s <= start_s)
+        since_s = max([start_s // _LAYERS_KEPT_S * _LAYERS_KEPT_S, *refits_s])
+        for layer, sky in self._layers.get((self._almanac.digest, since_s), self._skies):
+            from_s, to_s = max(start_s, float(layer.from_s.min())), min(end_s, float(layer.until_s.max()))
+            if from_s <= to_s:
+                yield [_while_holding(found, layer) for found in sky._access_windows(targets, from_s, to_s)]
+
+    def _skies(self, key: tuple[int, float]) -> list[tuple[Layer, "Sky"]]:
+        roster = self._almanac.roster(self._fleet, from_s := key[1])
+        return [
+            (one, Sky(roster, layer=one)) for one in layers_from(roster.satellites, self._almanac, from_s)
+        ]
 
     def _access_windows(self, targets: Sequence[Step], start_s: float, end_s: float) -> list[AccessWindows]:
         ephemeris = self.ephemeris(start_s, end_s)
@@ -134,7 +153,9 @@ class Sky:
 
     @cached_property
     def _all(self) -> Propagator:
-        return Propagator(self._fleet, self._fleet.satellites, self._almanac)
+        return Propagator(
+            self._fleet, self._layer.orbits if self._layer else self._fleet.satellites, self._almanac
+        )
 
     def forget(self, before_s: float) -> None:
         """Free the positions of the hours that were over by `before_s`. They are computed again if they are needed."""
@@ -154,6 +175,19 @@ class Sky:
     def _hour(self, key: tuple[int, int]) -> Ephemeris:
         hour, _ = key
         return self._all.ephemeris(hour * _HOUR_S, (hour + 1) * _HOUR_S)
+
+
+def _cut_at(cuts_s: Iterable[float], start_s: float, end_s: float) -> Iterator[tuple[float, float]]:
+    return pairwise((start_s, *sorted({cut_s for cut_s in cuts_s if start_s < cut_s < end_s}), end_s))
+
+
+def _while_holding(found: AccessWindows, layer: Layer) -> AccessWindows:
+    """Return the parts of a layer's access windows in which its orbits hold, by the fleet's numbers."""
+    start_s = np.maximum(found.start_s, layer.from_s[found.satellite])
+    end_s = np.minimum(found.end_s, layer.until_s[found.satellite])
+    kept = start_s < end_s
+    satellites = layer.satellites[found.satellite[kept]].astype(found.satellite.dtype)
+    return AccessWindows(satellites, start_s[kept], end_s[kept])
 
 
 def _merged(parts: list[AccessWindows]) -> AccessWindows:

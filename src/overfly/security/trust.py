@@ -63,12 +63,17 @@ def issue_credentials(fleet: Fleet, hosts: Mapping[str, str], folder: Path, secr
     issue_to(hosts, [station.name for station in fleet.stations], fleet.sites, folder, secret)
 
 
+def require_free_names(nodes: Collection[str]) -> None:
+    """Raise `InputError` if one of these nodes could not be given credentials."""
+    if (name := Path(AUTHORITY).stem) in nodes:
+        raise InputError(f"{name!r}: this name is taken by the authority's files; rename the node")
+
+
 def issue_to(
     hosts: Mapping[str, str], stations: Collection[str], sites: Collection[str], folder: Path, secret: bytes
 ) -> None:
     """As `issue_credentials`, for nodes that need not be in a fleet yet."""
-    if hosts.keys() & {"ca"}:
-        raise InputError("'ca': this name is taken by the authority's files; rename the node")
+    require_free_names(hosts)
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
     if not (folder / AUTHORITY).exists():
         _found_authority(folder)

@@ -460,15 +460,12 @@ class ChangeOrbits(Request, frozen=True):
     is_dry_run: bool
     precondition: Precondition = None
     ticket: Ticket | None = None
-
-
-class ChangeFleet(ChangeOrbits, frozen=True):
-    """As `ChangeOrbits`, for a change that is more than one orbit for each of some satellites."""
-
     later: tuple[FleetVersion, ...] | None = None
     """For an ephemeris, a draft for each later segment. They replace what was planned for the file's satellites."""
     may_wait: bool = False
     """Whether the version may begin later, so that a satellite without crosslinks can hear of it first."""
+    give_up: tuple[str, ...] = ()
+    """The leaving nodes that are to retire with whatever they hold."""
 
 
 class NoteBackup(Request, frozen=True):
@@ -495,7 +492,6 @@ OperatorMessage = (
     | Withdraw
     | SetPause
     | ChangeOrbits
-    | ChangeFleet
     | NoteBackup
 )
 

@@ -37,7 +37,7 @@ from overfly.ground.sequencer.versions import Versions
 from overfly.ground.stream.changes import OutageAdded, OutageRemoved
 from overfly.ground.stream.messages import OutageAnnounced
 from overfly.model import codec
-from overfly.model.errors import Outdated
+from overfly.model.errors import InputError, Outdated
 from overfly.model.job import Answer
 from overfly.model.outage import PlannedOutage
 from overfly.model.overview import Overview
@@ -100,6 +100,14 @@ class Admin:
         self.backed_up_s = codec.decode(backed_up.value, float) if backed_up else 0.0
 
     async def answer(self, message: OperatorMessage) -> Answer:
+        try:
+            return await self._answer(message)
+        except Outdated as error:
+            return Answer(412, reason=str(error))
+        except InputError as error:
+            return Answer(422, reason=str(error))
+
+    async def _answer(self, message: OperatorMessage) -> Answer:
         match message:
             case AskSchedules():
                 return await self._schedules.answer(message)
@@ -118,10 +126,7 @@ class Admin:
             case NoteBackup():
                 return await self._note_backup(message.mission_s, message.by)
             case _:
-                try:
-                    return await self._change(message)
-                except Outdated as error:
-                    return Answer(412, reason=str(error))
+                return await self._change(message)
 
     async def _change(self, change: Announce | Withdraw | SetPause | Deny | SetForecast) -> Answer:
         match change:

@@ -2,7 +2,8 @@
 
 From the commit on, no new plan uses a leaving node, and a plan that needs it after the version's start is repaired as
 for an announced outage. Once the node has heard, it takes no more spares or detours. It is *drained* when no job's plan
-needs it any longer, and it has since said that its store is empty. One that stays silent has nothing more to give.
+needs it any longer, and it has since said that its store is empty. One that stays silent may hold the only copy of a
+saved output, so it retires only if an operator gives its data up.
 
 A node retires at the version's start if it is drained by then, and otherwise as soon as it is.
 """
@@ -17,7 +18,6 @@ from overfly.model.almanac import FleetVersion
 from overfly.model.messages import Poll
 
 ROUND_S = 60
-_SILENCE_S = 6 * 3600
 
 
 class Draining:
@@ -59,4 +59,4 @@ class Draining:
         heard_s, is_empty = state.emptiness.get(node, (-math.inf, False))
         if is_empty and heard_s > max(needed_s, state.term.since_s):
             return True
-        return state.now_s > max(needed_s, heard_s, state.term.since_s) + _SILENCE_S
+        return node in version.given_up and state.now_s > needed_s

@@ -26,6 +26,8 @@ class Preparation:
     def __init__(self, host: SiteHost, state: FleetKeeper, jobs: Mapping[str, SavedJob]) -> None:
         self._host, self._state, self._jobs = host, state, jobs
         self._draft: FleetVersion | None = None
+        self.soonest_s = -math.inf
+        """How soon all hosts could follow a version when the latest draft first came."""
         self._from_s = self._until_s = -math.inf
         """The start that the latest draft was given, and until when a repeat of it is expected."""
 
@@ -33,10 +35,10 @@ class Preparation:
         """Return from when a draft is to hold. If its own start has passed, that is as soon as all hosts can follow."""
         now_s, last = self._state.now_s, self._draft
         is_repeat = last and (last.satellites, last.orbits) == (draft.satellites, draft.orbits)
+        if not (is_repeat and now_s < self._until_s):
+            self._from_s = self.soonest_s = math.ceil(now_s + self._host.publisher.notice_s)
         if draft.from_s >= math.ceil(now_s):
             self._from_s = draft.from_s
-        elif not (is_repeat and now_s < self._until_s):
-            self._from_s = math.ceil(now_s + self._host.publisher.notice_s)
         self._draft = draft
         return self._from_s
 

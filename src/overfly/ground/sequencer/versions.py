@@ -1,6 +1,7 @@
 """Commits new versions of the fleet, and has the planners, the shards and all nodes follow them.
 
-A version is in the records before anything else hears of it, and only its `settled_s` is filled in later.
+A version is in the records before anything else hears of it, and only how it is settled is filled in later.
+`updates.py` has the rules by which updates become versions.
 
 The ledger and the planners are laid out for one roster. So a leader that has committed other nodes or hardware ends its
 term, and stands again at once. The next term is built for the new roster, from the records, as after any handover.
@@ -8,7 +9,7 @@ term, and stands again at once. The next term is built for the new roster, from 
 
 import math
 from collections.abc import Mapping, Sequence
-from operator import attrgetter
+from functools import partial
 
 from msgspec import json
 from msgspec.structs import replace
@@ -16,8 +17,7 @@ from msgspec.structs import replace
 from overfly.contacts.mending import NOTICE_S
 from overfly.ground.estimation.orbit_losses import OrbitReview
 from overfly.ground.estimation.outages import Outages
-from overfly.ground.network.messages import ChangeFleet, ChangeOrbits
-from overfly.ground.records.schema import VERSION, read_all
+from overfly.ground.network.messages import ChangeOrbits
 from overfly.ground.records.writer import FencedWriter
 from overfly.ground.sequencer import manoeuvres
 from overfly.ground.sequencer.draining import ROUND_S, Draining
@@ -26,29 +26,23 @@ from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.sequencer.live_jobs import SavedJob
 from overfly.ground.sequencer.mutex import Mutex
 from overfly.ground.sequencer.preparation import STILL_MENDING, Preparation
+from overfly.ground.sequencer.updates import Outlook, Update
+from overfly.ground.sequencer.version_records import act_of, read_outlook, writes_for
 from overfly.ground.sequencer.vitals import Vitals
 from overfly.ground.stream.changes import FleetChanged
-from overfly.model import codec
-from overfly.model.almanac import Almanac, FleetVersion, OrbitsChanged, basis_of
-from overfly.model.errors import InputError
-from overfly.model.fleet import Fleet
+from overfly.model.almanac import Almanac, FleetVersion, OrbitsChanged
+from overfly.model.errors import InputError, Unavailable
 from overfly.model.job import Answer
 from overfly.model.plan import Plan
-from overfly.model.ports import Records, SiteHost, next_turn, sleep
+from overfly.model.ports import SiteHost, next_turn, sleep
 from overfly.model.roster import RosterChange, without_leavers
+from overfly.model.timeouts import RECORDS_WALL_S
 from overfly.model.trail import AnyEntry
 from overfly.orbits.doubts import ages_days, out_of_orbit
 from overfly.orbits.lru import LruCache
 
-_VERSIONS_PER_READ = 10
+MOST_PLANNED = 2000
 _JOBS_PER_TURN = 5
-
-
-async def read_versions(records: Records, fleet: Fleet) -> list[FleetVersion]:
-    return [
-        codec.decode(entry.value, FleetVersion)
-        async for entry in read_all(records, _prefix(fleet), _VERSIONS_PER_READ)
-    ]
 
 
 class OtherRoster(Exception):
@@ -68,12 +62,15 @@ class Versions:
         self._host, self._state, self._writer, self._herald, self._jobs = host, state, writer, herald, jobs
         self._draining, self._is_settling = draining, False
         self._doubts: LruCache[tuple[float, int], tuple[float, int]] = LruCache(1)
-        self._notice_s = manoeuvres.notice_s(state.fleet)
-        self._planned: list[FleetVersion] = []
-        """The drafts that wait: see `manoeuvres.py`."""
+        self._waiting: FleetVersion | None = None
+        self._timers_s: set[float] = set()
         self._preparation = Preparation(host, state, jobs)
         self.mutex = Mutex(host)
         """Whoever makes a change holds this."""
+
+    @property
+    def _outlook(self) -> Outlook:
+        return Outlook(self._state.fleet, self._state.contacts.almanac, self._waiting)
 
     def with_doubts(self, vitals: Vitals) -> Vitals:
         """Add the figures on orbits to `vitals`. They are worked out once an hour, and for each new version."""
@@ -91,8 +88,9 @@ class Versions:
         return 86_400 * max(ages_days(fleet, now_s).values(), default=0), len(out_of_orbit(fleet, now_s))
 
     async def recover(self) -> None:
-        versions = await read_versions(self._host.records, self._state.fleet)
-        if self._needs_new_term(Almanac(versions)):
+        _, almanac, self._waiting = await read_outlook(self._host.records, self._state.fleet)
+        versions = almanac.versions
+        if self._needs_new_term(almanac):
             self._state.term.resign()
             self._state.contacts.almanac.set(versions)
             raise OtherRoster
@@ -103,14 +101,13 @@ class Versions:
             self._follow(versions)
         else:  # A host may still have notice of versions that were lost with the records.
             self._host.publisher.follow((), self._state.term.since_s)
-        self._planned = await manoeuvres.read_planned(self._host.records, self._state.fleet)
 
     def begin(self) -> None:
         """Ask the satellites what they know, since the leader before may not have reached them all."""
         if (almanac := self._state.contacts.almanac).versions:
             fresh = sum(self._state.now_s < version.at_s + NOTICE_S for version in almanac.versions)
             self._herald.announce(almanac.latest - fresh)
-        self._await_manoeuvre()
+        self._publish_at(self._outlook.due_s)
         self._state.term.spawn(self._settle_all)
 
     def _needs_new_term(self, almanac: Almanac) -> bool:
@@ -128,61 +125,71 @@ class Versions:
                     return
                 if settled_s := self._draining.settlements():
                     (after := Almanac(almanac.versions)).settle(settled_s)
-                    await self._commit(after, self._planned, {})
+                    await self._commit(self._outlook._replace(almanac=after), {})
         self._is_settling = False
 
     async def change(self, asked: ChangeOrbits, also: dict[str, bytes]) -> Answer:
-        """Answer with an `OrbitsChanged`. The new versions are written together with `also`."""
-        try:
-            return await self._change(asked, also)
-        except InputError as error:
-            return Answer(422, reason=str(error))
+        """Answer with an `OrbitsChanged`. The new versions are written together with `also`.
 
-    async def _change(self, asked: ChangeOrbits, also: dict[str, bytes]) -> Answer:
+        Raise `InputError` for a change that the fleet cannot follow.
+        """
         almanac, draft = self._state.contacts.almanac, asked.draft
         if draft.number > almanac.latest + 1:
             return Answer(
                 409, reason=f"version: the fleet has only version {almanac.latest}; give the next number"
             )
         if draft.number and draft.number <= almanac.latest:
-            return self._answer_again(draft)
-        if isinstance(asked, ChangeFleet) and asked.may_wait:
-            draft = replace(draft, from_s=max(draft.from_s, manoeuvres.told_s(self._state, draft)))
-        if not draft.number:
-            draft = replace(draft, from_s=self._preparation.start_of(draft))
-        drafts, later = self._planned, asked.later if isinstance(asked, ChangeFleet) else None
-        if later is not None:
-            replaced = {name for one in (draft, *later) for name in one.satellites}
-            drafts = [*(one for one in drafts if replaced.isdisjoint(one.satellites)), *later]
-            if len(drafts) > (most := manoeuvres.MOST_PLANNED):
-                return Answer(
-                    409, reason=f"over {most} manoeuvres would be planned; give shorter ephemerides"
-                )
-        known, before = almanac.latest, Almanac(almanac.versions)
-        after, planned = self._with_due(sorted((*drafts, draft), key=attrgetter("from_s")), draft.from_s)
+            return self._answer_again(Update(draft, draft.from_s, asked.later))
+        update, now_s, before = self._timed(asked), self._state.now_s, Almanac(almanac.versions)
+        soonest_s = math.ceil(now_s) if draft.number else self._preparation.soonest_s
+        outlook, new = self._outlook.updated(update, now_s, soonest_s)
+        if new.nodes:
+            self._require_possible(new.nodes)
+        if asked.later and len(outlook.manoeuvres(now_s)) > MOST_PLANNED:
+            return Answer(
+                409, reason=f"over {MOST_PLANNED} manoeuvres would be planned; give shorter ephemerides"
+            )
+        if asked.give_up:
+            outlook = outlook._replace(almanac=_given_up(outlook.almanac, asked.give_up))
+        is_new = bool(new.satellites or new.nodes or draft.number)
+        plans = [job.live.plan for job in self._jobs.values() if is_new and not job.record.ended]
+        after, new = outlook.almanac, replace(new, number=before.latest + 1)
+        if waits := is_new and after.latest == before.latest:
+            plans = [plan for plan in plans if not set(new.satellites).isdisjoint(plan.nodes())]
+            after = Almanac((*before.versions, replace(new, adds_until_s=0.0))) if plans else before
         if not await self._preparation.is_done_soon(after):
             return STILL_MENDING
-        plans = [job.live.plan for job in self._jobs.values() if not job.record.ended]
         if not asked.is_dry_run:
-            await self._commit(after, planned, also)
-        made = after.after(known)
-        nodes = next((version.nodes for version in made if version.nodes), RosterChange())
+            await self._commit(outlook, also, [act_of(new)] * waits)
+        nodes = new.nodes or RosterChange()
         said = OrbitsChanged(
-            after.latest,
-            made[0].from_s if made else after.last_from_s,
-            tuple(sorted({name for version in made for name in version.satellites})),
-            tuple(await self._touched(plans, before, after)) if made else (),
-            manoeuvres.listed(later or ()),
+            new.number if is_new else before.latest,
+            new.from_s if is_new else before.last_from_s,
+            new.satellites,
+            tuple(await self._touched(plans, before, after)),
+            outlook.manoeuvres(
+                now_s, {name for one in (draft, *(asked.later or ())) for name in one.satellites}
+            ),
             nodes.joining,
             nodes.leaving,
             nodes.refitted,
         )
-        return Answer(201 if made and not asked.is_dry_run else 200, body=json.encode(said))
+        return Answer(201 if is_new and not asked.is_dry_run else 200, body=json.encode(said))
 
-    def _answer_again(self, draft: FleetVersion) -> Answer:
-        almanac = self._state.contacts.almanac
+    def _timed(self, asked: ChangeOrbits) -> Update:
+        """Give an update its start. One whose operator has fixed no time speaks of the present."""
+        draft, now_s = asked.draft, self._state.now_s
+        if draft.number:
+            return Update(draft, draft.from_s, asked.later)
+        asked_s = now_s if asked.may_wait else max(draft.from_s, now_s)
+        if asked.may_wait:
+            draft = replace(draft, from_s=max(draft.from_s, manoeuvres.told_s(self._state, draft)))
+        return Update(replace(draft, from_s=float(self._preparation.start_of(draft))), asked_s, asked.later)
+
+    def _answer_again(self, update: Update) -> Answer:
+        almanac, draft = self._state.contacts.almanac, update.draft
         before = almanac.up_to(draft.number - 1)
-        version = before.next_version(self._state.fleet, draft, draft.at_s)
+        _, version = Outlook(self._state.fleet, before).updated(update, draft.at_s, draft.from_s)
         if version.digest != almanac.after(before.latest)[0].digest:
             return Answer(
                 409, reason=f"version: {draft.number} is another change already; give the next number"
@@ -190,22 +197,6 @@ class Versions:
         return Answer(
             200, body=json.encode(OrbitsChanged(draft.number, version.from_s, version.satellites, ()))
         )
-
-    def _with_due(self, drafts: Sequence[FleetVersion], until_s: float) -> tuple[Almanac, list[FleetVersion]]:
-        """Return the almanac with a version for each draft that is due or begins by `until_s`, and the other drafts."""
-        state = self._state
-        after, due_s = (
-            Almanac(state.contacts.almanac.versions),
-            max(state.now_s, until_s - self._notice_s),
-        )
-        due = [draft for draft in drafts if draft.from_s - self._notice_s <= due_s]
-        for draft in due:
-            version = after.next_version(state.fleet, draft, state.now_s)
-            if version.nodes:
-                self._require_possible(version.nodes)
-            if version.satellites or version.nodes or draft.number:
-                after.hear([version])
-        return after, list(drafts[len(due) :])
 
     def _require_possible(self, nodes: RosterChange) -> None:
         for node in nodes.joining if self._host.is_in_cluster else ():
@@ -220,48 +211,53 @@ class Versions:
                     f"{node} holds {used_mb:,.0f} MB, over its new `storage_mb`; let some jobs end first"
                 )
 
-    async def _commit(self, after: Almanac, planned: list[FleetVersion], also: dict[str, bytes]) -> None:
-        fleet, before = self._state.fleet, self._state.contacts.almanac
+    async def _commit(self, outlook: Outlook, also: dict[str, bytes], acts: Sequence[AnyEntry] = ()) -> None:
+        before, after = self._state.contacts.almanac, outlook.almanac
         known, settled = before.latest, after.settled_s.keys() - before.settled_s.keys()
-        changed, after = (
-            [one for one in after.versions if one.number > known or one.number in settled],
-            after.pruned(),
-        )
-        put = {
-            _key(fleet, one.number): codec.encode(one) for one in after.versions if one not in before.versions
-        }
-        delete = tuple(_key(fleet, number) for number in before.numbers if number not in after.numbers)
-        if planned != self._planned:
-            put[manoeuvres.key_of_planned(fleet)] = codec.encode(planned)
-        await self._writer.change_settings([_act_of(one) for one in after.after(known)], also | put, delete)
+        changed = [one for one in after.versions if one.number > known or one.number in settled]
+        after = after.pruned()
+        put, delete = writes_for(self._outlook, outlook._replace(almanac=after))
+        await self._writer.change_settings([*acts, *map(act_of, after.after(known))], also | put, delete)
         self._log(changed)
-        self._planned = planned
-        self._await_manoeuvre()
+        self._waiting = outlook.waiting
+        self._publish_at(outlook.due_s)
         if self._needs_new_term(after):
             self._state.term.renew()
         elif changed:
             self._follow(after.versions)
             self._herald.announce(known)
             self._state.term.spawn(self._settle_all)
+        elif after.with_nodes != before.with_nodes:
+            self._state.publish(FleetChanged(after.versions))
 
-    def _await_manoeuvre(self) -> None:
-        term = self._state.term
-        for draft in self._planned[:1]:
-            term.at(self._host, draft.from_s - self._notice_s, lambda: term.spawn(self._commit_due))
+    def _publish_at(self, time_s: float) -> None:
+        if time_s not in self._timers_s:
+            self._timers_s.add(time_s)
+            term = self._state.term
+            term.at(self._host, time_s, partial(term.spawn, partial(self._publish, time_s)))
 
-    async def _commit_due(self) -> None:
+    async def _publish(self, timer_s: float) -> None:
+        """Make the version that is due, if one still is. It is tried again if the records cannot be read."""
+        state = self._state
         async with self.mutex.held():
-            now_s = math.ceil(self._state.now_s)
-            drafts = [replace(draft, from_s=max(draft.from_s, now_s)) for draft in self._planned]
-            after, planned = self._with_due(drafts, now_s + self._notice_s)
-            while self._state.term.is_open and not await self._preparation.is_done_soon(after):
+            self._timers_s.discard(timer_s)
+            if not state.term.is_open or self._outlook.due_s > max(timer_s, state.now_s):
+                return
+            start_s = self._preparation.start_of(self._waiting or FleetVersion.of(0, 0, 0, ()))
+            now_s = max(timer_s, state.now_s)
+            outlook = self._outlook.published(now_s, min(start_s, self._preparation.soonest_s))
+            while state.term.is_open and not await self._preparation.is_done_soon(outlook.almanac):
                 pass
-            if planned != self._planned:
-                await self._commit(after, planned, {})
+            try:
+                await self._commit(outlook, {})
+            except Unavailable:
+                self._publish_at(state.now_s + state.wall(RECORDS_WALL_S))
 
     async def _touched(self, plans: Sequence[Plan], before: Almanac, after: Almanac) -> list[str]:
         """Return the jobs whose plans lose something by the versions that `after` has and `before` has not."""
         state, touched = self._state, list[str]()
+        if not plans:
+            return touched
         old, new = (
             OrbitReview(one.roster(state.fleet), state.contacts.following(one)) for one in (before, after)
         )
@@ -284,24 +280,14 @@ class Versions:
         self._state.publish(FleetChanged(tuple(versions)))
 
 
-def _prefix(fleet: Fleet) -> str:
-    return f"{VERSION}{basis_of(fleet)}/"
-
-
-def _key(fleet: Fleet, number: int) -> str:
-    return f"{_prefix(fleet)}{number:08}"
-
-
-def _act_of(version: FleetVersion) -> AnyEntry:
-    nodes = version.nodes or RosterChange()
-    parts = {
-        "new orbits": version.satellites,
-        "joining": nodes.joining,
-        "leaving": nodes.leaving,
-        "other hardware": nodes.refitted,
-    }
-    detail = (
-        f"from {version.from_s:.15g} s",
-        *(f"{what}: {len(names)}" for what, names in parts.items() if names),
-    )
-    return AnyEntry(version.at_s, version.by, "fleet_changed", f"version {version.number}", ", ".join(detail))
+def _given_up(almanac: Almanac, nodes: Sequence[str]) -> Almanac:
+    """Return the almanac with an operator's word that these nodes need not be drained."""
+    versions, unknown = list(almanac.versions), set(nodes)
+    for place, version in enumerate(versions):
+        if meant := unknown.intersection(version.nodes.leaving if version.nodes else ()):
+            unknown -= meant
+            if version.is_unsettled:
+                versions[place] = replace(version, given_up=tuple(sorted(meant.union(version.given_up))))
+    for node in sorted(unknown):
+        raise InputError(f"give_up: {node!r} is not leaving; name only nodes that the fleet file leaves out")
+    return Almanac(versions)

@@ -18,7 +18,6 @@ from overfly.ground.network.messages import (
     AskIncidents,
     AskOverview,
     AskSchedules,
-    ChangeFleet,
     ChangeOrbits,
     Deny,
     GiveUpArchive,
@@ -30,11 +29,10 @@ from overfly.ground.network.messages import (
 from overfly.ground.network.tickets import IsWaiting, always_waiting
 from overfly.ground.records.schema import PAUSE, pause_of
 from overfly.ground.records.trail import search
-from overfly.ground.sequencer import manoeuvres
 from overfly.ground.sequencer.admin import FRESH_WALL_S
 from overfly.ground.sequencer.denying import read_denials
 from overfly.ground.sequencer.forecasts import read_forecast
-from overfly.ground.sequencer.versions import read_versions
+from overfly.ground.sequencer.version_records import read_outlook
 from overfly.ground.service.entry_points import answered
 from overfly.model.almanac import FleetVersion
 from overfly.model.cloud_forecast import CloudForecast, ForecastStatus, GivenForecast
@@ -241,10 +239,9 @@ class OperatorService:
 
     @answered
     async def fleet_versions(self) -> FleetVersions:
-        versions = await read_versions(self._host.records, self._fleet)
-        listed = map(ListedVersion.of, versions)
-        planned = await manoeuvres.read_planned(self._host.records, self._fleet)
-        return FleetVersions(self.now_s, tuple(listed), manoeuvres.listed(planned))
+        outlook = await read_outlook(self._host.records, self._fleet)
+        listed = map(ListedVersion.of, outlook.almanac.versions)
+        return FleetVersions(self.now_s, tuple(listed), outlook.manoeuvres(self.now_s))
 
     def change_orbits(
         self,
@@ -255,12 +252,15 @@ class OperatorService:
         is_dry_run: bool = False,
         later: tuple[FleetVersion, ...] | None = None,
         may_wait: bool = False,
+        give_up: tuple[str, ...] = (),
     ) -> Future[Answer]:
-        """Have the leader commit a version. The rest is as in `ChangeFleet`, and the `body` is an `OrbitsChanged`."""
+        """Have the leader commit a version. The rest is as in `ChangeOrbits`, and the `body` is an `OrbitsChanged`."""
         ask = partial(self._calls.ask_for_change, LEADER_WALL_S, is_waiting)
-        if later is None and draft.nodes is None and not (may_wait and manoeuvres.has_loners(self._fleet)):
-            return spawn(ask(ChangeOrbits, draft, is_dry_run, precondition))
-        return spawn(ask(ChangeFleet, draft, is_dry_run, precondition, later=later, may_wait=may_wait))
+        return spawn(
+            ask(
+                ChangeOrbits, draft, is_dry_run, precondition, later=later, may_wait=may_wait, give_up=give_up
+            )
+        )
 
     def _by_title(self, node: str) -> str:
         """Return the name of the only satellite with the title `node`, or else `node` itself."""

@@ -21,7 +21,7 @@ from collections.abc import AsyncIterator, Iterator, Sequence
 
 from overfly.aio.rpc import Channel
 from overfly.model.almanac import Almanac
-from overfly.model.errors import OverflyError
+from overfly.model.errors import InputError, OverflyError
 from overfly.model.fleet import Fleet
 from overfly.model.timeouts import FROZEN_WALL_S, HUNG_WALL_S, ROUND_WALL_S, SAMPLE_WALL_S
 from overfly.runtime.clock import NOTICE_WALL_S, MissionClock
@@ -315,7 +315,7 @@ class Supervisor:
             for name in versions.joined_by(now_s):
                 if name not in seen and not roster.has_retired(name, now_s):
                     with self.trying_to_write(f"The keys of {name}"):
-                        if versions.take_on(roster, name):
+                        if self._takes_on(versions, roster, name):
                             self._add(name, roster)
                             await self._fork(name, founding=False)
                         seen.add(name)
@@ -324,6 +324,16 @@ class Supervisor:
                     await self.kill(name)
                     self.names = [other for other in self.names if other != name]
             await asyncio.sleep(ROUND_WALL_S)
+
+    def _takes_on(self, versions: HostVersions, roster: Fleet, name: str) -> bool:
+        """A node that can have no keys stays off, and the others run."""
+        try:
+            return versions.take_on(roster, name)
+        except InputError as error:
+            self.alarm(
+                "cannot_write", [name], f"The keys of {name} cannot be written, so it stays off: {error}."
+            )
+            return False
 
     def _add(self, name: str, roster: Fleet) -> None:
         folders = self.deployment.folders

@@ -27,6 +27,7 @@ from overfly.runtime.shipping.stock import FIRST_AHEAD_S, Stock
 AHEAD_S = 6 * 3600
 """How far ahead a search for contacts may start and still find its tables ready. It may then reach a day further."""
 KEEP_S = 6 * 3600
+_VERSIONS_KEPT = 3
 
 
 class Keeper:
@@ -45,6 +46,7 @@ class Keeper:
         self._makers: dict[Span, int] = {}
         """The process that is making each table."""
         self._failed_wall_s = -math.inf
+        self._outdated: set[int] = set()
 
     async def gather(self) -> None:
         """Return once the nodes have what they need to start, or this host has failed to make it."""
@@ -77,6 +79,7 @@ class Keeper:
             self._contacts.forget(self._now() - KEEP_S)
             heard = self._hear()
             plans = self._plans()
+            self._drop_outdated(plans[COMMITTED].almanac)
             await self._exchange(plans, ahead_s)
             for name in heard:  # Radios follow a notice at once, so its blocks come first.
                 self._files[name].write(self._notices[name])
@@ -103,6 +106,13 @@ class Keeper:
         for digest in rehearsed.difference(*(plan.almanac.digests for plan in self._plans().values())):
             self._contacts.discard(lambda span, digest=digest: span.versions == digest)  # type: ignore[misc]
         return heard
+
+    def _drop_outdated(self, almanac: Almanac) -> None:
+        """Drop the large tables for route searches by older versions. A node that is behind joins its own again."""
+        due = [one.number for one in almanac.versions if one.at_s <= self._now()]
+        if (outdated := set(map(almanac.digest_of, due[:-_VERSIONS_KEPT]))) != self._outdated:
+            self._outdated = outdated
+            self._contacts.discard(lambda span: span.first < span.last and span.versions in outdated)
 
     def _plans(self) -> dict[str, ContactPlan]:
         versions = {name: notice.versions for name, notice in self._notices.items()}

@@ -78,6 +78,14 @@ def test_the_limit_on_memory_holds_for_a_short_peak_too(op: str) -> None:
         compute(op, memory_limit_mb=100)
 
 
+@pytest.mark.parametrize("op", ["peaks", "eats_memory"], indirect=True)
+def test_heap_that_the_node_has_freed_is_no_room_for_a_plug_in(op: str) -> None:
+    chunks = [b"x" * (64_000 + number % 2) for number in range(11_000)]
+    del chunks[:-1]  # The last one keeps the allocator from giving the rest back.
+    with pytest.raises(OverflyError, match="used more than 100 MB"):
+        compute(op, memory_limit_mb=100, time_limit_s=20)
+
+
 @pytest.mark.parametrize("op", ["works"], indirect=True)
 @pytest.mark.parametrize("place", [(90, 0), (-90, 180), (0, -180), (0, 179.99)])
 def test_a_sound_result_is_accepted_anywhere_on_earth(op: str, place: tuple[float, float]) -> None:

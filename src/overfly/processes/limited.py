@@ -33,7 +33,7 @@ import psutil
 
 from overfly.model.errors import OverflyError, SceneUnreadable
 from overfly.model.timeouts import SAMPLE_WALL_S
-from overfly.processes.forks import adopt_orphans, fork, outlive_parent
+from overfly.processes.forks import adopt_orphans, fork, give_back_free_memory, outlive_parent
 
 MAX_PROCESSES = 32
 """The most processes that may run at once, counting the worker and the programs that it starts."""
@@ -164,6 +164,7 @@ def _monitor(
     outlive_parent()
     adopt_orphans()
     _detach(keep=(line.fileno(), outcome))
+    give_back_free_memory()  # It would count as inherited, and the worker could fill it unnoticed.
     for is_last_try in (False, True):
         watch = _Monitor(limits, caller, line)
         try:

@@ -7,7 +7,7 @@ import struct
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import aiohttp
 import httpx
@@ -16,14 +16,14 @@ import pytest
 from overfly.aio.bridge import awaited
 from overfly.api.limits import ALLOWANCES
 from overfly.api.loss import ACCEPT_LOSS, with_acceptance
-from overfly.api.waiting import IS_WAITING
+from overfly.api.waiting import IS_WAITING, Line
 from overfly.client import Client
 from overfly.ground.network.tickets import IsWaiting
 from overfly.model.confirming import HEADER, QUESTION, confirming
 from overfly.model.errors import NoAnswer
 from overfly.model.future import Future, spawn
 from overfly.model.job import Answer
-from overfly.model.principal import FIRST_OPERATOR
+from overfly.model.principal import FIRST_OPERATOR, Principal
 from overfly.runs.calls import Call
 from overfly.runtime.launch.clients import HttpTransport
 from overfly.runtime.layout import LOOPBACK
@@ -109,6 +109,57 @@ def test_a_client_that_waits_gets_its_answer_whole_however_often_it_is_asked(tim
             answer = HttpTransport(session, {"site": url}, tasks)("site", Call("cancel", "k"))
             assert all(await site.ask(times)) and await awaited(answer) == Answer(200, RECORD)
 
+    with_api(scenario)
+
+
+def test_an_acknowledgement_that_comes_while_the_site_counts_is_counted_once(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """The kernel here acknowledges all bytes in flight just after it has said how many there are."""
+    monkeypatch.setattr("overfly.api.waiting.WORD_WALL_S", 0)
+    sent, acknowledged = [b"ab"], [0]
+
+    def acknowledge(data: bytes = b"") -> None:
+        sent.append(data)
+        acknowledged[0] = len(b"".join(sent))
+
+    def in_flight(*_: object) -> bytes:
+        said = struct.pack("i", len(b"".join(sent)) - acknowledged[0])
+        acknowledge()
+        return said
+
+    monkeypatch.setattr("overfly.api.waiting.fcntl", Mock(ioctl=in_flight))
+    monkeypatch.setattr(Line, "has_left", lambda _: False)
+    connection = Mock(getsockopt=lambda *_: struct.pack("52xI64xQQ", 0, acknowledged[0], 1))
+    line = Line(connection, Mock(write=acknowledge, is_closing=bool), version="1.1", may_take_long=False)
+    assert asyncio.run(line.is_waiting())
+
+
+def test_an_operator_s_change_that_our_client_has_given_up_behind_a_proxy_is_not_made(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """It names the latest version, since nothing else has changed. The proxy passes it on after its client has left."""
+    monkeypatch.setattr("overfly.api.confirmations.WORD_WALL_S", 0)
+    held = list[httpx.Request]()
+
+    def proxy(transport: httpx.HTTPTransport, request: httpx.Request) -> httpx.Response:
+        if request.method == "GET":
+            return pass_on(transport, request)
+        held.append(request)
+        raise httpx.ReadTimeout("")
+
+    def give_up(url: str) -> list[Principal]:
+        with Client([url], "secret", timeout_s=3600, retry_for_s=0) as own, httpx.HTTPTransport() as onward:
+            with pytest.raises(NoAnswer):
+                own.add_token(Principal("ada", "analyst"))
+            pass_on(onward, *held).read()
+            return own.token_holders()
+
+    async def scenario(_: EchoService, __: aiohttp.ClientSession, url: str) -> None:
+        assert await asyncio.to_thread(give_up, url) == []
+
+    pass_on = httpx.HTTPTransport.handle_request
+    monkeypatch.setattr(httpx.HTTPTransport, "handle_request", proxy)
     with_api(scenario)
 
 

@@ -14,6 +14,7 @@ import math
 import select
 import socket
 import struct
+import sys
 import termios
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
@@ -98,18 +99,25 @@ class Line:
         """Return whether the client acknowledges new bytes. `send_bytes` sends some, or returns False if it cannot."""
         if self.has_left():
             return False
-        [in_flight_bytes] = struct.unpack("i", fcntl.ioctl(self._connection, termios.TIOCOUTQ, bytes(4)))
-        before = self._info()
+        written_bytes = self._written_bytes()
         # A kernel that does not count bytes cannot show that they have come.
-        if not before.received_bytes or not await send_bytes():
+        if not self._info().received_bytes or not await send_bytes():
             return not self.has_left()
         waited_wall_s, poll_wall_s = 0.0, TICK_WALL_S
-        while self._info().acknowledged_bytes <= before.acknowledged_bytes + in_flight_bytes:
+        while self._info().acknowledged_bytes <= written_bytes:
             if self.has_left() or waited_wall_s > WORD_WALL_S:
                 return False
             await asyncio.sleep(poll_wall_s)
             waited_wall_s, poll_wall_s = waited_wall_s + poll_wall_s, min(2 * poll_wall_s, POLL_WALL_S)
         return not self.has_left()
+
+    def _written_bytes(self) -> int:
+        """Return how many bytes the kernel has taken. An acknowledgement between the counts spoils their sum."""
+        while True:
+            acknowledged_bytes = self._info().acknowledged_bytes
+            in_flight = fcntl.ioctl(self._connection, termios.TIOCOUTQ, bytes(4))
+            if self._info().acknowledged_bytes == acknowledged_bytes:
+                return acknowledged_bytes + int.from_bytes(in_flight, sys.byteorder)
 
     async def _send_ahead(self) -> bool:
         """Send the answer's next bytes, or return False if none can be. Once they run out, they become an interim."""

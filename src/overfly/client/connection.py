@@ -201,7 +201,7 @@ class Connection:
         """
         give_up_s = (first_s := time.monotonic()) + self._retry_for_s
         headers = {**({"Content-Type": "application/json"} if body else {}), **(headers or {})}
-        confirms = None if method == "GET" or "If-Match" in headers else confirms or Confirming()
+        confirms = None if method == "GET" else confirms or Confirming()
         pause_s = _FIRST_PAUSE_S
         while True:
             troubles: list[_Trouble] = []

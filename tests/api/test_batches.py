@@ -128,7 +128,8 @@ def test_a_batch_ends_with_its_token() -> None:
             async with session.delete(f"{url}/v1/tokens/ada") as revoked:
                 assert revoked.status == 200
             site.may_answer.resolve(None)
-            await response.read()
+            with pytest.raises(aiohttp.ClientPayloadError):
+                await response.read()
         assert len(dict(site.tries)) == WINDOW
 
     with_api(scenario)

@@ -2,6 +2,7 @@
 
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 from typing import cast
 from urllib.parse import unquote
 
@@ -13,7 +14,8 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 from overfly.aio.bridge import awaited
 from overfly.api.desk import CATALOGUE
 from overfly.api.preconditions import precondition_of, with_version
-from overfly.api.replies import as_http_errors, as_json, in_parts, json_body
+from overfly.api.replies import as_http_errors, as_json, json_body
+from overfly.api.revocable import AnswerEnded, is_held, while_held
 from overfly.api.waiting import HAS_LEFT, IS_WAITING, waiting_for
 from overfly.model.errors import Unavailable
 from overfly.model.fields import convert
@@ -32,10 +34,6 @@ _UNSURE = "this site cannot read the tokens just now; ask again, here or at anot
 _HELD_UP = "this request was held up here for so long that it may have been given up; ask again"
 
 
-class _StreamRevoked(Exception):
-    pass
-
-
 def guard(app: ASGIApp, public: ASGIApp, tokens: Tokens, reject: Rejections) -> ASGIApp:
     """Pass requests with a valid token to `app`, and those that need none to `public`."""
 
@@ -48,17 +46,17 @@ def guard(app: ASGIApp, public: ASGIApp, tokens: Tokens, reject: Rejections) -> 
         on_token(scope["holder"].name)
         if scope["holder"].is_read_only and scope["method"] != "GET":
             return await as_json(403, {"reason": "an observer's token may only read"})(scope, receive, send)
-        send_on = _while_valid(_token_in(scope), tokens, send)
+        send_on = while_held(partial(tokens.holder, _token_in(scope)), send)
 
         async def begin_if_valid(message: Message) -> None:
             """The answer to a read may have been long in the making, as when a product comes from another site."""
             is_start = _only_reads(scope) and message.get("status", 503) != 503
             if is_start and (refusal := await _authenticate({**scope}, tokens, reject, FRESH_WALL_S)):
                 await refusal(scope, receive, send)
-                raise _StreamRevoked
+                raise AnswerEnded
             await send_on(message)
 
-        with suppress(_StreamRevoked):
+        with suppress(AnswerEnded):
             await app(scope, receive, begin_if_valid)
 
     return guarded
@@ -80,7 +78,7 @@ def guard_again(site: ASGIApp, tokens: Tokens, reject: Rejections) -> ASGIApp:
 
     async def guarded(scope: Scope, receive: Receive, send: Send) -> None:
         async def is_waiting() -> bool:
-            return await scope[IS_WAITING]() and await _is_valid(_token_in(scope), tokens, 0.0)
+            return await scope[IS_WAITING]() and await is_held(partial(tokens.holder, _token_in(scope), 0.0))
 
         max_age_wall_s = FRESH_WALL_S if scope["method"] == "GET" else 0.0
         answer = await _authenticate(scope, tokens, reject, max_age_wall_s) or site
@@ -113,38 +111,6 @@ def _token_in(scope: Scope) -> bytes:
     header: bytes = dict(scope["headers"]).get(b"authorization", b"")
     scheme, _, token = header.partition(b" ")
     return token.strip() if scheme.lower() == b"bearer" else b""
-
-
-def _while_valid(token: bytes, tokens: Tokens, send: Send) -> Send:
-    """Wrap `send` so that a body goes out in parts, and ends before the next once `token` is not valid.
-
-    A body that is one part goes unchecked here, so that an operator who revokes their own token hears of it.
-    """
-    has_length = has_begun = False
-
-    async def checked(message: Message) -> None:
-        nonlocal has_length, has_begun
-        if "headers" in message:
-            has_length = b"content-length" in dict(message["headers"])
-            return await send(message)
-        for part in in_parts(message):
-            has_begun = has_begun or part.get("more_body", False)
-            if has_begun and not await _is_valid(token, tokens):
-                if (
-                    not has_length
-                ):  # Otherwise the server hangs up, and the client sees that the body is short.
-                    await send({**part, "body": b"", "more_body": False})
-                raise _StreamRevoked
-            await send(part)
-
-    return checked
-
-
-async def _is_valid(token: bytes, tokens: Tokens, max_age_wall_s: float = FRESH_WALL_S) -> bool:
-    try:
-        return await tokens.holder(token, max_age_wall_s) is not None
-    except Unavailable:
-        return False
 
 
 def holder_of(request: Request) -> Principal:

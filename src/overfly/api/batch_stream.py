@@ -30,27 +30,29 @@ class BatchStream:
     def __init__(self, scope: Scope, questions: Questions) -> None:
         self._scope, self._questions = scope, questions
         self._confirms = HEADER in Headers(scope=scope)
-        self._unsent = asyncio.Queue[bytes]()
+        self._unsent = asyncio.Queue[bytes | None]()
+        """Empty bytes end the body, and None breaks it off."""
         self._asking = asyncio.Lock()
         self._times_asked, self._was_waiting = 0, False
 
     def write(self, line: BatchAnswer | BatchQuestion) -> None:
         self._unsent.put_nowait(msgspec.json.encode(line) + b"\n")
 
-    def end(self) -> None:
-        self._unsent.put_nowait(b"")
+    def end(self, *, is_whole: bool) -> None:
+        self._unsent.put_nowait(b"" if is_whole else None)
 
     async def run(self, send: Send) -> None:
         """Send what is written, until the end or until the client has left. A space shows that the stream is alive."""
         await send({"type": "http.response.start", "status": 200, "headers": _HEADERS})
-        body = b" "
+        body: bytes | None = b" "
         while body:
             try:
                 async with asyncio.timeout(SILENT_WALL_S):
-                    body = b"" if self._scope[HAS_LEFT]() else await self._unsent.get()
+                    body = None if self._scope[HAS_LEFT]() else await self._unsent.get()
             except TimeoutError:
                 body = b" "
-            await send({"type": "http.response.body", "body": body, "more_body": bool(body)})
+            if body is not None:
+                await send({"type": "http.response.body", "body": body, "more_body": bool(body)})
 
     async def is_waiting(self) -> bool:
         times_asked = self._times_asked

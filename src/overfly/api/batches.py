@@ -123,7 +123,7 @@ class Batches:
             stream.write(BatchAnswer(line.number, reply.code, line.head.key, record, reply.error))
 
         work = asyncio.create_task(side_by_side(lines, submit, self._windows[scope["holder"].owner]))
-        work.add_done_callback(lambda _: stream.end())
+        work.add_done_callback(lambda _: stream.end(is_whole=not (work.cancelled() or work.exception())))
         try:
             await stream.run(send)
         finally:

@@ -18,8 +18,10 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 from overfly.aio.bridge import awaited
 from overfly.api.access import holder_of
 from overfly.api.replies import as_http_errors, as_json, json_body, key_in, respond, segment_of
+from overfly.api.revocable import AnswerEnded, FindHolder, while_held
 from overfly.ground.network.calls import UNSURE
 from overfly.ground.service.jobs import JobService
+from overfly.model.backup import TokenHash
 from overfly.model.codec import Extensible, decode_json
 from overfly.model.errors import Unavailable
 from overfly.model.fields import convert
@@ -30,7 +32,7 @@ from overfly.security.tokens import Revoked, Tokens
 PREFIX = "/links/"
 
 
-class _Grant(Extensible, frozen=True):
+class Grant(Extensible, frozen=True):
     key: str
     sha256: str
     by: str
@@ -38,17 +40,29 @@ class _Grant(Extensible, frozen=True):
     until_unix_s: int
 
 
-class _Answered(Exception):
-    pass
-
-
 def _signature(tokens: Tokens, text: str) -> str:
     return hmac.digest(tokens.derived_key("links"), text.encode(), "sha256")[:16].hex()
 
 
-async def _holders_by_mark(tokens: Tokens) -> dict[str, Principal]:
-    """Return who holds each token, by a mark that tells it from a later token of that name, and gives nothing away."""
-    return {"": FIRST_OPERATOR} | {token.sha256[:16]: token.holder for token in await tokens.hashes()}
+def path_of(grant: Grant, tokens: Tokens) -> str:
+    text = base64.urlsafe_b64encode(msgspec.json.encode(grant)).decode().rstrip("=")
+    return f"{PREFIX}{text}/{_signature(tokens, text)}"
+
+
+def _mark_of(token: TokenHash) -> str:
+    """Return what tells a token from a later one of that name, and gives nothing away. The first token's is empty."""
+    return token.sha256[:16]
+
+
+async def _finder_of_maker(grant: Grant, tokens: Tokens) -> FindHolder:
+    token = next((token for token in await tokens.hashes() if _mark_of(token) == grant.by), None)
+
+    async def find() -> Principal | None:
+        if not grant.by:
+            return FIRST_OPERATOR
+        return await tokens.holder_by_hash(bytes.fromhex(token.sha256)) if token else None
+
+    return find
 
 
 def link_routes(service: JobService, tokens: Tokens) -> APIRouter:
@@ -59,20 +73,21 @@ def link_routes(service: JobService, tokens: Tokens) -> APIRouter:
         """Make a link that opens the product without a token, until it expires. Its path is valid at every site."""
         with as_http_errors():
             asked, who = convert(await json_body(request), LinkRequest, "link"), holder_of(request)
-            marks = {holder.name: mark for mark, holder in (await _holders_by_mark(tokens)).items()}
+            marks = {FIRST_OPERATOR.name: ""} | {
+                one.holder.name: _mark_of(one) for one in await tokens.hashes()
+            }
         if who.name not in marks:
             raise Revoked
         answer = await awaited(service.product(key_in(key), who))
         if answer.code != 200 or answer.record is None or answer.record.delivery is None:
             return respond(answer)
-        grant = _Grant(
+        grant = Grant(
             answer.record.key,
             answer.record.delivery.sha256,
             marks[who.name],
             int(time.time() + asked.valid_s),
         )
-        text = base64.urlsafe_b64encode(msgspec.json.encode(grant)).decode().rstrip("=")
-        url = f"{request.base_url}{PREFIX[1:]}{text}/{_signature(tokens, text)}"
+        url = f"{request.base_url}{path_of(grant, tokens)[1:]}"
         return as_json(200, Link(url, datetime.fromtimestamp(grant.until_unix_s, UTC)))
 
     return routes
@@ -89,30 +104,31 @@ def with_links(public: ASGIApp, site: ASGIApp, tokens: Tokens) -> ASGIApp:
             return await as_json(404, {"reason": "this is no link of this fleet's; copy all of it"})(
                 scope, receive, send
             )
-        grant = decode_json(base64.urlsafe_b64decode(text + "=="), _Grant)
+        grant = decode_json(base64.urlsafe_b64decode(text + "=="), Grant)
         try:
-            maker = (await _holders_by_mark(tokens)).get(grant.by)
+            find_maker = await _finder_of_maker(grant, tokens)
+            maker, send_on = await find_maker(), while_held(find_maker, send)
         except Unavailable:
             return await respond(UNSURE)(scope, receive, send)
 
         async def send_if_granted(message: Message) -> None:
             if message.get("status") == 410:  # Its body has the job's record, which a link does not open.
                 await as_json(410, {"reason": "this link's product has been removed"})(scope, receive, send)
-                raise _Answered
+                raise AnswerEnded
             is_final = message.get("status", 503) not in (416, 503)
             if is_final and dict(message["headers"]).get(b"etag") != f'"{grant.sha256}"'.encode():
                 await expired(scope, receive, send)
-                raise _Answered
-            await send(message)
+                raise AnswerEnded
+            await send_on(message)
             if scope["method"] == "HEAD":
                 await send({"type": "http.response.body"})
-                raise _Answered
+                raise AnswerEnded
 
         expired = as_json(403, {"reason": "this link has expired; ask for a new one"})
         if maker is None or time.time() >= grant.until_unix_s:
             return await expired(scope, receive, send)
         as_asked = {"method": "GET", "path": f"/v1/jobs/{segment_of(grant.key)}/product", "holder": maker}
-        with suppress(_Answered):
+        with suppress(AnswerEnded):
             await site({**scope, **as_asked}, receive, send_if_granted)
 
     return route

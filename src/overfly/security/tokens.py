@@ -105,9 +105,10 @@ class Tokens:
         """Return whose token this is, or None if it is not valid. A holder may be `max_age_wall_s` out of date."""
         if hmac.compare_digest(token, self._initial_token):
             return FIRST_OPERATOR
-        if not token:
-            return None
-        digest = hashlib.sha256(token).digest()
+        return await self.holder_by_hash(hashlib.sha256(token).digest(), max_age_wall_s) if token else None
+
+    async def holder_by_hash(self, digest: bytes, max_age_wall_s: float = FRESH_WALL_S) -> Principal | None:
+        """As `holder`, for the SHA-256 of any token but the first."""
         await self._read(max_age_wall_s if digest in self._table else 0.0)
         return self._table.get(digest)
 

@@ -82,5 +82,10 @@ class Leader:
             pass
         except Deposed:
             self.term.resign()
-        if not (answer.code == 503 and self.term.is_renewed and self.pass_on(request)):
+        if not (answer.code == 503 and self._may_pass_on(request) and self.pass_on(request)):
             self._tell(request.caller, msg.Reply(request.call_id, answer))
+
+    def _may_pass_on(self, request: msg.Message) -> bool:
+        """A job that has a plan here may be saved, and the next term would take its first submission for a repeat."""
+        has_plan = isinstance(request, msg.Admit) and request.job.key in self.sequencer.committer.ledger.held
+        return self.term.is_renewed and not has_plan

@@ -123,7 +123,7 @@ def test_a_cluster_is_deployed_changed_and_restored(tmp_path: Path, hosts: dict[
         reader.types("overfly admission pause 'faster links'")
         await_idle(reader, "data")
         stop_all(reader)
-        reader.read_up_to("upgrade status")
+        reader.read_up_to("orbits update")
         start(reader, *GROUND, "o1")
         await_ready(reader)
         reader.types("overfly admission resume")

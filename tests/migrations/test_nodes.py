@@ -34,7 +34,7 @@ from overfly.runtime.migrations.values import is_current
 from overfly.runtime.node.disk import SqliteDisk, read_data
 from overfly.runtime.node.gauge import FileGauge
 from overfly.security.trust import sealing_key
-from tests.migrations.stored import FORMATS, SITES, folders_of, open_folder, unpack
+from tests.migrations.stored import FORMATS, REWRITTEN, SITES, folders_of, open_folder, unpack
 
 SITE = "oregon"
 
@@ -87,7 +87,7 @@ def test_every_site_has_the_records_and_every_piece_is_intact(tmp_path: Path, nu
     assert pieces and all(is_intact(piece, content) for piece, content in pieces)
 
 
-@pytest.mark.parametrize("number", FORMATS)
+@pytest.mark.parametrize("number", REWRITTEN)
 def test_old_pieces_are_signed_and_a_host_that_cannot_sign_them_is_refused(
     tmp_path: Path, number: int
 ) -> None:
@@ -108,7 +108,7 @@ def test_old_pieces_are_signed_and_a_host_that_cannot_sign_them_is_refused(
     )
 
 
-@pytest.mark.parametrize("number", FORMATS)
+@pytest.mark.parametrize("number", REWRITTEN)
 def test_an_upgrade_that_is_killed_at_any_write_ends_as_one_that_is_not(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, number: int
 ) -> None:

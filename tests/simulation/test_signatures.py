@@ -1,6 +1,8 @@
 """A relay is a member of the fleet, with a key of its own. It still cannot forge or replay a control bundle."""
 
+import hmac
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -8,6 +10,7 @@ from msgspec.structs import replace
 from overfly.dtn.proofs import Warrantor
 from overfly.dtn.signatures import DUPLICATES_EVERY_S, LIFETIME_S, Signer, satellite_key
 from overfly.ground.network.messages import Downlinked
+from overfly.model import codec
 from overfly.model.bundles import ControlBundle
 from overfly.model.fleet import GROUND
 from overfly.model.identity import JobId
@@ -111,3 +114,17 @@ def test_a_control_bundle_that_nests_without_end_is_rejected(tmp_path: Path) -> 
     signed = signer.sign(machine.name, Telemetry(machine.name, 0, 0, (), ()))
     one_field_more = signed[:16] + bytes([signed[16] + 1]) + signed[17:] + b"\x91" * 100_000 + b"\0"
     assert signer.open_telecommand(one_field_more) is None
+
+
+def test_a_satellite_obeys_no_ground_control_of_another_protocol(monkeypatch: pytest.MonkeyPatch) -> None:
+    key, order = satellite_key(GROUND_KEY, "a"), EndJobs(())
+    ground = Signer(Mock(signing_key=GROUND_KEY, now=float, witness=Mock(sealed=b"")), on_ground=True)
+    satellite = Signer(host := Mock(signing_key=key, now=float), on_ground=False)
+    with monkeypatch.context() as earlier:
+        earlier.setattr(codec, "PROTOCOL", 1)
+        old = ground.sign("a", order)
+    new = ground.sign("a", order)
+    assert [satellite.open_telecommand(one) for one in (old, new)] == [None, order]
+    assert codec.OTHER_PROTOCOL in host.reject.call_args.args[-1]
+    as_protocol_1_verifies = [hmac.digest(key, one[16:], "sha256")[:16] == one[:16] for one in (old, new)]
+    assert as_protocol_1_verifies == [True, False]

@@ -1,9 +1,9 @@
 """Signs control bundles, so that the relays and stations between a satellite and ground control need not be trusted.
 
-A signature is an HMAC-SHA256 (RFC 2104) of the body, the satellite's name, the direction and the time. Each
-satellite has its own key, which the control sites derive from theirs. A receiver remembers each signature until it
-expires, and so accepts a control bundle only once. It forgets them when it restarts; `journal/security.md` says why
-that is harmless.
+A signature is an HMAC-SHA256 (RFC 2104) of the body, the satellite's name, the direction and the time. It covers
+the protocol too, so no release obeys one that it cannot follow. Each satellite has its own key, which the control
+sites derive from theirs. A receiver remembers each signature until it expires, and so accepts a control bundle only
+once. It forgets them when it restarts; `journal/security.md` says why that is harmless.
 
 A sender that is not sure that a bundle has crossed sends it again, so genuine bundles do arrive twice. A replay
 looks the same, and has no more effect. Neither is logged as a rejection: both are counted in an event of their own.
@@ -18,7 +18,9 @@ import zlib
 from collections.abc import Callable
 from contextlib import suppress
 from itertools import count
-from typing import TypeVar
+from typing import Annotated, TypeVar
+
+from msgspec import Meta
 
 from overfly.model import codec
 from overfly.model.codec import Extensible
@@ -57,6 +59,7 @@ class Signed(Extensible, frozen=True, array_like=True):
     marks: bytes
     """As in `Witnessing.sealed`."""
     body: bytes
+    protocol: Annotated[int, Meta(ge=1, le=1000)] = 1
 
 
 def command_in(data: bytes) -> Command | None:
@@ -88,10 +91,11 @@ class Signer:
         if (key := self._host.signing_key) is None:
             return encode(message)
         now_s, marks = self._host.now(), self._host.witness.sealed
-        content = codec.encode_bare(
-            Signed(satellite, self._on_ground, now_s, next(self._serial), marks, encode(message))
+        signed = Signed(
+            satellite, self._on_ground, now_s, next(self._serial), marks, encode(message), codec.PROTOCOL
         )
-        return self._tag(key, satellite, content) + content
+        content = codec.encode_bare(signed)
+        return self._tag(key, signed, content) + content
 
     def open_telecommand(self, data: bytes) -> Telecommand | None:
         """Verify and decode a telecommand. Return None if it is rejected, a duplicate or of an unknown kind."""
@@ -124,9 +128,12 @@ class Signer:
         while self._expiries and self._expiries[0][0] < now_s:
             self._seen.remove(heapq.heappop(self._expiries)[1])
         signed = codec.decode_bare(content, Signed)
-        genuine = hmac.compare_digest(tag, self._tag(key, signed.satellite, content))
+        genuine = hmac.compare_digest(tag, self._tag(key, signed, content))
         if not genuine or signed.from_ground == self._on_ground:
             raise _Rejected("the signature is invalid")
+        if signed.protocol != codec.PROTOCOL:
+            sender = "ground control" if signed.from_ground else signed.satellite
+            raise _Rejected(f"{sender}: {codec.OTHER_PROTOCOL}")
         if not abs(now_s - signed.sent_s) <= LIFETIME_S:
             raise _Rejected("it is too old")
         if tag in self._seen:
@@ -142,7 +149,7 @@ class Signer:
             self._host.log("duplicate_control_bundles", count=self._duplicates)
             self._duplicates, self._counted_s = 0, self._host.now()
 
-    def _tag(self, key: bytes, satellite: str, content: bytes) -> bytes:
-        return hmac.digest(satellite_key(key, satellite) if self._on_ground else key, content, "sha256")[
-            :_TAG_BYTES
-        ]
+    def _tag(self, key: bytes, signed: Signed, content: bytes) -> bytes:
+        """Nodes of protocol 1 do not read `protocol`. Each later one adds a byte, so that its tags fail there."""
+        own_key = satellite_key(key, signed.satellite) if self._on_ground else key
+        return hmac.digest(own_key, bytes(signed.protocol - 1) + content, "sha256")[:_TAG_BYTES]

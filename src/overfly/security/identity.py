@@ -13,6 +13,7 @@ from pathlib import Path
 from urllib.parse import unquote
 
 from overfly.aio.rpc import Streams
+from overfly.model.codec import OTHER_PROTOCOL, PROTOCOL
 from overfly.model.errors import InputError
 from overfly.model.timeouts import STUCK_WALL_S
 from overfly.security.connections import ConnectionLimit, accept_for_ever, within_files
@@ -20,6 +21,8 @@ from overfly.security.rejections import Rejections
 from overfly.security.trust import AUTHORITY, certified_node_id, read_control_bundle_key
 
 _STREAM_BYTES = 2**20
+_ALPN = f"overfly/{PROTOCOL}"
+"""Both ends must name this in the handshake (RFC 7301). A radio does not ask for it, since it speaks TCPCL."""
 MAX_HANDSHAKES = 128
 """The most handshakes that may be in progress on one port."""
 
@@ -50,6 +53,7 @@ class Identity:
         """Return the TLS context of the API, whose clients have tokens in place of certificates."""
         context = self._context(ssl.PROTOCOL_TLS_SERVER)
         context.verify_mode = ssl.CERT_NONE
+        context.set_alpn_protocols(["http/1.1"])
         return context
 
     async def call(self, service: str, peer: str, address: Address) -> Streams:
@@ -61,10 +65,11 @@ class Identity:
         except ssl.SSLCertVerificationError as error:
             self.reject(service, address[0], f"answered for {peer}: {error.verify_message}")
             raise
-        if (name := peer_name(writer.get_extra_info("ssl_object"))) != peer:
+        name = peer_name(tls := writer.get_extra_info("ssl_object"))
+        if objection := _protocol_objection(name, tls) if name == peer else f"{name} answered for {peer}":
             writer.transport.abort()
-            self.reject(service, address[0], f"{name} answered for {peer}")
-            raise ConnectionRefusedError(f"{name} answered for {peer}")
+            self.reject(service, address[0], objection)
+            raise ConnectionRefusedError(objection)
         return reader, writer
 
     async def answer(
@@ -101,10 +106,12 @@ class Identity:
             return
         handshakes.discard(line)
         try:
-            if (name := peer_name(transport.get_extra_info("ssl_object"))) in welcome:
-                await handle(name, reader, asyncio.StreamWriter(transport, protocol, reader, loop))
+            name = peer_name(tls := transport.get_extra_info("ssl_object"))
+            objection = _protocol_objection(name, tls) if name in welcome else f"{name} has no business here"
+            if objection:
+                self.reject(service, caller, objection)
             else:
-                self.reject(service, caller, f"{name} has no business here")
+                await handle(name, reader, asyncio.StreamWriter(transport, protocol, reader, loop))
         finally:
             transport.abort()
 
@@ -112,6 +119,7 @@ class Identity:
         context = ssl.SSLContext(side)
         context.minimum_version = ssl.TLSVersion.TLSv1_3
         context.check_hostname, context.verify_mode = False, ssl.CERT_REQUIRED
+        context.set_alpn_protocols([_ALPN])
         context.options &= ~ssl.OP_ENABLE_MIDDLEBOX_COMPAT
         if side == ssl.PROTOCOL_TLS_SERVER:
             context.num_tickets = 0
@@ -126,6 +134,10 @@ class Identity:
         return InputError(
             f"{self._folder}: needs {AUTHORITY}, {self._name}.pem and {self._name}.key as issued ({error})"
         )
+
+
+def _protocol_objection(name: str, tls: ssl.SSLObject | None) -> str | None:
+    return f"{name}: {OTHER_PROTOCOL}" if tls and tls.selected_alpn_protocol() != _ALPN else None
 
 
 def peer_name(tls: ssl.SSLObject | None) -> str:

@@ -10,16 +10,12 @@ from typing import Any
 
 import pytest
 import uvloop
-from msgspec import Raw
 
 from overfly.aio.bridge import awaited
-from overfly.aio.rpc import Channel
-from overfly.model import codec
 from overfly.model.errors import Unavailable
 from overfly.model.plan import Plan, Reservations
 from overfly.model.refusals import Refusal
 from overfly.runtime.layout import lay_out_locally
-from overfly.runtime.migrations import lending as earlier
 from overfly.runtime.node.lending import Borrower, Lender
 from overfly.runtime.node.planners import PlannerPool, start_fork_server
 from overfly.runtime.node.terrestrial import OFFER, Terrestrial
@@ -177,21 +173,3 @@ def test_a_leader_that_can_start_no_worker_borrows_even_on_its_own_host() -> Non
         assert await site.replicas() == {saying("a")}
 
     with_hosts(scenario)
-
-
-def test_a_leader_of_the_last_release_can_still_borrow_a_worker() -> None:
-    async def main() -> None:
-        near, far = [await asyncio.open_unix_connection(sock=end) for end in socket.socketpair()]
-        new_pool = partial(PlannerPool, fork_server, lambda *_, **__: None, lambda: None)
-        lending = asyncio.create_task(earlier.lend_one_worker(new_pool, "oregon", *far))
-        leader = Channel[Any](near, earlier.Ready | earlier._Result | earlier._Raised)
-        assert isinstance(await leader.receive(), earlier.Ready)
-        leader.send(earlier._Apply([Reservations("a", b"a")]))
-        leader.send(earlier._Solve(Raw(codec.encode(request("k")))))
-        assert (await leader.receive()).proposal.answer == saying("a")
-        leader.close()
-        await lending
-
-    planner: Any = EchoPlanner()
-    with start_fork_server(planner) as fork_server:
-        uvloop.run(asyncio.wait_for(main(), 60))

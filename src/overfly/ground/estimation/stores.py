@@ -34,8 +34,6 @@ class StoreReports:
         """The satellites that hold much data for which nothing is reserved: see `sequencer/vacating.py`."""
         self.lone: dict[str, LonePieces] = {}
         """The satellites that have or need something for lone pieces: see `sequencer/loans.py`."""
-        self.unable_to_share: set[str] = set()
-        """The satellites that cannot store one exposure for several jobs."""
 
     def add(self, telemetry: Telemetry) -> bool:
         """Take in a report. Return False, and ignore it, if a later one has overtaken it."""
@@ -45,9 +43,6 @@ class StoreReports:
         self._latest[telemetry.node] = _StoreReport(
             telemetry.at_s, dict(telemetry.stored_mb), dict(telemetry.coming_mb)
         )
-        self.unable_to_share.discard(telemetry.node)
-        if not telemetry.shares_exposures:
-            self.unable_to_share.add(telemetry.node)
         if telemetry.lone:
             self.lone[telemetry.node] = telemetry.lone
         else:

@@ -218,7 +218,6 @@ class Exchanges:
                 broken=other.broken | own.broken,
                 performance=own.performance,
                 flight=own.flight,
-                may_ride=own.may_ride,
             )
             for other in await self._planners.holds.requests(keys, own.now_s)
         )

@@ -183,7 +183,6 @@ class PlannerQueue:
                 avoid=request.avoid | will_be_out,
                 broken=request.broken | self._state.cancelled.ahead(asked_s),
                 performance=self._state.performance,
-                may_ride=not self._state.stores.unable_to_share,
                 flight=flight.state_if_hosts_were_down(self._state.unsure_of_charge(asked_s))
                 if keeps_slack
                 else flight.state(),

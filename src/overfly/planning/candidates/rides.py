@@ -44,8 +44,7 @@ def find_rides(
 ) -> list[Ride]:
     """Return the rides for `tiles` in the overflights up to `until_s` that are ready by `limit_s`, soonest first."""
     ledger, flights = tier.problem.ledger, scene.overflights(until_s)
-    may_ride = tier.problem.policy.search.share_exposures and tier.problem.request.may_ride
-    if not (tiles and len(flights.satellite) and may_ride):
+    if not (tiles and len(flights.satellite) and tier.problem.policy.search.share_exposures):
         return []
     held = [
         ledger.exposures.joinable(camera) for camera in tier.net.resources[CAMERA, flights.satellite].tolist()

@@ -42,7 +42,6 @@ from overfly.runtime.etcd.owner import Owner
 from overfly.runtime.joiners import HostVersions
 from overfly.runtime.layout import Deployment
 from overfly.runtime.migrations.folders import upgrade_files
-from overfly.runtime.migrations.lending import BORROWING, lend_one_worker
 from overfly.runtime.node.disk_errors import DISK_ERROR, ending_for_disk_errors
 from overfly.runtime.node.lending import Borrower, Lender, sites_apart
 from overfly.runtime.node.planners import PlannerPool, start_fork_server
@@ -153,9 +152,7 @@ class NodeProcess:
             await asyncio.open_unix_connection(sock=api_process), host.witness.note_commit
         )
         host.listeners.append(self._note_loss)
-        new_pool = partial(PlannerPool, fork_server, host.log, partial(self._count, Stat.WORKER_CRASHES))
-        host.planners = pool = new_pool()
-        host.network.on_stream[BORROWING] = partial(lend_one_worker, new_pool)
+        host.planners = pool = PlannerPool(fork_server, host.log, partial(self._count, Stat.WORKER_CRASHES))
         self._shards = ForkedShards(host, fork_server, partial(self._count, Stat.LAGS))
         host.shards = summoner = Summoner(host, self._shards)
         host.network.on_stream |= {SUMMONS: self._shards.answer, FROM_SHARD: summoner.answer}

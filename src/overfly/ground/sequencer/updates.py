@@ -140,12 +140,13 @@ class Outlook(NamedTuple):
         for name in firsts | planned:
             first, burns = firsts.get(name, ()), planned.get(name, [])
             start_s = min(one.from_s for one in (*first, *burns))
-            kept = []
-            for one in old.get(name, ()):
-                if one.is_manoeuvre and one.from_s >= update.asked_s:
-                    burns += [one] * (update.later is None)
-                elif one.from_s < start_s:
-                    kept.append(one)
+            own = old.get(name, ())
+            burn_s = next(
+                (one.from_s for one in own if one.is_manoeuvre and one.from_s >= update.asked_s), math.inf
+            )
+            kept = [one for one in own if one.from_s < min(start_s, burn_s)]
+            if update.later is None:
+                burns = [one for one in own if one.from_s >= burn_s]
             # An orbit that has had to wait until after a manoeuvre is out of date by then.
             is_overtaken = any(burn.from_s <= one.from_s for one in first for burn in burns)
             revised[name] = tidied((*kept, *(() if is_overtaken else first), *burns))

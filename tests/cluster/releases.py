@@ -1,7 +1,9 @@
 """Earlier releases, taken from the repository's history."""
 
 import fcntl
+import os
 import subprocess
+import sys
 import tempfile
 from pathlib import Path
 
@@ -27,4 +29,6 @@ def earlier_source(commit: str) -> Path | None:
                 return None
             subprocess.run(["tar", "-x", "-C", draft], input=archive, check=True)
             Path(draft, "src").rename(folder)
+        compile_kernels = [sys.executable, "-m", "overfly.runtime.host.kernels"]
+        subprocess.run(compile_kernels, env=os.environ | {"PYTHONPATH": str(folder)}, check=True)
     return folder

@@ -2,7 +2,7 @@
 
 import asyncio
 import shutil
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
 
@@ -116,17 +116,18 @@ def test_sound_disks_serve_again_with_all_that_they_have(
     asyncio.run(serve(restarts=True))
 
 
-def test_old_disks_deny_no_job_while_every_witness_is_silent(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
+def old_disks_deny_a_job(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, stations: Callable[[str], Witnesses | None]
+) -> bool:
+    """Return whether a job is unknown on a disk from before it. `stations` gives the witnesses of each start."""
     monkeypatch.setattr("overfly.runtime.etcd.witnesses.FIRST_WAIT_S", 0)
     members, disk, old = free_addresses(1), tmp_path / "disk", tmp_path / "old"
     identity = Identity(issue_keys(members, tmp_path / "keys"), "a", Rejections(ignore))
 
     async def denies(key: str, *, then_admit: bool) -> bool:
-        silent = None if then_admit else Witnesses(b"key", ["s"], ["s"], refuse)
+        witnesses = stations(key if then_admit else "old disk")
         member = Member(
-            "a", members, disk, find_etcd(), founding=True, log=ignore, identity=identity, witnesses=silent
+            "a", members, disk, find_etcd(), founding=True, log=ignore, identity=identity, witnesses=witnesses
         )
         async with running(member):
             while member.replica is None and not member.is_lost():
@@ -135,6 +136,8 @@ def test_old_disks_deny_no_job_while_every_witness_is_silent(
                 return False
             if then_admit:
                 await replica.commit(encode_commit({}, {key: b""}, ()), PATIENCE_S)
+                while witnesses and not witnesses.have_vouched:
+                    await asyncio.sleep(0.02)
             return True
 
     assert asyncio.run(denies("early", then_admit=True))
@@ -142,7 +145,32 @@ def test_old_disks_deny_no_job_while_every_witness_is_silent(
     assert asyncio.run(denies("late", then_admit=True))
     shutil.rmtree(disk)
     old.rename(disk)
-    assert not asyncio.run(denies("late", then_admit=False))
+    return asyncio.run(denies("late", then_admit=False))
+
+
+def test_old_disks_deny_no_job_while_every_witness_is_silent(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def stations(start: str) -> Witnesses | None:
+        return Witnesses(b"key", ["s"], ["s"], refuse) if start == "old disk" else None
+
+    assert not old_disks_deny_a_job(tmp_path, monkeypatch, stations)
+
+
+@pytest.mark.xfail(
+    reason="the sites see just what they do after a sound restart", raises=AssertionError, strict=True
+)
+@pytest.mark.parametrize("up_at", [(), ("early", "old disk")], ids=["no plain station", "it was away"])
+def test_old_disks_deny_no_job_of_which_no_witness_was_told(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, up_at: tuple[str, ...]
+) -> None:
+    station = Witness(tmp_path, ["a"])
+    answer = calling(lambda streams: station.answer("a", streams, bool))
+
+    def stations(start: str) -> Witnesses | None:
+        return Witnesses(b"key", ["s"], ["s"], answer) if start in up_at else None
+
+    assert not old_disks_deny_a_job(tmp_path, monkeypatch, stations)
 
 
 @pytest.mark.parametrize("remedy", ["move it aside", "accept the loss"])

@@ -15,6 +15,7 @@ from overfly.client import Client
 from overfly.model.errors import InputError, NoAnswer
 from overfly.model.variation import EXACT, Variation
 from overfly.runtime.cluster.credentials import HostBundle
+from overfly.security.tokens import new_token
 from overfly.workloads.faults import Fault, write_faults
 from overfly.workloads.generate import make_workload
 from overfly.workloads.workload import Submission, write_workload
@@ -95,8 +96,50 @@ def test_a_replaced_site_never_founds_and_old_disks_bring_all_back(hosts: Hosts,
         hosts.erase(name)
         shutil.unpack_archive(backups[name], tmp_path / name / "disks/nodes")
     hosts.start(*NAMES)
+    with hosts.client() as client:
+        assert client.accept_loss()  # The plain stations are empty, so none can vouch for these disks.
     assert product(hosts, "first") == first
     assert deliver(hosts, "second")
+
+
+def test_a_new_first_token_hides_no_old_disks_and_keeps_no_sound_ones_waiting(
+    hosts: Hosts, tmp_path: Path
+) -> None:
+    def run_with_a_new_token(key: str | None) -> None:
+        (hosts.bundles / "token").write_text(new_token())
+        command("cluster", "update", hosts.bundles)
+        hosts.start(*NAMES)
+        if key:
+            admit_and_stop(key)
+
+    def admit_and_stop(key: str) -> None:
+        with hosts.client() as client:
+            client.submit(JOB | {"key": key, "not_before_s": 2_000_000, "deadline_s": 30_000})
+        hosts.await_ready()
+        hosts.stop(*NAMES)
+
+    hosts.start(*NAMES)
+    admit_and_stop("early")
+    run_with_a_new_token("after a new token")
+    sites = [
+        path
+        for site in HostBundle.open(hosts.bundles).fleet.sites
+        for path in tmp_path.glob(f"h?/disks/nodes/{site}")
+    ]
+    for site in sites:
+        shutil.copytree(site, tmp_path / "old" / site.name)
+    hosts.start(*NAMES)
+    admit_and_stop("late")
+    for site in sites:
+        shutil.rmtree(site)
+        shutil.copytree(tmp_path / "old" / site.name, site)
+    run_with_a_new_token(None)
+    alarms = eventually(
+        lambda: [one for one in events(tmp_path / "h0/record", "failure") if one["kind"] == "records_lost"]
+    )
+    assert "no plain station" not in alarms[0]["reason"]
+    with Client.from_folder(hosts.bundles, retry_for_s=0) as client, pytest.raises(NoAnswer):
+        client.status("late")
 
 
 def test_a_cluster_from_before_ids_goes_on_once_its_folders_are_adopted(hosts: Hosts, tmp_path: Path) -> None:

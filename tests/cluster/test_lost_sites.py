@@ -268,6 +268,13 @@ def test_a_station_that_is_heard_only_after_the_recovery_stops_the_sites(tmp_pat
     for other in set(load_fleet(file).names) - {*SITES, "singapore"}:
         shutil.rmtree(nodes / other)
     with running(file, data) as fleet:
+        # The stations that answer have lost their marks, so only an operator can let the sites go on.
+        eventually(
+            lambda: any(word in str(readiness(fleet, fleet.urls[0])) for word in ("accept-loss", "'ready'"))
+        )
+        assert fleet.http.get(f"{fleet.urls[0]}/v1/jobs/late").status_code == 503
+        with Client.from_folder(data, retry_for_s=PATIENCE_WALL_S) as client:
+            assert client.accept_loss()
         assert fleet.ask("GET", "/early").status_code == 200
         (station,) = fleet.named("singapore")
         station.suspend()

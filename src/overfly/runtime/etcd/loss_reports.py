@@ -12,9 +12,9 @@ def describe_loss(statuses: rules.Statuses, sites: int) -> tuple[list[str], str]
     """Return the sites that are to blame, and the reason that the alarm and the 503 answers give."""
     if not rules.is_lost(statuses, sites):
         return sorted(statuses), (
-            "all control sites have restarted, and no plain station answers, so nothing shows whether their disks are "
-            "current. Clients get 503 until a plain station is up. If none can be, and the disks are the latest, run "
-            "`overfly accept-loss`, which then gives nothing up"
+            "all control sites have restarted, and no plain station answers that has kept its own disk, so nothing "
+            "shows whether theirs are current. Clients get 503 until such a station is up. If none can be, and the "
+            "sites' disks are the latest, run `overfly accept-loss`, which then gives nothing up"
         )
     if len(about := rules.without_whole_copy(statuses)) > sites // 2:
         finding = f"the job records of {', '.join(about)} are missing or damaged, so the latest may be lost"

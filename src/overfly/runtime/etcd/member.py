@@ -245,8 +245,14 @@ class Member:
         # The highest of each generation is enough.
         highest = {mark.generation: mark for mark in sorted(heard)}
         lacks = frozenset(mark for mark in highest.values() if progress.lineage.lacks(mark, end))
-        unwitnessed = bool(self._witnesses and self._witnesses.are_unheard) and not self._has_served
-        self._status = replace(self._status, lacks=lacks, unwitnessed=unwitnessed)
+        self._status = replace(self._status, lacks=lacks)
+        if witnesses := self._witnesses:
+            self._status = replace(
+                self._status,
+                unwitnessed=witnesses.are_unheard and not self._has_served,
+                vouched_for=witnesses.have_vouched or self._has_served,
+                has_left_marks=witnesses.last_key is not None,
+            )
         if lacks:
             self.replica = None
 

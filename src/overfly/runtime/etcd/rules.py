@@ -43,8 +43,8 @@ never forgets, so:
    of a site that lagged, so rule 9 cannot count it. But sites that serve keep telling other nodes how far the records
    have got (`witnesses.py`). They tell only of committed writes, which rule 4 keeps, so a newest log that lacks one
    proves that the limit was passed, and the records count as lost. So sites that have all restarted wait until one has
-   heard a plain station, or an operator tells them to go on. If the proof comes after the recovery, every member
-   stands down.
+   heard a plain station that still has a mark, or an operator tells them to go on. If the proof comes after the
+   recovery, every member stands down.
 11. **The newest log must descend from what most sites have.** By rule 4, every later generation descends from one that
    most sites took part in. A newer log that does not is *foreign*, from another cluster's disk. The records then
    count as lost, and if an operator accepts that, the newest of the other logs wins.
@@ -129,6 +129,10 @@ class MemberStatus(Extensible, frozen=True):
     """That copy's `Lineage.since`."""
     unwitnessed: bool = False
     """Whether the site has neither served nor heard a plain station since it started, though the fleet has one."""
+    vouched_for: bool = True
+    """Whether it has served or seen a plain station's mark since it started, or the fleet has no plain station."""
+    has_left_marks: bool = False
+    """Whether its disk has ever served. That of a new or restored fleet has not, so no station has a mark to show."""
 
 
 Statuses = Mapping[str, MemberStatus]
@@ -202,7 +206,9 @@ def is_lost(statuses: Statuses, sites: int) -> bool:
 
 def is_unwitnessed(statuses: Statuses, sites: int) -> bool:
     """Return whether all sites are idle, and nothing but their disks tells how far the records had got (rule 10)."""
-    return _all_idle(statuses, sites) and all(status.unwitnessed for status in statuses.values())
+    every = statuses.values()
+    misses_a_mark = any(one.has_left_marks for one in every) and not any(one.vouched_for for one in every)
+    return _all_idle(statuses, sites) and (misses_a_mark or all(one.unwitnessed for one in every))
 
 
 def awaits_operator(statuses: Statuses, sites: int) -> bool:

@@ -9,13 +9,15 @@ Each telecommand takes the mark of the leader's latest commit to its satellite, 
 satellite has. The leader's station passes that on to the next site that asks.
 
 The sites seal each mark with a key that only they have. So a node that is damaged, old or dishonest can prove
-less than it was told, but never more, and its file needs no sync.
+less than it was told, but never more. A plain station that shows no genuine mark vouches for nothing, until sites that
+serve have left it one. The key follows from the first token, so a site also knows the key under which it last served.
 """
 
 import asyncio
 import hmac
 import os
 import time
+import zlib
 from collections.abc import Awaitable, Callable, Collection
 from contextlib import closing, suppress
 from itertools import count, islice
@@ -26,18 +28,20 @@ import msgspec
 
 from overfly.aio.rpc import Channel, Message, Streams
 from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, SILENT_WALL_S
+from overfly.runtime.durable import write_durably
 from overfly.runtime.etcd.lineage import Mark
 
 FIRST_WAIT_S = CALL_WALL_S + SILENT_WALL_S
 """How long a site that could recover still waits for the plain stations that it has not heard since it started."""
 _BEATS_WITHOUT_NEWS = 4
-_FILE = "witness"
+_FILE, _SPARE = "witness", "witness.spare"
 _MOST_RELAYED = 64
 """The most satellites in one answer. A site checks each seal on the loop that keeps its etcd member alive."""
 _LIMIT_BYTES = 1 << 13
 _NUMBER_BYTES = 8
 _TAG_BYTES = 16
 _SEALED_BYTES = 2 * _NUMBER_BYTES + _TAG_BYTES
+_CRC_BYTES = 4
 
 
 class _Swap(Message, frozen=True):
@@ -57,16 +61,20 @@ class _Held(Message, frozen=True):
     """What satellites have shown, and the station has not yet passed on."""
 
 
-def _read(path: Path, marks: int) -> bytes:
+def _read(path: Path, size_bytes: int) -> bytes:
     with suppress(OSError), path.open("rb") as file:
-        return file.read(marks * _SEALED_BYTES)
+        return file.read(size_bytes)
     return b""
 
 
-def _write(path: Path, sealed: bytes) -> None:
+def _write(path: Path, data: bytes) -> None:
     """Write in place, so that a kill never leaves the file empty."""
     with suppress(OSError), os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
-        file.write(sealed)
+        file.write(data)
+
+
+def _with_crc(sealed: bytes) -> bytes:
+    return sealed + zlib.crc32(sealed).to_bytes(_CRC_BYTES)
 
 
 class SatelliteWitness:
@@ -77,7 +85,7 @@ class SatelliteWitness:
 
     def __init__(self, folder: Path) -> None:
         self._path = folder / _FILE
-        self.sealed = _read(self._path, 2)
+        self.sealed = _read(self._path, 2 * _SEALED_BYTES)
 
     def hear(self, satellite: str, sealed: bytes) -> None:
         latest, earlier = self.sealed[:_SEALED_BYTES], self.sealed[_SEALED_BYTES:]
@@ -92,11 +100,15 @@ class SatelliteWitness:
 
 
 class Witness:
-    """A station's memory of the latest mark. It is given the station's folder."""
+    """A station's memory of the latest mark. It is given the station's folder.
+
+    The sites may have to wait for an operator if the mark is lost, so it is in two files.
+    """
 
     def __init__(self, folder: Path, sites: Collection[str]) -> None:
-        self._path, self._sites = folder / _FILE, sites
-        self.held = _read(self._path, 1)
+        self._paths, self._sites = (folder / _FILE, folder / _SPARE), sites
+        copies = [_read(path, _SEALED_BYTES + _CRC_BYTES) for path in self._paths]
+        self.held = max(copies, key=lambda copy: copy == _with_crc(copy[:_SEALED_BYTES]))[:_SEALED_BYTES]
         self.sealed = b""
         """At a control site, the mark that came with its latest commit."""
         self._relayed: dict[str, bytes] = {}
@@ -112,10 +124,16 @@ class Witness:
         with suppress(msgspec.DecodeError):
             while caller in self._sites and (swap := await channel.receive()) and not is_cut():
                 if swap.replaces(self.held):
-                    self.held = swap.new
-                    _write(self._path, swap.new)
+                    self._keep(swap.new)
                 relayed = tuple(map(self._relayed.pop, list(islice(self._relayed, _MOST_RELAYED))))
                 await channel.send_and_drain(_Held(self.held, relayed))
+
+    def _keep(self, sealed: bytes) -> None:
+        """Only the first mark is synced. After a power cut, any later one may give way to an older."""
+        write, self.held = _write if self.held else write_durably, sealed
+        for path in self._paths:
+            with suppress(OSError):
+                write(path, _with_crc(sealed))
 
 
 class Witnesses:
@@ -130,7 +148,10 @@ class Witnesses:
     ) -> None:
         """`awaited` are the stations that are worth waiting for, since they answer while the records are down."""
         self._key, self._plain, self._call = key, frozenset[str](), call
-        self._unheard = set[str]()
+        self.last_key: bytes | None = None
+        """The key under which this site's disk last served, if it has."""
+        self.before_sealing: Callable[[], None] = lambda: None
+        self._unheard, self._has_seen_a_mark = set[str](), False
         self._waiting_since_s: float | None = None
         self.marks: dict[int, Mark] = {}
         """The highest mark of each generation that a node has shown."""
@@ -163,6 +184,11 @@ class Witnesses:
         return bool(self._unheard) and self._unheard == self._plain
 
     @property
+    def have_vouched(self) -> bool:
+        """Whether a plain station has shown a genuine mark since this site started, or the fleet has none."""
+        return self._has_seen_a_mark or not self._plain
+
+    @property
     def are_in_touch(self) -> bool:
         """Whether any plain station answers."""
         return bool(self._held)
@@ -171,7 +197,8 @@ class Witnesses:
         """Take in a sealed mark, and return it if it is genuine."""
         numbers = sealed[:_NUMBER_BYTES], sealed[_NUMBER_BYTES : 2 * _NUMBER_BYTES]
         mark = Mark(*map(int.from_bytes, numbers))
-        if not hmac.compare_digest(sealed, self.seal(mark)):
+        keys = filter(None, (self._key, self.last_key))
+        if not any(hmac.compare_digest(sealed, _sealed(mark, key)) for key in keys):
             return None
         self.marks[mark.generation] = max(mark, self.marks.get(mark.generation, mark))
         return mark
@@ -231,6 +258,7 @@ class Witnesses:
             offer = _Swap(new=self.seal(mark) if (mark := reached()) else b"")
             held = self.hear(sealed := await self._ask(channel, offer))
             self._unheard.discard(station)
+            self._has_seen_a_mark |= held is not None and station in self._plain
             is_told = mark is not None and held is not None and held >= mark
             while (mark := reached()) and not is_told and (held is None or held < mark):
                 before, held = (
@@ -256,5 +284,10 @@ class Witnesses:
         return held.sealed
 
     def seal(self, mark: Mark) -> bytes:
-        numbers = b"".join(number.to_bytes(_NUMBER_BYTES) for number in mark)
-        return numbers + hmac.digest(self._key, numbers, "sha256")[:_TAG_BYTES]
+        self.before_sealing()
+        return _sealed(mark, self._key)
+
+
+def _sealed(mark: Mark, key: bytes) -> bytes:
+    numbers = b"".join(number.to_bytes(_NUMBER_BYTES) for number in mark)
+    return numbers + hmac.digest(key, numbers, "sha256")[:_TAG_BYTES]

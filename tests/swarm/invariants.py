@@ -278,7 +278,11 @@ def unheard_orbits(world: World) -> Iterator[str]:
         (world.machines[site].core.almanac for site in world.fleet.sites), key=lambda a: len(a.settled_s)
     )
     yield from (
-        f"version {version.number} is unsettled" for version in latest.versions if version.is_unsettled
+        f"version {version.number} is unsettled"
+        for version in latest.versions
+        if version.is_unsettled
+        # A removal has to wait for a node that is silent, until an operator gives it up.
+        and world.radios.off_air.isdisjoint(set(version.nodes.leaving) - set(version.given_up))
     )
     away, stamp = world.radios.off_air.union(world.fleet.leaving), plan.almanac.digest + len(latest.settled_s)
     for name, machine in world.machines.items():

@@ -50,6 +50,9 @@ class RosterChange(Extensible, frozen=True):
     fittings: tuple[Fitting, ...] = ()
     """The hardware of each node that joins, or that has other hardware."""
     places: dict[str, Place] = {}
+    """Where the joining nodes listen, for the hosts whose bundles are older than they are."""
+    first_fittings: tuple[Fitting, ...] = ()
+    """What the first fleet file gave the refitted nodes. If a stop has changed that since, the later file holds."""
 
     @classmethod
     def listing(cls, fleet: Fleet, places: Mapping[str, Place] = {}) -> "RosterChange":
@@ -89,7 +92,7 @@ def grown(first: Fleet, steps: Iterable[RosterStep], at_s: float | None = None) 
         [s.name for s in first.stations],
     )
     joined, leaving, retired = dict[str, float](), dict[str, float](), dict[str, float]()
-    fitted, places = dict[str, Keys](), dict[str, Place]()
+    fitted, places, in_file = dict[str, Keys](), dict[str, Place](), dict(hardware)
     for change, orbits, from_s, settled_s in steps:
         satellites += (replace(one, title=change.satellites[one.name]) for one in orbits)
         stations += change.stations
@@ -97,7 +100,15 @@ def grown(first: Fleet, steps: Iterable[RosterStep], at_s: float | None = None) 
         leaving |= dict.fromkeys(change.leaving, from_s)
         retired |= {} if settled_s is None else dict.fromkeys(change.leaving, settled_s)
         places |= change.places
+        outdated = {
+            node
+            for one in change.first_fittings
+            for node in one.nodes
+            if not one.keys.items() <= in_file[node].items()
+        }
         for node, keys in change.hardware.items():
+            if node in outdated:
+                continue
             if node in hardware and at_s is None:
                 keys = _counted_on(hardware[node], keys, is_settled=settled_s is not None)
             if node not in hardware or at_s is None or from_s <= at_s:
@@ -165,6 +176,13 @@ def change_to(wanted: RosterChange, running: Fleet) -> RosterChange | None:
         leaving,
         _grouped({node: keys for node, keys in new.items() if keys != old.get(node)}),
         {node: place for node, place in wanted.places.items() if node in new and node not in old},
+        _grouped(
+            {
+                node: keys
+                for node, keys in hardware_of(running.first).items()
+                if new.get(node, old[node]) != old[node]
+            }
+        ),
     )
     if len(running.joined) + len(change.joining) > MOST_JOINED:
         raise InputError(f"at most {MOST_JOINED:,} nodes can join a fleet; start a new one with this file")

@@ -10,6 +10,7 @@ from contextlib import contextmanager
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numba import njit
 
 from overfly.model.fleet import TILE_KM, Capabilities, Fleet
@@ -71,6 +72,32 @@ class Resources:
         self.parts_per_mb = FULL / np.array([fleet.plannable_storage_mb(name) for name in fleet.names])
         """For each node, the share of its plannable storage that one MB takes, in parts of `FULL`."""
         self._plannable_share = 1 - fleet.settings.spare_storage_share
+        self._fleet, first = replace(fleet), fleet.first.capabilities
+        self._resized_mb = {
+            f"{name}/store/0": float(node.storage_mb)
+            for name, node in fleet.capabilities.items()
+            if name not in first or node.storage_mb != first[name].storage_mb
+        }
+
+    def stored_id(self, number: int) -> str:
+        """Return a resource's id for a reservation. A store's has its size, unless that is as in the first version."""
+        if size_mb := self._resized_mb.get(resource_id := self.ids[number]):
+            return f"{resource_id}@{size_mb}"
+        return resource_id
+
+    def read_id(self, stored_id: str) -> tuple[int, float]:
+        """Return a resource's number, and how many times as large a share of it a reservation takes by now.
+
+        Raise `KeyError` if the fleet no longer has it.
+        """
+        resource_id, _, size_mb = stored_id.partition("@")
+        number = self.number[resource_id]
+        if not (size_mb or resource_id in self._resized_mb):
+            return number, 1
+        now = self._fleet.capabilities[name := self._fleet.names[self.node[number]]]
+        return number, float(
+            size_mb or self._fleet.first.capabilities.get(name, now).storage_mb
+        ) / now.storage_mb
 
     @contextmanager
     def without_spare_storage(self) -> Iterator[None]:

@@ -26,14 +26,16 @@ class Addresses(Mapping[str, Address]):
             service,
             deployment.layout.addresses(service),
         )
+        self._places = deployment.places
 
     def __getitem__(self, node: str) -> Address:
         fleet = self._fleet
         if node not in fleet.joined or self._service not in services_of(fleet, node):
             return self._first[node]
-        if node not in fleet.places:
+        # A version's places serve only a host whose cluster file is older than the node.
+        if self._places is None or not (place := self._places.get(node) or fleet.places.get(node)):
             return str(_FIRST_LOOPBACK + fleet.numbers[node]), self._first[fleet.sites[0]][1]
-        host, first_port = fleet.places[node]
+        host, first_port = place
         return host, first_port + services_of(fleet, node).index(self._service)
 
     def __iter__(self) -> Iterator[str]:

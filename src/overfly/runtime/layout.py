@@ -14,7 +14,7 @@ from msgspec import Struct
 from overfly.model.almanac import FleetVersion
 from overfly.model.codec import Extensible
 from overfly.model.errors import InputError, OverflyError
-from overfly.model.fleet import Fleet
+from overfly.model.fleet import Fleet, Place
 from overfly.model.variation import EXACT, Variation
 from overfly.runs.events import EventLog
 from overfly.runtime.etcd.address import MemberAddress
@@ -164,6 +164,8 @@ class Deployment(Struct, frozen=True):
     """The versions that the world of a run follows, whatever its nodes hear. They are for the radio and the camera."""
     planning_name: str | None = None
     """The name in this host's certificate, if it has no nodes and only plans."""
+    places: Mapping[str, Place] | None = None
+    """In a cluster, where the cluster file has the nodes that join."""
 
     def __post_init__(self) -> None:
         for node, host in () if self.tls else self.layout.hosts.items():

@@ -115,7 +115,7 @@ class Sequencer:
         self._hearings = Hearings(state, writer)
         herald = Herald(host, state, uplinks, tell)
         self._versions = Versions(
-            host, state, writer, herald, Draining(state, uplinks, jobs.saved), jobs.saved
+            host, state, writer, herald, Draining(state, uplinks, jobs.saved), jobs.saved, committer.ledger
         )
         self.watch = FleetWatch(
             host,

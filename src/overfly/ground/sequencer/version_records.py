@@ -1,5 +1,7 @@
 """How the records hold the versions of the fleet, and the updates that wait for the next one."""
 
+import re
+
 from msgspec.structs import replace
 
 from overfly.ground.records.schema import VERSION, read_all
@@ -7,17 +9,31 @@ from overfly.ground.sequencer.updates import Outlook
 from overfly.model import codec
 from overfly.model.almanac import Almanac, FleetVersion, basis_of
 from overfly.model.fleet import Fleet
-from overfly.model.ports import Records
+from overfly.model.ports import Entry, Records
 from overfly.model.roster import RosterChange
 from overfly.model.timeline import spliced
 from overfly.model.trail import AnyEntry
 
 _VERSIONS_PER_READ = 10
+_KEY = re.compile(rf"{VERSION}[0-9a-f]+(/\d{{8}}|\.planned)")
 
 
 async def read_outlook(records: Records, fleet: Fleet) -> Outlook:
-    entries = read_all(records, prefix_of(fleet), _VERSIONS_PER_READ)
-    outlook = Outlook(fleet, Almanac([codec.decode(entry.value, FleetVersion) async for entry in entries]))
+    return await _outlook(
+        records, fleet, [one async for one in read_all(records, prefix_of(fleet), _VERSIONS_PER_READ)]
+    )
+
+
+async def read_with_ended(records: Records, fleet: Fleet) -> tuple[Outlook, list[str]]:
+    """Return the outlook, and the keys of the versions that were made for other fleet files than this one."""
+    entries = [one async for one in read_all(records, VERSION, _VERSIONS_PER_READ) if _KEY.fullmatch(one.key)]
+    prefix, waiting = prefix_of(fleet), _key_of_waiting(fleet)
+    outlook = await _outlook(records, fleet, [one for one in entries if one.key.startswith(prefix)])
+    return outlook, [one.key for one in entries if not one.key.startswith((prefix, waiting))]
+
+
+async def _outlook(records: Records, fleet: Fleet, versions: list[Entry]) -> Outlook:
+    outlook = Outlook(fleet, Almanac([codec.decode(entry.value, FleetVersion) for entry in versions]))
     entry = await records.get(_key_of_waiting(fleet))
     drafts = codec.decode(entry.value, list[FleetVersion]) if entry else []
     if drafts and not drafts[0].number:

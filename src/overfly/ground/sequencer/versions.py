@@ -27,7 +27,7 @@ from overfly.ground.sequencer.live_jobs import SavedJob
 from overfly.ground.sequencer.mutex import Mutex
 from overfly.ground.sequencer.preparation import STILL_MENDING, Preparation
 from overfly.ground.sequencer.updates import Outlook, Update
-from overfly.ground.sequencer.version_records import act_of, read_outlook, writes_for
+from overfly.ground.sequencer.version_records import act_of, read_with_ended, writes_for
 from overfly.ground.sequencer.vitals import Vitals
 from overfly.ground.stream.changes import FleetChanged
 from overfly.model.almanac import Almanac, FleetVersion, OrbitsChanged
@@ -40,9 +40,11 @@ from overfly.model.timeouts import RECORDS_WALL_S
 from overfly.model.trail import AnyEntry
 from overfly.orbits.doubts import ages_days, out_of_orbit
 from overfly.orbits.lru import LruCache
+from overfly.resources.ledger import Ledger
 
 MOST_PLANNED = 2000
 _JOBS_PER_TURN = 5
+_KEYS_PER_WRITE = 50
 
 
 class OtherRoster(Exception):
@@ -58,11 +60,14 @@ class Versions:
         herald: Herald,
         draining: Draining,
         jobs: Mapping[str, SavedJob],
+        ledger: Ledger,
     ) -> None:
         self._host, self._state, self._writer, self._herald, self._jobs = host, state, writer, herald, jobs
         self._draining, self._is_settling = draining, False
         self._doubts: LruCache[tuple[float, int], tuple[float, int]] = LruCache(1)
         self._waiting: FleetVersion | None = None
+        self._ended: list[str] = []
+        self._ledger = ledger
         self._timers_s: set[float] = set()
         self._preparation = Preparation(host, state, jobs)
         self.mutex = Mutex(host)
@@ -88,7 +93,9 @@ class Versions:
         return 86_400 * max(ages_days(fleet, now_s).values(), default=0), len(out_of_orbit(fleet, now_s))
 
     async def recover(self) -> None:
-        _, almanac, self._waiting = await read_outlook(self._host.records, self._state.fleet)
+        (_, almanac, self._waiting), self._ended = await read_with_ended(
+            self._host.records, self._state.fleet
+        )
         versions = almanac.versions
         if self._needs_new_term(almanac):
             self._state.term.resign()
@@ -109,6 +116,12 @@ class Versions:
             self._herald.announce(almanac.latest - fresh)
         self._publish_at(self._outlook.due_s)
         self._state.term.spawn(self._settle_all)
+        self._state.term.spawn(self._delete_ended)
+
+    async def _delete_ended(self) -> None:
+        """Once the fleet serves on another file, the old versions must not come back with a file like the old one."""
+        for start in range(0, len(self._ended), _KEYS_PER_WRITE):
+            await self._writer.write({}, tuple(self._ended[::-1][start : start + _KEYS_PER_WRITE]))
 
     def _needs_new_term(self, almanac: Almanac) -> bool:
         return almanac.roster(self._state.fleet).capabilities != self._state.fleet.capabilities
@@ -143,8 +156,7 @@ class Versions:
         update, now_s, before = self._timed(asked), self._state.now_s, Almanac(almanac.versions)
         soonest_s = math.ceil(now_s) if draft.number else self._preparation.soonest_s
         outlook, new = self._outlook.updated(update, now_s, soonest_s)
-        if new.nodes:
-            self._require_possible(new.nodes)
+        self._require_possible(nodes := new.nodes or RosterChange())
         if asked.later and len(outlook.manoeuvres(now_s)) > MOST_PLANNED:
             return Answer(
                 409, reason=f"over {MOST_PLANNED} manoeuvres would be planned; give shorter ephemerides"
@@ -159,9 +171,9 @@ class Versions:
             after = Almanac((*before.versions, replace(new, adds_until_s=0.0))) if plans else before
         if not await self._preparation.is_done_soon(after):
             return STILL_MENDING
+        self._require_possible(nodes)  # Jobs have been admitted meanwhile.
         if not asked.is_dry_run:
             await self._commit(outlook, also, [act_of(new)] * waits)
-        nodes = new.nodes or RosterChange()
         said = OrbitsChanged(
             new.number if is_new else before.latest,
             new.from_s if is_new else before.last_from_s,
@@ -206,9 +218,17 @@ class Versions:
                 )
         state = self._state
         for node, keys in nodes.hardware.items():
-            if (used_mb := state.stores.used_mb(node)) > keys.get("storage_mb", math.inf):
+            if node not in state.fleet.index or state.fleet.is_station(node):
+                continue
+            share = keys["storage_mb"] / state.fleet.capabilities[node].storage_mb
+            plannable_mb = state.fleet.plannable_storage_mb(node)
+            # The ledger also has what a satellite holds that has not reported to this leader yet.
+            booked_mb = plannable_mb - self._ledger.free_mb(node, state.now_s)
+            used_mb = state.stores.used_mb(node)
+            if share < 1 and (used_mb > keys["storage_mb"] or booked_mb > share * plannable_mb):
                 raise InputError(
-                    f"{node} holds {used_mb:,.0f} MB, over its new `storage_mb`; let some jobs end first"
+                    f"jobs hold or have booked {max(used_mb, booked_mb):,.0f} MB on {node}, which is too much for "
+                    "its new `storage_mb`; let some of them end first"
                 )
 
     async def _commit(self, outlook: Outlook, also: dict[str, bytes], acts: Sequence[AnyEntry] = ()) -> None:

@@ -208,7 +208,9 @@ def _deploy(bundle: HostBundle, folders: Folders, names: Sequence[str]) -> Deplo
     token = bundle.token if set(names) & set(fleet.sites) else ""
     workers = planner_workers(fleet, beside_satellites=not all(map(fleet.is_station, names)))
     layout, several = bundle.cluster.layout(fleet), len(bundle.cluster.hosts) > 1
-    deployment = Deployment(fleet, layout, folders, token, etcd, workers, bundle.credentials)
+    deployment = Deployment(
+        fleet, layout, folders, token, etcd, workers, bundle.credentials, places=bundle.cluster.places
+    )
     if not names and bundle.host.name in bundle.cluster.planners:
         name = planning_name(bundle.host.name)
         deployment = replace(deployment, planner_workers=usable_cores(), planning_name=name)

@@ -248,3 +248,15 @@ def test_connections_leave_a_process_files_for_its_own_use(monkeypatch: pytest.M
             writer.close()
 
     with_site(scenario)
+
+
+@pytest.mark.parametrize(
+    ("headers", "scheme"),
+    [({}, "http"), ({"X-Forwarded-Proto": "https, http"}, "https"), ({"X-Forwarded-Proto": "data"}, "http")],
+)
+def test_links_are_for_the_scheme_by_which_a_proxy_was_called(headers: dict[str, str], scheme: str) -> None:
+    async def scenario(site: Site, session: aiohttp.ClientSession) -> None:
+        async with session.get(f"{site.url}/stac", headers=await site.analyst("ada") | headers):
+            assert site.asked[-1]["scheme"] == scheme
+
+    with_site(scenario)

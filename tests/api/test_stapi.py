@@ -39,7 +39,7 @@ class Site:
     def __init__(self, stage: Stage) -> None:
         self._stage, self._service = stage, stage.world.machines[stage.leader()].core.service
         self.fleet, self.now, self.holder = self._service.fleet, self._service.now, FIRST_OPERATOR
-        self.questions = 0
+        self.questions, self.headers = 0, dict[str, str]()
         self._app = make_stapi(self, "/stapi", "/docs")
 
     def __getattr__(self, name: str) -> Callable[..., Future[Any]]:
@@ -64,7 +64,7 @@ class Site:
             transport=httpx.ASGITransport(self._serve), base_url="http://site"
         ) as client:
             body = {"datetime": dates, "geometry": PLACE, **more}
-            return await client.post(f"/stapi/products/mosaic/{what}", json=body)
+            return await client.post(f"/stapi/products/mosaic/{what}", json=body, headers=self.headers)
 
     async def get(self, path: str) -> httpx.Response:
         async with httpx.AsyncClient(
@@ -364,3 +364,22 @@ def test_an_orders_id_is_its_key_and_its_links_lead_to_it(site: Site, key: str) 
         assert (await site.get("orders")).json()["features"][0]["id"] == key
 
     uvloop.run(scenario())
+
+
+def test_an_order_that_is_sent_again_after_its_dates_is_a_repeat(site: Site) -> None:
+    async def ask() -> None:
+        assert await site.order("k", 24, 48) == 201
+        site.now = lambda: 49 * 3600
+        assert await site.order("k", 24, 48) == 201
+
+    uvloop.run(ask())
+
+
+def test_a_client_s_wait_does_not_shorten_an_order_s_dates(site: Site) -> None:
+    async def ask() -> int:
+        [found] = (await site.post("opportunities", 24, 72, limit=1)).json()["features"]
+        site.headers = {"Overfly-Waited": "3600"}
+        return await site.order("k", 0, 0, datetime=found["links"][0]["body"]["datetime"])
+
+    site._stage.run(4 * 3600)
+    assert uvloop.run(ask()) == 201

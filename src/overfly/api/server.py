@@ -15,6 +15,7 @@ from typing import cast
 import httptools
 import msgspec
 import uvicorn
+from starlette.datastructures import Headers
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 from uvicorn._types import ASGI3Application
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol, RequestResponseCycle
@@ -84,6 +85,7 @@ async def serve(
             try:
                 line = connection.line_of(sock, scope)
                 more = {
+                    "scheme": _scheme_of(scope),
                     ON_TOKEN: on_token,
                     IS_WAITING: line.is_waiting,
                     HAS_LEFT: line.has_left,
@@ -121,6 +123,12 @@ async def serve(
             await asyncio.sleep(ROUND_WALL_S)
 
     await asyncio.gather(keep_time(), accept_for_ever(listener, anonymous, attend))
+
+
+def _scheme_of(scope: Scope) -> str:
+    """Return the scheme by which the client has called. It only goes into that client's links, so any may state it."""
+    forwarded = Headers(scope=scope).get("x-forwarded-proto", "").partition(",")[0]
+    return "https" if forwarded.strip().lower() == "https" else scope["scheme"]
 
 
 class _Connection(HttpToolsProtocol):

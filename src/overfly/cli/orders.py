@@ -4,7 +4,7 @@ import math
 import shlex
 import sys
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Container
 from itertools import islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -94,16 +94,18 @@ def download(
     """Fetch the parts that have been delivered so far."""
     with address.connect() as client:
         order = client.order_status(key)
-        products = list(_download(client, order.parts, out).values())
+        products = list(_download(client, order, out).values())
     if not products:
         _require_none_delivered(order)
     show({"key": key, "products": products}, "\n".join(products) or "No part has a product.", as_json)
 
 
-def _download(client: "Client", parts: Iterable[Part], folder: Path) -> dict[str, str]:
+def _download(client: "Client", order: Order, to: Path, done: Container[str] = ()) -> dict[str, str]:
     """Download the delivered parts, and name those that have been removed. Return the files, by their jobs' keys."""
-    products = {}
-    for key, result in client.download_parts(parts, folder).items():
+    from overfly.client.orders import place_for
+
+    products, parts = {}, (part for part in order.parts if part.job not in done)
+    for key, result in client.download_parts(parts, place_for(order, to)).items():
         if isinstance(result, Gone):
             print(printable(f"overfly: {key}: {result}"), file=sys.stderr)
         else:
@@ -156,7 +158,7 @@ def follow(client: "Client", key: str, folder: Path | None, timeout_s: float | N
         if not order.ended and _order_line(order) != shown:
             print(shown := _order_line(order), file=sys.stderr)
         if folder is not None:
-            products.update(_download(client, (it for it in order.parts if it.job not in done), folder))
+            products.update(_download(client, order, folder, done))
             done.update(it.job for it in order.parts if it.status == "delivered")
 
     order = client.wait_for_order(

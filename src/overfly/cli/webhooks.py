@@ -49,7 +49,7 @@ def remove(address: FleetAddress, name: Name, as_json: AsJson = False) -> None:
 def allow(address: FleetAddress, origin: Origin, as_json: AsJson = False) -> None:
     """Let anybody's webhooks go to a destination. This is for operators."""
     with address.connect() as client:
-        origins = client.set_webhook_destinations([*client.webhook_destinations(), origin])
+        origins = client.edit_webhook_destinations(lambda allowed: [*allowed, origin])
     show({"origins": origins}, _allowed(origins), as_json)
 
 
@@ -58,7 +58,7 @@ def forbid(address: FleetAddress, origin: Origin, as_json: AsJson = False) -> No
     with address.connect() as client:
         if origin not in (origins := client.webhook_destinations()):
             raise NotFound(f"{origin} is not among the destinations. {_allowed(origins)}")
-        origins = client.set_webhook_destinations(set(origins) - {origin})
+        origins = client.edit_webhook_destinations(lambda allowed: set(allowed) - {origin})
     show({"origins": origins}, _allowed(origins), as_json)
 
 

@@ -129,13 +129,14 @@ class Connection:
         method: str,
         read_at: str,
         rest: str = "",
-        body: bytes | None = None,
+        body: bytes | Callable[[httpx.Response], bytes] | None = None,
         on_read: Callable[[httpx.Response], None] = lambda _: None,
     ) -> httpx.Response:
         """Make an operator's change at `read_at` + `rest`, on the version that a read of `read_at` has just given.
 
         If another change comes between the two, which may be this call's own earlier try, both are done again.
         That uses up none of `retry_for_s` while the version moves on, since the fleet is then answering others.
+        A `body` that depends on what is there must be a function of that very read.
         """
         outdated, pause_s = None, _FIRST_PAUSE_S
         while True:
@@ -143,7 +144,9 @@ class Connection:
             # A proxy that compresses the answer marks its ETag as weak.
             version = {"If-Match": read.headers["ETag"].removeprefix("W/")} if "ETag" in read.headers else {}
             try:
-                return self._call(method, read_at + rest, body, headers=version)
+                return self._call(
+                    method, read_at + rest, body(read) if callable(body) else body, headers=version
+                )
             except Outdated:
                 if version == outdated:
                     raise NoAnswer(

@@ -10,11 +10,12 @@ from os import PathLike
 from pathlib import Path
 from typing import TypeVar
 
+import httpx
 import msgspec
 from msgspec.structs import asdict
 
 from overfly.client.connection import AnyPath, decoded, query_string, segment_of
-from overfly.client.products import Files, ProductCalls
+from overfly.client.products import PRODUCT_SUFFIXES, Files, ProductCalls
 from overfly.model.errors import Gone, InputError, NoAnswer
 from overfly.model.timeouts import HUNG_WALL_S
 from overfly.orders.order import (
@@ -102,13 +103,16 @@ class OrderCalls(ProductCalls):
 
         A product that the folder has is not fetched again.
         """
-        results = self.download_parts(self.order_status(key).parts, folder).values()
+        order = self.order_status(key)
+        results = self.download_parts(order.parts, place_for(order, folder)).values()
         return [files for files in results if not isinstance(files, Gone)]
 
     def download_parts(self, parts: Iterable[Part], folder: AnyPath) -> dict[str, Files | Gone]:
         """Download the delivered ones of `parts`. Return each one's files, or why it has none, by its job's key."""
-        results = dict[str, Files | Gone]()
-        for key in (part.job for part in parts if part.status == "delivered"):
+        results, keys = dict[str, Files | Gone](), [part.job for part in parts if part.status == "delivered"]
+        if len(keys) > 1 and Path(folder).suffix in PRODUCT_SUFFIXES:
+            raise InputError(f"{folder}: is one file, and there are {len(keys)} parts; name a folder")
+        for key in keys:
             try:
                 results[key] = self.download(key, folder)
             except Gone as gone:
@@ -174,7 +178,15 @@ class OrderCalls(ProductCalls):
 
     def set_webhook_destinations(self, origins: Iterable[str]) -> tuple[str, ...]:
         """Let webhooks go to these origins, such as "https://hooks.example.com", and no others. For operators."""
-        body = msgspec.json.encode(Destinations(tuple(origins)))
+        wanted = tuple(origins)
+        return self.edit_webhook_destinations(lambda _: wanted)
+
+    def edit_webhook_destinations(self, edit: Callable[[tuple[str, ...]], Iterable[str]]) -> tuple[str, ...]:
+        """Replace the origins by what `edit` makes of them. It is called again if another change comes between."""
+
+        def body(read: httpx.Response) -> bytes:
+            return msgspec.json.encode(Destinations(tuple(edit(decoded(Destinations, read).origins))))
+
         return decoded(Destinations, self._change("PUT", _DESTINATIONS, body=body)).origins
 
     def _place(self, kind: type[T], path: str, recipe: str, fields: dict[str, object]) -> T:
@@ -185,6 +197,16 @@ class OrderCalls(ProductCalls):
             raise NoAnswer(
                 f"{error} (it may have been placed: order it again with the key {key!r})"
             ) from error
+
+
+def place_for(order: Order, to: AnyPath) -> Path:
+    """Return where an order's parts go. If there are several, a file's name such as `flood.tif` gives `flood/`."""
+    to = Path(to)
+    return (
+        to.with_name(to.stem.replace(".", "-"))
+        if len(order.parts) > 1 and to.suffix in PRODUCT_SUFFIXES
+        else to
+    )
 
 
 def _at(path: str, key: str) -> str:

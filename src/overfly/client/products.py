@@ -28,6 +28,8 @@ from overfly.model.job_format import GEOJSON, GEOTIFF, product_file, product_typ
 from overfly.model.own_files import PRODUCT_SIGNS, is_foreign
 from overfly.orders.recipes import DEFAULT_TERMS, Look, Terms
 
+PRODUCT_SUFFIXES = (".tif", ".tiff", ".geojson")
+"""A download to a path with one of these goes to that file, and any other to a folder."""
 _PRODUCT_WAIT_S = 3600
 """How long a site that answers other calls may take to begin sending a product."""
 _PATIENCE_GROWTH = 4
@@ -48,7 +50,7 @@ def files_for(key: str, to: AnyPath, media_type: str = GEOTIFF) -> Files:
     Raises `InputError` if the folder cannot be made, or if a file of another kind would be overwritten.
     """
     to = Path(to)
-    product = to if to.suffix in (".tif", ".tiff", ".geojson") else to / product_file(key, media_type)
+    product = to if to.suffix in PRODUCT_SUFFIXES else to / product_file(key, media_type)
     if (product.suffix == ".geojson") != (media_type == GEOJSON):
         product = product.with_suffix(Path(product_file(key, media_type)).suffix)
     files = Files(product, product.with_suffix(".png"), product.with_suffix(".json"))

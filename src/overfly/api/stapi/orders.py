@@ -70,7 +70,7 @@ class Orders:
             router.product.id, asked, asked.order_parameters, request, self._geometry, self._service.fleet
         )
         from_s, until_s = (seconds_of(self._service, date) for date in asked.datetime)
-        job = replace(job, dates_s=(from_s, until_s))
+        job = replace(job, start="now", dates_s=(from_s, until_s))
         # Ground control knows a repeat too, but one that comes after its dates have passed never gets that far.
         history = (
             await self._history(job.key, request, failing=(503,)) if asked.order_parameters.key else None
@@ -92,7 +92,8 @@ class Orders:
         """
         check_dates(self._service, from_s, until_s)
         refusals: list[Answer] = []
-        who = holder_of(request)
+        # The dates are fixed, so it does not matter for how long the client has been trying.
+        who, this_try = holder_of(request), try_of(request)._replace(waited_wall_s=0)
         for start_s in starts_s(job, self._service, from_s, until_s):
             if refusals:
                 quote = await self._dry_run(job, who, start_s, until_s)
@@ -102,7 +103,7 @@ class Orders:
                     continue
             raw = timed(job, self._service, start_s, until_s)
             answer = await awaited(
-                self._service.submit(raw, who, waiting_for(request), try_of(request), dates_s=job.dates_s)
+                self._service.submit(raw, who, waiting_for(request), this_try, dates_s=job.dates_s)
             )
             if not did_not_fit(answer):
                 return answer
@@ -244,7 +245,7 @@ def _end_s(task: PlacedStep) -> float:
 def _is_repeat(job: Job, history: JobHistory, from_s: float, until_s: float) -> bool:
     """Return whether `job`, which is ordered for the time between two others, is the one that `history` has."""
     record, earlier = history.record, history.job
-    if earlier.dates_s:
+    if earlier.dates_s or not earlier.steps:
         return fingerprint(job) == record.fingerprint
     # The job was submitted natively.
     is_in_time = from_s - _SAME_TIME_S <= record.start_s and abs(record.due_s - until_s) <= _SAME_TIME_S

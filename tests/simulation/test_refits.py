@@ -6,6 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.ground.records.schema import VERSION
+from overfly.ground.sequencer.updates import Outlook
+from overfly.ground.sequencer.version_records import first_orbits_entry, writes_for
 from overfly.model import codec
 from overfly.model.almanac import Almanac, FleetVersion, basis_of
 from overfly.model.fleet import Fleet
@@ -80,3 +82,20 @@ def test_the_versions_of_an_earlier_fleet_file_end_once_another_one_serves(tmp_p
     stage.strike("reboot", stage.leader(), for_s=600)
     stage.run(2000)
     assert [entry.key for entry in records.changed(VERSION, 0)] == own != []
+
+
+def test_a_stop_keeps_the_fresh_orbits_of_the_satellites_whose_elements_it_leaves_alone(
+    tmp_path: Path,
+) -> None:
+    stage = Stage(tmp_path, chain(), shape="sparse")
+    stage.run(400)
+    same, edited, *others = (fleet := stage.world.fleet).satellites
+    earlier = Outlook(replace(fleet, satellites=(same, replace(edited, raan_deg=77), *others)), Almanac())
+    fresh = FleetVersion.of(2, 0, 0, [replace(one, raan_deg=0.01) for one in (same, edited)])
+    refreshed = earlier._replace(almanac=Almanac([fresh]))
+    stage.world.cluster.commit({}, writes_for(earlier, refreshed)[0] | first_orbits_entry(refreshed), ())
+    for _ in range(2):
+        stage.strike("reboot", stage.leader(), for_s=600)
+        stage.run(2000)
+        flown = stage.ground_control.state.contacts.almanac.fleet_at(fleet, stage.now_s).satellites
+        assert flown[:2] == (replace(same, raan_deg=0.01), edited)

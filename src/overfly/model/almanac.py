@@ -394,9 +394,17 @@ def _step_of(version: FleetVersion) -> RosterStep:
 def basis_of(fleet: Fleet) -> str:
     """Return a hash of the first version's nodes and orbits. Versions that were made on another basis do not count."""
     first = fleet.first
-    # The last digits of a computed number, such as a mean motion, may differ between machines.
-    numbers = [f"{number:.12g}" for one in first.satellites for number in PACKED.unpack(pack(one))]
+    numbers = [number for one in first.satellites for number in _rounded(pack(one))]
     return f"{_hash(first.names, numbers):x}"
+
+
+def digest_of_orbit(orbit: bytes) -> int:
+    return _hash(_rounded(orbit))
+
+
+def _rounded(orbit: bytes) -> list[str]:
+    """The last digits of a computed number, such as a mean motion, may differ between machines."""
+    return [f"{number:.12g}" for number in PACKED.unpack(orbit)]
 
 
 @lru_cache(maxsize=4096)

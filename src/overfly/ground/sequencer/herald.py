@@ -10,7 +10,9 @@ only the first version until it is heard.
 """
 
 import math
+from bisect import bisect_left
 from collections.abc import Callable
+from itertools import accumulate
 from operator import itemgetter
 
 import numpy as np
@@ -20,7 +22,7 @@ from overfly.ground.estimation.cancelled import REPORTED_S
 from overfly.ground.network import messages as msg
 from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.uplink import Uplinks
-from overfly.model.almanac import FIRST_VERSION
+from overfly.model.almanac import FIRST_VERSION, FleetVersion
 from overfly.model.messages import MissedContact, NewVersions, Telemetry
 from overfly.model.plan import CommandRoute, Hop
 from overfly.model.ports import Clock, sleep
@@ -28,6 +30,7 @@ from overfly.model.timeouts import CALL_WALL_S
 from overfly.orbits.ephemeris import Propagator
 
 _PER_ROUND = 25
+_WORD_BYTES = 4_000_000
 _GUARD_SHARE = 0.2
 """A round lasts a command's guard time, and sends what one uplink carries in this share of that. So no command is
 held up for long, even if all of a round takes its way."""
@@ -132,7 +135,7 @@ class Herald:
         if way is None:
             return 0
         self._uplinks.send(satellite, word, way)
-        return sum(len(version.orbits) for version in word.versions)
+        return sum(map(_size_bytes, word.versions))
 
     def _known_way(self, satellite: str, known: int) -> CommandRoute | None:
         """Return a route that ends on the first contact which word can reach, of those that version `known` has."""
@@ -151,5 +154,11 @@ class Herald:
         return None
 
     def _word_after(self, known: int) -> NewVersions:
-        almanac = self._almanac
-        return NewVersions(almanac.after(known), almanac.latest, self._state.term.since_s, almanac.settled_s)
+        """A node that lacks more than one word holds is sent the rest once it has answered."""
+        almanac, lacking = self._almanac, self._almanac.after(known)
+        count = bisect_left(list(accumulate(map(_size_bytes, lacking))), _WORD_BYTES) + 1
+        return NewVersions(lacking[:count], almanac.latest, self._state.term.since_s, almanac.settled_s)
+
+
+def _size_bytes(version: FleetVersion) -> int:
+    return len(version.orbits) + sum(len(one.orbit) for own in version.later.values() for one in own)

@@ -1,21 +1,26 @@
-"""How the records hold the versions of the fleet, and the updates that wait for the next one."""
+"""How the records hold the versions of the fleet, and the updates that wait for the next one.
+
+They are filed by the first fleet file's nodes and orbits. When a stop changes those, the old versions have *ended*.
+They are deleted, so that they cannot come back with a file like the old one, but the orbits in them are carried over.
+"""
 
 import re
+from collections.abc import Mapping
 
 from msgspec.structs import replace
 
 from overfly.ground.records.schema import VERSION, read_all
 from overfly.ground.sequencer.updates import Outlook
 from overfly.model import codec
-from overfly.model.almanac import Almanac, FleetVersion, basis_of
+from overfly.model.almanac import Almanac, FleetVersion, basis_of, digest_of_orbit
 from overfly.model.fleet import Fleet
 from overfly.model.ports import Entry, Records
 from overfly.model.roster import RosterChange
-from overfly.model.timeline import spliced
+from overfly.model.timeline import pack, spliced
 from overfly.model.trail import AnyEntry
 
 _VERSIONS_PER_READ = 10
-_KEY = re.compile(rf"{VERSION}[0-9a-f]+(/\d{{8}}|\.planned)")
+_KEY = re.compile(rf"({VERSION}[0-9a-f]+)(/\d{{8}}|\.planned|\.first)")
 
 
 async def read_outlook(records: Records, fleet: Fleet) -> Outlook:
@@ -24,12 +29,36 @@ async def read_outlook(records: Records, fleet: Fleet) -> Outlook:
     )
 
 
-async def read_with_ended(records: Records, fleet: Fleet) -> tuple[Outlook, list[str]]:
+async def read_with_ended(records: Records, fleet: Fleet, now_s: float) -> tuple[Outlook, list[str]]:
     """Return the outlook, and the keys of the versions that were made for other fleet files than this one."""
     entries = [one async for one in read_all(records, VERSION, _VERSIONS_PER_READ) if _KEY.fullmatch(one.key)]
-    prefix, waiting = prefix_of(fleet), _key_of_waiting(fleet)
-    outlook = await _outlook(records, fleet, [one for one in entries if one.key.startswith(prefix)])
-    return outlook, [one.key for one in entries if not one.key.startswith((prefix, waiting))]
+    outlook = await _outlook(records, fleet, [one for one in entries if one.key.startswith(prefix_of(fleet))])
+    ended = {one.key: one.value for one in entries if _KEY.sub(r"\1/", one.key) != prefix_of(fleet)}
+    for key in ended if not (outlook.almanac.versions or outlook.waiting) else ():
+        if key.endswith(".first"):
+            outlook = outlook._replace(waiting=_carried_over(fleet, ended, key.removesuffix(".first"), now_s))
+    return outlook, list(ended)
+
+
+def _carried_over(fleet: Fleet, ended: Mapping[str, bytes], stem: str, now_s: float) -> FleetVersion | None:
+    """Return the timelines of those satellites to which the new file gives an orbit that they have had before."""
+    versions = [
+        codec.decode(value, FleetVersion) for key, value in ended.items() if key.startswith(f"{stem}/")
+    ]
+    if waiting := ended.get(f"{stem}.planned"):
+        versions += codec.decode(waiting, list[FleetVersion])
+    almanac, first = Almanac(versions), codec.decode(ended[f"{stem}.first"], dict[str, int])
+    had = {
+        (name, one.orbit) for version in versions for name, own in version.timelines().items() for one in own
+    }
+    timelines = {
+        one.name: almanac.timeline(one, now_s)
+        for one in fleet.first.satellites
+        if (one.name, pack(one)) in had or first.get(one.name) == digest_of_orbit(pack(one))
+    }
+    draft = FleetVersion.of(0, 0, now_s, (), versions[-1].by if versions else "").with_timelines(timelines)
+    carried = Almanac().next_version(fleet, draft, now_s)
+    return carried if carried.satellites else None
 
 
 async def _outlook(records: Records, fleet: Fleet, versions: list[Entry]) -> Outlook:
@@ -61,6 +90,13 @@ def writes_for(before: Outlook, after: Outlook) -> tuple[dict[str, bytes], tuple
     if after.waiting != before.waiting:
         put[_key_of_waiting(fleet)] = codec.encode([after.waiting] if after.waiting else [])
     return put, tuple(_key(fleet, number) for number in old)
+
+
+def first_orbits_entry(outlook: Outlook) -> dict[str, bytes]:
+    """Return the record by which a later fleet file is seen to have left a satellite's elements as they were."""
+    satellites = outlook.almanac.roster(outlook.fleet).satellites
+    digests = {one.name: digest_of_orbit(pack(one)) for one in satellites}
+    return {f"{VERSION}{basis_of(outlook.fleet)}.first": codec.encode(digests)}
 
 
 def _key_of_waiting(fleet: Fleet) -> str:

@@ -27,7 +27,7 @@ from overfly.ground.sequencer.live_jobs import SavedJob
 from overfly.ground.sequencer.mutex import Mutex
 from overfly.ground.sequencer.preparation import STILL_MENDING, Preparation
 from overfly.ground.sequencer.updates import Outlook, Update
-from overfly.ground.sequencer.version_records import act_of, read_with_ended, writes_for
+from overfly.ground.sequencer.version_records import act_of, first_orbits_entry, read_with_ended, writes_for
 from overfly.ground.sequencer.vitals import Vitals
 from overfly.ground.stream.changes import FleetChanged
 from overfly.model.almanac import Almanac, FleetVersion, OrbitsChanged
@@ -68,6 +68,7 @@ class Versions:
         self._waiting: FleetVersion | None = None
         self._ended: list[str] = []
         self._ledger = ledger
+        self._first_orbits: dict[str, bytes] = {}
         self._timers_s: set[float] = set()
         self._preparation = Preparation(host, state, jobs)
         self.mutex = Mutex(host)
@@ -94,7 +95,7 @@ class Versions:
 
     async def recover(self) -> None:
         (_, almanac, self._waiting), self._ended = await read_with_ended(
-            self._host.records, self._state.fleet
+            self._host.records, self._state.fleet, self._host.now()
         )
         versions = almanac.versions
         if self._needs_new_term(almanac):
@@ -116,12 +117,15 @@ class Versions:
             self._herald.announce(almanac.latest - fresh)
         self._publish_at(self._outlook.due_s)
         self._state.term.spawn(self._settle_all)
-        self._state.term.spawn(self._delete_ended)
+        if self._ended:
+            self._state.term.spawn(self._delete_ended)
 
     async def _delete_ended(self) -> None:
-        """Once the fleet serves on another file, the old versions must not come back with a file like the old one."""
-        for start in range(0, len(self._ended), _KEYS_PER_WRITE):
-            await self._writer.write({}, tuple(self._ended[::-1][start : start + _KEYS_PER_WRITE]))
+        """The orbits that are carried over are written before any of the versions that had them is deleted."""
+        async with self.mutex.held():
+            put, _ = writes_for(self._outlook._replace(waiting=None), self._outlook)
+            for start in range(0, len(self._ended), _KEYS_PER_WRITE):
+                await self._writer.write(put, tuple(self._ended[start : start + _KEYS_PER_WRITE]))
 
     def _needs_new_term(self, almanac: Almanac) -> bool:
         return almanac.roster(self._state.fleet).capabilities != self._state.fleet.capabilities
@@ -237,9 +241,11 @@ class Versions:
         changed = [one for one in after.versions if one.number > known or one.number in settled]
         after = after.pruned()
         put, delete = writes_for(self._outlook, outlook._replace(almanac=after))
+        first = first_orbits_entry(outlook) if after.latest > known else self._first_orbits
+        put |= first if first != self._first_orbits else {}
         await self._writer.change_settings([*acts, *map(act_of, after.after(known))], also | put, delete)
         self._log(changed)
-        self._waiting = outlook.waiting
+        self._waiting, self._first_orbits = outlook.waiting, first
         self._publish_at(outlook.due_s)
         if self._needs_new_term(after):
             self._state.term.renew()

@@ -26,15 +26,18 @@ def server() -> Iterator[Server]:
         yield running
 
 
-def test_an_object_comes_back_only_as_it_was_put_and_no_error_tells_the_keys(
+def test_a_replaced_object_has_another_tag_and_no_error_tells_the_keys(
     server: Server, tmp_path: Path
 ) -> None:
     async def scenario() -> None:
         store = S3ObjectStore(server.settings)
         await awaited(store.put("a", data := bytes(6_000_000)))
         assert await awaited(store.get("a")) == data
-        server.store.put("a", b"other", attributes=server.store.get("a").attributes)
-        assert await awaited(store.get("a")) is None
+        tag = await awaited(store.tag("a"))
+        server.store.put("a", b"x" * len(data), attributes=server.store.get("a").attributes)
+        assert tag and await awaited(store.tag("a")) not in (None, tag)
+        with pytest.raises(Unavailable):
+            await awaited(S3ObjectStore(replace(server.settings, bucket="another")).get("a"))
         for _ in range(2):
             await awaited(store.delete("a"))
         assert await awaited(store.get("a")) is None
@@ -69,6 +72,13 @@ def test_a_product_moves_to_the_store_once_that_works_and_is_served_saved_and_de
         assert [item["id"] for item in client.search()] == ["a"]
         command("backup", tmp_path / "backup", "--data", data)
         assert [path.read_bytes() for path in tmp_path.glob("backup/products/*")] == [product]
+        names = server.names()
+        command("restore", tmp_path / "backup", "--fleet", fleet_file, "--data", copy := tmp_path / "copy")
+        with up(fleet_file, copy), connect(copy) as rehearsal:
+            eventually(lambda: len(server.names()) == 2)
+            rehearsal.delete_product("a")
+            eventually(lambda: server.names() == names)
+        assert client.product("a") == product
         client.delete_product("a")
         eventually(lambda: not server.names())
         assert_no_bugs(data)

@@ -4,6 +4,7 @@ It holds that only those two remove a product, that it then answers 410 at every
 taken, and that in the end no disk has a byte of it. Some fleets keep three copies, and some an object store that fails.
 """
 
+import hashlib
 import math
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager
@@ -13,7 +14,8 @@ from random import Random
 from typing import Any
 from unittest.mock import patch
 
-from overfly.ground.products.parts import products_in
+from overfly.ground.products.objects import name_of
+from overfly.ground.products.parts import parts_of, products_in
 from overfly.ground.records.schema import EXPIRY, HEAD, TOMBSTONE, head_of, policy_of
 from overfly.ground.site import SiteCore
 from overfly.model.expiry import ExpiryChange, Horizon
@@ -82,6 +84,8 @@ def removing(seed: int, base: type[Trial]) -> type[Trial]:
                 self._watch.fetch(rng.choice(self.world.fleet.sites), rng.choice(delivered))
 
         def _hear(self, event: Event) -> None:
+            if event["event"] == "uploaded":
+                self._watch.check_upload(event)
             if self.now_s > SPAN_S:
                 return
             if event["event"] == "delivered" and rng.random() < self._deleted_share:
@@ -146,6 +150,17 @@ class RemovalWatch:
 
         answer.when_done(judge)
         return answer
+
+    def check_upload(self, event: Event) -> None:
+        """The check of a record takes a site's word for an upload. This looks into the store itself."""
+        objects, sha256 = self._world.bucket.objects, event["sha256"]
+        delivery = next(it.delivery for it in self._trial.records() if it.key == event["job"])
+        names = (name_of(self._world.store_owner, event["job"], delivery, i) for i in parts_of(delivery))
+        is_there = hashlib.sha256(b"".join(objects.get(name, b"") for name in names)).hexdigest() == sha256
+        if not is_there and event["job"] not in self.removed_s:
+            self._problems.append(
+                f"removal: {event['node']} has left {event['job']} to a store that lacks it"
+            )
 
     def finish(self) -> list[str]:
         return [*self._problems, *self._leftovers()]

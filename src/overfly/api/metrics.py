@@ -158,8 +158,8 @@ class Metrics:
             ),
             (
                 "store_failing",
-                "1 while this site cannot upload its products.",
-                lambda: bool(site.uploader.trouble),
+                "1 while this site cannot upload to the object store, read from it or delete from it.",
+                lambda: bool(site.uploader and site.uploader.trouble),
             ),
             ("mission_time_seconds", "The mission clock.", site.host.now),
             ("speed", "Mission seconds per second.", lambda: site.host.speed),

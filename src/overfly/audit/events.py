@@ -194,6 +194,8 @@ class Delivered(JobEvent):
 class Uploaded(JobEvent):
     """A site has found the job's product whole in the fleet's object store."""
 
+    sha256: str | None = None
+
 
 class Failed(JobEvent):
     """Ground control has given the job up. This may be logged more than once."""

@@ -74,7 +74,8 @@ class Products:
         decided_s = delivered_s if accepted.wait_s is None else log.start_s + accepted.wait_s
         decided_s = min(max(decided_s, delivered_s - SKEW_S), delivered_s)
         gone_s = removable_s(audit, log)
-        uploads_s = [event.t for event in log.all(Uploaded) if audit.fleet.settings.product_store]
+        uploads = log.all(Uploaded) if audit.fleet.settings.product_store else []
+        uploads_s = [event.t for event in uploads if event.sha256 in (None, accepted.sha256)]
         needed_s = min([gone_s, *uploads_s])
         if wrong := self._wrong_copies(on_ground, decided_s, delivered_s, accepted.node, needed_s):
             audit.flag(Rule.GROUND_COPIES, f"job {log.key}: the product {wrong}")

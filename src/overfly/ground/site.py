@@ -12,6 +12,7 @@ from overfly.ground.leader import Leader
 from overfly.ground.network import messages as msg
 from overfly.ground.network.calls import UNSURE
 from overfly.ground.products.checked import CheckedSegments
+from overfly.ground.products.object_sweep import ObjectSweep
 from overfly.ground.products.scrubber import Scrubber
 from overfly.ground.products.sweep import sweep_for_ever
 from overfly.ground.products.uploader import Uploader
@@ -55,8 +56,11 @@ class SiteCore(StationCore):
         self._removals = Removals(host, self.membership, self.registry)
         self._reaper = Reaper(host, self.archive, self.products.discard)
         self.products.is_removed = self._reaper.is_removed
-        self.products.uploads = Uploads(host.objects, host.disk) if host.objects else None
-        self.uploader = Uploader(host, self.products, self.registry)
+        self.uploader: Uploader | None = None
+        if host.objects is not None:
+            uploads = Uploads(host, host.objects, self._reaper.is_removed, self.products.note_loss)
+            self.products.uploads = uploads
+            self.uploader = Uploader(host, self.products, uploads, self.registry)
         self.expiry = ExpiryService(self._removals)
         self.service = JobService(
             host, fleet, self.membership, self.calls, self.products, self.registry, catalogue, self._removals
@@ -156,7 +160,9 @@ class SiteCore(StationCore):
             ).work()
         )
         spawn(self.scrubber.work())
-        spawn(self.uploader.work())
+        if self.uploader and self.products.uploads:
+            self.uploader.start()
+            spawn(ObjectSweep(self.host, self.membership, self.products.uploads).work())
         spawn(sweep_for_ever(self.host, self.products, self.archive))
 
     def jobs(self) -> list[str]:

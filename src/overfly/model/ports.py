@@ -318,10 +318,17 @@ class ObjectStore(Protocol):
     @property
     def url(self) -> str: ...
 
+    @property
+    def owner(self) -> str:
+        """The folder in the store that is this fleet's own."""
+
     def put(self, name: str, data: bytes) -> Future[None]: ...
 
     def get(self, name: str) -> Future[bytes | None]:
-        """Return the bytes that were put, or None if they are absent or have been damaged."""
+        """Return an object's bytes, unchecked, or None if the store has said that it has no such object."""
+
+    def tag(self, name: str) -> Future[str | None]:
+        """Return a short text that changes when the object is replaced. None says nothing for sure."""
 
     def delete(self, name: str) -> Future[None]: ...
 

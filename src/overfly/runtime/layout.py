@@ -158,6 +158,8 @@ class Deployment(Struct, frozen=True):
     """The token that the fleet began with, if `token` has replaced it. It then opens nothing, and is only `secret`."""
     fleet_id: str = ""
     """What the control sites' folders and the backups name, so that a restore can tell another fleet's folder."""
+    restored_s: float | None = None
+    """The Unix time of the restore that made this fleet. With `fleet_id`, it tells the fleet from its copies."""
     has_desks: bool = False
     """Whether each control site has an order desk. A run that plays a workload needs none."""
     changes: tuple[FleetVersion, ...] = ()

@@ -1,5 +1,6 @@
 """An object store in memory, which all the control sites share, and which can be taken out of service."""
 
+import hashlib
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
@@ -26,12 +27,16 @@ class SimulatedObjectStore:
     _clock: Clock
     _bucket: Bucket
     url: str
+    owner: str
 
     def put(self, name: str, data: bytes) -> Future[None]:
         return self._call(lambda objects: objects.update({name: data}))
 
     def get(self, name: str) -> Future[bytes | None]:
         return self._call(lambda objects: objects.get(name))
+
+    def tag(self, name: str) -> Future[str | None]:
+        return self._call(lambda objects: hashlib.md5(objects[name]).hexdigest() if name in objects else None)
 
     def delete(self, name: str) -> Future[None]:
         def delete(objects: dict[str, bytes]) -> None:

@@ -61,7 +61,7 @@ class World:
         self.randomness = Randomness(self.timeline, seed, noise)
         self.nodes: Sequence[str] = fleet.names
         """The nodes that this process runs. The stations must all be in one process."""
-        self.bucket = Bucket()
+        self.bucket, self.store_owner = Bucket(), "simulated"
         self.machines: dict[str, Machine] = {}
         self._gauges = {satellite.name: MemoryGauge() for satellite in fleet.satellites}
         self.plan_ms: list[float] = []
@@ -183,7 +183,7 @@ class World:
                 self.new_shard,
             )
             if (store := self.fleet.settings.product_store) is not None:
-                machine.objects = SimulatedObjectStore(machine, self.bucket, store.url)
+                machine.objects = SimulatedObjectStore(machine, self.bucket, store.url, self.store_owner)
             machine.core = site_core(machine, fleet, contacts)
         elif self.fleet.is_station(name):
             machine.core = station_core(machine, fleet, contacts)

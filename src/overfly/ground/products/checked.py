@@ -50,6 +50,6 @@ class CheckedSegments:
 
     def _basis(self, segments: int) -> bytes:
         archive, settings = self._archive, self._fleet.settings
-        store = settings.product_store.url if settings.product_store else ""
+        store = f"receipts of {settings.product_store.url}" if settings.product_store else ""
         placement = self._fleet.sites[0], settings.product_copies, store
         return codec.encode_bare((archive.era, archive.summary(segments).digest, placement))

@@ -191,7 +191,7 @@ class Scrubber:
                 if self._jobs_to_check % JOBS_PER_TURN == 0:
                     await next_turn(self._host)
             await self._registry.archive.follow(head)
-            for key in dict.fromkeys((*self._products.shelf.doubted(), *sorted(self.short_of_a_copy))):
+            for key in dict.fromkeys((*self._products.doubted(), *sorted(self.short_of_a_copy))):
                 if key not in self._given_up and (record := self._registry.archive.record(key)):
                     await self._check(head.horizon.shown(record), reading=False)
                     await next_turn(self._host)

@@ -24,7 +24,7 @@ from overfly.ground.products.shelf import Shelf
 from overfly.ground.products.uploads import Uploads
 from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
-from overfly.model.future import Future
+from overfly.model.future import Future, spawn
 from overfly.model.job import Answer, Delivery
 from overfly.model.ports import Host, next_turn
 from overfly.model.timeouts import CALL_WALL_S, HUNG_WALL_S
@@ -93,33 +93,48 @@ class ProductStore:
         return None
 
     async def absence(self, key: str, delivery: Delivery) -> Absence | None:
-        """As `Census.absence`. The object store is asked last, since products only ever move from the sites to it."""
-        absence = await self.census.absence(key, delivery)
-        if absence is not None and await self._is_uploaded(key, delivery) is not False:
-            self.census.forget(key)
-            return None
-        return absence
+        """As `Census.absence`, for a product that an object store is known to lack too.
+
+        The store is asked again after the sites, since the product may have moved there meanwhile.
+        """
+        if await self._is_uploaded(key, delivery) is False:
+            absence = await self.census.absence(key, delivery)
+            if absence is None or await self._is_uploaded(key, delivery) is False:
+                return absence
+        self.census.forget(key)
+        return None
+
+    def doubted(self) -> list[str]:
+        """Return the products that have failed a read, here or in the object store."""
+        return self.shelf.doubted() + (self.uploads.doubted() if self.uploads else [])
+
+    def note_loss(self) -> None:
+        self.has_lost_one = True
 
     def is_kept(self, key: str, delivery: Delivery) -> bool:
         """Return whether this site has a good copy of a product, or knows that it needs none."""
-        is_safe = self.shelf.has(key, delivery) or (self.uploads and self.uploads.is_noted(key, delivery))
+        is_safe = self.shelf.has(key, delivery) or (self.uploads and self.uploads.has_receipt(key, delivery))
         return bool(is_safe) or self.is_removed(key, delivery)
 
     def leave_to_store(self, key: str, delivery: Delivery) -> None:
         """Release this site's copy of a product that the object store has."""
-        self._host.log("uploaded", job=key)
+        self._host.log("uploaded", job=key, sha256=delivery.sha256)
         self.shelf.discard(key, delivery)
 
     async def _is_uploaded(self, key: str, delivery: Delivery) -> bool | None:
         """Return whether an object store has the product, or None if it does not answer."""
+        if self.uploads is None:
+            return False
         with suppress(Unavailable):
-            return self.uploads is not None and await self.uploads.find(key, delivery)
+            return None if self.uploads.has_just_failed(key) else await self.uploads.find(key, delivery)
         return None
 
     def answer(self, request: Fetch) -> Answer:
         """Answer another site. A count includes the parts that merely cannot be read just now."""
         key, delivery = request.key, request.delivery
         if request.purpose == "count":
+            if self.uploads and self.uploads.has_receipt(key, delivery):
+                spawn(self._is_uploaded(key, delivery))  # The caller has not found it there.
             is_here = [
                 self.shelf.fault(key, delivery, index) in (None, Fault.UNREADABLE)
                 or bool(self.loose.of_part(key, delivery, index))
@@ -134,12 +149,12 @@ class ProductStore:
         if self.loose.of_part(key, delivery, 0) and not self.is_removed(key, delivery):
             self.shelf.accept(key, delivery)
 
-    async def discard(self, key: str, delivery: Delivery) -> None:
+    def discard(self, key: str, delivery: Delivery) -> None:
         """Delete a product that the records have removed."""
         self.shelf.discard(key, delivery)
         self.forget_troubles(key)
         if self.uploads is not None:
-            await self.uploads.delete(key, delivery)
+            self.uploads.delete_soon(key, delivery)
 
     def forget_troubles(self, key: str) -> None:
         self.census.forget(key)
@@ -148,7 +163,7 @@ class ProductStore:
     async def ensure_copy(self, key: str, delivery: Delivery, *, is_on_record: bool = False) -> bool:
         """Make sure that this station has an intact copy of the product, and return whether it does.
 
-        One in the object store will do, if the station has none of its own.
+        One in the object store will do.
 
         What is missing or bad is fetched from other sites. Another product under the same key is replaced only if
         `delivery` `is_on_record`, that is, if it was read from the records here. Concurrent calls share one result.
@@ -159,14 +174,7 @@ class ProductStore:
             return await securing
         self._securing[name] = Future()
         self.accept(key, delivery)
-        is_uploaded = (
-            self.uploads is not None
-            and self.shelf.entry(key) is None
-            and (self.uploads.is_noted(key, delivery) or await self._is_uploaded(key, delivery))
-        )
-        if is_uploaded and self.shelf.entry(key) is None:
-            self.leave_to_store(key, delivery)  # A copy may have been begun here.
-        if is_intact := is_uploaded or await self._secure(key, delivery):
+        if is_intact := await self._secure_anywhere(key, delivery):
             self.fetcher.stalls.keys.pop(key, None)
         self._securing.pop(name).resolve(is_intact)
         return is_intact
@@ -183,6 +191,16 @@ class ProductStore:
         if site == self._host.name:
             return await self.ensure_copy(key, delivery)
         return (await self._calls.ask(site, CALL_WALL_S, ReplicateProduct, key, delivery)).code == 200
+
+    async def _secure_anywhere(self, key: str, delivery: Delivery) -> bool:
+        """The sites are asked before the object store, so that a store which hangs delays no copy between them."""
+        if not (self.uploads and self.shelf.entry(key) is None and self.uploads.has_receipt(key, delivery)):
+            if await self._secure(key, delivery):
+                return True
+            if not await self._is_uploaded(key, delivery):
+                return False
+        self.leave_to_store(key, delivery)  # A copy may have been begun here, or be damaged.
+        return True
 
     async def _secure(self, key: str, delivery: Delivery) -> bool:
         since_s, shelf = self._host.now() - HUNG_WALL_S * self._host.speed, self.shelf
@@ -254,5 +272,5 @@ class ProductStore:
         return None
 
     def _doubted(self, reason: str) -> None:
-        self.has_lost_one = True
+        self.note_loss()
         self._on_damage(reason)

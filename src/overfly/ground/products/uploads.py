@@ -1,84 +1,210 @@
-"""How products lie in an object store, for a fleet that keeps them there. Nothing else knows that.
+"""What one site knows of the products in the object store, for a fleet that keeps them there.
 
 The store is one more holder of a product, which all sites share. A product is delivered to disks as ever, and stays on
 them until the store has given back the same bytes. So an outage of the store delays no job.
 
-Each part is one object, whose name follows from the job's record. A site notes which products it has seen in the
-store, only so that it need not ask again. Every call that waits may raise `Unavailable`.
+A site that has held a product against its record's checksum keeps a *receipt*, with a checksum for each part, and gives
+out only parts that match it. A product that was in the store, and is no longer, is *doubted* until it is found again.
+
+The store has a product, lacks it, or does not say. In the last case a call raises `Unavailable`, and nothing follows.
 """
 
 import hashlib
-from collections.abc import Callable
+import math
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
+from itertools import takewhile
 
-from overfly.ground.products.parts import parts_of
+from overfly.ground.products.objects import NO_OWNER, name_of, read_whole
+from overfly.ground.products.parts import is_same, parts_of
+from overfly.model import codec
 from overfly.model.errors import Unavailable
-from overfly.model.future import Future
+from overfly.model.future import Future, spawn
 from overfly.model.job import Delivery
-from overfly.model.ports import Disk, ObjectStore
+from overfly.model.ports import Host, ObjectStore
+from overfly.model.receipt import RECEIPTS, Receipt
+from overfly.model.timeouts import HUNG_WALL_S, ROUND_WALL_S
 
-_UPLOADED = "uploaded products"
+_DOUBTED = "doubted in the object store"
+_DELETIONS = "to delete from the object store"
+_OWNER = "owner in the object store"
+_OWNERLESS_NOTES = "uploaded products"
+_MAX_UNANSWERED = 64
+
+
+class Deletion(codec.Extensible, frozen=True):
+    key: str
+    delivery: Delivery
+    due_s: float
+
+
+def owners_in(labels: Callable[[str], Iterable[tuple[str, bytes]]]) -> list[str]:
+    """Return the owner of the objects of a disk's fleet, if it has any. `labels` lists a bucket."""
+    return [owner for owner, _ in labels(_OWNER)]
 
 
 @dataclass(eq=False)
 class Uploads:
-    _store: ObjectStore
-    _disk: Disk
-    _under_way: dict[str, Future[None]] = field(default_factory=dict)
+    _host: Host
+    store: ObjectStore
+    _is_removed: Callable[[str, Delivery], bool]
+    _on_doubt: Callable[[], None]
+    unanswered: dict[str, tuple[Delivery, float]] = field(default_factory=dict)
+    """Some products of which the store did not say anything when it was last asked, and when that was."""
+    verified_bytes: int = 0
+    """How much this site has read from the store in order to verify it."""
+    _finding: dict[tuple[str, str], Future[bool]] = field(default_factory=dict)
 
-    def is_noted(self, key: str, delivery: Delivery) -> bool:
-        return self._disk.label(_UPLOADED, key) == self._note_of(delivery)
+    def __post_init__(self) -> None:
+        self._disk = self._host.disk
+        if self._disk.label(_OWNER, self.store.owner) is None:
+            self._disk.put(_OWNER, self.store.owner, b"", b"")
+            self._disk.sync()
+
+    @property
+    def has_stored_without_owner(self) -> bool:
+        """Whether this disk shows that its fleet has stored objects of `NO_OWNER`."""
+        return next(self._disk.labels(_OWNERLESS_NOTES), None) is not None
+
+    def has_receipt(self, key: str, delivery: Delivery) -> bool:
+        return self._receipt(key, delivery) is not None
+
+    def doubted(self) -> list[str]:
+        return [key for key, _ in self._disk.labels(_DOUBTED)]
+
+    def has_just_failed(self, key: str) -> bool:
+        """Return whether a call about a product has failed a moment ago, so that another would only wait as long."""
+        _, failed_s = self.unanswered.get(key, (None, -math.inf))
+        return self._host.now() < failed_s + ROUND_WALL_S * self._host.speed
 
     async def find(self, key: str, delivery: Delivery) -> bool:
-        """Return whether the store gives back all of a product. An object may be there from a failed upload."""
-        digest = hashlib.sha256()
-        for index in parts_of(delivery):
-            if (data := await self.read(key, delivery, index)) is None:
-                return False
-            digest.update(data)
-        if digest.hexdigest() != delivery.sha256:
-            return False
-        self._disk.put(_UPLOADED, key, self._note_of(delivery), b"")
-        return True
+        """Read all of a product, and return whether the store has it.
 
-    def read(self, key: str, delivery: Delivery, index: int) -> Future[bytes | None]:
-        return self._store.get(_name_of(key, delivery, index))
+        Concurrent calls share one reading. But one that began before this call may have missed an upload.
+        """
+        if (earlier := self._finding.get(name := (key, delivery.sha256))) is not None and await earlier:
+            return True
+        if (found := self._finding.get(name)) is None:
+            found = self._finding[name] = Future()
+            spawn(self._find_for_all(key, delivery))
+        return await found
+
+    async def check(self, key: str, delivery: Delivery) -> bool:
+        """As `find`, but a product is not read if its objects have the tags on its receipt."""
+        receipt = self._receipt(key, delivery)
+        try:
+            if receipt and receipt.tags and await self._tags(receipt.owner, key, delivery) == receipt.tags:
+                return True
+        except Unavailable:
+            self._note_unanswered(key, delivery)
+            raise
+        return await self.find(key, delivery)
+
+    async def read(self, key: str, delivery: Delivery, index: int) -> bytes | None:
+        """Return one part of a product, or None if the store lacks the right bytes."""
+        if (data := await self._read_by_receipt(key, delivery, index)) is not None:
+            return data
+        return await self._read_by_receipt(key, delivery, index) if await self.find(key, delivery) else None
 
     async def put(self, key: str, delivery: Delivery, read: Callable[[int], bytes | None]) -> bool:
-        """Make sure that the store gives back each part that `read` gives. Return False if that gives none."""
-        ended = self._under_way[key] = Future()
-        try:
-            is_whole = all(
-                [await self._put_part(_name_of(key, delivery, i), read(i)) for i in parts_of(delivery)]
-            )
-        except Unavailable:
-            self._under_way.pop(key, ended).resolve(None)
-            raise
-        if is_whole:
-            self._disk.put(_UPLOADED, key, self._note_of(delivery), b"")
-        self._under_way.pop(key, ended).resolve(None)
-        return is_whole
-
-    async def _put_part(self, name: str, data: bytes | None) -> bool:
-        if data is not None and await self._store.get(name) != data:
-            await self._store.put(name, data)
-            if await self._store.get(name) != data:
-                raise Unavailable("the object store does not give back what it was given")
-        return data is not None
-
-    async def delete(self, key: str, delivery: Delivery) -> None:
-        """Delete a product. Every site does, once its own upload has ended, so that none can put it back."""
-        if key in self._under_way:
-            await self._under_way[key]
+        """Make sure that this fleet's own objects give back a product. Return False if `read` lacks a part."""
+        owner = self.store.owner
+        if await self._find_at(owner, key, delivery):
+            return True
         for index in parts_of(delivery):
-            await self._store.delete(_name_of(key, delivery, index))
-        self._disk.delete(_UPLOADED, key)
+            if (data := read(index)) is None:
+                return False
+            await self.store.put(name_of(owner, key, delivery, index), data)
+        if not (await self._find_at(owner, key, delivery) or self._is_removed(key, delivery)):
+            raise Unavailable("the object store does not give back what it was given")
+        return True
 
-    def _note_of(self, delivery: Delivery) -> bytes:
-        return hashlib.sha256(f"{self._store.url} {delivery.sha256}".encode()).digest()[:8]
+    def delete_soon(self, key: str, delivery: Delivery) -> None:
+        """Have a product deleted now, and again once no upload that was given up can still reach the store."""
+        self._forget(key)
+        for due_s in (0, self._host.now() + 2 * HUNG_WALL_S * self._host.speed):
+            row = f"{due_s:016.0f} {name_of(NO_OWNER, key, delivery, 0)}"
+            self._disk.put(_DELETIONS, row, codec.encode(Deletion(key, delivery, due_s)), b"")
+
+    def due_deletions(self, after: str) -> Iterator[tuple[str, Deletion]]:
+        """Yield each deletion that is due, with the name of its row, from the row `after` on."""
+        rows = ((row, codec.decode(label, Deletion)) for row, label in self._disk.labels(_DELETIONS, after))
+        return takewhile(lambda pair: pair[1].due_s <= self._host.now(), rows)
+
+    async def delete(self, row: str, deletion: Deletion, owners: Iterable[str]) -> None:
+        for owner in owners:
+            for index in parts_of(deletion.delivery):
+                await self.store.delete(name_of(owner, deletion.key, deletion.delivery, index))
+        self._disk.delete(_DELETIONS, row)
+
+    def _receipt(self, key: str, delivery: Delivery) -> Receipt | None:
+        if (label := self._disk.label(RECEIPTS, key)) is None:
+            return None
+        receipt = codec.decode(label, Receipt)
+        is_its_own = is_same(receipt.delivery, delivery) and receipt.delivery.era == delivery.era
+        return receipt if is_its_own and receipt.url == self.store.url else None
+
+    async def _read_by_receipt(self, key: str, delivery: Delivery, index: int) -> bytes | None:
+        if (receipt := self._receipt(key, delivery)) is None:
+            return None
+        try:
+            data = await self.store.get(name_of(receipt.owner, key, delivery, index))
+        except Unavailable:
+            self._note_unanswered(key, delivery)
+            raise
+        return data if data is not None and _digest_of(data) == receipt.digests[index] else None
+
+    async def _find_for_all(self, key: str, delivery: Delivery) -> None:
+        name, own = (key, delivery.sha256), self.store.owner
+        was_there = self.has_receipt(key, delivery)
+        try:
+            is_there = await self._find_at(own, key, delivery) or await self._find_at(NO_OWNER, key, delivery)
+        except Unavailable as error:
+            self._note_unanswered(key, delivery)
+            return self._finding.pop(name).fail(error)
+        self.unanswered.pop(key, None)
+        if was_there and not is_there and self.has_receipt(key, delivery):
+            self._disk.delete(RECEIPTS, key)
+            self._disk.put(_DOUBTED, key, b"", b"")
+            self._disk.sync()
+            self._on_doubt()
+        self._finding.pop(name).resolve(is_there)
+
+    async def _find_at(self, owner: str, key: str, delivery: Delivery) -> bool:
+        # The tags come first, so that an object which changes meanwhile differs from its receipt.
+        tags, digests = await self._tags(owner, key, delivery), list[bytes]()
+
+        def take(part: bytes) -> None:
+            digests.append(_digest_of(part))
+            self.verified_bytes += len(part)
+
+        if not await read_whole(self.store, owner, key, delivery, take):
+            return False
+        self._forget(key)
+        if not self._is_removed(key, delivery):
+            receipt = Receipt(delivery, self.store.url, owner, tuple(digests), tags)
+            self._disk.put(RECEIPTS, key, codec.encode(receipt), b"")
+        return True
+
+    async def _tags(self, owner: str, key: str, delivery: Delivery) -> tuple[str, ...]:
+        """Return the tag of each part, or nothing if any has none."""
+        tags = []
+        for index in parts_of(delivery):
+            if (tag := await self.store.tag(name_of(owner, key, delivery, index))) is None:
+                return ()
+            tags.append(tag)
+        return tuple(tags)
+
+    def _note_unanswered(self, key: str, delivery: Delivery) -> None:
+        self.unanswered[key] = delivery, self._host.now()
+        if len(self.unanswered) > _MAX_UNANSWERED:
+            del self.unanswered[next(iter(self.unanswered))]
+
+    def _forget(self, key: str) -> None:
+        self.unanswered.pop(key, None)
+        for bucket in (RECEIPTS, _DOUBTED):
+            self._disk.delete(bucket, key)
 
 
-def _name_of(key: str, delivery: Delivery, index: int) -> str:
-    # Two jobs may have the same bytes, and each is deleted by itself. A key may have any characters.
-    job = hashlib.sha256(f"{delivery.era}/{key}".encode()).hexdigest()[:32]
-    return f"{job}-{delivery.sha256}.{index}"
+def _digest_of(part: bytes) -> bytes:
+    return hashlib.sha256(part).digest()

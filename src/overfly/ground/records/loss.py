@@ -6,7 +6,8 @@ disk knows of. The disks of that era may be ahead of the records, and then add w
 - **An archived job is as the archive says,** even if the records are from before it was archived.
 - **A segment of the archive that no disk has is given up,** and counts as empty from then on.
 - **Every other job is carried over** as in `carrying_over.py`, and so is one of which only the product is left.
-- **What has expired stays so,** as far as any of those disks knows. The policy is dropped, as it may be an old one.
+- **What has expired stays so,** as far as any of those disks knows.
+- **No permission stays that may have been taken away:** see `families.py`.
 - **No disk is outvoted.** If one has jobs that this era leaves out, only an operator can tell which side is the
   fleet's own, and chooses by moving the other side's folders away.
 """
@@ -19,13 +20,12 @@ from msgspec.structs import replace
 
 from overfly.ground.records.archive import GIVEN_UP, UNVOUCHED, Segment, Summary, era_in, summaries_in
 from overfly.ground.records.carrying_over import carried_over, entries_of, found_again, is_own, jobs_in
+from overfly.ground.records.families import after_loss
 from overfly.ground.records.reaper import horizon_in
 from overfly.ground.records.schema import (
-    EXPIRY,
     HEAD,
     HISTORY,
     JOB,
-    LEADER,
     LIVE,
     SEGMENT,
     TOMBSTONE,
@@ -43,6 +43,7 @@ from overfly.model.identity import FIRST_ERA, Era, JobId, next_era
 from overfly.model.job import Delivery
 from overfly.model.ports import PRODUCTS
 from overfly.model.principal import FIRST_OPERATOR
+from overfly.model.receipt import RECEIPTS, receipted
 from overfly.model.trail import Act, appending
 
 
@@ -52,12 +53,14 @@ class Remains(Extensible, frozen=True):
     era: Era
     segments: dict[int, Summary]
     products: dict[str, Delivery]
+    """Those on the disk, and those that it has left to the object store."""
     horizon: Horizon = Horizon()
 
 
 def remains_in(labels: Callable[[str], Iterable[tuple[str, bytes]]]) -> Remains:
     """Read the remains from a disk. `labels` lists one of its buckets, as `Disk.labels` does."""
-    products = {key: codec.decode(label, Delivery) for key, label in labels(PRODUCTS)}
+    products = receipted(labels(RECEIPTS))
+    products |= {key: codec.decode(label, Delivery) for key, label in labels(PRODUCTS)}
     eras = [FIRST_ERA, *(product.era for product in products.values())]
     with suppress(Unavailable):  # One damaged row must not keep the fleet down.
         eras.append(era_in(labels))
@@ -86,9 +89,8 @@ def records_after_loss(
     archived, count = {key for keys in held.values() for key in keys}, max([before.count, *held])
     era = next_era([before.era, *(site.era for site in sites.values())], unix_s)
 
-    # Without its `LEADER` entry, a leader that was paused through all this can write nothing.
-    gone = {LEADER, EXPIRY, *(kind + key for key in archived for kind in (JOB, LIVE, HISTORY, UNLOGGED))}
-    records = {name: value for name, value in old.items() if name not in gone}
+    gone = {kind + key for key in archived for kind in (JOB, LIVE, HISTORY, UNLOGGED)}
+    records = {name: value for name, value in after_loss(old).records.items() if name not in gone}
     records[HEAD] = codec.encode(replace(before, count=count, era=era, horizon=chosen.horizon))
     records |= {digest_key(n): chosen.digests[n] if n in held else GIVEN_UP for n in range(1, count + 1)}
     for history in list(jobs_in(records, fleet)):

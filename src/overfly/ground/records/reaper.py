@@ -49,7 +49,7 @@ def _place_in(labels: Callable[[str], Iterable[tuple[str, bytes]]]) -> _Place:
 class Reaper:
     _host: SiteHost
     _archive: Archive
-    _discard_product: Callable[[str, Delivery], Awaitable[None]]
+    _discard_product: Callable[[str, Delivery], None]
     _head: Head = field(default_factory=Head)
     _tombstones: dict[str, JobRecord] = field(default_factory=dict)
     """Those that have been read from the records, until the archive has them."""
@@ -98,7 +98,7 @@ class Reaper:
             if await self._host.records.get(UNLOGGED + record.key):
                 raise Unavailable("two sites must still have a product when its delivery is logged")
             self._tombstones[record.key] = record
-            await self._discard(record)
+            self._discard(record)
             await next_turn(self._host)
         self._revision = revision
 
@@ -112,14 +112,14 @@ class Reaper:
 
     async def _discard_deleted(self, number: int) -> bool:
         for key in self._archive.summary(number).deleted:
-            await self._discard(self._archive.record(key))
+            self._discard(self._archive.record(key))
             self._tombstones.pop(key, None)
         return True
 
     async def _discard_expired(self, number: int) -> bool:
         records = [job.record for job in (await self._archive.segment(number)).jobs]
         for record in filter(self._head.horizon.covers_product, records):
-            await self._discard(record)
+            self._discard(record)
         return all(map(self._head.horizon.covers_product, records))
 
     async def _thin(self, number: int) -> bool:
@@ -128,9 +128,9 @@ class Reaper:
             self._archive.thin(segment)
         return has_expired
 
-    async def _discard(self, record: JobRecord | None) -> None:
+    def _discard(self, record: JobRecord | None) -> None:
         if record is not None and record.delivery is not None:
-            await self._discard_product(record.key, record.delivery)
+            self._discard_product(record.key, record.delivery)
 
     def _move_to(self, place: _Place) -> None:
         if place != self._place:

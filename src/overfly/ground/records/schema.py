@@ -18,11 +18,12 @@
     digest/N     what segment N must be: see `archive.py`.
     taken-in/SITE the latest era in which that site's products were given records: see `strays.py`.
     fleet/BASIS/N version N of the fleet: see `sequencer/versions.py`.
+    ownerless-objects nothing. It says that the objects without an owner are this fleet's: see `products/objects.py`.
     pause        why admission is paused, while it is.
     backed-up    the mission time that the latest backup shows.
     trail/...    the audit trail: see `model/trail.py`.
 
-The leader changes them only through `writer.py`.
+The leader changes them only through `writer.py`. Each key must have its family in `families.py`.
 """
 
 import math
@@ -65,6 +66,7 @@ BACKED_UP = "backed-up"
 HEAD = "job.archive"
 TOMBSTONE = "job.deleted/"
 EXPIRY = "expiry"
+OWNERLESS = "ownerless-objects"
 SEGMENT = "segment/"
 DIGEST = "digest/"
 JOBS_AND_HEAD = "job"

@@ -29,6 +29,7 @@ from overfly.model.identity import FIRST_ERA, Era, JobId
 from overfly.model.job import Delivery
 from overfly.model.messages import Report
 from overfly.model.ports import DAMAGE, PRODUCTS, Disk, ShardHost, SiteHost
+from overfly.model.receipt import RECEIPTS, receipted
 
 PRODUCTS_PER_READ = 100
 _TAKEN_IN = "products taken in"
@@ -58,7 +59,7 @@ def seal_of(site: SiteHost | ShardHost, key: str) -> bytes:
 
 
 async def take_in_products(host: SiteHost, archive: Archive) -> None:
-    """Give a record to each product on this site's disk that has none, once in each era but the first.
+    """Give a record to each product of this site's that has none, once in each era but the first.
 
     Such a product was in a segment that has been given up, or on a disk that has come back since. Only an earlier
     era's counts, since one of this era or a later one that has no record is another fleet's.
@@ -66,15 +67,22 @@ async def take_in_products(host: SiteHost, archive: Archive) -> None:
     era, done = archive.era, host.disk.label(_TAKEN_IN, _TAKEN_IN)
     if era == (codec.decode(done, Era) if done else FIRST_ERA):
         return
-    after = ""
-    while labels := dict(islice(host.disk.labels(PRODUCTS, after), PRODUCTS_PER_READ)):
-        products = {key: codec.decode(label, Delivery) for key, label in labels.items()}
-        await _write_again(
-            host, archive, {JobId(key, its.era): its for key, its in products.items() if its.era < era}
-        )
-        after = max(labels)
+    for bucket in (PRODUCTS, RECEIPTS):
+        after = ""
+        while products := _products_after(host.disk, bucket, after):
+            await _write_again(
+                host, archive, {JobId(key, its.era): its for key, its in products.items() if its.era < era}
+            )
+            after = max(products)
     await host.records.commit({}, {TAKEN_IN + host.name: codec.encode(era)})
     host.disk.put(_TAKEN_IN, _TAKEN_IN, codec.encode(era), b"")
+
+
+def _products_after(disk: Disk, bucket: str, after: str) -> dict[str, Delivery]:
+    rows = islice(disk.labels(bucket, after), PRODUCTS_PER_READ)
+    if bucket == RECEIPTS:
+        return receipted(rows)
+    return {key: codec.decode(label, Delivery) for key, label in rows}
 
 
 def expect_products_back(disk: Disk) -> None:

@@ -212,6 +212,7 @@ def _deploy(bundle: HostBundle, folders: Folders, names: Sequence[str]) -> Deplo
     if not names and bundle.host.name in bundle.cluster.planners:
         name = planning_name(bundle.host.name)
         deployment = replace(deployment, planner_workers=usable_cores(), planning_name=name)
+    deployment = replace(deployment, restored_s=bundle.owner.restored_s)
     return replace(deployment, is_in_cluster=several, owner=bundle.owner, fleet_id=bundle.id, has_desks=True)
 
 

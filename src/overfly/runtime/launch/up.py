@@ -15,6 +15,7 @@ import secrets
 import shutil
 import statistics
 import sys
+import time
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -74,6 +75,7 @@ class _State(codec.Extensible, frozen=True):
     world: WorldDescription
     founding_token: str | None = None
     fleet_id: str = ""
+    restored_s: float | None = None
 
 
 def up(
@@ -112,7 +114,12 @@ def up(
             _clear(data, folders)
         else:
             deployment = deploy_locally(fleet, folders, held, state.layout, state.token, tls=tls)
-            deployment = replace(deployment, founding_token=state.founding_token, fleet_id=fleet_id)
+            deployment = replace(
+                deployment,
+                founding_token=state.founding_token,
+                fleet_id=fleet_id,
+                restored_s=state.restored_s,
+            )
             if replaces_token:
                 deployment = replace(deployment, token=new_token(), founding_token=deployment.secret.decode())
             start_s = _resume_s(data, folders, fleet)
@@ -152,7 +159,9 @@ def prepare_restored(fleet_path: Path, data: Path, from_s: float, fleet_id: str)
     fleet = load_fleet(fleet_path)
     copy_fleet(fleet_path, data)
     with ExitStack() as held:
-        state = _State(lay_out_locally(fleet, held), new_token(), describe_world(fleet), fleet_id=fleet_id)
+        state = _State(
+            lay_out_locally(fleet, held), new_token(), describe_world(fleet), None, fleet_id, time.time()
+        )
     write_with_spare(data / _RESUME, repr(from_s).encode())
     write_with_spare(data / STATE, msgspec.json.encode(state))
     mark_format(data)
@@ -229,7 +238,14 @@ def publish_endpoints(deployment: Deployment, folder: Path, held: ExitStack) -> 
 def _save_state(
     data: Path, deployment: Deployment, world: WorldDescription, old: _State | None = None
 ) -> None:
-    state = _State(deployment.layout, deployment.token, world, deployment.founding_token, deployment.fleet_id)
+    state = _State(
+        deployment.layout,
+        deployment.token,
+        world,
+        deployment.founding_token,
+        deployment.fleet_id,
+        deployment.restored_s,
+    )
     write_with_spare(data / STATE, msgspec.json.encode(replace(old or state, **codec.known_fields(state))))
 
 

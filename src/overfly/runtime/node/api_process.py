@@ -42,7 +42,6 @@ from overfly.runtime.node.witness_stations import WitnessStations
 from overfly.runtime.radio.link_faults import LinkFaults
 from overfly.security.identity import Identity
 from overfly.security.rejections import Rejections
-from overfly.security.tokens import KEY as TOKENS
 from overfly.security.tokens import Tokens
 
 
@@ -131,7 +130,6 @@ def _after_loss(deployment: Deployment, name: str, folder: Path) -> AfterLoss:
             records = records_after_loss(old, name, remains, deployment.fleet, now(), time.time())
         except Refused as dispute:
             raise Disputed(str(dispute)) from None
-        records.pop(TOKENS, None)  # Any of them may have been revoked since.
         return Mended(records, codec.decode(records[HEAD], Head).cursor_base)
 
     return AfterLoss(

@@ -1,16 +1,17 @@
 """The port `ObjectStore`, on any server that speaks S3.
 
 - The keys come only from the file that the fleet file names, which is read for each call so that they can be renewed.
-  The library is always handed them, so it never looks in the environment or asks a metadata service.
+  The library is always handed them, so it never asks a metadata service.
+- The fleet file alone says where objects go. The library does not see the environment's settings for AWS or proxies.
 - A server's errors may repeat the keys, so only the kind of an error leaves this module.
-- Each object has its SHA-256 in its metadata. One that does not match counts as absent.
+- An object is absent only if the server says `NoSuchKey`. Any other 404 may be a proxy's, or be about the bucket.
 """
 
 import asyncio
 import configparser
-import hashlib
-from collections.abc import Awaitable, Callable
-from contextlib import suppress
+import os
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager, suppress
 from datetime import timedelta
 from functools import lru_cache
 from pathlib import Path
@@ -22,52 +23,56 @@ from obstore.store import S3Store
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.product_store import ProductStoreSettings
-from overfly.model.timeouts import CALL_WALL_S, HUNG_WALL_S
+from overfly.model.timeouts import CALL_WALL_S, FROZEN_WALL_S, HUNG_WALL_S
 
 if TYPE_CHECKING:
     from obstore.store import S3Credential
 
 T = TypeVar("T")
-_CHECKSUM = "sha256"
 
 
 class S3ObjectStore:
-    def __init__(self, settings: ProductStoreSettings) -> None:
-        self._settings, self.url = settings, settings.url
+    def __init__(self, settings: ProductStoreSettings, owner: str = "") -> None:
+        self._settings, self.url, self.owner = settings, settings.url, owner
         self._calls: set[asyncio.Task[None]] = set()
 
     def put(self, name: str, data: bytes) -> Future[None]:
         async def put(store: S3Store) -> None:
-            await store.put_async(
-                name, data, attributes={_CHECKSUM: await _sha256(data)}, use_multipart=False
-            )
+            await store.put_async(name, data, use_multipart=False)
 
-        return self._call(put)
+        return self._call(put, is_upload=True)
 
     def get(self, name: str) -> Future[bytes | None]:
         async def get(store: S3Store) -> bytes | None:
-            try:
-                found = await store.get_async(name)
-            except FileNotFoundError:
-                return None
-            checksum, data = found.attributes.get(_CHECKSUM), bytes(await found.bytes_async())
-            return data if await _sha256(data) == checksum else None
+            with _unless_absent():
+                return bytes(await (await store.get_async(name)).bytes_async())
+            return None
 
         return self._call(get)
 
+    def tag(self, name: str) -> Future[str | None]:
+        async def tag(store: S3Store) -> str | None:
+            with suppress(FileNotFoundError):
+                found = await store.head_async(name)
+                return f"{found['e_tag']} {found['size']}"
+            return None
+
+        return self._call(tag)
+
     def delete(self, name: str) -> Future[None]:
         async def delete(store: S3Store) -> None:
-            with suppress(FileNotFoundError):
+            with _unless_absent():
                 await store.delete_async(name)
 
         return self._call(delete)
 
-    def _call(self, call: Callable[[S3Store], Awaitable[T]]) -> Future[T]:
+    def _call(self, call: Callable[[S3Store], Awaitable[T]], *, is_upload: bool = False) -> Future[T]:
         result, soon = Future[T](), asyncio.get_running_loop().call_soon
 
         async def run() -> None:
             try:
-                soon(result.resolve, await call(_client(self._settings, *_keys_in(self._settings.keys_file))))
+                keys = _keys_in(self._settings.keys_file)
+                soon(result.resolve, await call(_client(self._settings, *keys, is_upload=is_upload)))
             except Unavailable as error:
                 soon(result.fail, error)
             except (BaseError, OSError, ValueError) as error:
@@ -78,25 +83,43 @@ class S3ObjectStore:
         return result
 
 
-async def _sha256(data: bytes) -> str:
-    return (await asyncio.to_thread(hashlib.sha256, data)).hexdigest()
+@contextmanager
+def _unless_absent() -> Iterator[None]:
+    try:
+        yield
+    except FileNotFoundError as error:
+        if "<Code>NoSuchKey</Code>" not in str(error):
+            raise
+
+
+@contextmanager
+def _without_settings_in_environment() -> Iterator[None]:
+    names = [name for name in os.environ if name.startswith("AWS_") or name.lower().endswith("_proxy")]
+    hidden = {name: os.environ.pop(name) for name in names}
+    try:
+        yield
+    finally:
+        os.environ.update(hidden)
 
 
 def _keys_in(file: str) -> tuple[str, str, str]:
     profiles = configparser.ConfigParser(interpolation=None)
     with suppress(OSError, ValueError, KeyError, configparser.Error):
-        profiles.read_string(Path(file).read_text("ascii"))
+        profiles.read_string(Path(file).read_text("utf-8-sig"))
         own = profiles["default"]
         keys = own["aws_access_key_id"], own["aws_secret_access_key"], own.get("aws_session_token", "")
-        if "".join(keys).isprintable():
+        if all(key.isascii() and key.isprintable() for key in keys):
             return keys
     raise Unavailable(
         f"{file} must be readable, and have `aws_access_key_id` and `aws_secret_access_key` under [default]"
     )
 
 
-@lru_cache(maxsize=1)
-def _client(settings: ProductStoreSettings, key_id: str, secret: str, token: str) -> S3Store:
+@lru_cache(maxsize=2)
+@_without_settings_in_environment()
+def _client(
+    settings: ProductStoreSettings, key_id: str, secret: str, token: str, *, is_upload: bool = False
+) -> S3Store:
     def keys() -> "S3Credential":
         return {
             "access_key_id": key_id,
@@ -105,15 +128,19 @@ def _client(settings: ProductStoreSettings, key_id: str, secret: str, token: str
             "expires_at": None,
         }
 
+    # A server is silent for as long as an upload takes.
+    silence_wall_s = HUNG_WALL_S if is_upload else FROZEN_WALL_S
     return S3Store(
         settings.bucket,
         prefix=settings.prefix or None,
         endpoint=settings.endpoint,
         region=settings.region,
         virtual_hosted_style_request=False,
+        disable_bulk_delete=True,
         client_options={
             "allow_http": True,
             "connect_timeout": timedelta(seconds=CALL_WALL_S),
+            "read_timeout": timedelta(seconds=silence_wall_s),
             "timeout": timedelta(seconds=HUNG_WALL_S),
         },
         retry_config={"max_retries": 2, "retry_timeout": timedelta(seconds=CALL_WALL_S)},

@@ -16,6 +16,7 @@ import psutil
 
 from overfly.contacts.notices import COMMITTED, NoticeFile
 from overfly.contacts.plan import ContactPlan
+from overfly.ground.products.objects import owner_of
 from overfly.imaging.computer import OnBoardComputer
 from overfly.model.bundles import Bundle
 from overfly.model.contact import Contact
@@ -274,7 +275,7 @@ class SiteProcessHost(StationProcessHost):
         if (store := deployment.fleet.settings.product_store) is not None:
             from overfly.runtime.node.object_store import S3ObjectStore  # its threads do not survive a fork
 
-            self.objects = S3ObjectStore(store)
+            self.objects = S3ObjectStore(store, owner_of(deployment.fleet_id, deployment.restored_s))
 
 
 def crash_on_loop_errors(crash: Callable[[BaseException], NoReturn]) -> None:

@@ -1,0 +1,185 @@
+"""An object store that is shared, that loses or changes objects, or that refuses some calls."""
+
+from pathlib import Path
+
+import pytest
+
+from overfly.model.errors import Unavailable
+from overfly.model.future import Future
+from overfly.model.ports import PRODUCTS
+from overfly.model.timeouts import HUNG_WALL_S
+from overfly.simulation.object_store import SimulatedObjectStore
+from tests.simulation.stage import Stage, chain
+from tests.simulation.test_accepted_loss import lose_the_records
+from tests.simulation.test_archive import until_archived
+from tests.simulation.test_removals import core, holders, remove
+from tests.swarm.removing import OBJECT_STORE, with_settings
+
+A_SWEEP_S = 3 * 3600
+
+
+def staged(folder: Path, *keys: str) -> Stage:
+    with with_settings(OBJECT_STORE):
+        return Stage(folder, *map(chain, keys or "a"))
+
+
+def until_moved(stage: Stage) -> bytes:
+    until_archived(stage)
+    stage.run(300)
+    assert holders(stage) == []
+    return stage.ask(stage.leader(), "product", "a").body
+
+
+def answers(stage: Stage) -> set[bytes | int]:
+    asked = [stage.ask(site, "product", "a") for site in stage.world.fleet.sites]
+    return {answer.body or answer.code for answer in asked}
+
+
+def refuse(monkeypatch: pytest.MonkeyPatch, call: str, sha256: str) -> None:
+    plain = getattr(SimulatedObjectStore, call)
+    (refusal := Future[None]()).fail(Unavailable("refused"))
+    monkeypatch.setattr(
+        SimulatedObjectStore,
+        call,
+        lambda it, name, *more: refusal if sha256 in name else plain(it, name, *more),
+    )
+
+
+def test_a_deletion_spares_another_fleets_product_of_the_same_key_and_bytes(tmp_path: Path) -> None:
+    one, other = staged(tmp_path / "one"), staged(tmp_path / "other")
+    other.world.bucket, other.world.store_owner = one.world.bucket, "other"
+    for site in other.world.fleet.sites:
+        objects = other.world.machines[site].objects
+        objects._bucket, objects.owner = one.world.bucket, "other"
+    assert (product := until_moved(one)) == until_moved(other)
+    remove(other, "deleted")
+    other.run(A_SWEEP_S)
+    assert answers(one) == {product} and len(one.world.bucket.objects) == 1
+
+
+@pytest.mark.parametrize("has_stored_it", [True, False])
+def test_an_object_without_an_owner_is_read_by_any_fleet_and_deleted_only_by_its_own(
+    tmp_path: Path, has_stored_it: bool
+) -> None:
+    product = until_moved(stage := staged(tmp_path))
+    bucket, site = stage.world.bucket, stage.world.fleet.sites[-1]
+    bucket.objects = {name.partition("/")[2]: data for name, data in bucket.objects.items()}
+    if has_stored_it:
+        stage.world.machines[site].disk.put("uploaded products", "a", bytes(8), b"")
+        stage.world.machines[site].disk.sync()
+    for fault in ("reboot", "dropout"):
+        stage.strike(fault, site, for_s=100)
+        stage.run(A_SWEEP_S)
+    assert answers(stage) == {product} and stage.all("failure", kind="product_lost") == []
+    remove(stage, "deleted")
+    stage.run(600)
+    assert len(bucket.objects) == (not has_stored_it)
+
+
+@pytest.mark.parametrize("harm", ["lost", "replaced", "rotten"])
+def test_a_loss_is_reported_though_nobody_asks_and_ends_when_the_object_is_back(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, harm: str
+) -> None:
+    if harm == "rotten":
+        (same := Future[str]()).resolve("the same")
+        monkeypatch.setattr(SimulatedObjectStore, "tag", lambda *_: same, raising=False)
+    product = until_moved(stage := staged(tmp_path))
+    bucket, good = stage.world.bucket, stage.world.bucket.objects
+    bucket.objects = {} if harm == "lost" else dict.fromkeys(good, b"other")
+    stage.run(A_SWEEP_S)
+    assert stage.all("failure", kind="product_lost", jobs=["a"])
+    bucket.objects = good
+    stage.run(A_SWEEP_S)
+    assert answers(stage) == {product} and not any(core(stage, n).scrubber.missing for n in range(5))
+
+
+@pytest.mark.parametrize("is_in_parts", [False, True])
+def test_a_wrong_object_is_never_served(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_in_parts: bool
+) -> None:
+    if is_in_parts:
+        monkeypatch.setattr("overfly.model.fleet.LARGE_REAL_MB", 0)
+    until_moved(stage := staged(tmp_path))
+    objects = stage.world.bucket.objects
+    assert (len(objects) > 1) == is_in_parts
+    objects[max(objects)] = objects[max(objects)][::-1]
+    assert answers(stage) == {503}
+    stage.run(900)
+    assert stage.all("failure", kind="product_lost", jobs=["a"])
+
+
+def test_a_damaged_copy_gives_way_to_the_one_in_the_store(tmp_path: Path) -> None:
+    stage = staged(tmp_path)
+    stage.world.bucket.is_down = True
+    until_archived(stage)
+    machine = stage.world.machines[core(stage).membership.usual_sites("a")[0]]
+    stage.strike("pause", machine.name, for_s=600)
+    machine.disk.put(PRODUCTS, "a", machine.disk.label(PRODUCTS, "a"), b"damaged")
+    stage.world.bucket.is_down = False
+    stage.run(A_SWEEP_S)
+    assert holders(stage) == [] and machine.core.scrubber.has_share
+
+
+def test_an_outage_is_reported_while_there_is_nothing_to_upload(tmp_path: Path) -> None:
+    until_moved(stage := staged(tmp_path))
+    stage.world.bucket.is_down = True
+    stage.run(A_SWEEP_S)
+    assert core(stage).uploader.trouble and stage.all("failure", kind="product_lost") == []
+    stage.world.bucket.is_down = False
+    stage.run(300)
+    assert not any(core(stage, number).uploader.trouble for number in range(5))
+
+
+def test_an_object_that_cannot_be_put_or_deleted_is_reported_and_holds_up_no_other(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("overfly.ground.products.uploader._AT_ONCE", 1)
+    with with_settings(f"product_copies = 5\n{OBJECT_STORE}"):
+        stage = Stage(tmp_path, chain("a"), chain("b", lon=-130))
+    (bucket := stage.world.bucket).is_down = True
+    while len(stage.all("delivered")) < 2:
+        stage.until("delivered")
+    stage.run(A_SWEEP_S)
+    stuck = stage.record("a").delivery.sha256
+    with pytest.MonkeyPatch.context() as patch:
+        refuse(patch, "put", stuck)
+        bucket.is_down = False
+        stage.run(600)
+        assert holders(stage, "a") and not holders(stage, "b") and core(stage).uploader.trouble
+    stage.run(600)
+    with pytest.MonkeyPatch.context() as patch:
+        refuse(patch, "delete", stuck)
+        for key in "ab":
+            remove(stage, "deleted", key)
+        stage.run(600)
+        assert [stuck in name for name in bucket.objects] == [True] and core(stage).uploader.trouble
+    stage.run(600)
+    assert bucket.objects == {} and not core(stage).uploader.trouble
+
+
+def test_an_upload_that_reaches_the_store_after_the_deletion_is_deleted_too(tmp_path: Path) -> None:
+    until_moved(stage := staged(tmp_path))
+    bucket, late = stage.world.bucket, dict(stage.world.bucket.objects)
+    remove(stage, "deleted")
+    stage.until("archived")
+    stage.run(300)
+    assert bucket.objects == {}
+    bucket.objects |= late
+    stage.run(3 * HUNG_WALL_S * stage.world.timeline.speed)
+    assert bucket.objects == {}
+
+
+def test_a_product_in_the_store_is_found_again_after_an_accepted_loss(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def archive_nothing(*_: object) -> None: ...
+
+    monkeypatch.setattr("overfly.ground.records.archiver.Archiver._move_old_jobs", archive_nothing)
+    stage = staged(tmp_path)
+    stage.until("uploaded")
+    stage.run(300)
+    (product,) = stage.world.bucket.objects.values()
+    assert holders(stage) == []
+    lose_the_records(stage)
+    stage.run(1800)
+    assert answers(stage) == {product}

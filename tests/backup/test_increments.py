@@ -61,3 +61,11 @@ def test_no_increment_follows_a_backup_of_another_era(series: Path) -> None:
     (api := NextDay()).era = 7
     with pytest.raises(InputError, match="take a whole backup"):
         take_backup(api, series / "3", after=series / "2")
+
+
+@pytest.mark.parametrize("gone", ["0", "0/products"])
+def test_no_increment_is_made_that_could_not_be_restored(series: Path, gone: str) -> None:
+    shutil.rmtree(series / gone)
+    with pytest.raises(DamagedBackup):
+        take_backup(NextDay("archived"), series / "3", after=series / "2")
+    assert not (series / "3").exists()

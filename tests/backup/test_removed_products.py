@@ -117,3 +117,18 @@ def test_reclaim_gives_no_product_that_a_sites_folder_shows_removed(tmp_path: Pa
         reclaim_product(
             "a", [station, site(tmp_path / "after", also=tombstone(record))], tmp_path / "gone.tif"
         )
+
+
+def test_an_earlier_eras_horizon_expires_its_own_products_and_no_later_one(tmp_path: Path) -> None:
+    log(tmp_path / "first", {"event": "expired", "products_s": 100, "jobs_s": 100, "era": 0})
+    old, new = replace(delivered("old"), ended_s=50), delivered("new", era=1)
+    site(tmp_path / "first/site", recent=[old], products=[old])
+    site(tmp_path / "second/site", recent=[new], products=[new])
+    backup = take_backup(Api(), tmp_path / "backup")
+    left = find_leftovers(disks=[tmp_path / "first", tmp_path / "second"])
+    assert fates(backup, tmp_path / "data", left, "recent", "old", "new") == ["expired", "expired", None]
+
+
+def test_a_job_of_which_only_the_tombstone_is_left_keeps_its_key(tmp_path: Path) -> None:
+    left = find_leftovers(disks=[site(tmp_path / "lost/site", also=tombstone(delivered("later")))])
+    assert fates(take_backup(Api(), tmp_path / "backup"), tmp_path / "data", left, "later") == ["deleted"]

@@ -11,11 +11,11 @@ from overfly.api.access import OPERATORS_ONLY, holder_of
 from overfly.api.replies import as_http_errors, as_json, json_body, respond
 from overfly.ground.estimation.outages import read_outages
 from overfly.ground.network.calls import UNSURE
+from overfly.ground.records.families import prefixes_in
 from overfly.ground.records.schema import (
     HEAD,
     JOBS_AND_HEAD,
     PAUSE,
-    VERSION,
     decode_record,
     head_of,
     pause_of,
@@ -23,7 +23,7 @@ from overfly.ground.records.schema import (
     unpack,
 )
 from overfly.ground.site import SiteCore
-from overfly.model.backup import DESK, BackupTaken, SavedJob, Snapshot, TokenHash
+from overfly.model.backup import BackupTaken, SavedJob, Snapshot, TokenHash
 from overfly.model.errors import Unavailable
 from overfly.model.future import spawn
 from overfly.model.job import Answer
@@ -75,8 +75,11 @@ async def _snapshot(site: SiteCore, tokens: tuple[TokenHash, ...], fleet_id: str
     """
     outages = tuple(await read_outages(site.host.records))
     pause = pause_of(await site.host.records.get(PAUSE))
-    desk = {entry.key: entry.value for entry in await site.host.records.changed(DESK, 0)}
-    versions = {entry.key: entry.value async for entry in read_all(site.host.records, VERSION)}
+    # One read of each prefix, since an order and its area are written together.
+    desk = {it.key: it.value for p in prefixes_in("desk") for it in await site.host.records.changed(p, 0)}
+    versions = {
+        it.key: it.value for p in prefixes_in("versions") async for it in read_all(site.host.records, p)
+    }
     entries = await site.host.records.changed(JOBS_AND_HEAD, 0)
     head = head_of(next((entry for entry in entries if entry.key == HEAD), None))
     jobs = tuple(

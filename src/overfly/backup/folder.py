@@ -29,6 +29,8 @@ from typing import Self
 import msgspec
 from msgspec import Struct
 
+from overfly.ground.estimation.outages import key_of
+from overfly.ground.records.schema import PAUSE
 from overfly.model import codec
 from overfly.model.backup import SavedJob, TokenHash
 from overfly.model.codec import Extensible
@@ -38,7 +40,7 @@ from overfly.model.identity import FIRST_ERA, Era
 from overfly.model.job import Delivery, JobRecord
 from overfly.model.outage import PlannedOutage
 from overfly.model.pause import Pause
-from overfly.model.trail import AnyEntry
+from overfly.model.trail import AnyEntry, records_of
 from overfly.runtime.durable import sync_folder, write_durably
 
 FORMAT = 2
@@ -161,18 +163,32 @@ class Backup(Struct, frozen=True):
 
         Raises `DamagedBackup`, which names the files, if any is damaged or missing.
         """
-        series = [cls.unverified(folder)]
-        while (after := series[-1].manifest.after) is not None:
-            path = (series[-1].folder / after.folder).resolve()
-            if not (path / MANIFEST).is_file() or sha256_of(path / MANIFEST) != after.sha256:
-                raise DamagedBackup(series[-1].folder, [f"the backup that it adds to is no longer in {path}"])
-            series.append(cls.unverified(path))
+        series = cls._series(folder)
         for one in series:
             one.verify_own_files()
         backup = cls(folder, series[0].manifest, tuple(series[1:]))
         if faults := list(backup._missing_products()):
             raise DamagedBackup(folder, faults)
         return backup
+
+    @classmethod
+    def complete(cls, folder: Path) -> Self:
+        """Open the backup in `folder`, if it and all that it rests on have their files. Only the manifests are read."""
+        series = cls._series(folder)
+        for one in series:
+            if missing := [name for name in one.manifest.files if not (one.folder / name).is_file()]:
+                raise DamagedBackup(one.folder, [f"{name} is missing" for name in missing])
+        return series[0]
+
+    @classmethod
+    def _series(cls, folder: Path) -> list[Self]:
+        series = [cls.unverified(folder)]
+        while (after := series[-1].manifest.after) is not None:
+            path = (series[-1].folder / after.folder).resolve()
+            if not (path / MANIFEST).is_file() or sha256_of(path / MANIFEST) != after.sha256:
+                raise DamagedBackup(series[-1].folder, [f"the backup that it adds to is no longer in {path}"])
+            series.append(cls.unverified(path))
+        return series
 
     def verify_own_files(self) -> None:
         if faults := [fault for name in self.manifest.files if (fault := self._fault_in(name))]:
@@ -205,6 +221,12 @@ class Backup(Struct, frozen=True):
     def versions(self) -> dict[str, bytes]:
         """Return the entries of the fleet's versions after the first."""
         return self._entries(VERSIONS)
+
+    def entries(self) -> dict[str, bytes]:
+        """Return what the backup has of the records, apart from jobs and tokens, as they had it."""
+        outages = {key_of(outage): codec.encode(outage) for outage in self.outages()}
+        pause = {} if self.manifest.pause is None else {PAUSE: codec.encode(self.manifest.pause)}
+        return outages | pause | records_of(self.trail()) | self.desk() | self.versions()
 
     def _entries(self, name: str) -> dict[str, bytes]:
         return codec.decode_json(self._read(name), dict[str, bytes]) if name in self.manifest.files else {}

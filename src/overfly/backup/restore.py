@@ -10,6 +10,7 @@ for the rest it assumes the worst:
   replaced. So no client can resubmit a job that the backup lacks until the operator has told it what happened and given
   it a token.
 - **The policy of expiry may have been changed.** Nothing more expires until the operator sets one again.
+- **Any other permission may have been taken away,** unless most sites' records survive: see `records/families.py`.
 - **Any node may hold commands or data of jobs that the backup does not know.** Every node starts on an empty disk,
   with new keys.
 - **Any cursor may have been handed out.** A cursor is a client's position in the stream of job changes. New cursors
@@ -34,14 +35,13 @@ from msgspec.structs import replace
 from overfly.backup.folder import Backup, new_private_folder
 from overfly.backup.lost_folders import Leftovers
 from overfly.backup.since import Since
-from overfly.ground.estimation.outages import key_of
 from overfly.ground.network.membership import product_sites_in_order
 from overfly.ground.products.parts import put_product
 from overfly.ground.records.archive import ArchivedJob, Segment, append_segment, note_era
 from overfly.ground.records.archiver import SEGMENT_JOBS
 from overfly.ground.records.carrying_over import bare_history
-from overfly.ground.records.schema import BACKED_UP, HEAD, PAUSE, Head, digest_key, encode, pack
-from overfly.model import codec
+from overfly.ground.records.families import after_restore
+from overfly.ground.records.schema import BACKED_UP, HEAD, Head, digest_key, encode, pack
 from overfly.model.backup import SavedJob, TokenHash
 from overfly.model.endpoints import ENDPOINTS
 from overfly.model.errors import InputError, OverflyError
@@ -81,6 +81,14 @@ class Restored(Struct, frozen=True):
     tokens_dropped: tuple[str, ...]
     hosts: tuple[str, ...] = ()
     """In a cluster, the hosts to which a restored folder must be copied."""
+    is_current: bool = False
+    """Whether the records of most control sites were read, so that no order or setting since the backup is lost."""
+    paused: tuple[str, ...] = ()
+    """The standing orders that were paused, because they may have been cancelled since."""
+    has_dropped_destinations: bool = False
+    """Whether the origins to which webhooks may post were left out, because some may have been forbidden since."""
+    store_folders: tuple[str, ...] = ()
+    """The folders in the object store that the surviving disks name as the lost fleet's."""
 
 
 def restore_fleet(
@@ -189,6 +197,7 @@ def _fill(
     for jobs in _in_segments(later):
         sites.archive(jobs)
     first_cursor += len(later)
+    sites.tombstones += [record for key, record in since.tombstones.items() if key not in sites.keys]
     tombstones = [SavedJob(first_cursor + i, bare_history(it)) for i, it in enumerate(sites.tombstones)]
     for jobs in _in_segments(tombstones):
         sites.archive(jobs)
@@ -196,15 +205,12 @@ def _fill(
     head = Head(
         sites.segments, first_cursor + len(tombstones), next_era(since.eras, time.time()), since.horizon
     )
-    outages = {key_of(outage): codec.encode(outage) for outage in backup.outages()}
-    records = {HEAD: encode(head), **outages, **initial_records(kept), **records_of(backup.trail())}
-    records |= sites.digests | backup.desk() | backup.versions()
+    sources, is_current = [copy.records for copy in since.later.copies], since.later.is_current
+    carried = after_restore(sources, is_current=is_current, is_set_back=since.later.is_set_back)
+    records = carried.records | {HEAD: encode(head), **initial_records(kept), **sites.digests}
+    records |= records_of(since.later.trail())
     records[BACKED_UP] = encode(backup.manifest.mission_s)
-    if backup.manifest.pause is not None:
-        records[PAUSE] = encode(backup.manifest.pause)
-    records = appending(
-        _restoring(backup, now_s, kept, len(since.under_way) + len(since.admitted_later)), records
-    )
+    records = appending(_restoring(backup, now_s, kept, since), records)
     sites.close(head.era)
     for folder in folders.values():
         write_first_copy(folder / RECORDS_FOLDER, records)
@@ -218,15 +224,20 @@ def _fill(
         tuple(map(str, since.damaged)),
         tuple(token.holder.name for token in kept),
         tuple(token.holder.name for token in dropped),
+        is_current=since.later.is_current,
+        paused=tuple(carried.paused),
+        has_dropped_destinations=bool(carried.withheld),
+        store_folders=tuple(since.store_folders),
     )
 
 
-def _restoring(backup: Backup, now_s: float, kept: list[TokenHash], failed: int) -> Act:
+def _restoring(backup: Backup, now_s: float, kept: list[TokenHash], since: Since) -> Act:
     """Return what the audit trail is to say of a restore. It takes no token, so the trail cannot say who ran it."""
     manifest, names = backup.manifest, ", ".join(token.holder.name for token in kept)
+    lost = "" if since.later.is_current else "later entries may be lost; "
     detail = (
-        f"from the backup of {manifest.taken:%Y-%m-%d %H:%M:%S} UTC, at {manifest.mission_s:.0f} s; later entries are "
-        f"lost; jobs given up: {failed}; tokens kept: {names or 'none'}"
+        f"from the backup of {manifest.taken:%Y-%m-%d %H:%M:%S} UTC, at {manifest.mission_s:.0f} s; {lost}"
+        f"jobs given up: {len(since.under_way) + len(since.admitted_later)}; tokens kept: {names or 'none'}"
     )
     return Act(now_s, "(overfly restore)", "restored", detail=detail)
 
@@ -251,6 +262,7 @@ class _Sites:
     def __init__(self, fleet: Fleet, disks: Mapping[str, SqliteDisk], since: Since) -> None:
         self._fleet, self._disks, self._since = fleet, disks, since
         self.segments = self.products = self.last_cursor = 0
+        self.keys: set[str] = set()
         self.digests: dict[str, bytes] = {}
         self.tombstones: list[JobRecord] = []
         """Those of the jobs that have been archived. They are archived last."""
@@ -259,6 +271,7 @@ class _Sites:
         if not jobs:
             return
         for record in (job.history.record for job in jobs if not job.history.record.removed):
+            self.keys.add(record.key)
             self._put_product(record)
             self.tombstones += filter(None, [self._since.tombstone_of(record)])
         filed = tuple(

@@ -1,10 +1,12 @@
 """What became of the jobs after a backup, as far as the lost fleet's disks and logs show it.
 
 A product stays removed if the backup, or any of those disks or logs, shows that it was deleted or has expired.
+A horizon covers no job of a later era, whose clock may have passed the same mission times again.
 """
 
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
+from functools import reduce
 from itertools import chain
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -14,16 +16,18 @@ from msgspec.structs import replace
 from overfly.backup.folder import PRODUCTS, Backup, product_name
 from overfly.backup.kinship import Kinship, signs_of_job
 from overfly.backup.later_events import read_logs
+from overfly.backup.later_records import later_records
 from overfly.backup.lost_folders import Leftovers
 from overfly.backup.mention import Mention, news_in
+from overfly.backup.stored import save_stored
 from overfly.backup.survivors import Survivors
 from overfly.ground.records.carrying_over import bare_record, carried_over, is_own
 from overfly.ground.records.schema import pack
 from overfly.model.errors import InputError
-from overfly.model.expiry import DELETED, Horizon
+from overfly.model.expiry import DELETED, EXPIRED, Horizon
 from overfly.model.fleet import Fleet
 from overfly.model.history import JobHistory
-from overfly.model.identity import Era, JobId
+from overfly.model.identity import FIRST_ERA, Era, JobId
 from overfly.model.job import Delivery, JobRecord
 
 
@@ -33,8 +37,10 @@ class Since:
         self._backup, self._data, self._restores_endings = backup, data, left.restores_endings
         self._saved = {record.key: record for record in backup.records()}
         self._deleted = {record.job_id: record.removed for record in self._saved.values() if record.removed}
-        self.horizon = backup.manifest.horizon
-        self._has_store = fleet.settings.product_store is not None
+        self._horizons = {backup.manifest.era: backup.manifest.horizon}
+        self.tombstones = {record.key: record for record in self._saved.values() if record.removed}
+        """The tombstones that have been read. One may be all that is left of its job."""
+        self._store = fleet.settings.product_store if left.restores_endings else None
         self._removers: set[Path] = set()
         """The folders and logs that show a removal which the backup does not."""
         self._homes = left.homes_of_logs()
@@ -50,21 +56,26 @@ class Since:
             disks.kinship.note(self._homes[log], [("name", name)])
         taken_s = backup.manifest.mission_s
         (data / PRODUCTS).mkdir(mode=0o700)
-        shelved = [(at, key, its) for at, products in disks.shelved.items() for key, its in products.items()]
+        held = chain(disks.shelved.items(), disks.uploaded.items())
+        shelved = [(at, key, its) for at, products in held for key, its in products.items()]
         only_products = (Mention(at, bare_record(JobId(key, its.era), taken_s)) for at, key, its in shelved)
         mentions = chain(disks.mentions(fleet), under_way, logged, only_products)
         self._news = news_in(self._noted(mentions, disks.kinship), self._saved, backup.manifest.era)
         self._note_removals(deleted, (*disks.horizons, *horizons))
-        self._refuse_strangers(
-            disks.kinship.kin_of(backup, left.vouched), {self._homes[log] for log, _ in names}
-        )
+        kin = disks.kinship.kin_of(backup, left.vouched)
+        self._refuse_strangers(kin, {self._homes[log] for log, _ in names})
+        self.later = later_records(backup, (it for it in disks.records if it.folder in kin), len(fleet.sites))
         records = [mention.record for mentions in self._news.values() for mention in mentions]
         self._products: dict[JobId, list[Delivery]] = {}
         self._files: dict[str, str] = {}
         """The key of each product that was copied, by its file's name."""
         delivered = ((job.key, job.delivery) for job in (*records, *self._saved.values()) if job.delivery)
-        expired = (job.job_id for job in (*records, *self._saved.values()) if self.horizon.shown(job).removed)
-        self._removed = {*self._deleted, *expired}
+        jobs = [*records, *self._saved.values()]
+        self._removed = {
+            *self._deleted,
+            *(job.job_id for job in jobs if self._horizon_of(job.era).shown(job).removed),
+        }
+        self.horizon = self._common_horizon(jobs)
         for key, delivery in chain(delivered, ((key, its) for _, key, its in shelved)):
             if JobId(key, delivery.era) in self._removed:
                 continue
@@ -74,11 +85,15 @@ class Since:
         self.keys = self._news.keys()
         """The keys whose jobs are to come from `jobs`, and not from the backup."""
         self.last_s = max(
-            taken_s, logged_s, self.horizon.products_s, *(job.ended_s or job.submitted_s for job in records)
+            taken_s,
+            logged_s,
+            self._horizon_of(FIRST_ERA).products_s,
+            *(copy.reached_s for copy in self.later.copies),
+            *(job.ended_s or job.submitted_s for job in records),
         )
         """The latest mission time that the lost fleet is known to have reached."""
         self.eras = {backup.manifest.era, *disks.eras, *(job.era for job in records)}
-        self.damaged = sorted(disks.damaged)
+        self.damaged, self.store_folders = sorted(disks.damaged), disks.owners
         self.under_way, self.admitted_later, self.ended_later = list[str](), list[str](), list[str]()
         self._taken: set[str] = set()
 
@@ -86,6 +101,7 @@ class Since:
         for mention in mentions:
             kinship.note(self._homes.get(mention.source, mention.source), signs_of_job(mention))
             if mention.record.removed:
+                self.tombstones.setdefault(mention.record.key, mention.record)
                 self._note_removals([(mention.source, mention.record.job_id)], ())
             else:
                 yield mention
@@ -99,9 +115,24 @@ class Since:
                 self._removers.add(source)
         for source, era, horizon in horizons:
             # The mission times of an earlier era may have passed again since.
-            if era >= self._backup.manifest.era and self.horizon.merged(horizon) != self.horizon:
-                self.horizon = self.horizon.merged(horizon)
+            known = self._horizons.get(era, Horizon())
+            if era >= self._backup.manifest.era and known.merged(horizon) != known:
+                self._horizons[era] = known.merged(horizon)
                 self._removers.add(source)
+
+    def _horizon_of(self, era: Era) -> Horizon:
+        """Return how far the jobs of an era have expired."""
+        return reduce(Horizon.merged, (it for its, it in self._horizons.items() if its >= era), Horizon())
+
+    def _common_horizon(self, jobs: Iterable[JobRecord]) -> Horizon:
+        """Return the latest horizon that expires nothing which the jobs' own horizons spare."""
+        latest = self._horizon_of(FIRST_ERA)
+        products_s, jobs_s = latest.products_s, latest.jobs_s
+        for job in jobs:
+            if job.ended_s is not None and not (own := self._horizon_of(job.era)).covers_job(job):
+                jobs_s = min(jobs_s, job.ended_s)
+                products_s = products_s if own.covers_product(job) else min(products_s, job.ended_s)
+        return replace(latest, products_s=products_s, jobs_s=jobs_s)
 
     def _refuse_strangers(self, kin: set[Path], named: set[Path]) -> None:
         """Raise `InputError` if a folder would add to the backup, and is not known to be of its fleet.
@@ -128,7 +159,7 @@ class Since:
                 (its for its in self._products.get(record.job_id, ()) if is_own(its, history)), None
             )
             is_whole = self._has(record.delivery) if record.delivery else record.ended or product is not None
-            is_whole |= record.ended and (record.job_id in self._removed or self._has_store)
+            is_whole |= record.ended and record.job_id in self._removed
             if is_whole and self._restores_endings:
                 self.ended_later.append(key)
                 yield carried_over(history, product, now_s)
@@ -145,8 +176,9 @@ class Since:
             yield carried_over(reopened, None, now_s, cause)
 
     def tombstone_of(self, record: JobRecord) -> JobRecord | None:
-        """Return the tombstone of a restored job, if its product has been deleted."""
-        removed = self._deleted.get(record.job_id)
+        """Return the tombstone of a restored job, if its product is removed and `horizon` does not say so."""
+        has_expired = record.job_id in self._removed and not self.horizon.covers_product(record)
+        removed = self._deleted.get(record.job_id, EXPIRED if has_expired else None)
         return replace(record, removed=removed) if removed and record.delivery else None
 
     def take_product(self, record: JobRecord) -> Path | None:
@@ -168,6 +200,10 @@ class Since:
         return product_name(delivery) in self._files or self._backup.product(delivery) is not None
 
     def _copy(self, disks: Survivors, key: str, delivery: Delivery) -> bool:
-        if is_good := disks.save_product(key, delivery, self._data / product_name(delivery)):
+        path = self._data / product_name(delivery)
+        is_good = disks.save_product(key, delivery, path)
+        if not is_good and self._store is not None:
+            is_good = save_stored(self._store, disks.owners, key, delivery, path)
+        if is_good:
             self._files[product_name(delivery)] = key
         return is_good

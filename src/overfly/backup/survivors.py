@@ -18,9 +18,11 @@ from pathlib import Path
 
 from overfly.backup.folder import product_file
 from overfly.backup.kinship import Kinship, signs_of_records
+from overfly.backup.later_records import RecordsCopy
 from overfly.backup.mention import Mention
 from overfly.backup.unclaimed import PieceCopy, copies_in, parts_among
 from overfly.ground.products.parts import output_of, parts_of, products_in, read_part
+from overfly.ground.products.uploads import owners_in
 from overfly.ground.records.archive import Segment, segment_in, summaries_in
 from overfly.ground.records.carrying_over import jobs_in
 from overfly.ground.records.reaper import horizon_in
@@ -31,6 +33,7 @@ from overfly.model.identity import Era, JobId
 from overfly.model.job import Delivery
 from overfly.model.plan import Output
 from overfly.model.ports import DAMAGE, Entry
+from overfly.model.receipt import RECEIPTS, receipted
 from overfly.runtime.etcd.checksums import ReadError
 from overfly.runtime.etcd.owner import OWNER, read_owner
 from overfly.runtime.migrations.disks import UpgradedReader, read_labels
@@ -49,6 +52,12 @@ class Survivors:
         """The eras of the copies of the records that have been read."""
         self.shelved = {folder: products_in(partial(self._labels, folder)) for folder in nodes}
         """The products of which each folder has anything, by key."""
+        self.uploaded = {folder: receipted(self._labels(folder, RECEIPTS)) for folder in nodes}
+        """The products that each folder has left to an object store."""
+        self.owners = sorted({owner for at in nodes for owner in owners_in(partial(self._labels, at))})
+        """The folders in that store which these disks name as their fleet's."""
+        self.records: list[RecordsCopy] = []
+        """The copies of the records that have been read, the newest first."""
         self.horizons = [(folder, *horizon_in(partial(self._labels, folder))) for folder in nodes]
         """What has been read of how much had expired, each with its folder and its era."""
         self.kinship = Kinship()
@@ -71,7 +80,7 @@ class Survivors:
                 else:
                     seen.add(segment.digest())
                     yield from _mentions_in(folder, segment)
-        for folder, entries in self._copies_of_records():
+        for folder, entries, is_whole in self._copies_of_records():
             self.eras.add((head := head_of(entries.get(HEAD))).era)
             self.horizons.append((folder, head.era, head.horizon))
             for name, entry in entries.items():
@@ -81,6 +90,7 @@ class Survivors:
                     yield Mention.of_record(folder, decode_record(entry.value), b"")
             records = {name: entry.value for name, entry in entries.items()}
             self.kinship.note(folder, signs_of_records(records))
+            self.records.append(RecordsCopy(folder, head.era, records, is_whole))
             for history in jobs_in(records, fleet):
                 yield Mention.of_record(folder, history.record, pack(history))
 
@@ -128,17 +138,17 @@ class Survivors:
             pieces[copy.piece.output].append(copy)
         return pieces
 
-    def _copies_of_records(self) -> Iterator[tuple[Path, dict[str, Entry]]]:
+    def _copies_of_records(self) -> Iterator[tuple[Path, dict[str, Entry], bool]]:
         copies = []
         for folder in self._disks:
             for position, snapshot, damage in read_copies(folder):
                 if isinstance(damage, ReadError):
                     raise _unreadable(folder, damage)
-                copies.append((position, folder, snapshot))
+                copies.append((position, folder, snapshot, damage is None))
                 if damage is not None:
                     self.damaged.add(folder)
-        for _, folder, snapshot in sorted(copies, key=lambda copy: copy[0], reverse=True):
-            yield folder, {entry.key: entry for entry in snapshot.entries}
+        for _, folder, snapshot, is_whole in sorted(copies, key=lambda copy: copy[0], reverse=True):
+            yield folder, {entry.key: entry for entry in snapshot.entries}, is_whole
 
     def _labels(self, folder: Path, bucket: str) -> list[tuple[str, bytes]]:
         return read_labels(self._sound[folder], bucket)

@@ -59,14 +59,14 @@ def take_backup(
 
     Products that are intact in the earlier backup `reuse` are copied from there instead of downloaded. The products of
     the jobs named in `without_product` are left out. With `after`, the backup is an increment on the one in that
-    folder, of which only the manifest and the latest jobs are read.
+    folder. All the files that it rests on must be there, but only the manifests and the latest jobs are read.
     """
     if reuse is not None and not (reuse / files.PRODUCTS).is_dir():
         raise InputError(f"--reuse: {reuse} is not a backup; name a folder that `overfly backup` wrote")
     with files.new_private_folder(folder) as draft:
         copier = _Copier(client, draft, reuse, without_product)
         if after is not None:
-            copier.go_on_from(Backup.unverified(after), client.snapshot())
+            copier.go_on_from(Backup.complete(after), client.snapshot())
         for _ in range(MAX_ROUNDS):
             snapshot, taken, products = client.snapshot(), datetime.now(UTC), copier.products
             jobs = copier.copy(snapshot)

@@ -127,7 +127,9 @@ def accept_loss(address: FleetAddress, as_json: AsJson = False) -> None:
             "Other jobs that were under way are now failed.",
             "Only the fleet's first token works, since any other may have been revoked. `overfly token add NAME` "
             "makes a new one that owns the same jobs.",
-            "The latest changes to planned outages may be forgotten: see `overfly outage list`.",
+            "Standing orders are paused, and no webhook posts until you allow its origin again, since any may have "
+            "been cancelled or forbidden.",
+            "The latest orders, and changes to the fleet, denials and planned outages, may be forgotten.",
         ],
     )
 
@@ -167,6 +169,10 @@ def _show_verified(verified: "Backup", as_json: bool) -> None:
     if as_json:
         return print_json(asdict(verified.manifest) | {"files": len(verified.manifest.files)})
     heading = f"{verified.folder} is verified: every file is there and matches its checksum."
+    if verified.manifest.after is not None and not verified.earlier:
+        heading += (
+            "\nThe earlier backups have all their files too. `overfly restore --verify` also reads those."
+        )
     _print_section(heading, _contents(verified))
 
 
@@ -181,7 +187,7 @@ def _contents(source: "Backup") -> Iterator[str]:
     if manifest.after is not None:
         yield f"It adds to the backup in {(source.folder / manifest.after.folder).resolve()}. Keep them together."
     if manifest.pause is not None:
-        yield "Admission was paused, and is after a restore too, until `overfly admission resume`."
+        yield "Admission was paused, and is after a restore too, unless a surviving disk shows that it was resumed."
     if manifest.without_product:
         yield f"These delivered jobs have no product in it, as was asked: {_named(manifest.without_product)}."
     else:
@@ -215,6 +221,22 @@ def _what_was_done(restored: "Restored", data: Path) -> Iterator[str]:
             "Some of these surviving folders could not be read, and what only they had is left out: "
             f"{_named(restored.damaged)}."
         )
+    if restored.paused:
+        yield (
+            "These standing orders are paused until their owners resume them, because they may have been cancelled "
+            f"since: {_named(restored.paused)}."
+        )
+    if restored.has_dropped_destinations:
+        yield (
+            "No webhook posts until you run `overfly webhook allow` again, because its origin may have been "
+            "forbidden since. First have its owner check that it was not removed."
+        )
+    if restored.store_folders:
+        yield (
+            f"The lost fleet's objects stay in its store, in {_named(restored.store_folders)} under its prefix. The "
+            "new fleet needs none of them. If a job has failed for want of a product that is there, restore again "
+            "with that store and prefix in the fleet file."
+        )
     yield "The founding token is new, and the old one no longer works."
     if restored.tokens_dropped:
         yield (
@@ -241,7 +263,13 @@ def _what_is_lost(restored: "Restored", *, had_folders: bool) -> Iterator[str]:
         "again makes a new job with a different product. Tell your clients to use new keys when you give them "
         f"their tokens.{hint}"
     )
-    yield "Tokens that were added, and outages that were announced or called off, after the backup are forgotten."
+    yield "Tokens that were added after the backup are forgotten."
+    if not restored.is_current:
+        yield (
+            "Without the records of most control sites, later changes to orders, standing orders, webhooks, the "
+            "fleet and its orbits, denials, the forecast, outages and the pause may be forgotten. An order that was "
+            "cancelled may go on."
+        )
     unless = ", unless those folders show that" if had_folders else ""
     yield f"A product that was deleted or expired after the backup is back{unless}."
     yield "Nothing more expires until you run `overfly expiry keep`, since the policy may have been changed."

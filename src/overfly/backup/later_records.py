@@ -1,0 +1,68 @@
+"""Chooses the records from which a restore takes all that is not a job: the backup's, or later ones on the disks."""
+
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from overfly.backup.folder import Backup
+from overfly.ground.records.schema import BACKED_UP, JOB, decode_record
+from overfly.model import codec
+from overfly.model.identity import Era
+from overfly.model.trail import TOPICS, AnyEntry, count_key
+
+
+class RecordsCopy(NamedTuple):
+    folder: Path
+    era: Era
+    records: Mapping[str, bytes]
+    is_whole: bool
+
+    @property
+    def backed_up_s(self) -> float:
+        return codec.decode(self.records[BACKED_UP], float) if BACKED_UP in self.records else 0
+
+    def trail(self) -> list[AnyEntry]:
+        """Return the entries of the audit trail, each topic's in their order."""
+        prefixes = tuple(f"{count_key(topic)}/" for topic in TOPICS)
+        entries = (codec.decode(it, AnyEntry) for key, it in self.records.items() if key.startswith(prefixes))
+        return sorted(entries, key=lambda entry: entry.number)
+
+    @property
+    def reached_s(self) -> float:
+        """The latest mission time of which these records tell."""
+        jobs = (decode_record(value) for key, value in self.records.items() if key.startswith(JOB))
+        jobs_s = (job.ended_s or job.submitted_s for job in jobs)
+        return max([self.backed_up_s, *jobs_s, *(entry.at_s for entry in self.trail())])
+
+
+class LaterRecords(NamedTuple):
+    copies: list[RecordsCopy]
+    """The latest records of each era from the backup's on, the latest era first."""
+    is_current: bool
+    """Whether most sites' copies of the latest era were read whole. The newest of those has every change."""
+    is_set_back: bool
+    """Whether the latest era went on from records that were older than the backup, or from none."""
+
+    def trail(self) -> list[AnyEntry]:
+        """Return the entries of all eras' audit trails. Those that a later era has added are numbered on."""
+        entries, counts = dict[AnyEntry, AnyEntry](), dict[str, int]()
+        for entry in (entry for copy in reversed(self.copies) for entry in copy.trail()):
+            if entry not in entries:
+                counts[entry.topic] = max(entry.number, counts.get(entry.topic, 0) + 1)
+                entries[entry] = replace(entry, number=counts[entry.topic])
+        return list(entries.values())
+
+
+def later_records(backup: Backup, newest_first: Iterable[RecordsCopy], sites: int) -> LaterRecords:
+    """A copy counts only if it shows that it is later than the backup, as it does once it has noted that backup."""
+    manifest = backup.manifest
+    taken = manifest.era, manifest.mission_s
+    later = [copy for copy in newest_first if copy.records and (copy.era, copy.reached_s) >= taken]
+    by_era = {manifest.era: RecordsCopy(backup.folder, manifest.era, backup.entries(), is_whole=True)}
+    by_era |= {copy.era: copy for copy in reversed(later)}
+    witnesses = {copy.folder.name for copy in later if copy.is_whole and copy.era == max(by_era)}
+    copies = [by_era[era] for era in sorted(by_era, reverse=True)]
+    is_set_back = copies[0].era > manifest.era and copies[0].backed_up_s < manifest.mission_s
+    return LaterRecords(copies, 2 * len(witnesses) > sites, is_set_back)

@@ -1,0 +1,52 @@
+"""A restore of a fleet whose later products are only in its object store."""
+
+from collections.abc import Iterator
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+import tomli_w
+from msgspec.structs import asdict
+
+from overfly.backup.lost_folders import find_leftovers
+from overfly.ground.products.objects import NO_OWNER, name_of
+from overfly.model.errors import InputError
+from overfly.runtime.node.disk import SqliteDisk
+from tests.backup import test_since_the_backup
+from tests.backup.test_backups import product_of
+from tests.backup.test_since_the_backup import NewFleet, delivered, site
+from tests.fleets import SMALL
+from tests.plain_s3 import PlainServer, plain_server
+
+
+@pytest.fixture
+def server(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[PlainServer]:
+    with closing(SqliteDisk(site(tmp_path / "lost/one", recent=[delivered("later")]))) as disk:
+        disk.put("owner in the object store", "theirs", b"", b"")
+        disk.sync()
+    with plain_server(tmp_path) as running:
+        table = tomli_w.dumps(asdict(running.settings))
+        (file := tmp_path / "fleet.toml").write_text(f"{SMALL.read_text()}\n[overfly.product_store]\n{table}")
+        monkeypatch.setattr(test_since_the_backup, "SMALL", file)
+        yield running
+
+
+@pytest.mark.parametrize("owner", ["theirs", NO_OWNER])
+def test_the_restored_fleet_gets_a_copy_of_its_own(tmp_path: Path, server: PlainServer, owner: str) -> None:
+    server.objects[name_of(owner, "later", delivered("later").delivery, 0)] = product_of("later")
+    fleet = NewFleet(tmp_path, find_leftovers(disks=[tmp_path / "lost"]))
+    assert fleet.product("later") == product_of("later") and len(server.objects) == 1
+
+
+def test_a_job_whose_product_the_store_lacks_is_not_called_delivered(
+    tmp_path: Path, server: PlainServer
+) -> None:
+    fleet = NewFleet(tmp_path, find_leftovers(disks=[tmp_path / "lost"]))
+    assert (fleet.jobs["later"].status, fleet.told.ended_later) == ("failed", ())
+
+
+def test_a_store_that_does_not_say_stops_the_restore(tmp_path: Path, server: PlainServer) -> None:
+    server.not_found = b"404 page not found"
+    with pytest.raises(InputError, match="Nothing was restored"):
+        NewFleet(tmp_path, find_leftovers(disks=[tmp_path / "lost"]))
+    assert not (tmp_path / "data").exists()

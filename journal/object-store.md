@@ -14,4 +14,5 @@ Every site deletes a removed product's objects, each after its own upload has en
 `obstore` is the library. It is always handed its keys, from a file, so it never goes looking for any. The tests use SeaweedFS 4.18 on loopback. No other server has been tried.
 
 **What it costs.** Each product is read back once by each of its sites. A site that stands in for another reads from the store every product that has become its own: see [why asking is not enough](bugs/spoilt-objects.md).
-Nothing scrubs the store. While the store is down, the reaper stops at the first removed product.
+
+Testing later gave [each object an owner](bugs/objects-had-no-owner.md), [the store a sweep](bugs/lost-objects-went-unnoticed.md), and [deletions a queue](bugs/the-stores-failures-had-no-owner.md).

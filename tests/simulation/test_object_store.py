@@ -115,6 +115,8 @@ def test_a_damaged_copy_gives_way_to_the_one_in_the_store(tmp_path: Path) -> Non
     machine = stage.world.machines[core(stage).membership.usual_sites("a")[0]]
     stage.strike("pause", machine.name, for_s=600)
     machine.disk.put(PRODUCTS, "a", machine.disk.label(PRODUCTS, "a"), b"damaged")
+    assert machine.core.products.read("a", stage.record("a").delivery) is None
+    stage.run(60)  # An upload that had read the good bytes fails meanwhile.
     stage.world.bucket.is_down = False
     stage.run(A_SWEEP_S)
     assert holders(stage) == [] and machine.core.scrubber.has_share
@@ -180,6 +182,8 @@ def test_a_product_in_the_store_is_found_again_after_an_accepted_loss(
     stage.run(300)
     (product,) = stage.world.bucket.objects.values()
     assert holders(stage) == []
+    for site in stage.world.fleet.sites:
+        stage.world.machines[site].disk.sync()
     lose_the_records(stage)
     stage.run(1800)
     assert answers(stage) == {product}

@@ -7,6 +7,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from overfly.backup.folder import Backup
+from overfly.ground.records.families import Carried, after_restore
 from overfly.ground.records.schema import BACKED_UP, JOB, decode_record
 from overfly.model import codec
 from overfly.model.identity import Era
@@ -44,6 +45,10 @@ class LaterRecords(NamedTuple):
     """Whether most sites' copies of the latest era were read whole. The newest of those has every change."""
     is_set_back: bool
     """Whether the latest era went on from records that were older than the backup, or from none."""
+
+    def carried(self) -> Carried:
+        sources = [copy.records for copy in self.copies]
+        return after_restore(sources, is_current=self.is_current, is_set_back=self.is_set_back)
 
     def trail(self) -> list[AnyEntry]:
         """Return the entries of all eras' audit trails. Those that a later era has added are numbered on."""

@@ -34,13 +34,13 @@ from msgspec.structs import replace
 
 from overfly.backup.folder import Backup, new_private_folder
 from overfly.backup.lost_folders import Leftovers
+from overfly.backup.roster import give_notice
 from overfly.backup.since import Since
 from overfly.ground.network.membership import product_sites_in_order
 from overfly.ground.products.parts import put_product
 from overfly.ground.records.archive import ArchivedJob, Segment, append_segment, note_era
 from overfly.ground.records.archiver import SEGMENT_JOBS
 from overfly.ground.records.carrying_over import bare_history
-from overfly.ground.records.families import after_restore
 from overfly.ground.records.schema import BACKED_UP, HEAD, Head, digest_key, encode, pack
 from overfly.model.backup import SavedJob, TokenHash
 from overfly.model.endpoints import ENDPOINTS
@@ -134,10 +134,11 @@ def restore_cluster(
     }
     with _new_data_folder(data) as draft:
         sites = {site: host_folders(draft / host).node(site) for site, host in hosts.items()}
-        restored = _fill(
-            backup, bundle.fleet, sites, now_s, keep_tokens, Since(backup, left, bundle.fleet, draft)
-        )
+        since = Since(backup, left, bundle.fleet, draft)
+        restored = _fill(backup, bundle.fleet, sites, now_s, keep_tokens, since)
         renewed = credentials.renew_for_restore(bundles_folder)
+        issued = (file.parent for file in bundles_folder.glob(f"{credentials.HOSTS}/*/{credentials.CLUSTER}"))
+        give_notice(issued, bundle.fleet, since.later.carried().records)
         for host in set(hosts.values()):
             prepare_restored_host(draft / host, renewed, now_s)
     return replace(restored, hosts=tuple(dict.fromkeys(hosts.values())))
@@ -205,8 +206,7 @@ def _fill(
     head = Head(
         sites.segments, first_cursor + len(tombstones), next_era(since.eras, time.time()), since.horizon
     )
-    sources, is_current = [copy.records for copy in since.later.copies], since.later.is_current
-    carried = after_restore(sources, is_current=is_current, is_set_back=since.later.is_set_back)
+    carried = since.later.carried()
     records = carried.records | {HEAD: encode(head), **initial_records(kept), **sites.digests}
     records |= records_of(since.later.trail())
     records[BACKED_UP] = encode(backup.manifest.mission_s)

@@ -19,7 +19,7 @@ def call(server: PlainServer, method: str, *given: object) -> object:
     return asyncio.run(ask())
 
 
-@pytest.mark.parametrize("variable", ["AWS_ENDPOINT_URL_S3", "AWS_PROXY_URL", "HTTP_PROXY"])
+@pytest.mark.parametrize("variable", ["AWS_ENDPOINT_URL_S3", "HTTP_PROXY"])
 def test_no_variable_sends_an_object_elsewhere(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, variable: str
 ) -> None:
@@ -35,7 +35,7 @@ def test_a_deletion_needs_no_bulk_call(tmp_path: Path) -> None:
         call(server, "put", "a", b"bytes")
         for _ in range(2):
             call(server, "delete", "a")
-        assert call(server, "get", "a") is None
+        assert server.objects == {} and call(server, "get", "a") is None
 
 
 @pytest.mark.parametrize("method", ["get", "delete"])

@@ -21,9 +21,11 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from overfly.contacts.notices import COMMITTED, NoticeFile
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError
 from overfly.model.fields import suggestion
+from overfly.model.fleet import Fleet
 from overfly.model.own_files import refuse_taken
 from overfly.model.timeouts import SAMPLE_WALL_S, SILENT_WALL_S
 from overfly.processes.parallel import usable_cores
@@ -122,12 +124,19 @@ def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callab
         for name in names:
             maker_keys(deployment, name)  # Otherwise its node would fail at every start.
         take_over(data, replace(deployment, token=bundle.token if bundle.has_token else ""), names)
+        _take_notice(bundle_folder / COMMITTED, folders.contacts / COMMITTED, bundle.fleet)
         supervisor = Supervisor(deployment, names, bundle.cluster.speed, start_s)
         for site in set(left.busy if left else ()) & set(bundle.fleet.sites):
             supervisor.stats[site, Stat.JOBS] = 1
         injector = Injector(supervisor, faults, folders.open_events(f"_injector.{own.name}"))
         running = _HostRun(bundle, supervisor, data, folders.open_events(f"_host.{own.name}"))
         until_signalled(running.run(injector, options.keep_mb, on_ready))
+
+
+def _take_notice(issued: Path, own: Path, fleet: Fleet) -> None:
+    """Go by the versions that a restore has put into the bundle, until a leader tells of any."""
+    if issued.exists() and not own.exists():
+        NoticeFile(own, fleet).write(NoticeFile(issued, fleet).read())
 
 
 def _refuse_sites_left_behind(bundle: HostBundle, folders: Folders) -> None:

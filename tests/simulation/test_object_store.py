@@ -113,10 +113,10 @@ def test_a_damaged_copy_gives_way_to_the_one_in_the_store(tmp_path: Path) -> Non
     stage.world.bucket.is_down = True
     until_archived(stage)
     machine = stage.world.machines[core(stage).membership.usual_sites("a")[0]]
+    stage.run(60)  # No upload that has read the good bytes is under way any more.
     stage.strike("pause", machine.name, for_s=600)
     machine.disk.put(PRODUCTS, "a", machine.disk.label(PRODUCTS, "a"), b"damaged")
     assert machine.core.products.read("a", stage.record("a").delivery) is None
-    stage.run(60)  # An upload that had read the good bytes fails meanwhile.
     stage.world.bucket.is_down = False
     stage.run(A_SWEEP_S)
     assert holders(stage) == [] and machine.core.scrubber.has_share

@@ -195,6 +195,8 @@ def test_the_commands_place_follow_edit_and_cancel_orders_and_a_restore_keeps_th
 
     command("restore", tmp_path / "backup", "--fleet", fleet_file, "--data", data := tmp_path / "restored")
     with up(fleet_file, data), connect(data) as client:
+        assert not client.webhook_destinations()  # The origin may have been forbidden since the backup.
+        ask("webhook", "allow", receiver.url)
         client.resume_admission()
         assert eventually(lambda: receiver.heard(secret)) == [("order.delivered", "held")]
         assert [it["key"] for it in json.loads(ask("orders", "list", "--json"))] == ["held", "flood", "pipe"]

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from overfly.contacts.plan import ContactPlan
 from overfly.contacts.routes import HOP_CHARGE_S, Router
+from overfly.model.almanac import Almanac, FleetVersion
 from overfly.model.fleet import GROUND
 from tests.fleets import kestrel, kestrel_contacts, small, small_contacts
 
@@ -126,3 +127,13 @@ def test_ways_up_through_a_cone_can_be_flown_and_cost_no_more_in_all():
         return sum(way.route[-1].end_s + HOP_CHARGE_S * len(way.route) for way in some)
 
     assert cost_s(ways) <= cost_s(map(router.from_ground(1234.5, avoid).command_route, names))
+
+
+def test_a_router_drops_the_tables_of_versions_that_were_forgotten():
+    moved = [replace(one, mean_anomaly_deg=(one.mean_anomaly_deg + 90) % 360) for one in small().satellites]
+    plan = ContactPlan(small()).following(Almanac([FleetVersion.of(2, 0, 0, moved)]))
+    router, at_s = Router(small(), plan), 4 * 86_400
+    later = router._near_table(at_s).contacts.start_s.tolist()
+    plan.almanac.set(())
+    first = router._near_table(at_s).contacts.start_s.tolist()
+    assert later != first == ContactPlan(small()).near(at_s).contacts.start_s.tolist()

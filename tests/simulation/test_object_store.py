@@ -187,3 +187,20 @@ def test_a_product_in_the_store_is_found_again_after_an_accepted_loss(
     lose_the_records(stage)
     stage.run(1800)
     assert answers(stage) == {product}
+
+
+@pytest.mark.xfail(
+    strict=True, reason="nothing shows that two fleets have stored one object without an owner"
+)
+def test_an_object_without_an_owner_that_two_fleets_have_stored_outlasts_ones_deletion(
+    tmp_path: Path,
+) -> None:
+    one, other = staged(tmp_path / "one"), staged(tmp_path / "other")
+    product, _ = until_moved(one), until_moved(other)
+    shared = {name.partition("/")[2]: data for name, data in one.world.bucket.objects.items()}
+    for stage in (one, other):
+        stage.world.bucket.objects = shared
+        stage.world.machines[stage.leader()].disk.put("uploaded products", "a", bytes(8), b"")
+    remove(other, "deleted")
+    other.run(600)
+    assert answers(one) == {product}

@@ -4,7 +4,6 @@ from pathlib import Path
 
 import pytest
 
-from overfly.model.messages import Telemetry
 from overfly.model.plan import Task
 from overfly.workloads.workload import Submission
 from tests.simulation.stage import Stage, chain
@@ -86,12 +85,3 @@ def test_every_job_of_a_spoiled_exposure_is_named_and_repaired(tmp_path: Path, s
     stage.strike("pause", task.node, for_s=8)
     assert stage.keeps_every_promise().figures["delivered"] == 3
     assert sorted(event["jobs"][0] for event in stage.all("failure", kind="spoiled_capture")) == list(KEYS)
-
-
-def test_nothing_is_shared_while_a_satellite_runs_software_that_cannot(tmp_path: Path, shape: str) -> None:
-    jobs = chain("a", size_mb=200, not_before_s=3000), chain("b", size_mb=200, not_before_s=2980)
-    stage = Stage(tmp_path, *jobs, shape=shape, gap_s=20)
-    stage.run(190)
-    stage.downlink(Telemetry("s-000", 0, stage.now_s, (), ()))
-    stage.run(100)
-    assert capture(stage, "a").use != capture(stage, "b").use

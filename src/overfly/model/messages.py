@@ -342,8 +342,6 @@ class Telemetry(Message, frozen=True, tag=0):
     """Whether the sender's host had never run it before `boot_s`. The hosts of a cluster start at any time."""
     almanac: int = FIRST_DIGEST
     """The stamp of the satellite's almanac."""
-    shares_exposures: bool = False
-    """Whether the sender's software can take one exposure for several jobs."""
     is_drained: bool = False
     """Whether the sender knows that it is leaving the fleet, and holds no job's data."""
 

@@ -509,7 +509,6 @@ class Worker(Agent):
             missed_contacts=(),
             stored_mb=self._stored_mb(coming_mb),
             coming_mb=coming_mb,
-            shares_exposures=True,
             found_mb=self.store.found_mb(),
             charge_wh=self._battery.charge_wh() if self._battery else None,
             lone=self._lone_pieces(),

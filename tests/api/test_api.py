@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable
 from contextlib import ExitStack
 from pathlib import Path
 from tempfile import TemporaryDirectory
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 from urllib.parse import unquote
 
 import aiohttp
@@ -412,5 +412,14 @@ def test_a_product_that_is_no_image_has_no_quick_look_and_harms_nothing() -> Non
         service.answer = Answer(200, RECORD, body=b"no picture")
         async with session.get(f"{url}/v1/jobs/k/quicklook") as response:
             assert response.status == 409
+
+    with_api(scenario)
+
+
+def test_a_proxy_is_told_not_to_hold_back_the_stream_of_changes() -> None:
+    async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
+        service.answer = Mock(changes=(), cursor=0)
+        async with session.get(f"{url}/v1/changes") as response:
+            assert (response.status, response.headers.get("X-Accel-Buffering")) == (200, "no")
 
     with_api(scenario)

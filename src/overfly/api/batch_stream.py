@@ -11,6 +11,7 @@ import msgspec
 from starlette.datastructures import Headers
 from starlette.types import Scope, Send
 
+from overfly.api.replies import STREAM_HEADERS
 from overfly.api.waiting import HAS_LEFT, HEARS, WORD_WALL_S
 from overfly.model.batch import JSON_LINES, BatchAnswer, BatchQuestion
 from overfly.model.confirming import HEADER
@@ -19,11 +20,7 @@ from overfly.model.timeouts import SILENT_WALL_S
 Questions = dict[tuple[str, str], asyncio.Future[None]]
 """The questions that are open, each with the name on its batch's token."""
 
-_HEADERS = [
-    (b"content-type", JSON_LINES.encode()),
-    (b"cache-control", b"no-store"),
-    (b"x-accel-buffering", b"no"),
-]
+_HEADERS = Headers({"Content-Type": JSON_LINES} | STREAM_HEADERS).raw
 
 
 class BatchStream:

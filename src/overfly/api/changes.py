@@ -29,7 +29,7 @@ from starlette.responses import StreamingResponse
 from overfly.aio.bridge import awaited
 from overfly.api.access import OBSERVERS_TOO, holder_of
 from overfly.api.cursors import Cursors
-from overfly.api.replies import refuse_other_parameters, respond
+from overfly.api.replies import STREAM_HEADERS, refuse_other_parameters, respond
 from overfly.ground.service.jobs import JobService
 from overfly.model.job import Answer
 from overfly.model.listing import Change, Changes
@@ -157,9 +157,7 @@ def change_routes(service: JobService, cursors: Cursors) -> APIRouter:
         if isinstance(first, Answer):
             return respond(first)
         events = feed.watch(_Batch.of(revision, first), who, key)
-        return StreamingResponse(
-            events, headers={"Cache-Control": "no-store"}, media_type="text/event-stream"
-        )
+        return StreamingResponse(events, headers=STREAM_HEADERS, media_type="text/event-stream")
 
     @routes.get("/v1/changes/batch", dependencies=[OBSERVERS_TOO])
     async def batch(

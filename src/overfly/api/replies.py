@@ -17,6 +17,8 @@ from overfly.model.fields import suggestion
 from overfly.model.job import Answer, ErrorBody
 from overfly.model.job_format import product_type
 
+STREAM_HEADERS = {"Cache-Control": "no-store", "X-Accel-Buffering": "no"}
+"""These tell a proxy to pass each part of an answer on at once."""
 BODY_BYTES = 1024 * 1024
 """The largest body. A job of a thousand steps takes a tenth of this."""
 MAX_VALUES = 20_000

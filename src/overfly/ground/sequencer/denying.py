@@ -18,6 +18,8 @@ _DENIALS = f"{VERSION}denied-passes"
 """With this prefix they are in every backup."""
 _KEPT_S = 6 * 3600
 """A denial is kept so long after its end, since it may yet have to explain a missed pass or a broken plan."""
+_MOST_OVER = 3000
+"""At most so many are kept after their end, since all share one record."""
 
 
 async def read_denials(records: Records) -> list[Denial]:
@@ -40,9 +42,12 @@ class Denying:
         """Add a denial or withdraw it, in one write with `also`. Either is safe to repeat."""
         now_s, denial = self._state.now_s, asked.denial
         denials = [one for one in self._state.denied.denials if one.until_s + _KEPT_S > now_s]
+        over = sorted((one for one in denials if one.until_s <= now_s), key=lambda one: one.until_s)
+        forgotten = set(over[:-_MOST_OVER])
+        denials = [one for one in denials if one not in forgotten]
         others = [one for one in denials if replace(one, at_s=denial.at_s) != denial]
         is_known = len(others) < len(denials)
-        if is_known != asked.is_withdrawn or len(others) >= MAX_DENIALS:
+        if is_known != asked.is_withdrawn or sum(one.until_s > now_s for one in others) >= MAX_DENIALS:
             await self._writer.write(also)
             if asked.is_withdrawn:
                 return Answer(

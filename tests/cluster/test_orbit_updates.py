@@ -97,8 +97,8 @@ def test_an_ephemeris_that_is_handed_in_again_does_not_undo_its_manoeuvre(tmp_pa
     ):
         (planned,) = operator.update_orbits(path).manoeuvres
         assert planned.from_s == burn_s and operator.fleet_versions().manoeuvres == (planned,)
-        assert operator.update_orbits(path, burn_s).version == 3
-        assert operator.fleet_versions().manoeuvres == ()
+        assert operator.update_orbits(path, burn_s).version == 2
+        assert operator.fleet_versions().manoeuvres == (planned,)
         assert operator.update_orbits(path).satellites == ()
         assert operator.update_orbits(str(path), burn_s).satellites == ()
 

@@ -147,6 +147,8 @@ class Outlook(NamedTuple):
             kept = [one for one in own if one.from_s < min(start_s, burn_s)]
             if update.later is None:
                 burns = [one for one in own if one.from_s >= burn_s]
+            elif first and (same := replace(first[0], is_manoeuvre=True)) in own:
+                burns.append(same)  # An ephemeris that is to hold from its own burn on leaves that planned.
             # An orbit that has had to wait until after a manoeuvre is out of date by then.
             is_overtaken = any(burn.from_s <= one.from_s for one in first for burn in burns)
             revised[name] = tidied((*kept, *(() if is_overtaken else first), *burns))

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from overfly.dtn.signatures import Signer
 from overfly.ground.leader import Leader
-from overfly.ground.network.messages import Downlinked
+from overfly.ground.network.messages import Downlinked, StationReport
 from overfly.ground.shard.shard import Shard
 from overfly.model.incident import MAX_LISTED, Incident
 from overfly.model.job import Answer
@@ -129,6 +129,11 @@ class Stage(Trial):
         """Hand the leader telemetry that the test has made up."""
         signer = Signer(self.world.machines[telemetry.node], on_ground=False)
         self.ground_control.handle(Downlinked(signer.sign(telemetry.node, telemetry)))
+
+    def report(self, report: StationReport) -> None:
+        """Hand the leader a report that the test has made up. Its station says the same whenever it is asked."""
+        self.world.machines[report.station].core._report_on = lambda _: report
+        self.ground_control.handle(report)
 
     def holders(self, key: str, step: str) -> set[str]:
         """The living nodes that have pieces of that step's output, other than in a relay's trail."""

@@ -351,27 +351,6 @@ def test_a_delivery_that_was_written_in_time_but_told_late_has_its_failure(tmp_p
     assert stage.record("a").ended_s < stage.record("a").due_s
 
 
-@pytest.mark.parametrize("is_held_up", [False, True])
-def test_product_sites_that_are_blamed_for_a_delivery_are_asked_once_more(
-    tmp_path: Path, is_held_up: bool
-) -> None:
-    stage = Stage(tmp_path, chain(not_before_s=20_000))
-    stage.until("booked")
-    controller = stage.shard.jobs.controllers["a"]
-    if is_held_up:  # The product was due before this leader was elected.
-        controller.live = replace(controller.live, plan=replace(controller.live.plan, delivery_s=0))
-    whole = Arrival(controller.live.plan.tasks[-1].output, (0,), 1, Delivery("ortho", {"ortho": 1}, "", 1))
-
-    def product_sites_say_so(at_s: float) -> bool:
-        for product_site in stage.world.fleet.sites[:2]:
-            stage.ground_control.handle(StationReport(product_site, "a", at_s, (whole,)))
-        stage.run(5)
-        return stage.record("a").ended
-
-    assert product_sites_say_so(stage.now_s - 5) != is_held_up
-    assert product_sites_say_so(stage.now_s)
-
-
 def test_a_job_that_is_delivered_ahead_of_its_repair_keeps_the_slots_of_its_pieces_under_way(
     tmp_path: Path,
 ) -> None:
@@ -384,7 +363,7 @@ def test_a_job_that_is_delivered_ahead_of_its_repair_keeps_the_slots_of_its_piec
     arrival_s = max(s.arrival_s for s in plan.transfers if s.route[0].opens_s <= stage.now_s)
     whole = Arrival(plan.tasks[-1].output, (0,), 1, Delivery("ortho", {"ortho": 1}, "", 1))
     for product_site in stage.world.fleet.sites[:2]:
-        stage.ground_control.handle(StationReport(product_site, "a", stage.now_s, (whole,)))
+        stage.report(StationReport(product_site, "a", stage.now_s, (whole,)))
     stage.until("delivered")
     assert arrival_s > stage.now_s + 10
     stage.world.timeline.run_until(arrival_s - 1)

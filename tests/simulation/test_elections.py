@@ -203,7 +203,6 @@ def test_a_backlog_of_products_is_forwarded_and_confirmed_a_few_jobs_at_a_time(
     asked = [
         keys for (_, at_s, kind), keys in told.items() if kind is msg.Resend and at_s > stage.now_s - 400
     ]
-    assert not any(kind is msg.Forward for _, at_s, kind in told if stage.now_s - 300 < at_s < stage.now_s)
     assert 0 < sum(map(len, asked)) <= 400 / (0.1 * WALL_S) + 1
     stage.run(600)
     assert len({event["job"] for event in stage.all("delivered")}) == 30

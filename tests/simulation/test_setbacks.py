@@ -247,9 +247,9 @@ def test_word_from_a_product_site_that_was_overtaken_does_not_hold_up_a_delivery
     leader, product = stage.world.machines[stage.leader()].core, stage.plan("a").tasks[-1].output
     whole = Arrival(product, (0, 1), 2, Delivery("ortho", {"ortho": 1}, "", 1))
     first, second = stage.world.fleet.sites[:2]
-    leader.handle(StationReport(first, "a", stage.now_s, (whole,)))
+    stage.report(StationReport(first, "a", stage.now_s, (whole,)))
     leader.handle(StationReport(first, "a", stage.now_s - 0.1, (Arrival(product, (0,), 2, None),)))
-    leader.handle(StationReport(second, "a", stage.now_s, (whole,)))
+    stage.report(StationReport(second, "a", stage.now_s, (whole,)))
     stage.run(5)
     assert stage.record("a").ended
 

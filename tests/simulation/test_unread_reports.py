@@ -4,8 +4,8 @@ from pathlib import Path
 
 import pytest
 
+from overfly.ground.jobs.collection import Collection
 from overfly.ground.jobs.commands import Commands
-from overfly.ground.jobs.confirmations import Confirmations
 from overfly.ground.network import messages as msg
 from overfly.ground.network.membership import Unread
 from overfly.ground.uplink import Uplinks
@@ -33,7 +33,7 @@ def read_late(stage: Stage, by_s: float, monkeypatch: pytest.MonkeyPatch) -> lis
 
 def fall_behind(stage: Stage, by_s: float, monkeypatch: pytest.MonkeyPatch) -> list[msg.Message]:
     """Read the reports late, and keep the product from being delivered on them."""
-    monkeypatch.setattr(Confirmations, "standing", lambda *_, **__: None)
+    monkeypatch.setattr(Collection, "delivery", lambda _: None)
     return read_late(stage, by_s, monkeypatch)
 
 
@@ -56,12 +56,14 @@ def test_no_old_confirmation_counts_if_its_site_is_lost_and_the_shard_has_yet_to
     stage = Stage(tmp_path, chain(), shape="five-sites")
     stage.until("booked")
     reports = read_late(stage, 900, monkeypatch)
-    monkeypatch.setattr(stage.shard.state, "has_run_since", lambda *_: len(stage.all("booked")) == 1)
+    monkeypatch.setattr(stage.shard.state, "has_run_since", lambda *_: True)
     stage.run(stage.plan("a").delivery_s + 100 - stage.now_s)
     holders = {r.station for r in reports if any(arrival.whole for arrival in r.arrivals)}
     stage.strike("dropout", *sorted(holders, key=lambda site: site != stage.leader())[1:], for_s=3000)
-    stage.run(1200)
+    stage.run(899)  # The old reports are read meanwhile, and none of a new copy.
     assert stage.all("delivered") == []
+    stage.until("delivered")
+    assert len(stage.holders("a", "ortho") & set(stage.world.fleet.sites)) >= 2
     monkeypatch.undo()
     assert stage.keeps_every_promise().figures["delivered"] == 1
 

@@ -66,7 +66,9 @@ class SiteCore(StationCore):
         self.scrubber = Scrubber(
             host, self.membership, self.products, self.registry, checked, self._raise_alarm
         )
-        parts = SiteParts(host, fleet, contacts, self.router, self.membership, self.registry, self.tell)
+        parts = SiteParts(
+            host, fleet, contacts, self.router, self.membership, self.registry, self.tell, self.calls
+        )
         make_leader = partial(Leader, parts)
         self._election = Election(
             host, fleet, self.membership, make_leader, lambda: self.send_heartbeat(), self._to_leader

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from overfly.contacts.plan import ContactPlan
 from overfly.contacts.routes import Router
+from overfly.ground.network.calls import Calls
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Message
 from overfly.ground.records.registry import Registry
@@ -20,3 +21,4 @@ class SiteParts(NamedTuple):
     membership: Membership
     registry: Registry
     tell: Callable[[str, Message], None]
+    calls: Calls

@@ -153,8 +153,10 @@ class StationCore(Agent):
             case msg.FetchPiece():
                 self._send_data(message, self._transfer.answer(message))
             case msg.Resend():
-                self._forward([] if message.is_at_sites else self.store.of_job(message.job), message.sites)
+                self._forward(self.store.of_job(message.job), message.sites)
                 self._report_holdings(message.job)
+            case msg.AskReport():
+                self.calls.reply(message, Answer(200, body=codec.encode(self._report_on(message.job))))
             case msg.Ended():
                 spawn(self._release_job(message))
             case msg.Fetch():
@@ -303,22 +305,23 @@ class StationCore(Agent):
 
     def _report_holdings(self, job: str, *, is_repeat: bool = False) -> None:
         """News goes straight to the site of the job's shard. A repeat goes by the leader, in case that link is cut."""
-        products, spares = self._products_of(job), self._spares_of(job)
-        if (leader := self.membership.leader) is None or not (products or spares):
+        if (leader := self.membership.leader) is None or not self.store.jobs.get(job):
             return
+        report = self._report_on(job)
+        self._repeat_s[job] = self.host.now() + report.repeat_wall_s * self.host.speed
+        seat = None if is_repeat else self.membership.seat_of(job)
+        self.tell(seat.site if seat else leader, report)
+
+    def _report_on(self, job: str) -> msg.StationReport:
+        products, spares = self._products_of(job), self._spares_of(job)
         repeat_wall_s = max(self._repeat_wall_s, 0 if products else SPARES_REPEAT_S / self.host.speed)
-        self._repeat_s[job] = self.host.now() + repeat_wall_s * self.host.speed
         arrivals = []
         for output, pieces in list(products.items()):
             count = next(iter(pieces.values())).piece.planned_count
             whole = self.products.loose.whole(output) if self.host.name in self.fleet.sites else None
             arrivals.append(msg.Arrival(output, tuple(sorted(self.store.resting(output))), count, whole))
         name, now_s, seal = self.host.name, self.host.now(), self.store.seal(job)
-        seat = None if is_repeat else self.membership.seat_of(job)
-        self.tell(
-            seat.site if seat else leader,
-            msg.StationReport(name, job, now_s, tuple(arrivals), spares, repeat_wall_s, seal),
-        )
+        return msg.StationReport(name, job, now_s, tuple(arrivals), spares, repeat_wall_s, seal)
 
     def _put_off_repeats(self, lead: msg.Heartbeat) -> None:
         for job, by_s in self._clocks.delays_s(lead.term, lead.sent_s, lead.stood_s, self._repeat_s).items():

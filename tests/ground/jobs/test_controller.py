@@ -3,11 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from overfly.ground.jobs.actions import SendToStation
 from overfly.ground.jobs.controller import State, UnexpectedEvent
 from overfly.ground.jobs.credence import Credence
-from overfly.ground.jobs.events import CancelRequested, NodeChanged, Started, TimerFired
-from overfly.ground.jobs.setbacks import Setbacks
+from overfly.ground.jobs.events import CancelRequested, NodeChanged, Started, TimerFired, Unconfirmed
 from overfly.model.messages import Run, StepError
 from tests.ground.jobs.transcript import RECORD, Transcript, recapture
 from tests.ground.one_job import CAMERA, CAPTURE, DELIVERY, LEADER, MERGER, PRODUCT, SITE, STATION
@@ -97,10 +95,8 @@ def test_stations_are_asked_again_until_two_sites_confirm_the_same_bytes() -> No
     assert job.on(job.received(SITE, replace(DELIVERY, sha256="cd"))) == ["timer 1025"]
     assert job.timer_fires() == ["resend to station", "resend to site", "timer 1030"]
     job.at(1026)
-    assert job.on(job.received(LEADER, DELIVERY)) == [
-        "timer 1030"
-    ]  # The first confirmation is too old by now.
-    assert job.on(job.received(STATION, DELIVERY)) == ["save delivered"]
+    assert job.on(job.received(LEADER, DELIVERY)) == ["save delivered"]
+    assert job.write.sites == (STATION, LEADER)
 
 
 @pytest.mark.parametrize("speed", [1, 3, 10])
@@ -126,44 +122,14 @@ def test_a_confirmation_does_not_count_if_its_site_has_restarted_since(
     assert (job.on(job.received(SITE, DELIVERY)) == ["save delivered"]) == counts
 
 
-def test_a_confirmation_does_not_count_if_its_site_has_since_been_blamed_for_another_job() -> None:
-    job, other = Transcript().start(), Transcript().controller
-    job.at(1020)
-    job.on(job.received(STATION, DELIVERY))
-    job.at(1022)
-    Setbacks(job.state, other.telemetry, other.record, []).log("plan_slipped", [STATION], other.live)
-    assert job.on(job.received(SITE, DELIVERY)) != ["save delivered"]
-    assert job.on(job.received(STATION, DELIVERY)) == ["save delivered"]
-
-
-def test_a_site_whose_confirmation_is_in_doubt_is_asked_again_at_once_and_only_once() -> None:
+def test_a_product_is_collected_again_if_the_sites_do_not_bear_its_delivery_out() -> None:
     job = Transcript().start()
     job.at(1020)
     job.on(job.received(STATION, DELIVERY))
-    job.at(1021)
-    job.state.notes.blame([STATION])
-    assert "resend to station" in job.on(job.received(SITE, DELIVERY))
-    assert "resend to station" not in job.on(job.received(SITE, DELIVERY))
-    assert job.on(job.received(STATION, DELIVERY)) == ["save delivered"]
-
-
-def test_a_run_of_blames_has_only_the_confirming_sites_asked_and_only_a_few_times() -> None:
-    job, asked = Transcript().start(), list[SendToStation]()
-    # Each answer is in doubt by the time that it is read, and the job's turn has yet to come.
-    for tick in range(30):
-        job.at(1020 + tick / 10)
-        report = [job.received(LEADER), job.received(STATION, DELIVERY), job.received(SITE, DELIVERY)][
-            tick % 3
-        ]
-        job.at(1020.05 + tick / 10)
-        job.state.notes.blame([LEADER, STATION, SITE])
-        job.on(report)
-        asked += (action for action in job.actions if isinstance(action, SendToStation))
-    assert [action.station for action in asked] == [STATION, SITE] * 2
-    assert all(action.message.is_at_sites for action in asked)
-    job.at(1024)
-    job.on(job.received(STATION, DELIVERY))
     assert job.on(job.received(SITE, DELIVERY)) == ["save delivered"]
+    assert job.on(job.received(SITE)) == []
+    assert job.on(Unconfirmed()) == ["timer 1025"]
+    assert job.timer_fires() == ["resend to station", "resend to site", "timer 1030"]
 
 
 def test_a_failed_plug_in_fails_the_job_without_any_repair() -> None:

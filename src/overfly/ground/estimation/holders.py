@@ -16,10 +16,13 @@ import math
 from collections.abc import Iterable, Iterator, Mapping
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from overfly.ground.estimation.failure_detector import FailureDetector
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.network.messages import StationReport
 from overfly.model.fleet import GROUND
+from overfly.model.job import Delivery
 from overfly.model.messages import Holding, Telemetry
 from overfly.model.plan import Output, Task, Transfer
 
@@ -227,6 +230,15 @@ class Holders:
         if not state.membership.hears(station) or state.detector.boot_s(station) > report.at_s:
             return 0
         return state.repeat_clock.stood_s - self._stood_s.get(station, math.inf)
+
+
+def product_at_two(reports: Iterable[StationReport]) -> Delivery | None:
+    """Return the product that two sites or more have whole according to `reports`, with those as its `sites`."""
+    wholes = [(r.station, a.whole) for r in reports for a in r.arrivals if a.whole]
+    for _, delivery in wholes:
+        if len(sites := tuple(site for site, other in wholes if other == delivery)) >= 2:
+            return replace(delivery, sites=sites)
+    return None
 
 
 def _pieces_in(reports: Iterable[StationReport]) -> dict[Output, set[int]]:

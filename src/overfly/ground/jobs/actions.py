@@ -123,10 +123,12 @@ class Save(Struct):
 
 
 class SaveEnd(Struct):
+    """Write the job's end. The controller then gets `Saved`, or `Unconfirmed` if `sites` do not bear it out."""
+
     history: JobHistory
     earliest_due_s: float
-    standing_s: dict[str, float] = {}
-    """As in `confirmations.Confirmed`."""
+    sites: tuple[str, ...] = ()
+    """The sites to ask about the product first: see `sequencer/confirmations.py`."""
 
 
 class MarkLogged(Struct):

@@ -1,18 +1,18 @@
 """Gets a product from the stations that received it onto two sites' disks, by the table in `TRANSITIONS`.
 
 The stations are asked again and again to send it on. The longer no site gains a piece of it, the fewer of them are
-trusted to. `confirmations.py` decides when it has arrived.
+trusted to. `sequencer/confirmations.py` decides when it has arrived.
 """
 
 import math
 from enum import Enum, auto
 
 from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.estimation.holders import product_at_two
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs.actions import Action, SendToStation
-from overfly.ground.jobs.confirmations import Confirmations, Confirmed
 from overfly.ground.network.messages import Resend, StationReport
-from overfly.model.job import Job
+from overfly.model.job import Delivery, Job
 from overfly.model.messages import ON_TIME_S
 from overfly.model.plan import Plan
 from overfly.model.timeouts import PATIENCE_WALL_S, ROUND_WALL_S, STUCK_WALL_S
@@ -59,7 +59,6 @@ class Collection:
     def __init__(self, job: Job, state: FleetState, telemetry: JobTelemetry, actions: list[Action]) -> None:
         self._key, self._state, self._actions = job.key, state, actions
         self._holders, self._unable = telemetry.holders, telemetry.unable
-        self._confirmations = Confirmations(job.key, state, telemetry.holders, actions)
         self.phase = Phase.AWAY
         self.resend_s = math.inf
         """When to next ask the stations to forward the product to its sites."""
@@ -67,19 +66,12 @@ class Collection:
 
     def add(self, report: StationReport) -> bool:
         """Take in a station's report. Return False, and ignore it, if a later one has overtaken it."""
-        self._confirmations.expect(report)
         return self._holders.add_station(report)
 
-    def delivery(self) -> Confirmed | None:
-        """Return the product that two sites have confirmed holding, or else None."""
-        if delivery := self._confirmations.fresh():
-            return Confirmed(delivery, {})
-        return self._confirmations.standing(is_round_over=self._state.now_s >= self.resend_s)
-
-    def confirm_again(self) -> None:
-        """Disregard the sites' confirmations of the product so far, and make a request for new ones due at once."""
-        self._confirmations.void()
-        self.resend_s = self._state.now_s
+    def delivery(self) -> Delivery | None:
+        """Return the product that two sites have reported, if they have run on since. They are its `sites`."""
+        reports = self._holders.stations.values()
+        return product_at_two(r for r in reports if self._state.has_run_since(r.station, r.at_s))
 
     def leave_off(self) -> None:
         """Note that the product is not on the ground, or is no longer to be collected."""
@@ -87,19 +79,17 @@ class Collection:
         self.resend_s = math.inf
 
     def pursue(self, plan: Plan) -> None:
-        """Ask the stations to forward the product to its two sites again, if those have not confirmed it in time.
+        """Ask the stations to forward the product to its two sites again, if those have not reported it in time.
 
-        Nothing is asked while the answers would be stale by the time that they are read. They would only keep it so.
+        Nothing is asked while reports wait to be read. The answers would only lengthen that wait.
         """
         state = self._state
         now_s, is_behind = state.now_s, state.is_behind
         self._advance(plan, is_behind=is_behind)
         is_due = now_s >= self.resend_s
         if is_due and not is_behind:
-            resend = Resend(self._key, self._sites_to_send_to(plan), self._confirmations.begin_round())
+            resend = Resend(self._key, self._sites_to_send_to(plan))
             self._actions += (SendToStation(station, resend) for station in self._holders.stations)
-        elif not is_behind:
-            self._confirmations.hurry_if_doubted()
         if is_due or self.resend_s == math.inf:
             self.resend_s = state.notes.book_resend(now_s + state.wall(ROUND_WALL_S), state.repeat_clock.pace)
 

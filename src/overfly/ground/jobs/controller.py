@@ -9,7 +9,7 @@ Telemetry is taken in at any time. If the controller is busy then, it evaluates 
 """
 
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from contextlib import contextmanager
 from enum import Enum, auto
 
@@ -85,7 +85,7 @@ TRANSITIONS: dict[State, dict[object, set[State]]] = {
     State.SAVING_STORAGE: {events.Saved: _EVALUATED},
     State.SAVING_PLAN: {events.Saved: _EVALUATED},
     State.SAVING_STATUS: {events.Saved: _EVALUATED},
-    State.SAVING_END: {events.Saved: _ENDED},
+    State.SAVING_END: {events.Saved: _ENDED, events.Unconfirmed: _EVALUATED},
     State.DRAINING: {events.Saved: {State.DRAINING}, events.TimerFired: {State.CLOSED}},
     State.CLOSED: {},
     State.RESIGNED: {},
@@ -154,6 +154,8 @@ class JobController:
         self.telemetry.note_verdicts_saved()
         self._credence = Credence(fleet_state.fleet, live)
         self._is_cancelled = False
+        self._has_tried_to_fail = False
+        """Whether its last ending was a failure. The sites are not asked twice in a row, so that every job ends."""
         self._has_unreviewed_change = False
         """Whether an event has come since the last evaluation began."""
         self._timer = 0
@@ -257,6 +259,8 @@ class JobController:
             case events.Saved():
                 self.record, self.live = event.record, event.live
                 self._saved()
+            case events.Unconfirmed():
+                self._evaluate()
             case events.TimerFired() if self.state is State.DRAINING:
                 self._enter(State.CLOSED, act.Close())
             case _:
@@ -347,11 +351,13 @@ class JobController:
             return self._enter(State.RESIGNED)
         if is_on_ground := self.telemetry.holders.is_product_on_ground:
             self._landings.note_on_ground()
-        if self._setbacks.notice_wait_on_ground(self.live, is_on_ground=is_on_ground):
-            self._collection.confirm_again()  # The sites just blamed for the delay may have lost the product.
-        if confirmed := self._collection.delivery():
+        self._setbacks.notice_wait_on_ground(self.live, is_on_ground=is_on_ground)
+        if product := self._collection.delivery():
+            # The record names the sites that hold data under their own names, since it took line time to get there.
+            sites = tuple(site for site in product.sites if site in state.fleet.working_stations)
             self._end(
-                replace(self.record, status="delivered", delivery=confirmed.delivery), confirmed.standing_s
+                replace(self.record, status="delivered", delivery=replace(product, sites=sites)),
+                product.sites,
             )
         elif self._is_cancelled:
             self._end(replace(self.record, status="cancelled"))
@@ -498,13 +504,17 @@ class JobController:
     # The end
 
     def _fail(self, reason: str) -> None:
-        self._end(replace(self.record, status="failed", reason=reason))
+        state = self._fleet_state
+        may_have_landed = state.is_behind or self.telemetry.holders.product_keepers()
+        sites = tuple(state.fleet.sites) if may_have_landed and not self._has_tried_to_fail else ()
+        self._end(replace(self.record, status="failed", reason=reason), sites)
 
-    def _end(self, record: JobRecord, standing_s: Mapping[str, float] = {}) -> None:
+    def _end(self, record: JobRecord, sites: tuple[str, ...] = ()) -> None:
+        self._has_tried_to_fail = record.status == "failed"
         # After so many exceptions, it may be the details that raise them.
         has_details = self._errors < self._fleet_state.fleet.policy.repair.max_errors
         save = self._entries.ending(record, self.live, has_details=has_details)
-        self._enter(State.SAVING_END, replace(save, standing_s=dict(standing_s)))
+        self._enter(State.SAVING_END, replace(save, sites=sites))
 
     def _ended(self) -> None:
         """Announce the end that the records have. Close the job, unless satellites may still follow its plan.

@@ -65,7 +65,11 @@ class Saved(Struct):
     live: LiveJob
 
 
+class Unconfirmed(Struct):
+    """The job's end has not been written, since the sites did not bear it out. Their answers have come as news."""
+
+
 News = Reported | StationReport | NodeChanged | OutageAnnounced | RoomTaken | OrbitsChanged | CancelRequested
 """The events that come from outside, and so at any time."""
 
-Event = Started | News | TimerFired | Planned | Moved | Saved
+Event = Started | News | TimerFired | Planned | Moved | Saved | Unconfirmed

@@ -101,18 +101,14 @@ class Setbacks:
             self.was_admitted_late = True
             self.log("admission_held_up", live.held_up_by, live)
 
-    def notice_wait_on_ground(self, live: LiveJob, *, is_on_ground: bool) -> bool:
-        """Log a setback if the product is on the ground (`is_on_ground`) but its delivery is overdue.
-
-        Return whether a new entry was logged.
-        """
+    def notice_wait_on_ground(self, live: LiveJob, *, is_on_ground: bool) -> None:
+        """Log a setback if the product is on the ground (`is_on_ground`) but its delivery is overdue."""
         state, now_s, planned_s = self._state, self._state.now_s, live.plan.delivery_s
         if state.frozen_s > self._frozen_s:
             self._frozen_s, self._woke_s = state.frozen_s, now_s
         if not is_on_ground:
             self._down_since_s = None
-            return False
-        entries = len(self._logged)
+            return
         if self._down_since_s is None:
             # A leader that was paused or is new cannot tell when the product arrived, so it assumes the planned time.
             was_away = max(self._woke_s, state.term.since_s) > planned_s
@@ -125,7 +121,6 @@ class Setbacks:
             sites = *live.plan.sites, *state.membership.product_sites(self._key, live.plan.sites)[:2]
             stations = frozenset((*self._telemetry.holders.stations, *sites, *state.sites))
             self.log("delivery_held_up", stations | state.troubled_since(stations, planned_s), live)
-        return len(self._logged) > entries
 
     def notice_wait_for_log(self, record: JobRecord, live: LiveJob) -> None:
         """Log a setback if a delivery is logged long after it was saved, since clients may have had to wait."""

@@ -11,7 +11,7 @@ from overfly.ground.network.tickets import OVERTAKEN, IsWaiting, Ticket, ticket_
 from overfly.model.future import Future
 from overfly.model.job import Answer
 from overfly.model.ports import StationHost
-from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, FROZEN_WALL_S
+from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, FROZEN_WALL_S, HUNG_WALL_S, ROUND_WALL_S
 
 UNSURE = Answer(503, reason="this site cannot be sure just now; ask again, here or at another site")
 BUSY = Answer(
@@ -80,6 +80,22 @@ class Calls:
                 host.now() + min(wall_s / 2, CALL_WALL_S) * host.speed, lambda: self._repeat(site, request)
             )
         return call_id, answer
+
+    def ask_while_heard(self, site: str, kind: _Kind[P], *args: P.args, **kwargs: P.kwargs) -> Future[Answer]:
+        """Like `ask`, for an answer that is as good if it is late. The request is repeated, ever less often."""
+        host = self._host
+        call_id, answer = self._send(site, HUNG_WALL_S, kind, *args, **kwargs)
+
+        def repeat_after(wall_s: float) -> None:
+            def repeat() -> None:
+                if not answer.done:
+                    self.tell(site, kind(host.name, call_id, *args, **kwargs))
+                    repeat_after(2 * wall_s)
+
+            host.at(host.now() + wall_s * host.speed, repeat)
+
+        repeat_after(ROUND_WALL_S)
+        return answer
 
     def ask_for_data(
         self, site: str, still_wall_s: float, by_s: float, kind: _Kind[P], *args: P.args, **kwargs: P.kwargs

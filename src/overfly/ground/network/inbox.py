@@ -1,8 +1,8 @@
 """Takes in a station's messages so that a flood of reports, as after a change of leader, delays nothing else.
 
 Heartbeats, calls and their answers are handled as they come. Reports wait in a queue that gets only part of each turn
-of the loop. Those of stations go first, since a site's confirmation of a product counts only while it is fresh. The
-network may delay and reorder any message, so no promise depends on this order.
+of the loop. Those of stations go first, since deliveries wait for them. The network may delay and reorder any message,
+so no promise depends on this order.
 
 A station's report on a job says all that its last one did, so it takes that one's place if it is still waiting. And the
 longer the rest of the loop takes, the longer is the reports' turn, since unread reports make for more other work.

@@ -212,6 +212,10 @@ class Membership:
     def has_just_woken(self) -> bool:
         return self._is_recent(self.woke_s) or not self._is_recent(self._ticked_s)
 
+    def is_awake_since(self, time_s: float) -> bool:
+        """Return whether this station has not been paused since then. It may have been busy."""
+        return self.woke_s <= time_s and self._is_recent(self._ticked_s)
+
     def hears(self, station: str) -> bool:
         return self._is_recent(self._heard_s.get(station, -math.inf))
 

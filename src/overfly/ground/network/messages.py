@@ -293,8 +293,12 @@ class Resend(codec.Message, frozen=True):
 
     Elsewhere they get the pieces besides the job's two product sites.
     """
-    is_at_sites: bool = False
-    """Whether two sites have the product already, so that only a fresh report is wanted."""
+
+
+class AskReport(Request, frozen=True):
+    """Asks a site for a new `StationReport`, which comes in the reply's `body` even if it lists nothing."""
+
+    job: str
 
 
 class Ended(codec.Message, frozen=True):
@@ -524,6 +528,7 @@ Message = (
     | FetchPiece
     | StationReport
     | Resend
+    | AskReport
     | Ended
     | Admit
     | HungUp

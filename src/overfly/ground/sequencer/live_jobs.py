@@ -8,7 +8,7 @@ the whole change is taken back.
 """
 
 from collections import Counter
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 
@@ -18,6 +18,7 @@ from overfly.ground.records.schema import LiveJob
 from overfly.ground.records.writer import Deposed, FencedWriter
 from overfly.ground.sequencer.admission.usage import Usage
 from overfly.ground.sequencer.committer import Committer
+from overfly.ground.sequencer.confirmations import Confirmations
 from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.sequencer.pass_schedule import PassSchedule
 from overfly.ground.sequencer.planner_queue import PlannerQueue
@@ -30,8 +31,7 @@ from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.job import JobRecord
 from overfly.model.messages import EXPIRY_S
-from overfly.model.ports import SiteHost, next_turn, sleep
-from overfly.model.timeouts import SAMPLE_WALL_S
+from overfly.model.ports import SiteHost, next_turn
 from overfly.model.trail import Act
 
 JOBS_PER_TURN = 50
@@ -61,9 +61,10 @@ class LiveJobs:
         incidents: IncidentLog,
         passes: PassSchedule,
         vacating: Vacating,
+        confirmations: Confirmations,
     ) -> None:
         self._host, self._state, self._shards, self._writer = host, state, shards, writer
-        self._committer = committer
+        self._committer, self._confirmations = committer, confirmations
         self._planners, self._incidents, self._passes, self._vacating = planners, incidents, passes, vacating
         self.saved: dict[str, SavedJob] = {}
         """The jobs that have a controller, as they were last written."""
@@ -184,27 +185,21 @@ class LiveJobs:
                 self.on_new_plan(record.key)
             self.saved[record.key].record = record
 
-    async def _save_end(self, asked: said.SaveEnd) -> None:
+    async def _save_end(self, asked: said.SaveEnd) -> said.Verdict:
         record, act = asked.history.record, None
         if record.status == "cancelled":
             whose = f"the job of {record.owner}" if record.owner else ""
             act = Act(self._state.now_s, asked.cancelled_by, "job_cancelled", record.key, whose)
-        if asked.standing_s:
-            await self._hear_two_of(asked.standing_s)
+        owner = self._shards.of(record.key)
+        if asked.sites and not (
+            await self._confirmations.bear_out(record, asked.sites, owner) and owner.is_open
+        ):
+            return said.Verdict(False)
         await self._writer.end(asked.history, asked.earliest_due_s, act)
         self.saved[record.key].record = record
         self.usage.discount(record.key)
         self._state.publish(Slipped(record, asked.history.revisions))
-
-    async def _hear_two_of(self, standing_s: Mapping[str, float]) -> None:
-        """Wait for heartbeats to show that two of these sites have run on since they confirmed a product."""
-        state, asked_s = self._state, self._state.now_s
-        while len(sites := [s for s, at_s in standing_s.items() if state.has_run_since(s, at_s)]) >= 2:
-            if sum(state.membership.heard_s(site) >= asked_s for site in sites) >= 2:
-                return
-            await sleep(self._host, state.wall(SAMPLE_WALL_S))
-        state.tell_of_stations()  # Otherwise the shard would ask again at once.
-        raise Unavailable("a site may have lost the product")
+        return said.Verdict(True)
 
     async def _mark_logged(self, asked: said.MarkLogged) -> None:
         job = self.saved[asked.key]

@@ -29,6 +29,7 @@ from overfly.ground.records.writer import FencedWriter
 from overfly.ground.sequencer.admin import Admin
 from overfly.ground.sequencer.admission.admissions import Admissions
 from overfly.ground.sequencer.committer import Committer
+from overfly.ground.sequencer.confirmations import Confirmations
 from overfly.ground.sequencer.denying import Denying
 from overfly.ground.sequencer.draining import Draining
 from overfly.ground.sequencer.exchanges import Exchanges
@@ -83,7 +84,7 @@ SequencerCall = msg.DryRun | msg.AskBudgets | msg.GiveUpArchive | msg.OperatorMe
 
 class Sequencer:
     def __init__(self, site: SiteParts, term: int) -> None:
-        host, fleet, contacts, router, membership, registry, tell = site
+        host, fleet, contacts, router, membership, registry, tell, calls = site
         self._host, self._registry = host, registry
         self.shards = shards = Shards(host, term, shards_wanted(fleet))
         self.state = state = FleetKeeper(host, fleet, contacts, membership, shards)
@@ -98,8 +99,9 @@ class Sequencer:
         self._savings = Savings(host, state, writer, committer, uplinks)
         self.passes = passes = PassSchedule(host, term, tell)
         self._vacating = vacating = Vacating(host, state, writer, committer, uplinks)
+        confirmations = Confirmations(state, calls)
         self.jobs = jobs = LiveJobs(
-            host, state, shards, writer, committer, planners, incidents, passes, vacating
+            host, state, shards, writer, committer, planners, incidents, passes, vacating, confirmations
         )
         self._overstays = Overstays(state, shards, committer.ledger, jobs.saved)
         self._exchanges = exchanges = Exchanges(host, state, planners, jobs)

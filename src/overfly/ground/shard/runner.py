@@ -278,12 +278,9 @@ class JobRunner:
         record = controller.record
         if isinstance(action, act.SaveEnd):
             record, by = action.history.record, self._cancelled_by.get(record.key, "")
-            try:
-                await self.link.ask(
-                    said.SaveEnd(action.history, action.earliest_due_s, by, action.standing_s)
-                )
-            except Unavailable:
-                return self._start_again(controller)
+            save = said.SaveEnd(action.history, action.earliest_due_s, by, action.sites)
+            if not (await self.link.ask(save)).is_yes:
+                return self.handle(controller, events.Unconfirmed())
         else:
             await self.link.ask(said.MarkLogged(record.key))
         self.handle(controller, events.Saved(record, controller.live))

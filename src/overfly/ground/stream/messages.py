@@ -187,12 +187,14 @@ class Save(Request[None], frozen=True):
     """The job's entry, if it has a new plan."""
 
 
-class SaveEnd(Request[None], frozen=True):
+class SaveEnd(Request[Verdict], frozen=True):
+    """Asks for a job's end to be written. The verdict is no if `sites` do not bear it out."""
+
     history: JobHistory
     earliest_due_s: float
     cancelled_by: str
-    standing_s: dict[str, float] = {}
-    """When sites confirmed the product, if that is some time ago. This fails unless two of them have run on since."""
+    sites: tuple[str, ...]
+    """The sites to ask about the product first, if any: see `sequencer/confirmations.py`."""
 
 
 class MarkLogged(Request[None], frozen=True):

@@ -1,0 +1,91 @@
+"""A job is delivered on the answers of two sites, however long they take, and does not fail while two would answer."""
+
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+import pytest
+
+from overfly.ground.network import messages as msg
+from tests.simulation.stage import STEP_S, Stage, chain
+from tests.simulation.test_unread_reports import read_late
+
+
+def until_asked(stage: Stage, monkeypatch: pytest.MonkeyPatch) -> dict[str, list[Callable[[], None]]]:
+    """Play until two sites have been asked for the product. Return what makes each answer its questions so far."""
+    answers: dict[str, list[Callable[[], None]]] = {}
+
+    def hold(site: str, handle: Callable[[msg.Message], None], message: msg.Message) -> None:
+        if isinstance(message, msg.AskReport):
+            answers.setdefault(site, []).append(partial(handle, message))
+        else:
+            handle(message)
+
+    for site in stage.world.fleet.sites:
+        core = stage.world.machines[site].core
+        monkeypatch.setattr(core, "handle", partial(hold, site, core.handle))
+    while len(answers) < 2:
+        stage.world.timeline.run_until(stage.now_s + STEP_S)
+        assert not stage.all("delivered")
+    return answers
+
+
+def test_no_job_fails_whose_product_is_at_two_sites_though_their_reports_lie_unread_for_hours(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage = Stage(tmp_path, chain(deadline_s=3600))
+    stage.until("booked")
+    read_late(stage, 8 * 3600, monkeypatch)
+    stage.run(5.1 * 3600)
+    assert stage.record("a").status == "delivered"
+
+
+def test_an_answer_counts_however_long_the_other_takes_and_nothing_is_forwarded_meanwhile(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage = Stage(tmp_path, chain())
+    quick, slow = until_asked(stage, monkeypatch).values()
+    quick[0]()
+    for station in stage.world.fleet.stations:
+        monkeypatch.setattr(stage.world.machines[station.name].core, "_transfer", None)
+    stage.run(400)
+    slow[0]()
+    stage.run(1)
+    assert stage.record("a").status == "delivered"
+
+
+@pytest.mark.parametrize("fault", ["reboot", "dropout", "blame", "the leader's pause"])
+def test_an_answer_stops_counting_if_its_site_may_have_lost_the_product_before_the_other_comes(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, fault: str
+) -> None:
+    stage = Stage(tmp_path, chain())
+    (first, quick), (_, slow) = until_asked(stage, monkeypatch).items()
+    quick[0]()
+    stage.run(1)
+    if fault == "blame":
+        stage.ground_control.state.notes.blame([first])
+    elif fault == "the leader's pause":
+        stage.strike("pause", *stage.world.fleet.sites, for_s=190)
+    else:
+        stage.strike(fault, first, for_s=20 if fault == "reboot" else 3000)
+    stage.run(200)
+    slow[0]()
+    stage.run(5)
+    assert not stage.record("a").ended
+    monkeypatch.undo()
+    stage.until("delivered")
+
+
+def test_a_site_that_has_lost_its_copy_since_it_reported_does_not_count(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage = Stage(tmp_path, chain())
+    (site, one), (_, other) = until_asked(stage, monkeypatch).items()
+    store = stage.world.machines[site].core.store
+    store.release(store.of_job("a"))
+    one[0]()
+    other[0]()
+    stage.run(5)
+    assert not stage.record("a").ended
+    monkeypatch.undo()
+    stage.until("delivered")

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from overfly.ground.network import messages as msg
+from overfly.ground.site import SiteCore
 from tests.simulation.stage import STEP_S, Stage, chain
 from tests.simulation.test_unread_reports import read_late
 
@@ -15,15 +16,15 @@ def until_asked(stage: Stage, monkeypatch: pytest.MonkeyPatch) -> dict[str, list
     """Play until two sites have been asked for the product. Return what makes each answer its questions so far."""
     answers: dict[str, list[Callable[[], None]]] = {}
 
-    def hold(site: str, handle: Callable[[msg.Message], None], message: msg.Message) -> None:
-        if isinstance(message, msg.AskReport):
-            answers.setdefault(site, []).append(partial(handle, message))
-        else:
-            handle(message)
+    handle = SiteCore.handle
 
-    for site in stage.world.fleet.sites:
-        core = stage.world.machines[site].core
-        monkeypatch.setattr(core, "handle", partial(hold, site, core.handle))
+    def hold(site: SiteCore, message: msg.Message) -> None:
+        if isinstance(message, msg.AskReport):
+            answers.setdefault(site.host.name, []).append(partial(handle, site, message))
+        else:
+            handle(site, message)
+
+    monkeypatch.setattr(SiteCore, "handle", hold)
     while len(answers) < 2:
         stage.world.timeline.run_until(stage.now_s + STEP_S)
         assert not stage.all("delivered")

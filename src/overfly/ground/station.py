@@ -12,6 +12,7 @@ from overfly.dtn.index import Held
 from overfly.ground.network import messages as msg
 from overfly.ground.network.border import vetted
 from overfly.ground.network.calls import Calls
+from overfly.ground.network.clocks import shifted, tolerated_s
 from overfly.ground.network.membership import Membership, Places
 from overfly.ground.network.outbox import Outbox
 from overfly.ground.network.repeat_clock import ToldClocks
@@ -38,10 +39,6 @@ FORWARD_AGAIN_S = 1800
 """Any message may be lost, so a station forwards all that it holds again this often."""
 FRESH_S = 5.0
 """A piece that was sent no longer ago than this can still be durable in time, wherever it has waited."""
-STALE_S = 30.0
-"""The sender may have let go of a piece that it sent so long ago, or `SILENT_WALL_S` ago if that is more."""
-AHEAD_S = 10
-"""Another station's clock may be this far ahead, or by `SILENT_WALL_S` if that is more."""
 
 
 class StationCore(Agent):
@@ -83,6 +80,8 @@ class StationCore(Agent):
         self.products.shelf.load()
 
     def tell(self, station: str, message: msg.Message) -> None:
+        if isinstance(message, msg.Admit | msg.DryRun) and (lead_s := self.membership.lead_s(station)) > 0:
+            message = shifted(message, lead_s)
         self.host.tell(station, msg.encode(message))
 
     def hear(self, sender: str, encoded: bytes) -> None:
@@ -102,12 +101,14 @@ class StationCore(Agent):
             return None
         if isinstance(message, msg.Heartbeat):
             self._compare_clocks(message)
+        elif isinstance(message, msg.Admit | msg.DryRun) and (lead_s := self.membership.lead_s(sender)) > 0:
+            message = shifted(message, -lead_s)
         return message if sender not in self.membership.ahead and self.awaits(sender, message) else None
 
     def _compare_clocks(self, beat: msg.Heartbeat) -> None:
         """Shut a station out while its clock is ahead. The times that it tells would hide all earlier ones."""
         ahead_s = max(beat.boot_s, beat.linked_s, beat.sent_s) - self.host.now()
-        if ahead_s <= max(AHEAD_S, SILENT_WALL_S * self.host.speed):
+        if ahead_s <= tolerated_s(self.host):
             self.membership.ahead.discard(beat.station)
         elif beat.station not in self.membership.ahead:
             self.membership.ahead.add(beat.station)
@@ -129,7 +130,7 @@ class StationCore(Agent):
                     self._to_report_holdings.add(self.store.jobs)
                 if message is self.membership.lead:
                     self._put_off_repeats(message)
-                    self._for_leader.forget_taken(message)
+                    self._for_leader.forget_taken(message, self.membership.lead_s(message.station))
             case msg.BookedPasses() if message.version > self._schedule.version:
                 known, self._schedule = set(self._schedule.passes), message
                 self._denials.follow(message.denials)
@@ -282,11 +283,11 @@ class StationCore(Agent):
         """
         self._notice_thaw()
         self._notice_lag()
-        has_waited_out_a_lag = sent_s < min(self._lagged_s, self.host.now() - STALE_S)
+        has_waited_out_a_lag = sent_s < min(self._lagged_s, self.host.now() - self.host.stale_s)
         return has_waited_out_a_lag or sent_s < min(self._thawed_s, self.host.now() - FRESH_S)
 
     def _is_stale(self, sent_s: float) -> bool:
-        return self.host.now() > sent_s + max(STALE_S, SILENT_WALL_S * self.host.speed)
+        return self.host.now() > sent_s + self.host.stale_s
 
     def _notice_lag(self) -> None:
         if (now_s := self.host.now()) > self._ticked_s + ROUND_WALL_S * self.host.speed:

@@ -496,7 +496,15 @@ class SatelliteHost(WorkerHost, Protocol):
         """Where the satellite really is, whatever it has heard. Only its camera and its solar array go by this."""
 
 
+STALE_S = 30.0
+"""A piece from another station may take so long to be read, and as long again to be durable. `stale_s` may be more."""
+
+
 class StationHost(WorkerHost, Protocol):
+    @property
+    def stale_s(self) -> float:
+        """After how long the station that has sent a piece may have let go of it."""
+
     def tell(self, station: str, message: bytes) -> None:
         """Send a message to any station, even this one. It may be lost, but the call never blocks.
 

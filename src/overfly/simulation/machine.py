@@ -16,6 +16,7 @@ from overfly.model.almanac import Almanac
 from overfly.model.bundles import Bundle
 from overfly.model.contact import Contact
 from overfly.model.ports import (
+    STALE_S,
     Computer,
     Gauge,
     MakerKeys,
@@ -80,6 +81,7 @@ class Machine:
     signing_key: bytes | None = None
     sealing_key = b""
     is_in_cluster = False
+    stale_s = STALE_S
     witness = _NoWitness()
     seals = _NoSeals()
 

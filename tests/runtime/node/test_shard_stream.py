@@ -70,20 +70,22 @@ def test_a_quiet_change_causes_no_write_and_keeps_its_place(tmp_path: Path) -> N
     asyncio.run(carry())
 
 
-def test_a_clock_that_is_behind_is_not_taken_for_a_backlog() -> None:
-    ours, theirs = Mock(frozen_s=0), Mock(frozen_s=0)
+def test_a_clock_that_is_behind_or_steps_is_not_taken_for_a_backlog() -> None:
+    ours, theirs = Mock(frozen_s=0, speed=1), Mock(frozen_s=0, speed=1)
     ours.now.return_value, theirs.now.return_value = 100.0, 98.0
+    ours.wall_s.return_value, theirs.wall_s.return_value = 5000.0, 7.0
     site, shard, heard = (
-        ShardStream(theirs, ToSequencer),
-        ShardStream(ours, ToShard),
+        ShardStream(theirs, ToSequencer, wall_s=theirs.wall_s),
+        ShardStream(ours, ToShard, wall_s=ours.wall_s),
         asyncio.Queue[Message](),
     )
 
     async def carry() -> None:
         near, far = [await asyncio.open_unix_connection(sock=end) for end in socket.socketpair()]
         running = asyncio.gather(site.run(near, print), shard.run(far, heard.put_nowait))
-        for waited_s in (0, 5):
-            ours.now.return_value += waited_s
+        for step_s, waited_s in ((0, 0), (1.5, 0), (0, 5)):
+            ours.now.return_value += step_s + waited_s
+            ours.wall_s.return_value += waited_s
             site.send(LetGo(()))
             await heard.get()
             assert shard.lag_s == pytest.approx(waited_s, abs=0.1)

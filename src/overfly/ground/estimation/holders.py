@@ -20,6 +20,7 @@ from msgspec.structs import replace
 
 from overfly.ground.estimation.failure_detector import FailureDetector
 from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.network.clocks import TOLERATED_S
 from overfly.ground.network.messages import StationReport
 from overfly.model.fleet import GROUND
 from overfly.model.job import Delivery
@@ -220,7 +221,9 @@ class Holders:
         state = self._state
         read_s = state.read_s if self.stations else state.now_s
         for report in self.stations.values():
-            past_s = read_s - state.wall(_REPEATS_MISSED * report.repeat_wall_s) - report.at_s
+            repeat_s = state.wall(report.repeat_wall_s)
+            # It is dated by its station's clock. One missed repeat is the allowance for that, if it is enough.
+            past_s = read_s - report.at_s - (_REPEATS_MISSED - 1) * repeat_s - max(repeat_s, TOLERATED_S)
             if past_s <= 0 or past_s <= self._put_off_s(report):
                 yield report
 

@@ -64,8 +64,7 @@ class Membership:
         """When each station's last heartbeat arrived, whether or not it counted."""
         self._deaf_since_s: dict[str, float] = {}
         """Since when each station's heartbeats have said that it does not hear this one."""
-        self._far_behind: set[str] = set()
-        """The stations whose last heartbeats bore a time far behind this one's."""
+        self._leads_s: dict[str, float] = {}
         self.ahead: set[str] = set()
         """The stations whose clocks are ahead of this one's, and that it has shut out."""
         self._started_s = host.now()
@@ -88,9 +87,7 @@ class Membership:
 
     def hear(self, beat: Heartbeat) -> None:
         now_s = self._host.now()
-        # A heartbeat that seems this old shows that two clocks differ, unless it has waited out a pause.
-        is_far_behind = now_s - beat.sent_s > PATIENCE_WALL_S * self._host.speed
-        (self._far_behind.add if is_far_behind else self._far_behind.discard)(beat.station)
+        self._leads_s[beat.station] = beat.sent_s - now_s
         if self._is_one_way(beat):
             return
         heard_s = self._heard_s.get(beat.station, -math.inf)
@@ -188,8 +185,14 @@ class Membership:
 
         So it is just after it has stood, until heartbeats have shown how it compares.
         """
-        differing = (self._far_behind | self.ahead).intersection(self._sites)
+        # A heartbeat that seems this old shows that two clocks differ, unless it has waited out a pause.
+        far_s = -PATIENCE_WALL_S * self._host.speed
+        differing = [s for s in self._sites if s in self.ahead or self._leads_s.get(s, 0) < far_s]
         return 2 * len(differing) >= len(self._sites) or self._is_within_silence(self.set_back_s())
+
+    def lead_s(self, station: str) -> float:
+        """Return by how much the clock of `station` is ahead of this one's, at least: see `clocks.py`."""
+        return 0 if station == self._host.name else self._leads_s.get(station, -math.inf)
 
     def missed(self, station: str, since_s: float = -math.inf) -> None:
         """Record lost or late messages as a fault at both `station` and this one, as either may have been cut off."""

@@ -42,8 +42,9 @@ class Outbox:
             kept if kept.term == lead.term else self._send(kept.encoded, lead) for kept in self._kept
         )
 
-    def forget_taken(self, lead: Heartbeat) -> None:
-        by_s = lead.taken_s - ROUND_WALL_S * self._clock.speed
+    def forget_taken(self, lead: Heartbeat, ahead_s: float) -> None:
+        """Drop what the leader has taken in, given that its clock is at least `ahead_s` ahead of this one."""
+        by_s = lead.taken_s - max(0, ahead_s) - ROUND_WALL_S * self._clock.speed
         while self._kept and self._kept[0].term == lead.term and self._kept[0].sent_s < by_s:
             self._drop_oldest()
 

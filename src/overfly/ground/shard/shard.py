@@ -6,6 +6,7 @@ sequencer's changes alter. It has no ledger, no records and no network.
 Without a sequencer its jobs stand still. It may be attached to the next one, and ends if none comes.
 """
 
+import math
 from collections.abc import Callable
 from typing import get_args
 
@@ -18,6 +19,7 @@ from overfly.ground.network.stations import StationNews
 from overfly.ground.records.schema import encode
 from overfly.ground.repeats import answer_cancel
 from overfly.ground.shard.admitting import Admitting
+from overfly.ground.shard.clock import OnSequencersTime
 from overfly.ground.shard.runner import JobRunner
 from overfly.ground.shard.stations import ToldStations
 from overfly.ground.shard.submissions import Submissions
@@ -37,7 +39,7 @@ from overfly.model.timeouts import HUNG_WALL_S, PATIENCE_WALL_S, STUCK_WALL_S
 
 class Shard:
     def __init__(self, host: ShardHost, fleet: Fleet, contacts: ContactPlan) -> None:
-        self._host = host
+        self._host = host = OnSequencersTime(host)
         self.term, contacts = Term(host.now()), contacts.following(Almanac())
         fleet = contacts.almanac.living(fleet)
         self._handlers = handlers = Handlers()
@@ -100,6 +102,7 @@ class Shard:
         if isinstance(change, FleetChanged | PassesDenied):
             self.jobs.tell_in_turns(self.jobs.controllers, events.OrbitsChanged())
         if isinstance(change, TermChanged):  # That comes with every heartbeat.
+            self._host.set_by(change.confirmed_s, change.leads_s.get(self._host.name, -math.inf))
             self._unled_wall_s = 0
             self.term.spawn(self.jobs.await_deeds)
             clock = self.state.repeat_clock

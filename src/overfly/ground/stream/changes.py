@@ -34,6 +34,8 @@ class TermChanged(Change[None], frozen=True):
     confirmed_s: float
     resumed_s: float
     hearings_s: tuple[float, ...]
+    leads_s: dict[str, float]
+    """By how much the clock of each shard's site is ahead of the sequencer's, at least: see `shard/clock.py`."""
 
     def apply(self, state: FleetState) -> None:
         term = state.term

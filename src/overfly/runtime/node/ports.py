@@ -2,6 +2,7 @@
 
 import asyncio
 import ctypes
+import math
 import os
 import shutil
 import sqlite3
@@ -21,6 +22,7 @@ from overfly.model.bundles import Bundle
 from overfly.model.contact import Contact
 from overfly.model.inventory import Damaged
 from overfly.model.ports import (
+    STALE_S,
     Clock,
     ObjectStore,
     Planners,
@@ -31,6 +33,7 @@ from overfly.model.ports import (
     Witnessing,
 )
 from overfly.model.real_sizes import message_bytes
+from overfly.model.timeouts import SILENT_WALL_S
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.etcd.witnesses import SatelliteWitness, Witness
 from overfly.runtime.joiners import Addresses
@@ -66,12 +69,19 @@ def spare_bytes(size_bytes: int, free_bytes: int, reusable_bytes: int) -> float:
     return free_bytes + min(reusable_bytes, reserve_bytes / 2) - reserve_bytes
 
 
+def _stale_s(clock: Clock) -> float:
+    return max(STALE_S, SILENT_WALL_S * clock.speed)
+
+
 def store_deadline_s(clock: Clock, closes_s: float) -> float:
     """Return the mission time by which a piece that has just arrived must be durable. A later store is an overrun.
 
     The deadline is at most `_STORE_S` after the contact ends at `closes_s`. The allowance in wall time does not extend
-    that, because it depends on the speed that the run will achieve, which is not known yet.
+    that, because it depends on the speed that the run will achieve, which is not known yet. A piece from another
+    station has no contact to keep to.
     """
+    if closes_s == math.inf:
+        return clock.now() + _stale_s(clock)
     return min(clock.now() + max(_STORE_S, _STORE_WALL_S * clock.speed), closes_s + _STORE_S)
 
 
@@ -250,6 +260,10 @@ class StationProcessHost(ProcessHost):
 
     def tell(self, station: str, message: bytes) -> None:
         self.network.tell(station, message)
+
+    @property
+    def stale_s(self) -> float:
+        return _stale_s(self)
 
     def long_bytes_from(self, station: str) -> int:
         return self.network.long_bytes[station]

@@ -60,7 +60,7 @@ class ShardProcessHost:
     @property
     def behind_s(self) -> float:
         """The sequencer says something at every heartbeat, so a longer silence shows that it is behind."""
-        return max(self._sequencer.lag_s, self.now() - self._sequencer.sent_s - BEAT_WALL_S * self.speed)
+        return max(self._sequencer.lag_s, self._sequencer.age_s - BEAT_WALL_S * self.speed)
 
     def now(self) -> float:
         return self.clock.now()

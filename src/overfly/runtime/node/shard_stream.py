@@ -26,9 +26,19 @@ _DRIFT = 0.002
 
 
 class ShardStream:
-    """One end. Each batch bears its sender's time, and for how long that has been paused since the stream began."""
+    """One end. Each batch bears its sender's monotonic time, and for how long that has been paused on this stream.
 
-    def __init__(self, clock: NodeClock, receives: Any, is_cut: Callable[[], bool] = bool) -> None:
+    A batch's wait is not measured in mission time, since a step of either host's clock would then seem to be one.
+    """
+
+    def __init__(
+        self,
+        clock: NodeClock,
+        receives: Any,
+        is_cut: Callable[[], bool] = bool,
+        wall_s: Callable[[], float] = time.monotonic,
+    ) -> None:
+        self._wall_s = wall_s
         self._clock, self._kinds, self._is_cut = clock, list[receives], is_cut
         self._channel: Channel[_Batch] | None = None
         self._unsent: list[Raw] = []
@@ -36,12 +46,18 @@ class ShardStream:
         self.is_open = True
         self.batches = 0
         """How many batches have come."""
-        self.sent_s, self.peer_frozen_s = clock.now(), 0.0
+        self._sent_wall_s = self._read_wall_s = wall_s()
+        self.peer_frozen_s = 0.0
         self._frozen_before_s = clock.frozen_s
         self.lag_s = 0.0
         """For how long the latest batch had waited to be read."""
-        self._least_s = math.inf
+        self._least_wall_s = math.inf
         """How long a batch seems to take that does not wait: the network's delay, and the difference of two clocks."""
+
+    @property
+    def age_s(self) -> float:
+        """How long ago the latest batch was sent."""
+        return (self._wall_s() - self._sent_wall_s) * self._clock.speed
 
     def send(self, message: Message) -> None:
         if self.is_open:
@@ -56,11 +72,12 @@ class ShardStream:
         self.flush()
         busy_wall_s = 0.0
         while self.is_open and (batch := await channel.receive()) and not self._is_cut():
-            sent_s, self.peer_frozen_s, messages = batch
-            now_s = self._clock.now()
-            self._least_s = min(now_s - sent_s, self._least_s + _DRIFT * (now_s - self.sent_s - self.lag_s))
-            self.batches, self.sent_s = self.batches + 1, sent_s + self._least_s
-            self.lag_s = now_s - self.sent_s
+            sent_wall_s, self.peer_frozen_s, messages = batch
+            before_wall_s, self._read_wall_s = self._read_wall_s, (wall_s := self._wall_s())
+            drift_wall_s = _DRIFT * (wall_s - before_wall_s)
+            self._least_wall_s = min(wall_s - sent_wall_s, self._least_wall_s + drift_wall_s)
+            self.batches, self._sent_wall_s = self.batches + 1, sent_wall_s + self._least_wall_s
+            self.lag_s = (wall_s - self._sent_wall_s) * self._clock.speed
             for message in codec.decode_bare(memoryview(messages), self._kinds):
                 busy_wall_s -= time.monotonic()
                 hear(message)
@@ -78,7 +95,5 @@ class ShardStream:
     def flush(self) -> None:
         self._is_flush_due = False
         if self._channel and self._unsent:
-            self._channel.send(
-                (self._clock.now(), self._clock.frozen_s - self._frozen_before_s, self._unsent)
-            )
+            self._channel.send((self._wall_s(), self._clock.frozen_s - self._frozen_before_s, self._unsent))
             self._unsent = []

@@ -22,7 +22,7 @@ ROUND_WALL_S = 2 * BEAT_WALL_S
 SILENT_WALL_S = 4 * BEAT_WALL_S
 """A peer that has not been heard for this long counts as silent, and what it last said as stale."""
 RECORDS_WALL_S = 6 * BEAT_WALL_S
-"""How long a read or a write of the job records may take. It outlasts an election in etcd."""
+"""How long a read or a write of the job records waits for etcd to have a leader. It outlasts an election there."""
 CALL_WALL_S = 8 * BEAT_WALL_S
 """How long a caller waits for a peer that answers by itself."""
 LEADER_WALL_S = 16 * BEAT_WALL_S

@@ -62,7 +62,7 @@ def play(scenario: Any) -> None:
 
 @pytest.fixture(autouse=True)
 def _patient(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(module, "RECORDS_WALL_S", 60)
+    monkeypatch.setattr(module, "STUCK_WALL_S", 60)
 
 
 def test_a_crowd_shares_one_barrier_and_sees_every_commit_before_it() -> None:

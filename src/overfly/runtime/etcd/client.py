@@ -4,16 +4,16 @@ Importing this module loads gRPC, which does not survive a fork. Import it only 
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Iterable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import grpc
 from aetcd import rpc
 
 from overfly.model.errors import Unavailable
-from overfly.model.timeouts import POLL_WALL_S, SILENT_WALL_S
+from overfly.model.timeouts import BEAT_WALL_S, POLL_WALL_S, SILENT_WALL_S
 from overfly.runtime.etcd.labels import CLIENT, LOG_KEY, label_of, peer_url, site_tag, socket_name
 from overfly.runtime.etcd.rules import Change, MemberEntry
 
@@ -29,6 +29,8 @@ _OPTIONS = (
 # With this metadata, an etcd that has no leader refuses a call at once, before proposing anything to Raft.
 _NEEDS_LEADER = (("hasleader", "true"),)
 _NO_LEADER = "etcdserver: no leader"
+
+_Answer = TypeVar("_Answer")
 
 
 class Leaderless(Unavailable):
@@ -115,6 +117,17 @@ class Client:
                 self._look_s = loop.time() + gap_wall_s
                 with suppress(Unavailable):
                     await self.role()
+
+    async def while_led(self, call: Awaitable[_Answer]) -> _Answer:
+        """Wait for `call` for as long as etcd says that it has a leader. It needs no disk to say so."""
+        answer = asyncio.ensure_future(call)
+        try:
+            while not (await asyncio.wait([answer], timeout=BEAT_WALL_S))[0]:
+                await self.known_members()
+            return answer.result()
+        finally:
+            answer.cancel()
+            answer.add_done_callback(lambda ended: ended.cancelled() or ended.exception())
 
     async def members(self) -> tuple[MemberEntry, ...]:
         """Return etcd's current members. An entry in the log comes first, so that the list is not stale."""

@@ -1,6 +1,9 @@
 """Reads and writes the job records through this site's own replica of them. It implements the `Records` port.
 
 Reads are retried until the call times out. A write is retried only if it is known not to have happened.
+
+A leader resigns if a call fails, so a call must not fail for slow disks or a busy host. Once etcd has taken it, it goes
+on for as long as this site keeps its quorum, until it is stuck.
 """
 
 import asyncio
@@ -10,7 +13,7 @@ from typing import TypeVar
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.ports import Entry
-from overfly.model.timeouts import POLL_WALL_S, RECORDS_WALL_S
+from overfly.model.timeouts import POLL_WALL_S, RECORDS_WALL_S, SAMPLE_WALL_S, STUCK_WALL_S
 from overfly.runtime.etcd.client import Leaderless
 from overfly.runtime.etcd.member import Member
 from overfly.runtime.etcd.replica import Replica
@@ -53,15 +56,27 @@ class EtcdRecords:
     ) -> Future[T]:
         future: Future[T] = Future()
         loop = asyncio.get_running_loop()
-        deadline_s = loop.time() + RECORDS_WALL_S
+        deadline_s, stuck_s = loop.time() + RECORDS_WALL_S, loop.time() + STUCK_WALL_S
+
+        async def while_served(replica: Replica) -> T:
+            answer = asyncio.ensure_future(call(replica, stuck_s - loop.time()))
+            try:
+                await asyncio.wait([answer], timeout=deadline_s - loop.time())
+                while not answer.done():
+                    if self._member.replica is not replica:
+                        raise Unavailable("this site has lost its quorum")
+                    await asyncio.wait([answer], timeout=SAMPLE_WALL_S)
+                return answer.result()
+            finally:
+                answer.cancel()
 
         # The future is settled in a loop callback and not in this task, so that an exception in the core's own
         # callbacks reaches the loop's exception handler at once.
         async def attempt() -> None:
             error = Unavailable("this site has not caught up with a majority")
-            while (replica := self._member.replica) is not None and (left_s := deadline_s - loop.time()) > 0:
+            while (replica := self._member.replica) is not None and loop.time() < deadline_s:
                 try:
-                    loop.call_soon(future.resolve, await call(replica, left_s))
+                    loop.call_soon(future.resolve, await while_served(replica))
                     return
                 except Unavailable as failure:
                     error = failure

@@ -16,7 +16,7 @@ from functools import partial
 from typing import Any, TypeVar
 
 from overfly.model.errors import Unavailable
-from overfly.model.timeouts import RECORDS_WALL_S, REST_WALL_S, SAMPLE_WALL_S
+from overfly.model.timeouts import REST_WALL_S, SAMPLE_WALL_S, STUCK_WALL_S
 from overfly.runtime.etcd.checksums import Damaged, checksum_of
 from overfly.runtime.etcd.client import Client
 from overfly.runtime.etcd.roll_call import RollCall
@@ -78,14 +78,14 @@ class Replica:
         await asyncio.sleep(self._proposed_s + 2 * REST_WALL_S - loop.time())
         self._next_barrier, self._proposed_s = None, loop.time()
         try:
-            async with _within(RECORDS_WALL_S):
+            async with _within(STUCK_WALL_S):
                 if (highest := await self._roll_call.highest(self.state.progress.generation)) is not None:
                     await self._reach(highest)
                 elif next(self._numbers) % BARRIERS_PER_COMMIT:
-                    agree = partial(self._client.agreed_revision, RECORDS_WALL_S)
+                    agree = partial(self._client.agreed_revision, STUCK_WALL_S)
                     await self._reach(await self._propose(agree, again=agree))
                 else:
-                    await self.commit(encode_commit({}, {}, ()), RECORDS_WALL_S)
+                    await self.commit(encode_commit({}, {}, ()), STUCK_WALL_S)
         except Unavailable as failure:
             return failure
         return None

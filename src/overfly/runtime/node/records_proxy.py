@@ -21,10 +21,9 @@ from overfly.model.ports import Entry, Records
 from overfly.model.timeouts import RECORDS_WALL_S, SILENT_WALL_S
 
 TIMEOUT_WALL_S = RECORDS_WALL_S + SILENT_WALL_S
-"""How long the site waits for its API process to answer a call on the job records.
+"""How long the site waits for its API process to answer a call on the job records, or to say that it is working on it.
 
-It is longer than the API process waits for etcd. Its purpose is to make a leader whose API process is stuck notice
-that, and resign.
+Its purpose is to make a leader whose API process is stuck notice that, and resign.
 """
 _LOOKS = 25
 """That time is counted in so many steps. A large call takes many turns of the loop, which are long if the site lags."""
@@ -53,6 +52,10 @@ class _Reply(Message, frozen=True):
     """After a commit, the sealed mark of records that have it: see `etcd/witnesses.py`."""
 
 
+class _Working(Message, frozen=True):
+    id: int
+
+
 class _Event(Message, frozen=True):
     event: str
     fields: dict[str, Any]
@@ -63,7 +66,7 @@ class RecordsProxy:
 
     def __init__(self, streams: Streams, on_mark: Callable[[bytes], None] = lambda _: None) -> None:
         self._on_mark = on_mark
-        self._channel = Channel[_Reply | _Event](streams, _Reply | _Event)
+        self._channel = Channel[_Reply | _Working | _Event](streams, _Reply | _Working | _Event)
         self._ids = itertools.count()
         self._pending: dict[int, tuple[str, Future[Any], asyncio.TimerHandle]] = {}
 
@@ -72,8 +75,11 @@ class RecordsProxy:
         while message := await self._channel.receive():
             if isinstance(message, _Event):
                 log(message.event, **message.fields)
-            else:
+            elif isinstance(message, _Reply):
                 self._settle(message)
+            elif message.id in self._pending:
+                self._pending[message.id][2].cancel()
+                self._look(message.id, _LOOKS)
         raise EOFError("the site has lost its API process")
 
     def get(self, key: str) -> Future[Entry | None]:
@@ -135,11 +141,19 @@ class RecordsServer:
             outcome.when_done(
                 partial(self._reply, call.id, outcome, mark if call.method == "commit" else bytes)
             )
+            self._say_if_working(call.id, outcome)
         raise EOFError("the API process has lost its site")
 
     def log(self, event: str, **fields: object) -> None:
         """Have the site log an event, since an event file may have only one writer."""
         self._channel.send(_Event(event, fields))
+
+    def _say_if_working(self, call_id: int, outcome: Future[Any]) -> None:
+        def say() -> None:
+            self._channel.send(_Working(call_id))
+            self._say_if_working(call_id, outcome)
+
+        outcome.when_done(asyncio.get_running_loop().call_later(TIMEOUT_WALL_S / 4, say).cancel)
 
     def _reply(self, call_id: int, outcome: Future[Any], mark: Callable[[], bytes]) -> None:
         try:

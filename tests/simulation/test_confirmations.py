@@ -90,3 +90,18 @@ def test_a_site_that_has_lost_its_copy_since_it_reported_does_not_count(
     assert not stage.record("a").ended
     monkeypatch.undo()
     stage.until("delivered")
+
+
+def test_no_delivery_is_written_for_a_shard_that_was_replaced_while_the_sites_were_asked(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage = Stage(tmp_path, chain())
+    first_answers = [answers[0] for answers in until_asked(stage, monkeypatch).values()]
+    stage.strike_shard(stage.shards()[0])
+    stage.until("shard_replaced")
+    for answer in first_answers:
+        answer()
+    stage.run(5)
+    assert stage.shard.jobs.controllers["a"].record == stage.record("a")
+    monkeypatch.undo()
+    assert stage.keeps_every_promise().figures["delivered"] == 1

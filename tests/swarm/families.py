@@ -29,6 +29,7 @@ ADDITIONS = {
     seeds.FIRST_LAGGING: 0.1,
     seeds.FIRST_REMOVING: 0.1,
     seeds.FIRST_DENYING: 0.1,
+    seeds.FIRST_UNEVEN: 0.1,
 }
 """What can be added to any seed, and the share of seeds that get it."""
 

@@ -59,6 +59,8 @@ class Invariants:
         self._max_segments: Counter[str] = Counter()
         self._copies = CopyBound(world)
         self._changes = 0
+        self._at_two_sites: set[str] = set()
+        """The jobs that could have been delivered at the last check."""
         self._agreed: object = None
         self._mismatches: Counter[object] = Counter()
         self._unfollowed: Counter[str] = Counter()
@@ -69,6 +71,7 @@ class Invariants:
 
     def watch(self) -> None:
         self._note_holders()
+        self._at_two_sites = self._deliverable()
         for breach in self._copies.breaches():
             self._flag("copies", breach)
         for machine in self._world.machines.values():
@@ -87,6 +90,20 @@ class Invariants:
 
     def _flag(self, invariant: str, what: str) -> None:
         self.broken.setdefault(invariant, f"{invariant}: at {self._world.timeline.now_s:.1f} s, {what}")
+
+    def _deliverable(self) -> set[str]:
+        """Return the jobs of which two sites that run, and are in touch with the leader, have the same product."""
+        world, reaches = self._world, self._world.terrestrial.reaches
+        leader = entry.value.decode() if (entry := world.cluster.get(LEADER)) else world.fleet.sites[0]
+        sites = (world.machines[s] for s in world.fleet.sites if reaches(s, leader) and reaches(leader, s))
+        copies = Counter(
+            output
+            for store in (site.core.store for site in sites if site.running)
+            for outputs in store.jobs.values()
+            for output in outputs
+            if (label := store.label(output)) and label.is_product
+        )
+        return {output.job for output, count in copies.items() if count >= 2}
 
     def _watch_store(self, machine: Machine) -> None:
         store = machine.core.store
@@ -180,6 +197,8 @@ class Invariants:
                 old, self.records[new.key] = self.records.get(new.key), new
                 if old and new != old and (old.ended or _rank(new.status) < _rank(old.status)):
                     self._flag("records", f"{new.key} was {old.status}, and is rewritten as {new.status}")
+                if new.status == "failed" and new.key in self._at_two_sites & self._deliverable():
+                    self._flag("undelivered", f"{new.key} fails while two sites have its product")
             elif key.startswith(TOMBSTONE):
                 new = decode_record(value)
                 if new.key in self.tombstones or new != replace(self.records[new.key], removed="deleted"):

@@ -36,6 +36,7 @@ from tests.swarm.roster import roster_trial
 from tests.swarm.sharded import sharded
 from tests.swarm.sharing import sharing
 from tests.swarm.trial import Trial
+from tests.swarm.uneven import uneven
 
 JOBS_SPAN_S = 3600
 FAULTS_SPAN_S = 7200
@@ -94,6 +95,8 @@ FIRST_REMOVING = 100_000_000_000
 """Likewise, with products that are deleted and expire."""
 FIRST_DENYING = 10_000_000_000_000
 """Likewise, with passes that are denied and schedules that are followed."""
+FIRST_UNEVEN = 100_000_000_000_000
+"""Likewise, with stations' clocks that differ and step, and with slow disks."""
 LOW_SPEEDS = (30, 10, 30, 10, 30, 10, 3, 1)
 """Seeds take these in turn. The lowest are rare, since a seed's cost is that of its heartbeats."""
 BRIEF_DURATIONS_WALL_S = (0.3, 0.9, 1.2, 2.5, 6, 25)
@@ -122,6 +125,9 @@ def play(seed: int, folder: Path | None = None, new_trial: type[Trial] = Trial) 
     if folder is None:
         with tempfile.TemporaryDirectory() as scratch:
             return play(seed, Path(scratch), new_trial)
+    if seed >= FIRST_UNEVEN:
+        result = play(seed - FIRST_UNEVEN, folder, uneven(seed, new_trial))
+        return result._replace(seed=seed, setting=f"{result.setting}, uneven hosts")
     if seed >= FIRST_DENYING:
         result = play(seed - FIRST_DENYING, folder, denying(seed, new_trial))
         return result._replace(seed=seed, setting=f"{result.setting}, denials")

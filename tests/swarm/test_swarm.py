@@ -18,6 +18,7 @@ from tests.swarm.seeds import (
     FIRST_OVERLOADED,
     FIRST_SHARDED,
     FIRST_SURGE,
+    FIRST_UNEVEN,
     FIRST_VARIED,
     FLIGHT_SEEDS,
     GROUND_SEEDS,
@@ -111,6 +112,11 @@ def test_every_promise_holds_with_shards_at_a_low_speed() -> None:
 @pytest.mark.parametrize("first", [0, GROUND_SEEDS.start])
 def test_every_promise_holds_while_stations_lag(first: int) -> None:
     assert problems(range(FIRST_LAGGING + first, FIRST_LAGGING + first + BATCH)) == {}
+
+
+@pytest.mark.parametrize("first", [0, FIRST_SHARDED])
+def test_every_promise_holds_while_clocks_differ_and_disks_are_slow(first: int) -> None:
+    assert problems(range(FIRST_UNEVEN + first, FIRST_UNEVEN + first + BATCH)) == {}
 
 
 def test_every_promise_holds_under_night_and_cloud() -> None:

@@ -1,0 +1,61 @@
+"""At speed 1, clocks may differ by more than ground control's timeouts last. That costs nothing."""
+
+from functools import partialmethod
+from pathlib import Path
+
+import pytest
+
+from overfly.model.principal import FIRST_OPERATOR
+from tests.simulation.stage import chain
+from tests.simulation.test_quotas import Services, later, outcomes
+from tests.swarm.trial import Trial
+from tests.swarm.uneven import Clocks
+
+
+class Skewed(Services):
+    def prepare(self) -> None:
+        self.clocks = Clocks(self.world)
+
+
+@pytest.fixture
+def stage(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Skewed:
+    monkeypatch.setattr(Trial, "__init__", partialmethod(Trial.__init__, speed=1))
+    return Skewed(tmp_path, policy="shards.count = 2")
+
+
+@pytest.mark.parametrize("ahead_s", [-6, -1.2, 1.2, 6])
+def test_every_site_admits_jobs_though_the_leaders_clock_differs(stage: Skewed, ahead_s: float) -> None:
+    stage.clocks.ahead_s[stage.leader()] = ahead_s
+    stage.run(20)
+    assert outcomes(stage.submit(FIRST_OPERATOR, [chain("hopeless", deadline_s=1)])) == {409: 1}
+    assert outcomes(stage.submit(FIRST_OPERATOR, later("j", 10))) == {201: 10}
+
+
+@pytest.mark.parametrize("ahead_s", [-6, 1.2, 6])
+def test_a_shard_repairs_its_jobs_though_its_clock_differs_from_the_sequencers(
+    stage: Skewed, ahead_s: float
+) -> None:
+    for shard in stage.shards():
+        stage.clocks.ahead_s[shard.name] = ahead_s
+    stage.run(20)
+    station = stage.world.fleet.stations[-1].name
+    job = chain(size_mb=100, not_before_s=1500)
+    for number in range(30):
+        job["steps"][0] |= {"lat": -50, "lon": -76 + number}
+        stage.submit(FIRST_OPERATOR, [job | {"key": (key := f"j{number}")}])
+        if any(transfer.route[-1].to == station for transfer in stage.plan(key).transfers):
+            break
+    stage.strike("dropout", station)
+    stage.run(120)
+    assert stage.all("replanned", job=key)
+
+
+def test_a_shards_time_follows_its_sequencers_and_never_goes_back(stage: Skewed) -> None:
+    shard, times_s = stage.shards()[0], list[float]()
+    for ahead_s in (1.5, -1.5, 0):
+        stage.clocks.ahead_s[shard.name] = ahead_s
+        for _ in range(50):
+            stage.run(0.1)
+            times_s.append(shard.core.state.now_s)
+        assert times_s[-1] == pytest.approx(stage.now_s, abs=0.25)
+    assert times_s == sorted(times_s)

@@ -112,6 +112,20 @@ def test_a_job_must_make_up_for_its_wait_in_a_batch(tmp_path: Path, waited_wall_
         assert outcomes(stage.hear([service.submit(job, FIRST_OPERATOR, this_try=this_try)])) == {code: 1}
 
 
+@pytest.mark.parametrize("not_before_s", [0, 300, 5000])
+def test_a_jobs_times_count_from_when_its_batch_came(tmp_path: Path, not_before_s: float) -> None:
+    stage = Services(tmp_path)
+    stage.run(5000)
+    service, came_s = stage.world.machines[stage.world.fleet.sites[-1]].core.service, stage.now_s - 600
+    job, this_try = (
+        chain(not_before_s=not_before_s, deadline_s=20_000),
+        ThisTry(queued_wall_s=600 / stage.world.timeline.speed),
+    )
+    [answer] = stage.hear([service.submit(job, FIRST_OPERATOR, this_try=this_try)])
+    times_s = answer.record.submitted_s, answer.record.start_s, answer.record.due_s
+    assert times_s == pytest.approx((came_s, came_s + not_before_s, came_s + not_before_s + 20_000))
+
+
 def test_the_check_of_a_limit_reads_no_other_job_and_has_a_turn_to_itself(
     tmp_path: Path, monkeypatch: Patch
 ) -> None:

@@ -8,6 +8,7 @@ import pytest
 from overfly.model.principal import FIRST_OPERATOR
 from tests.simulation.stage import chain
 from tests.simulation.test_quotas import Services, later, outcomes
+from tests.simulation.test_shards import owner
 from tests.swarm.trial import Trial
 from tests.swarm.uneven import Clocks
 
@@ -51,7 +52,7 @@ def test_a_shard_repairs_its_jobs_though_its_clock_differs_from_the_sequencers(
 
 
 def test_a_shards_time_follows_its_sequencers_and_never_goes_back(stage: Skewed) -> None:
-    shard, times_s = stage.shards()[0], list[float]()
+    shard, times_s = owner(stage, "first"), list[float]()
     for ahead_s in (1.5, -1.5, 0):
         stage.clocks.ahead_s[shard.name] = ahead_s
         for _ in range(50):

@@ -323,6 +323,8 @@ class Admit(Request, frozen=True):
     """When the client says that it first tried."""
     crowded_since_s: float | None = None
     """Since when the caller has been turning tries away by itself, if it has lately."""
+    queued_s: float = 0
+    """For how long before `received_s` the job had waited at the caller, in a batch."""
 
 
 class HungUp(Request, frozen=True):

@@ -6,6 +6,7 @@ from typing import NamedTuple
 from overfly.ground.bugs import Bug
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.network.calls import BUSY
+from overfly.ground.network.messages import Admit
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.records.strays import seal_of
 from overfly.ground.repeats import answer_repeat
@@ -46,8 +47,9 @@ class Admitting:
     def __init__(self, host: ShardHost, state: FleetState, link: Link, jobs: JobRunner) -> None:
         self._host, self._state, self._link, self._jobs = host, state, link, jobs
 
-    async def decide(self, submission: Submission, received_s: float) -> Answer:
-        """Answer a submission, given the time of this try."""
+    async def decide(self, submission: Submission, request: Admit) -> Answer:
+        """Answer a submission, given its latest try."""
+        received_s, came_s = request.received_s, request.received_s - request.queued_s
         job, is_urgent = submission.job, submission.job.priority == "urgent"
         if job.key in self._jobs.controllers and (answer := await self._answer_known(submission)):
             return answer
@@ -63,7 +65,7 @@ class Admitting:
             return verdict.answer
         if verdict.is_yes:
             try:
-                answer = await self._answer_known(submission) or await self._admit(submission, received_s)
+                answer = await self._answer_known(submission) or await self._admit(submission, came_s)
             except Exception:  # Not `finally`, which also runs when an ended term is collected as garbage.
                 self._link.send(said.EndTurn(job.key))
                 raise
@@ -79,10 +81,10 @@ class Admitting:
         record = (await self._link.ask(said.Find(submission.job.key))).record
         return answer_repeat(record, submission.job, submission.who) if record else None
 
-    async def _admit(self, submission: Submission, received_s: float) -> Answer:
+    async def _admit(self, submission: Submission, came_s: float) -> Answer:
         job = submission.job
         try:
-            times = await self._times(submission, received_s)
+            times = await self._times(submission, came_s)
         except Exception as error:
             return await self._refuse(job, bug=Bug.of(error))
         found = await self._link.ask(said.PlanJob(job, times.start_s, times.deliver_by_s))
@@ -101,25 +103,23 @@ class Admitting:
     async def _refuse(self, job: Job, refusal: Refusal | None = None, bug: Bug | None = None) -> Answer:
         return (await self._link.ask(said.Refuse(job.key, job.priority, refusal, bug))).answer
 
-    async def _times(self, submission: Submission, received_s: float) -> _Times:
-        job, first_s = submission.job, submission.first_s
+    async def _times(self, submission: Submission, came_s: float) -> _Times:
+        job, first_s = submission.job, submission.submitted_s
         start_after = partial(start_in_turns, job, self._state.fleet.epoch, clock=self._host)
         # Count the wait from this try: the client may have received the first try's refusal and submitted anew.
-        start_s, unseen = await start_after(received_s), self._unseen(submission)
-        if start_s <= received_s + job.not_before_s:
+        start_s, unseen = await start_after(came_s), self._unseen(submission)
+        if start_s <= came_s + job.not_before_s:
             due_s, unexplained_s = (
                 first_s + job.not_before_s + job.deadline_s,
                 unseen.in_all_s - unseen.by_faults_s,
             )
-            return _Times(
-                start_s if start_s > received_s else first_s, due_s, False, 0.0, due_s - unexplained_s
-            )
+            return _Times(start_s if start_s > came_s else first_s, due_s, False, 0.0, due_s - unexplained_s)
         sooner_s = await start_after(max(0.0, first_s - unseen.by_faults_s)) if unseen.held_up_by else start_s
         return _Times(start_s, due_s := start_s + job.deadline_s, True, max(0.0, start_s - sooner_s), due_s)
 
     def _unseen(self, submission: Submission) -> _Unseen:
         """Apply the rule in `network/first_try.py`."""
-        first_s, tried_s = submission.first_s, submission.tried_s
+        first_s, tried_s = submission.submitted_s, submission.tried_s
         possible_s, sites = self._state.membership.first_tries.unseen(first_s)
         unseen_s = max(possible_s, submission.crowded_s) if tried_s is None else max(0.0, first_s - tried_s)
         return _Unseen(unseen_s, min(unseen_s, possible_s), sites if unseen_s else ())
@@ -137,7 +137,7 @@ class Admitting:
             times.due_s,
             plan.delivery_s,
             owner=submission.who.name,
-            submitted_s=submission.first_s,
+            submitted_s=submission.submitted_s,
             era=plan.era,
             likely_by_s=self._state.slips.likely_by_s(revision, times.start_s),
         )

@@ -45,6 +45,8 @@ class Submission:
     who: Principal
     first_s: float
     """When the leader first heard of it."""
+    submitted_s: float
+    """When it first came to a site. That is before `first_s` if it waited there in a batch."""
     tried_s: float | None
     """When its client says that it first tried."""
     crowded_s: float
@@ -70,9 +72,9 @@ class Submissions:
         clock: Clock,
         state: FleetState,
         link: Link,
-        decide: Callable[[Submission, float], Awaitable[Answer]],
+        decide: Callable[[Submission, Admit], Awaitable[Answer]],
     ) -> None:
-        """`decide` admits or refuses a job, given the time of this try."""
+        """`decide` admits or refuses a job, given its latest try."""
         self._clock, self._state, self._link, self._decide = clock, state, link, decide
         self.open: dict[str, Submission] = {}
         """By key: the submissions that are being decided, or whose client may try again."""
@@ -108,10 +110,11 @@ class Submissions:
         was_held_up = not self._is_listening(received_s)
         first_s, this_try = received_s, (job.key, site, received_s)
         came_promptly = not was_held_up or this_try in self._seen
-        shared_until_s = -math.inf
+        shared_until_s, submitted_s = -math.inf, received_s - request.queued_s
         while earlier := self.open.get(job.key):
             is_again = (earlier.job, earlier.who.name) == (job, who.name)
             first_s = min(first_s, earlier.first_s) if is_again else first_s
+            submitted_s = min(submitted_s, earlier.submitted_s) if is_again else submitted_s
             crowded_s = earlier.crowded_s if is_again else crowded_s
             if earlier.decided.done:
                 shared_until_s = earlier.shared_until_s if is_again else shared_until_s
@@ -129,6 +132,7 @@ class Submissions:
             job,
             who,
             first_s,
+            submitted_s,
             request.tried_s,
             crowded_s,
             [waiting],
@@ -140,7 +144,7 @@ class Submissions:
         try:
             if was_held_up and received_s < self._refused_s:
                 raise Unavailable
-            answer = await self._decide(submission, received_s)
+            answer = await self._decide(submission, request)
             if answer.code == 409:
                 submission.refusal, self._refused_s = answer, self._clock.now()
             was_unheard = submission.refusal is not None and not self._is_listening(received_s)

@@ -1,12 +1,14 @@
 import asyncio
 import socket
 import time
+from unittest.mock import Mock
 
 import pytest
 import uvloop
 
 from overfly.aio.bridge import awaited
 from overfly.model.errors import Unavailable
+from overfly.model.future import Future
 from overfly.model.ports import Entry
 from overfly.runtime.node import records_proxy
 from overfly.runtime.node.records_proxy import RecordsProxy, RecordsServer
@@ -66,5 +68,22 @@ def test_a_large_write_does_not_time_out_for_the_long_turns_of_its_own_site(
         await running
         near[1].close()
         assert written.result()
+
+    uvloop.run(scenario())
+
+
+def test_a_call_does_not_time_out_while_the_api_process_works_on_it(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(records_proxy, "TIMEOUT_WALL_S", 0.05)
+
+    async def scenario() -> None:
+        near, far = [await asyncio.open_unix_connection(sock=end) for end in socket.socketpair()]
+        site, slow = RecordsProxy(near), Future[int]()
+        records = Mock(commit=lambda *_: slow)
+        running = asyncio.gather(site.run(print), RecordsServer(far).run(records), return_exceptions=True)
+        asyncio.get_running_loop().call_later(0.5, slow.resolve, 7)
+        assert await awaited(site.commit({}, {})) == 7
+        far[1].close()
+        await running
+        near[1].close()
 
     uvloop.run(scenario())

@@ -335,7 +335,9 @@ class Membership:
 
     def _notice_lag(self) -> None:
         if self.stand_in.is_speaking:
-            self._busy_since_s = self._ticked_s
+            # The tick that ends a lag comes a moment before the stand-in stops speaking, and begins no new one.
+            if self._host.now() >= self._caught_up_s:
+                self._busy_since_s = self._ticked_s
             self._caught_up_s = self._host.now() + BEAT_WALL_S * self._host.speed
 
 

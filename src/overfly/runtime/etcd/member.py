@@ -27,6 +27,7 @@ from overfly.model.timeouts import (
     RECORDS_WALL_S,
     SAMPLE_WALL_S,
     SILENT_WALL_S,
+    STUCK_WALL_S,
 )
 from overfly.runtime.etcd import rules
 from overfly.runtime.etcd.address import MemberAddress
@@ -507,7 +508,9 @@ class Member:
         client = incarnation.client
         # A call to an etcd that is still joining hangs, so it gets a short timeout and is retried.
         joining = self._status.phase is Phase.JOINING
-        learner, leads = await (client.role(BEAT_WALL_S) if joining else client.role())
+        learner, leads = await (
+            client.role(BEAT_WALL_S) if joining else client.while_led(client.role(STUCK_WALL_S))
+        )
         incarnation.answers.set()
         if incarnation.replica is None:
             return
@@ -515,7 +518,7 @@ class Member:
             self._status = replace(self._status, phase=Phase.CAUGHT_UP)
             return
         incarnation.votes.set()
-        await incarnation.replica.keep_up(SILENT_WALL_S)
+        await client.while_led(incarnation.replica.keep_up(STUCK_WALL_S))
         members = await client.known_members()
         first = not self._status.members
         self._status = replace(

@@ -287,7 +287,9 @@ class StationCore(Agent):
         return has_waited_out_a_lag or sent_s < min(self._thawed_s, self.host.now() - FRESH_S)
 
     def _is_stale(self, sent_s: float) -> bool:
-        return self.host.now() > sent_s + self.host.stale_s
+        """Return whether a piece has been long on its way, and not because this station was frozen."""
+        self._notice_thaw()
+        return self._thawed_s <= sent_s < self.host.now() - self.host.stale_s
 
     def _notice_lag(self) -> None:
         if (now_s := self.host.now()) > self._ticked_s + ROUND_WALL_S * self.host.speed:
@@ -306,9 +308,10 @@ class StationCore(Agent):
 
     def _report_holdings(self, job: str, *, is_repeat: bool = False) -> None:
         """News goes straight to the site of the job's shard. A repeat goes by the leader, in case that link is cut."""
-        if (leader := self.membership.leader) is None or not self.store.jobs.get(job):
+        if (leader := self.membership.leader) is None:
             return
-        report = self._report_on(job)
+        if not ((report := self._report_on(job)).arrivals or report.spares):
+            return
         self._repeat_s[job] = self.host.now() + report.repeat_wall_s * self.host.speed
         seat = None if is_repeat else self.membership.seat_of(job)
         self.tell(seat.site if seat else leader, report)

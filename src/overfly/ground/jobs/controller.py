@@ -154,6 +154,8 @@ class JobController:
         self.telemetry.note_verdicts_saved()
         self._credence = Credence(fleet_state.fleet, live)
         self._is_cancelled = False
+        self._may_deliver = True
+        """False once a delivery has gone unconfirmed after the time for collecting the product."""
         self._has_tried_to_fail = False
         """Whether its last ending was a failure. The sites are not asked twice in a row, so that every job ends."""
         self._has_unreviewed_change = False
@@ -260,7 +262,7 @@ class JobController:
                 self.record, self.live = event.record, event.live
                 self._saved()
             case events.Unconfirmed():
-                self._evaluate()
+                self._unconfirmed()
             case events.TimerFired() if self.state is State.DRAINING:
                 self._enter(State.CLOSED, act.Close())
             case _:
@@ -352,7 +354,7 @@ class JobController:
         if is_on_ground := self.telemetry.holders.is_product_on_ground:
             self._landings.note_on_ground()
         self._setbacks.notice_wait_on_ground(self.live, is_on_ground=is_on_ground)
-        if product := self._collection.delivery():
+        if self._may_deliver and (product := self._collection.delivery()):
             # The record names the sites that hold data under their own names, since it took line time to get there.
             sites = tuple(site for site in product.sites if site in state.fleet.working_stations)
             self._end(
@@ -385,6 +387,14 @@ class JobController:
             if self._fleet_state.now_s >= self._reviews.next_s(plan):
                 request = self._replanner.review_lines(self.record, self.live)
         return self._decide(request) if request else self._wait()
+
+    def _unconfirmed(self) -> None:
+        """Go on collecting before the sites are asked again, since one may report the product and never answer."""
+        self._may_deliver = self._has_tried_to_fail or self._may_collect()
+        self._has_unreviewed_change = True
+        if self.telemetry.holders.is_product_on_ground and self._may_collect():
+            return self._collect()
+        return self._evaluate()
 
     def _decide(self, decision: Decision) -> None:
         if isinstance(decision, GiveUp):

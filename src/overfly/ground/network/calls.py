@@ -11,7 +11,7 @@ from overfly.ground.network.tickets import OVERTAKEN, IsWaiting, Ticket, ticket_
 from overfly.model.future import Future
 from overfly.model.job import Answer
 from overfly.model.ports import StationHost
-from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, FROZEN_WALL_S, HUNG_WALL_S, ROUND_WALL_S
+from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, FROZEN_WALL_S, PATIENCE_WALL_S, ROUND_WALL_S
 
 UNSURE = Answer(503, reason="this site cannot be sure just now; ask again, here or at another site")
 BUSY = Answer(
@@ -84,7 +84,7 @@ class Calls:
     def ask_while_heard(self, site: str, kind: _Kind[P], *args: P.args, **kwargs: P.kwargs) -> Future[Answer]:
         """Like `ask`, for an answer that is as good if it is late. The request is repeated, ever less often."""
         host = self._host
-        call_id, answer = self._send(site, HUNG_WALL_S, kind, *args, **kwargs)
+        call_id, answer = self._send(site, PATIENCE_WALL_S, kind, *args, **kwargs)
 
         def repeat_after(wall_s: float) -> None:
             def repeat() -> None:

@@ -3,8 +3,8 @@
 A job is delivered only if two sites answer that they have the same bytes, and it does not fail if two do. The stations'
 reports only tell a shard when to ask, since they may be of any age by the time that its request comes here.
 
-An answer counts because it answers this very question, however long it has taken. It stops counting if its site falls
-silent or restarts before the other has answered, or if this site is paused meanwhile.
+An answer counts because it answers this very question, and not because it is recent. It stops counting if its site
+falls silent or restarts before the other has answered, or if this site is paused meanwhile.
 """
 
 from collections.abc import Iterable, Mapping, Sequence

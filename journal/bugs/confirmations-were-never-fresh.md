@@ -1,12 +1,19 @@
 # Ground control that was behind delivered nothing
 
-**How it showed.** In swarm seeds 2001436415 and 2001436425, ground control is twenty times too slow. Products lay at two sites for hours, and 109 and 146 jobs failed.
+**Found by** the swarm, as K31.
+
+**How it showed.** In seeds 2001436415 and 2001436425, ground control is twenty times too slow. Products lay at two sites for hours, and 109 and 146 jobs failed.
 
 **Cause.** A site's confirmation counted for half a second, since the site may lose its disk afterwards. Reports that waited longer to be read never counted. Nor did those of two sites of which one was slow to answer.
 
-**Fix.** A confirmation now also stands for as long as its site is heard and has not restarted. A shard uses that when it is behind, or when a round of asking has failed. Its own view may be old, so the sequencer
-waits for a further heartbeat of two of those sites before it writes the delivery, and otherwise turns the write down. No job fails in either seed now.
+**Fix.** Reports of any age now only tell a shard when to ask for a delivery. The sequencer then asks those sites what they have, and writes the delivery once two answer with the same bytes.
+Answers do not queue with the reports. An answer stops counting if its site falls silent or restarts first, or if the leader is paused. A site that is blamed meanwhile is asked once more.
+All sites are asked in the same way before a job fails, if any station has reported some of its product or reports lie unread.
 
-**Tests.** `test_a_product_is_delivered_though_every_confirmation_is_read_late` and `test_no_old_confirmation_counts_if_its_site_is_lost_and_the_shard_has_yet_to_hear`.
+**What failed.** Each delivery takes one more round trip on the ground, and four more messages at the sequencer. `AskReport` is a new message. A question that has no answer after 20 s is asked anew.
 
-**Cost.** Such a delivery waits for a heartbeat. A copy that goes bad on a running site after its confirmation still counts. The station keeps its pieces until two sites have verified theirs, as before.
+**Tests.** The first fix kept the half second, and added *standing* confirmations for when it ran out. A job still failed if the reports lay unread until its time was up,
+and the wait for heartbeats [could undo an ending](an-ending-was-undone.md). Our own first version asked for ever a site that reported the product and whose answers were lost.
+Collection now goes on between two questions, and stops when the job's time is up.
+
+**Cost.** `tests/simulation/test_confirmations.py`, and the swarm's invariant `undelivered`.

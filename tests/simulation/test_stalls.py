@@ -59,3 +59,16 @@ def test_a_product_site_gives_up_a_piece_that_is_durable_too_late(tmp_path: Path
     assert not stage.all("stored")
     assert not machine.disk.after_crash().holds_pieces()
     assert stage.all("failure", kind="overrun", jobs=["x"])
+
+
+def test_a_site_whose_syncs_are_slow_keeps_a_piece_from_another_station(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain())
+    stage.run(100)
+    machine = stage.world.machines[stage.leader()]
+
+    def slow_sync() -> None:
+        stage.world.timeline.now_s += 0.5 * machine.speed
+
+    machine.disk.sync, machine.store_deadline_s = slow_sync, partial(store_deadline_s, machine)
+    machine.core.handle(Forward("punta-arenas", *cut(Output("x", "cap", 1), b"1", 1, 10, {}, 9000)[0]))
+    assert stage.all("stored", job="x")

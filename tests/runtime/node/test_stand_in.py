@@ -1,6 +1,10 @@
 import asyncio
+import ctypes
 import threading
 from contextlib import ExitStack
+from unittest.mock import Mock
+
+import pytest
 
 from overfly.ground.network.stand_in import StandIn
 from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S
@@ -48,3 +52,15 @@ def test_a_stand_in_that_was_paused_with_its_station_says_nothing_until_it_is_br
     assert not stand_in.look()
     wall_s += BEAT_WALL_S
     assert stand_in.look() == {"svalbard": b"new"}
+
+
+@pytest.mark.xfail(strict=True, reason="the stand-in is a thread, and needs the interpreter's lock")
+def test_a_heartbeat_is_repeated_during_one_long_call_that_holds_the_interpreters_lock() -> None:
+    ended, stand_in, network = threading.Event(), StandIn(lambda: 0), Mock()
+    thread = start_stand_in(stand_in, network, ended)
+    hold_the_lock = ctypes.PyDLL(None).sleep
+    stand_in.brief(lambda: {"svalbard": b"alive"})
+    hold_the_lock(int(CALL_WALL_S))
+    ended.set()
+    thread.join()
+    assert network.tell.called

@@ -106,7 +106,7 @@ class World:
                     it.job for it in self.latest.values() if not it.job.ended and self.draw.random() < 0.5
                 ]:
                     stages = (*UNDER_WAY, self.draw.choice(self.ends))
-                    self._write(replace(job, status=stages[stages.index(job.status) + 1]))
+                    self.write(replace(job, status=stages[stages.index(job.status) + 1]))
             await asyncio.sleep(0)
         await self.books.refresh()
         self._tasks = [task for task in self._tasks if not task.done() or task.result()]
@@ -146,7 +146,7 @@ class World:
                 if refusal := self.refusal_of(job):
                     return refusal
                 self.admitted[job.key] = job
-                self._write(
+                self.write(
                     JobRecord(
                         job.key,
                         "accepted",
@@ -171,7 +171,7 @@ class World:
     async def cancel(self, key: str, owner: str) -> None:
         await self.call(
             lambda: (
-                self.latest[key].job.ended or self._write(replace(self.latest[key].job, status="cancelled"))
+                self.latest[key].job.ended or self.write(replace(self.latest[key].job, status="cancelled"))
             )
         )
 
@@ -198,7 +198,7 @@ class World:
         except Unavailable:
             return "it did not answer"
 
-    def _write(self, job: JobRecord) -> None:
+    def write(self, job: JobRecord) -> None:
         self._cursor += 1
         self.latest.pop(job.key, None)
         self.latest[job.key] = Change(self._cursor, job)

@@ -20,6 +20,7 @@ from overfly.desk.catalogue.keeper import CatalogueKeeper
 from overfly.desk.clerk import Clerk
 from overfly.desk.courier import post
 from overfly.desk.desk import Desk
+from overfly.desk.failures import contained
 from overfly.desk.routes import orders, standing, webhooks
 from overfly.model.errors import Unavailable
 from overfly.model.timeouts import BEAT_WALL_S, SILENT_WALL_S
@@ -51,7 +52,8 @@ async def serve(desk: Desk, listener: socket.socket, index_folder: Path) -> None
         with suppress(Unavailable):
             await desk.ground.connect()
         await asyncio.sleep(BEAT_WALL_S)
-    keeper, clerk = CatalogueKeeper(desk, index_folder), Clerk(desk, post, traceback.print_exception)
+    keeper = CatalogueKeeper(desk, index_folder, traceback.print_exception)
+    clerk = Clerk(desk, post, traceback.print_exception)
     app = with_catalogue(make_app(desk), keeper, desk.ground.fleet)
     async with await answer_relayed(app, listener, traceback.print_exception):
         await asyncio.gather(keeper.follow(), _in_rounds(keeper.complete_sketches), _in_rounds(clerk.round))
@@ -59,6 +61,6 @@ async def serve(desk: Desk, listener: socket.socket, index_folder: Path) -> None
 
 async def _in_rounds(work: Callable[[], Awaitable[None]]) -> None:
     while True:
-        with suppress(Unavailable):
+        with suppress(Unavailable), contained(traceback.print_exception, "one round"):
             await work()
         await asyncio.sleep(SILENT_WALL_S)

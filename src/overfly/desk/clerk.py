@@ -10,6 +10,7 @@ so none delays another.
 import asyncio
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from datetime import datetime
 from functools import partial
 
@@ -19,6 +20,7 @@ from overfly.desk import progress
 from overfly.desk.books import Duty
 from overfly.desk.courier import Courier, Post
 from overfly.desk.desk import Desk
+from overfly.desk.failures import OnBug, contained
 from overfly.desk.periods import due_period, open_periods
 from overfly.desk.submitter import Submitter
 from overfly.model.errors import Unavailable
@@ -33,7 +35,7 @@ _PATIENT_ROUNDS = round(STUCK_WALL_S / SILENT_WALL_S)
 
 
 class Clerk:
-    def __init__(self, desk: Desk, post: Post, on_bug: Callable[[Exception], None]) -> None:
+    def __init__(self, desk: Desk, post: Post, on_bug: OnBug) -> None:
         self._desk, self._books, self._ground, self._post, self._on_bug = (
             desk,
             desk.books,
@@ -74,10 +76,11 @@ class Clerk:
             for change in batch.changes:
                 by_order[progress.order_key_of(change.job.key)].append(change.job)
             for key, records in by_order.items():
-                await self._take_in(key, records, now)
-                for record in records:
-                    if (order := self._books.get(Order, key)) and progress.is_stray(order, record):
-                        await self._ground.cancel(record.key, order.owner)
+                with contained(self._on_bug, f"the order {key!r}"):
+                    await self._take_in(key, records, now)
+                    for record in records:
+                        if (order := self._books.get(Order, key)) and progress.is_stray(order, record):
+                            await self._ground.cancel(record.key, order.owner)
             if await self._books.swap((duty, replace(duty, cursor=batch.cursor))) and not batch.more:
                 return True
         return False
@@ -110,11 +113,9 @@ class Clerk:
 
         async def run() -> None:
             try:
-                await work()
-            except Unavailable:
-                pass  # A later round finds it still to be done.
-            except Exception as error:
-                self._on_bug(error)
+                # After either, a later round finds it still to be done.
+                with suppress(Unavailable), contained(self._on_bug, f"an errand to {kind}"):
+                    await work()
             finally:
                 del self._errands[kind, subject]
 

@@ -1,11 +1,12 @@
 """The ground that captures cover, as Shapely geometries. It loads GEOS, so satellites do not import it."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import msgspec
 import numpy as np
 import shapely
 from shapely.affinity import translate
+from shapely.errors import GEOSException
 from shapely.geometry.base import BaseGeometry
 
 from overfly.imaging.camera import Framed, rings_of, window_of
@@ -24,24 +25,45 @@ _EDGES_AT_ONCE = 32
 
 
 def ground_of(capture: Framed) -> BaseGeometry:
-    """Return the ground within a capture's outline, or all of its tile, cut in two at the antimeridian."""
-    if not capture.outline:
-        box = shapely.box(*(round(edge, 5) for edge in msgspec.structs.astuple(window_of(capture))))
-        return cut_at_antimeridian(box)
-    rings = rings_of(capture)
+    """Return the ground within a capture's outline, or all of its tile, cut in two at the antimeridian.
+
+    It is always an area. An outline that encloses no ground has the box around it, which the camera reads out.
+    """
+    within = _area_of(lambda: cut_at_antimeridian(_within(rings_of(capture)))) if capture.outline else None
+    return within or _box_of(capture)
+
+
+def _box_of(capture: Framed) -> BaseGeometry:
+    box = shapely.box(*(round(edge, 5) for edge in msgspec.structs.astuple(window_of(capture))))
+    return cut_at_antimeridian(box)
+
+
+def _within(outline: Outline) -> BaseGeometry:
+    rings = tuple(ring for ring in outline if len(set(ring)) > 2)
     lines = _lines_of(rings)
     if lines.is_simple:
-        return cut_at_antimeridian(shapely.build_area(lines))
+        return shapely.build_area(lines)
     if _is_tangled([rings], _MOST_OWN_CROSSINGS):
-        return cut_at_antimeridian(lines.convex_hull)
+        return lines.convex_hull
     # Where rings touch or cross, the ground is what lies within an odd number of them, as for the product.
-    parts = shapely.get_parts(shapely.get_parts(shapely.make_valid(shapely.Polygon(rings[0], rings[1:]))))
+    return shapely.make_valid(shapely.Polygon(rings[0], rings[1:]))
+
+
+def _area_of(work_out: Callable[[], BaseGeometry]) -> BaseGeometry | None:
+    """Return the polygons that `work_out` gives, or None if GEOS can make no valid area of them."""
+    try:
+        parts = shapely.get_parts(shapely.get_parts(work_out()))
+    except GEOSException:
+        return None
     polygons = [part for part in parts if part.area]
-    return cut_at_antimeridian(shapely.MultiPolygon(polygons) if polygons else lines.convex_hull)
+    area: BaseGeometry = polygons[0] if len(polygons) == 1 else shapely.MultiPolygon(polygons)
+    return area if polygons and area.is_valid else None
 
 
 def cut_at_antimeridian(geometry: BaseGeometry) -> BaseGeometry:
     """Return a geometry whose longitudes may run on past 180 degrees, with each part on its own side of the Earth."""
+    if geometry.is_empty:
+        return geometry
     west, _, east, _ = geometry.bounds
     for turn in (0, -360, 360):
         if west + turn >= -180 and east + turn <= 180:
@@ -59,6 +81,12 @@ def cut_at_antimeridian(geometry: BaseGeometry) -> BaseGeometry:
 def footprint(captures: Sequence[Framed]) -> dict[str, object]:
     """Return the ground that these captures cover, as a GeoJSON polygon or multipolygon."""
     captures = list({(it.lat, it.lon, it.outline): it for it in captures}.values())
+    ground = _area_of(lambda: _joined(captures)) or shapely.union_all(list(map(_box_of, captures)))
+    geojson = shapely.to_geojson(shapely.orient_polygons(ground.normalize()))
+    return msgspec.json.decode(geojson, type=dict[str, object])
+
+
+def _joined(captures: Sequence[Framed]) -> BaseGeometry:
     outlines = [rings_of(capture) for capture in captures]
     crossed = sum(not _lines_of(rings).is_simple for rings in outlines if rings)
     if crossed > _MOST_CROSSED_OUTLINES or _is_tangled(outlines, _MOST_CROSSINGS):
@@ -70,8 +98,7 @@ def footprint(captures: Sequence[Framed]) -> dict[str, object]:
         ]
     else:
         parts = [ground_of(capture) for capture in captures]
-    ground = shapely.orient_polygons(shapely.union_all(parts).simplify(0).normalize())
-    return msgspec.json.decode(shapely.to_geojson(ground), type=dict[str, object])
+    return shapely.union_all(parts).simplify(0)
 
 
 def _lines_of(rings: Outline) -> shapely.MultiLineString:

@@ -82,6 +82,16 @@ def place_of(item: Item) -> tuple[float, str]:
     return -datetime.fromisoformat(item["properties"]["start_datetime"]).timestamp(), item["id"]
 
 
+def facts_of(listing: Listing) -> tuple[BaseGeometry, NDArray[np.float64]]:
+    """Return a listing's footprint, and its value for each of `_FACTS`. The index takes any for which this succeeds."""
+    owner, item, is_sketch, _ = listing
+    said, footprint = item["properties"], shapely.from_geojson(msgspec.json.encode(item["geometry"]))
+    times = (datetime.fromisoformat(said[name]).timestamp() for name in ("start_datetime", "end_datetime"))
+    numbers = (_UNKNOWN if is_sketch else said.get(name, np.nan) for name in QUERYABLE)
+    facts = [_number(owner), _number(item["collection"]), *times, *footprint.bounds, *numbers]
+    return footprint, np.array(facts, np.float64)
+
+
 class Index:
     """Only one thread may use it. `source` names the fleet and the era whose products it has."""
 
@@ -157,12 +167,7 @@ class Index:
 
     def _put(self, row: int, key: str, listing: Listing) -> None:
         owner, item, is_sketch, ended_s = listing
-        said, footprint = item["properties"], shapely.from_geojson(msgspec.json.encode(item["geometry"]))
-        times = (
-            datetime.fromisoformat(said[name]).timestamp() for name in ("start_datetime", "end_datetime")
-        )
-        numbers = (_UNKNOWN if is_sketch else said.get(name, np.nan) for name in QUERYABLE)
-        facts = np.array([_number(owner), _number(item["collection"]), *times, *footprint.bounds, *numbers])
+        footprint, facts = facts_of(listing)
         self._db.execute(
             "replace into facts values (?, ?, ?, ?, ?)", (row, key, _with_checksum(facts), is_sketch, ended_s)
         )

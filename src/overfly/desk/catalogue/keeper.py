@@ -3,6 +3,7 @@
 - A search waits until the index has every change from before it began, so it misses no product.
 - A product's item comes from its first bytes, which one desk reads for all (`sharing.py`). If no site can send those
   just now, it is listed as a *sketch*, with the place and time that its job's history gives, and is completed later.
+- So is a product whose item has an error. No product keeps another out of the index.
 """
 
 import asyncio
@@ -19,9 +20,10 @@ import msgspec
 from shapely.errors import ShapelyError
 
 from overfly.aio.waiting import in_time
-from overfly.desk.catalogue.index import Index, Item, Listing, Search
+from overfly.desk.catalogue.index import Index, Item, Listing, Search, facts_of
 from overfly.desk.catalogue.sharing import shared_item
 from overfly.desk.desk import Desk
+from overfly.desk.failures import OnBug, contained
 from overfly.imaging.footprints import footprint
 from overfly.model.errors import Unavailable
 from overfly.model.history import JobHistory
@@ -36,8 +38,8 @@ _READ_AT_ONCE = 4
 
 
 class CatalogueKeeper:
-    def __init__(self, desk: Desk, folder: Path) -> None:
-        self._desk, self._ground, self._folder = desk, desk.ground, folder
+    def __init__(self, desk: Desk, folder: Path, on_bug: OnBug) -> None:
+        self._desk, self._ground, self._folder, self._on_bug = desk, desk.ground, folder, on_bug
         self._thread = ThreadPoolExecutor(1)
         self._index: Index | None = None
         self._reading = asyncio.Semaphore(_READ_AT_ONCE)
@@ -57,7 +59,7 @@ class CatalogueKeeper:
         while True:
             caught_up, self._caught_up, index = self._caught_up, asyncio.Future(), None
             self._is_wanted.clear()
-            with suppress(Unavailable):
+            with suppress(Unavailable), contained(self._on_bug, "one round of the catalogue"):
                 index = await self._catch_up()
             caught_up.set_result(index)
             with suppress(TimeoutError):
@@ -111,23 +113,30 @@ class CatalogueKeeper:
     async def _listing(self, key: str, patience_wall_s: float, *, is_new: bool = False) -> Listing | None:
         """Return what the index is to have of a delivered job. There is nothing if its place cannot be known."""
         async with self._reading:
-            history, item, is_sketch = await self._ground.history(key), None, False
-            if history is None or history.record.removed or history.is_thinned:
-                return None
+            with contained(self._on_bug, f"the job {key!r}"):
+                history = await self._ground.history(key)
+                if history is None or history.record.removed or history.is_thinned:
+                    return None
 
-            async def read() -> Item | None:
-                return await in_time(self._ground.item(key), patience_wall_s)
+                async def read() -> Item | None:
+                    try:
+                        return await in_time(self._ground.item(key), patience_wall_s)
+                    except TimeoutError:
+                        raise Unavailable from None
 
-            try:
-                item = await (
-                    shared_item(self._desk.books.records, history.record.job_id, read) if is_new else read()
-                )
-            except (Unavailable, TimeoutError):
-                is_sketch = True
+                with suppress(Unavailable), contained(self._on_bug, f"the product of {key!r}"):
+                    records, job = self._desk.books.records, history.record.job_id
+                    item = await (shared_item(records, job, read) if is_new else read())
+                    return self._checked(history, item or self._sketch(history), is_sketch=False)
+                return self._checked(history, self._sketch(history), is_sketch=True)
+        return None
+
+    def _checked(self, history: JobHistory, item: Item, *, is_sketch: bool) -> Listing:
         op = history.job.step[history.job.product].op
-        collection = op if op in self._ground.fleet.resolution_m else OTHER
-        item = (item or self._sketch(history)) | {"collection": collection}
-        return Listing(history.record.owner, item, is_sketch, history.record.ended_s or 0)
+        item = item | {"collection": op if op in self._ground.fleet.resolution_m else OTHER}
+        listing = Listing(history.record.owner, item, is_sketch, history.record.ended_s or 0)
+        facts_of(listing)  # Within the index, its error would undo the whole batch.
+        return listing
 
     def _sketch(self, history: JobHistory) -> Item:
         captures = [task for task in history.tasks if task.op == CAPTURE]

@@ -1,0 +1,49 @@
+"""An error in one product costs the catalogue nothing else."""
+
+import asyncio
+from pathlib import Path
+from typing import Any
+
+import pytest
+from msgspec.structs import replace
+
+from overfly.desk.catalogue.index import Search
+from overfly.desk.catalogue.keeper import CatalogueKeeper
+from overfly.ground.network.tickets import always_waiting
+from overfly.model.job import Delivery
+from overfly.orders.areas import Tile
+from overfly.orders.recipes import Terms, job_over
+from tests.desk.test_clerk import played
+from tests.desk.world import World
+
+TWO_POINTS = ((3.96, 52),) * 3, ((4.02, 52.02),) * 3
+
+
+@pytest.mark.parametrize(
+    ("flaw", "found"),
+    [("outline", {"odd", "plain"}), ("item", {"odd", "plain"}), ("history", {"plain"})],
+)
+@played
+async def test_one_odd_product_stops_no_search(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, flaw: str, found: set[str]
+) -> None:
+    async def item(key: str) -> dict[str, Any] | None:
+        return {"geometry": None} if (key, flaw) == ("odd", "item") else None
+
+    async def history(key: str) -> Any:
+        return await World.history(world, "unknown" if (key, flaw) == ("odd", "history") else key)
+
+    monkeypatch.setattr("overfly.desk.catalogue.keeper.STUCK_WALL_S", None)
+    world, bugs = World(), list[Exception]()
+    world.item, world.history = item, history
+    for key, outline in (("odd", TWO_POINTS if flaw == "outline" else ()), ("plain", ())):
+        job = job_over([Tile(52, 4, outline)], "mosaic", Terms(key=key))
+        record = await world.submit(job, world.holders[0], always_waiting)
+        world.write(replace(record, status="delivered", delivery=Delivery("mosaic", {}, "", 1)))
+    desk = world.desk("a", world.books)
+    desk.tokens.derived_key = str.encode
+    keeper = CatalogueKeeper(desk, tmp_path / "index", bugs.append)
+    tasks = [asyncio.create_task(work) for work in (keeper.search(Search(), 10), keeper.follow())]
+    [first], _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    assert {it["id"] for it in first.result()} == found
+    assert len(bugs) == (flaw != "outline")

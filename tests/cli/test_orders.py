@@ -19,13 +19,14 @@ from overfly.cli.app import app
 from overfly.client import Client
 from overfly.model.confirming import HEADER, QUESTION
 from overfly.model.errors import InputError, NoAnswer, NotRunning
+from overfly.model.history import JobHistory, PlacedStep
 from overfly.model.incident import Failure, Incident, Incidents
-from overfly.model.job import Quote
+from overfly.model.job import Delivery, Earlier, JobRecord, Quote
 from overfly.model.listing import Query
 from overfly.model.performance import Comparison
 from overfly.orders.areas import Tile
 from overfly.orders.order import Order, Part
-from overfly.orders.recipes import DEFAULT_TERMS, job_over
+from overfly.orders.recipes import DEFAULT_TERMS, Look, Terms, job_over
 from overfly.runtime.node.operator_log import OPERATOR_LOG, OperatorLog
 from tests.fleets import EXAMPLES
 
@@ -269,12 +270,27 @@ def test_the_client_takes_strings_for_paths_and_does_not_put_detections_over_the
         assert client.download("k", str(tmp_path)).product == area and area.read_bytes() == found
 
 
+def expired_job(*looks, terms=DEFAULT_TERMS):
+    """Return the answer with what is left of a job's history, whose captures were at these places and times."""
+    job = job_over([Tile(lat, lon) for lat, lon, _ in looks], "change", terms)
+    record = JobRecord("k", "delivered", "", "routine", 0, 0, 0, delivery=Delivery("change", {}, "", 1))
+    tasks = (PlacedStep(f"cap{n}", 0, "capture", "a", it[2], it[2], 1, None) for n, it in enumerate(looks))
+    return 200, msgspec.to_builtins(JobHistory(record, job, (), tuple(tasks), ()).thinned())
+
+
+def test_a_change_since_an_expired_change_also_looks_back_to_what_that_did(site, tmp_path):
+    site.script += [expired_job((51, 4, 9), terms=Terms(key="k", baseline_s=-5, earlier=(Look(51, 4, 2),)))]
+    with Client.from_folder(tmp_path) as client:
+        job = job_over([Tile(51, 4)], "change", client.since("k"))
+    assert job.steps[0].earlier == Earlier(((51, 4, 2), (51, 4, 9)), -5)
+
+
 def test_a_resolution_and_an_earlier_product_are_turned_into_the_terms_of_an_order(site, tmp_path):
     fleet = 200, {"epoch": "2027-01-04T00:00:00Z", "resolution_m": {"change": 100}}
-    site.script += [fleet, (200, {"properties": {"datetime": "2027-01-04T01:00:00Z"}}), fleet]
+    site.script += [fleet, expired_job((51, 4, 3600))]
     with Client.from_folder(tmp_path) as client:
         terms = client.since("earlier", client.at_resolution(50, "change"))
-    assert (terms.tile_mb, terms.baseline_s) == (12_000, 3600)
+    assert (terms.tile_mb, terms.baseline_of(Tile(51, 4))) == (12_000, 3600)
 
 
 @pytest.mark.parametrize(
@@ -376,10 +392,7 @@ def test_an_order_whose_key_is_its_since_can_be_repeated(site):
 
 
 def test_each_tile_looks_back_to_when_the_earlier_product_captured_it(site, tmp_path):
-    looks = [(51, 179.99, "01"), (51.2, 179.99, "05"), (51.4, 179.99, "02"), (51.4, 179.99, "03")]
-    captures = [{"lat": lat, "lon": lon, "datetime": f"2027-01-04T00:00:{at}Z"} for lat, lon, at in looks]
-    site.script += [(200, {"properties": {"datetime": "2027-01-04T00:00:01Z", "overfly:captures": captures}})]
-    site.script += [(200, {"epoch": "2027-01-04T00:00:00Z", "resolution_m": {}})]
+    site.script += [expired_job((51, 179.99, 1), (51.2, 179.99, 5), (51.4, 179.99, 2), (51.4, 179.99, 3))]
     with Client.from_folder(tmp_path) as client:
         job = job_over(
             [Tile(51, 179.99), Tile(51.21, -179.99), Tile(51.4, 179.99)], "change", client.since("k")

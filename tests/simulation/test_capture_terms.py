@@ -149,3 +149,15 @@ def test_a_change_is_refused_if_it_would_look_back_to_its_own_future(tmp_path: P
     assert "one of the `baselines`" in stage.ask(stage.leader(), "submit", "c", in_part).reason
     later = asking(chain("b", deadline_s=6 * HOUR_S), baseline_s=2 * HOUR_S, window=window(2, 6))
     assert stage.ask(stage.leader(), "submit", "b", later).code == 201
+
+
+def test_a_refusal_says_whether_other_jobs_may_be_its_cause(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain())
+    stage.until("admitted")
+    places = ({"lat": 30 + n % 25 * 0.02, "lon": 50 + n // 25 * 0.02} for n in range(300))
+    crowd = (asking(chain(f"j{n}", size_mb=10, deadline_s=3000), **it) for n, it in enumerate(places))
+    answers = (stage.ask(stage.leader(), "submit", job["key"], job) for job in crowd)
+    refusal = next(answer for answer in answers if answer.is_refusal)
+    assert refusal.may_pass and refusal.retry_after_s is None and refusal.limit is None, refusal
+    too_late = stage.ask(stage.leader(), "submit", "b", asking(chain("b"), window=window(-24, 0)))
+    assert too_late.is_refusal and not too_late.may_pass

@@ -40,7 +40,7 @@ def test_the_earlier_captures_under_a_tile_reach_the_camera_across_the_antimerid
         tmp_path, job_to_json(write_job("change", shapely.Point(180, -20).__geo_interface__, terms))
     )
     stage.until("delivered")
-    assert [shot.baselines for shot in describe(product_of(stage, "a")).shots] == [looks[:2]]
+    assert [shot.earlier.looks for shot in describe(product_of(stage, "a")).shots] == [looks[:2]]
     stage.keeps_every_promise()
 
 

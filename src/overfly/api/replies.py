@@ -117,6 +117,7 @@ def respond(answer: Answer | msgspec.Struct) -> Response:
         earliest_deadline_s=answer.earliest_deadline_s,
         limit=answer.limit,
         retry_after_s=answer.retry_after_s,
+        may_pass=answer.may_pass,
     )
     return as_json(answer.code, complaint, retry_header(answer))
 

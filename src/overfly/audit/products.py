@@ -147,6 +147,7 @@ def shot_of(event: Captured, step: Step) -> Shot:
         step.outline,
         step.baseline_s,
         step.baselines,
+        earlier=step.earlier,
     )
 
 

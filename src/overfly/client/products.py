@@ -23,10 +23,12 @@ from overfly.model.errors import (
     InputError,
     NoAnswer,
     NotFound,
+    Refused,
 )
+from overfly.model.history import JobHistory
 from overfly.model.job_format import GEOJSON, GEOTIFF, product_file, product_type
 from overfly.model.own_files import PRODUCT_SIGNS, is_foreign
-from overfly.orders.recipes import DEFAULT_TERMS, Look, Terms
+from overfly.orders.recipes import DEFAULT_TERMS, Terms
 
 _PRODUCT_WAIT_S = 3600
 """How long a site that answers other calls may take to begin sending a product."""
@@ -103,20 +105,20 @@ class ProductCalls(JobCalls):
         return files
 
     def since(self, earlier: datetime | str, terms: Terms = DEFAULT_TERMS) -> Terms:
-        """Return `terms` with which a "change" goes back to a time, or to the capture of the product with that key."""
-        captures = []
+        """Return `terms` with which a "change" goes back to a time, or to the product with that key.
+
+        The product may have been deleted, or have expired.
+        """
         if isinstance(earlier, str):
-            said = self._read_product(earlier, "stac").json()["properties"]
-            earlier, captures = datetime.fromisoformat(said["datetime"]), said.get("overfly:captures", [])
+            history = self._ask(JobHistory, "GET", f"{job_path(earlier)}/history?or_captures=true")
+            if history.record.delivery is None:
+                raise Refused(
+                    f"job {earlier!r} has no product to compare with: it is {history.record.status}"
+                )
+            return terms.since([history])
         epoch = self._ask(FleetFacts, "GET", "/v1/fleet").epoch
-
-        def seconds(time: datetime) -> float:
-            return (time.replace(tzinfo=time.tzinfo or UTC) - epoch).total_seconds()
-
-        looks = (
-            Look(it["lat"], it["lon"], seconds(datetime.fromisoformat(it["datetime"]))) for it in captures
-        )
-        return replace(terms, baseline_s=seconds(earlier), earlier=tuple(looks))
+        baseline_s = (earlier.replace(tzinfo=earlier.tzinfo or UTC) - epoch).total_seconds()
+        return replace(terms, baseline_s=baseline_s, earlier=())
 
     def fetch_product(self, key: str, path: AnyPath) -> Path:
         """Download the product of job `key` to `path`, without its quick look or STAC item, and return `path`.

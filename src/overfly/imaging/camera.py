@@ -26,6 +26,12 @@ class Earth(Protocol):
     def clouded(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
         """Return the pixels into which a capture of that time blends cloud, which no mask may then be able to find."""
 
+    def hidden(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
+        """Return the pixels whose centres lie in the dark at that time, or under cloud that is no part of a scene."""
+
+    def as_of_s(self, time_s: float) -> float:
+        """Return a time with the same `cloudless` and `clouded`, which is the same for as many times as is known."""
+
     def earlier(self, grid: Grid, time_s: float) -> Words:
         """Return the cloudless ground that a capture of that time is compared with, unless it names a baseline."""
 

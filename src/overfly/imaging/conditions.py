@@ -19,7 +19,7 @@ from overfly.imaging.coasts import Axis
 from overfly.imaging.grid import Grid
 from overfly.imaging.noise import BILLOW, levels_of
 from overfly.imaging.packed import gather, mix, spread
-from overfly.imaging.raster import Words
+from overfly.imaging.raster import Words, as_pixels
 from overfly.imaging.terrain import WIND, axes_of, under_clouds
 from overfly.model.errors import InputError, SceneUnreadable
 from overfly.model.fleet import FULL_LIGHT_DEG, Fleet
@@ -32,6 +32,8 @@ _DUSK_DEG = -6
 """With the Sun this low, at the end of civil twilight, a camera sees nothing."""
 _NIGHT = int.from_bytes((1, 1, 2, 1), "little")
 """A dark pixel still has data, so none of its bands is 0."""
+_GREY = 32
+"""The thinnest cloud brightens ground of this count, and no shadow does."""
 _THICKNESS = np.array([-200, *np.quantile(-levels_of(BILLOW), np.arange(1, 64) / 64, method="lower"), 200])
 """For each 64th of cover, what must be added to the texture so that this share of it lies above 0, and is cloud."""
 
@@ -48,7 +50,7 @@ class Conditions:
             _ = self._cover
         self._is_dark_at_night = fleet.weather is not None and fleet.weather.dark
         self.cloudless, self.earlier, self.tags = ground.cloudless, ground.earlier, ground.tags
-        self.clouded = ground.clouded
+        self.clouded, self.as_of_s = ground.clouded, ground.as_of_s
 
     @cached_property
     def _cover(self) -> CloudCover | None:
@@ -66,6 +68,16 @@ class Conditions:
         if darkness := self.darkness(grid, time_s):
             _darken(words, darkness)
         return words
+
+    def hidden(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
+        if self.darkness(grid, time_s):
+            return np.ones((grid.height, grid.width), np.bool_)
+        with _reading_the_weather(self._fleet):
+            if (cover := self._cover) is not None:
+                words = np.full((grid.height, grid.width), _GREY * 0x01010101, np.uint32)
+                _cloud_over(words, grid, cover, time_s)
+                return as_pixels(words)[..., 2] > _GREY
+        return self._ground.hidden(grid, time_s)
 
     def darkness(self, grid: Grid, time_s: float) -> int:
         """Return how dark it is in the middle of `grid`, from 0 by day to 256 by night."""

@@ -2,6 +2,8 @@
 
 A *sparse* image, of an area that fills little of its box, keeps only the pixels that have data. They follow the
 lengths of its runs of pixels, which are in turn without data and with it.
+
+A raster's `Making`, if it has one, follows its pixels. It is no part of the lineage, from which it follows.
 """
 
 from collections.abc import Sequence
@@ -16,8 +18,10 @@ from msgspec.structs import asdict, replace
 from numpy.typing import NDArray
 
 from overfly.imaging.grid import Bounds, Grid
+from overfly.imaging.making import Making
 from overfly.imaging.raster import BANDS, Band, Detections, Layers, Raster, Result, Shot, filled
 from overfly.model import codec
+from overfly.model.job import CAPTURE
 
 
 class _Header(msgspec.Struct, array_like=True):
@@ -59,7 +63,7 @@ _NO_RUNS = np.zeros(0, np.int64)
 _read_header = partial(codec.decode_bare, kind=_EnlargedHeader | _LayersHeader | _DetectionsHeader)
 
 
-def encode(result: Result, lineage: bytes, *, sparse: bool = False) -> bytes:
+def encode(result: Result, lineage: bytes, *, sparse: bool = False, making: Making | None = None) -> bytes:
     if isinstance(result, Detections):
         return _joined(_DetectionsHeader(lineage, result.shots, 0), msgspec.json.encode(result.features))
     values, runs = result.pixels if isinstance(result, Raster) else result.values, _NO_RUNS
@@ -75,7 +79,7 @@ def encode(result: Result, lineage: bytes, *, sparse: bool = False) -> bytes:
     )
     if isinstance(result, Raster) and result.enlarged_from_deg:
         header = _EnlargedHeader(**asdict(header), enlarged_from_deg=result.enlarged_from_deg)
-    return _joined(header, runs.data, values.data)
+    return _joined(header, runs.data, values.data, codec.encode_bare(making) if making else b"")
 
 
 def decode(data: bytes) -> Result:
@@ -98,6 +102,18 @@ def is_capture(data: bytes) -> bool:
     return not _read_header(data[4 : _header_end(data)]).lineage
 
 
+def making_of(data: bytes) -> Making | None:
+    """Return how an output was made, if its steps can be repeated."""
+    header, rest = _read_header(data[4 : _header_end(data)]), data[_body_end(data) :]
+    if isinstance(header, _RasterHeader) and not header.lineage:
+        making = Making(CAPTURE, 0, (), header.grid)
+    elif rest:
+        making = codec.decode_bare(rest, Making)
+    else:
+        return None
+    return making if making.is_affordable else None
+
+
 def lineage_of(op: str, inputs: Sequence[bytes]) -> bytes:
     """Return a digest of operation `op` and its `inputs`, in order.
 
@@ -106,7 +122,9 @@ def lineage_of(op: str, inputs: Sequence[bytes]) -> bytes:
     """
     digest = blake2b(op.encode(), digest_size=_LINEAGE_BYTES)
     for data in inputs:
-        digest.update(data[: _header_end(data)] + google_crc32c.value(data).to_bytes(4, "little"))
+        digest.update(
+            data[: _header_end(data)] + google_crc32c.value(data[: _body_end(data)]).to_bytes(4, "little")
+        )
     return digest.digest()
 
 
@@ -129,9 +147,21 @@ def _image(
     runs = np.frombuffer(body, np.int64, header.runs)
     values = filled(shape, nodata, data_type)
     has_data = np.repeat(np.arange(len(runs)) % 2 == 1, runs).reshape(shape[:2])
-    values[has_data] = np.frombuffer(body[runs.nbytes :], data_type).reshape(-1, bands)
+    values[has_data] = np.frombuffer(body, data_type, runs[1::2].sum() * bands, runs.nbytes).reshape(
+        -1, bands
+    )
     values.setflags(write=False)
     return values
+
+
+def _body_end(data: bytes) -> int:
+    end = _header_end(data)
+    header, start = _read_header(data[4:end]), end + -end % _ALIGNMENT
+    if not isinstance(header, _RasterHeader):
+        return len(data)
+    runs = np.frombuffer(data, np.int64, header.runs, start)
+    pixels = int(runs[1::2].sum()) if header.runs else header.grid.width * header.grid.height
+    return start + runs.nbytes + pixels * BANDS
 
 
 def _header_end(data: bytes) -> int:

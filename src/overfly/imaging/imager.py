@@ -23,10 +23,11 @@ from overfly.imaging.camera import Earth, photograph, window_of
 from overfly.imaging.clipping import ordered
 from overfly.imaging.clouds import cloud_percent, data_share
 from overfly.imaging.cog import write_cog
-from overfly.imaging.encoding import decode, encode, is_capture, lineage_of
+from overfly.imaging.encoding import decode, encode, is_capture, lineage_of, making_of
 from overfly.imaging.extent import extent_of
 from overfly.imaging.feature_collection import write_collection
 from overfly.imaging.grid import Grid, grid_over, union
+from overfly.imaging.making import Making, making_after
 from overfly.imaging.operations import Context, mosaic, orthorectify
 from overfly.imaging.plug_ins import checked, limits_of
 from overfly.imaging.raster import (
@@ -47,6 +48,7 @@ from overfly.imaging.terrain import Terrain
 from overfly.model.errors import InputError, OverflyError, SceneUnreadable
 from overfly.model.fleet import Fleet, Yield
 from overfly.model.future import Future
+from overfly.model.job import Baselines, Earlier
 from overfly.model.ports import PlugInCall
 from overfly.processes.limited import LimitedProcess, Limits, Misbehaved
 from overfly.processes.memory import growing_by_at_most
@@ -166,11 +168,14 @@ class Imager:
             or (op in self._ops and self._ops[op].output_ratio > 1)
             or any(isinstance(given, Raster) and given.enlarged_from_deg for given in results)
         )
-        context = Context(self._pixels(size_mb), self._earth, ground, unlit, self._averaged)
+        makings = [making_of(data) for data in inputs]
+        known = tuple(filter(None, makings)) if op in BUILT_IN and all(makings) else ()
+        context = Context(self._pixels(size_mb), self._earth, ground, unlit, self._averaged, known)
         result = replace(work(results, context), shots=shots)
         if minds_grains and isinstance(result, Raster):
             result = _with_grains_noted(result, results)
-        return self._output(result, lineage_of(op, inputs), product, sparse=sparse)
+        making = making_after(op, context.pixels, makings, len(shots))
+        return self._output(result, lineage_of(op, inputs), product, sparse=sparse, making=making)
 
     def _decoded(self, data: bytes) -> Result:
         """Decode an input. A large capture's cloud was judged from a thumbnail, so it is measured here.
@@ -199,7 +204,15 @@ class Imager:
     def _pixels(self, size_mb: float) -> int:
         return round(size_mb * self._pixels_per_mb)
 
-    def _output(self, result: Result, lineage: bytes, product: bool, *, sparse: bool = False) -> bytes:
+    def _output(
+        self,
+        result: Result,
+        lineage: bytes,
+        product: bool,
+        *,
+        sparse: bool = False,
+        making: Making | None = None,
+    ) -> bytes:
         if isinstance(result, Detections):
             return write_collection(result, lineage) if product else encode(result, lineage)
         # Many viewers misplace a skewed GeoTIFF, so a product is always rectified.
@@ -208,7 +221,7 @@ class Imager:
         if (sparse and result.grid.is_north_up) or (product and any(shot.outline for shot in result.shots)):
             result = _clipped(result)
         if not product:
-            return encode(result, lineage, sparse=sparse)
+            return encode(result, lineage, sparse=sparse, making=making)
         layers = result.layers if isinstance(result, Raster) else result
         tags = self._earth.tags(layers.grid, max(shot.time_s for shot in layers.shots))
         return write_cog(layers, lineage, self._epoch, sparse=sparse, tags=tags)
@@ -284,9 +297,17 @@ def _in_floats(shot: Shot) -> Shot:
     numbers = shot.lat, shot.lon, shot.time_s, shot.off_nadir_deg, shot.azimuth_deg
     lat, lon, time_s, off_nadir_deg, azimuth_deg = (number + 0.0 for number in numbers)
     outline = tuple(tuple((x + 0.0, y + 0.0) for x, y in ring) for ring in shot.outline)
-    baseline_s = None if shot.baseline_s is None else shot.baseline_s + 0.0
-    baselines = tuple((y + 0.0, x + 0.0, past_s + 0.0) for y, x, past_s in shot.baselines)
-    return Shot(shot.satellite, lat, lon, time_s, off_nadir_deg, azimuth_deg, outline, baseline_s, baselines)
+    earlier = shot.earlier and Earlier(_looks(shot.earlier.looks), _time(shot.earlier.first_s))
+    framing = outline, _time(shot.baseline_s), _looks(shot.baselines)
+    return Shot(shot.satellite, lat, lon, time_s, off_nadir_deg, azimuth_deg, *framing, earlier=earlier)
+
+
+def _time(time_s: float | None) -> float | None:
+    return None if time_s is None else time_s + 0.0
+
+
+def _looks(looks: Baselines) -> Baselines:
+    return tuple((lat + 0.0, lon + 0.0, time_s + 0.0) for lat, lon, time_s in looks)
 
 
 def _earth_of(fleet: Fleet) -> Earth:

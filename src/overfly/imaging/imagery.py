@@ -108,6 +108,12 @@ class Imagery:
                 break
         return found
 
+    def hidden(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
+        return np.zeros((grid.height, grid.width), np.bool_)
+
+    def as_of_s(self, time_s: float) -> float:
+        return next((date_s for date_s, _ in self._latest_first if -math.inf < date_s <= time_s), time_s)
+
     def cloudless(self, grid: Grid, time_s: float) -> Words:
         return self._clear_ground(grid, time_s, before_shown=False)
 

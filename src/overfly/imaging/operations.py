@@ -6,6 +6,7 @@ check` runs it again, perhaps on another machine, and expects the same bytes.
 
 import math
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import partial
 from itertools import combinations, product
 from typing import Any
 
@@ -15,15 +16,18 @@ from msgspec.structs import astuple, replace
 from numba import njit
 from numpy.typing import NDArray
 
-from overfly.imaging.camera import TILE_DEG, Earth, tile_bounds, window_of
+from overfly.imaging.camera import TILE_DEG, Earth, window_of
 from overfly.imaging.clouds import WATER_INFRARED, is_cloud, without_clouds
+from overfly.imaging.extent import extent_of
 from overfly.imaging.grid import Bounds, Grid, grid_over, lon_stretch, union, wrap_lon
+from overfly.imaging.making import Making
 from overfly.imaging.packed import band, clamp, gather, mix, pixel, spread
+from overfly.imaging.past import Box, Past, boxes_of, covered_by, part_of
 from overfly.imaging.raster import BANDS, NEAR_INFRARED, Band, Raster, Shot, Words, as_pixels, blank
 from overfly.imaging.rims import Borrowed
-from overfly.imaging.vegetation import CHANGE_THRESHOLD, unresolved, vegetation
-from overfly.imaging.warp import paint, resample, windows
-from overfly.model.job import beside
+from overfly.imaging.vegetation import CHANGE_THRESHOLD, is_within_noise, unresolved, vegetation
+from overfly.imaging.warp import paint, resample
+from overfly.model.job import CLOUD_MASK
 
 VEGETATION_CHANGE = "vegetation change"
 UNLIKE_MEASURES = "unlike measures"
@@ -35,6 +39,8 @@ _BLURRED_GRAINS = 1.4
 """The reach of the blur under which a change must still show, in the largest pixels that an input has gone through."""
 _WHOLE = 240
 """A pixel counts as whole if an input has data for so many 255ths of it."""
+_LEAST_SHARED = 128
+"""The past of a pixel can be made like its present if both show so many 255ths of its ground."""
 _MOST_ENLARGED = 32
 """One of several inputs of a mask is drawn with at most so many times its pixels, and not with those of them all."""
 _SAME_GROUND_DEG = 0.9 * TILE_DEG
@@ -54,6 +60,8 @@ class Context(Struct, frozen=True):
     """The captures behind the inputs that were too dark to tell cloud or vegetation."""
     averaged: Callable[[Raster, Grid], Words] | None = None
     """If `earth` gives each pixel the mean of its ground, this resamples a raster in the same way."""
+    makings: tuple[Making, ...] = ()
+    """How each input was made, if that is known of all. Only the built-in operations are told."""
 
     @property
     def size_bytes(self) -> int:
@@ -112,58 +120,72 @@ def orthorectify(inputs: Sequence[Raster], context: Context) -> Raster:
 
 def cloud_mask(inputs: Sequence[Raster], context: Context) -> Raster:
     """Set cloud pixels and their neighbours to no data. A single input keeps its footprint; several are mosaicked."""
+    return _masked_by(inputs, inputs, context)
+
+
+def _masked_by(cloudy: Sequence[Raster], inputs: Sequence[Raster], context: Context) -> Raster:
+    """Cut the cloud that each of `cloudy` has out of the input in its place, which is on the same grid."""
     if len(inputs) > 1:
-        return _joined(inputs, (_masked(raster, context, _MOST_ENLARGED) for raster in inputs), context)
-    return _masked(inputs[0], context, math.inf)
+        pictures = (_masked(*pair, context, _MOST_ENLARGED) for pair in zip(inputs, cloudy, strict=True))
+        return _joined(inputs, pictures, context)
+    return _masked(inputs[0], cloudy[0], context, math.inf)
 
 
-def _masked(raster: Raster, context: Context, most_enlarged: float) -> Raster:
+def _masked(raster: Raster, cloudy: Raster, context: Context, most_enlarged: float) -> Raster:
     grid = context.grid_over(raster.area) if raster.fits_its_area else raster.grid.resized(context.pixels)
     if grid.width * grid.height > (most_pixels := most_enlarged * raster.words.size):
         grid = grid.resized(round(most_pixels))
     # Clouds are found first, since resampling blends bright land and blue water into the colour of haze.
-    is_picture = raster.measure == NEAR_INFRARED  # In any other raster, cloud cannot be told.
-    clear = replace(raster, pixels=as_pixels(without_clouds(raster))) if is_picture else raster
-    return replace(raster, pixels=as_pixels(resample(clear, grid)), grid=grid)
+    if raster.measure == NEAR_INFRARED:  # In any other raster, cloud cannot be told.
+        clear = without_clouds(cloudy)
+        raster = replace(raster, pixels=as_pixels(clear if raster is cloudy else raster.words * (clear != 0)))
+    return replace(raster, pixels=as_pixels(resample(raster, grid)), grid=grid)
 
 
 def change(inputs: Sequence[Raster], context: Context) -> Raster:
     """Show where vegetation has grown (green) or gone (red), over the land in grey and water in blue.
 
     The fourth band is the difference of the vegetation index, NDVI. At each pixel, the last input with data is compared
-    with the previous one that has data there. If there is none, it is compared with past imagery: see `_baseline`. That
+    with the previous one that has data there. If there is none, it is compared with past imagery: see `past.py`. That
     is not done where the inputs hold a before and an after of their own, so a hole in either is a hole.
 
-    There is no data where the difference cannot be told: see `_present` and `_unresolved`.
+    The past goes through the same camera and the same steps as the present, so unchanged ground gives equal pixels.
+    Where the two sides cannot be made alike, a difference that their blur may explain is a hole: see `_unresolved`.
     """
     area = union([raster.area for raster in inputs])
     grid = context.grid_over(area)
     twice = _captured_twice(inputs, grid)
     inputs = [raster for raster in inputs if raster.measure == NEAR_INFRARED]
-    shots = [shot for raster in inputs for shot in raster.shots]
-    before, after, layer = _baseline(grid, shots, context.earth), blank(grid), blank(grid)
-    before[twice] = 0
-    clouded = np.zeros(after.shape, np.bool_)
+    before, after, layer = blank(grid), blank(grid), blank(grid)
+    clouded, looks_back = np.zeros(after.shape, np.bool_), np.zeros(after.shape, np.bool_)
+    past = Past(grid, twice, inputs, context.earth)
+    drawn, rims = past.drawn(), []
     for raster in inputs:
-        borrowed = _present(layer, clouded, grid, raster, context)
-        if len(borrowed.pixels[0]):
-            # These pixels do not show the ground at their centres, so the past is looked up where they do.
-            past = _baseline(raster.grid, raster.shots, context.earth)[borrowed.sources]
-            past[twice[borrowed.pixels]] = 0
-            before[borrowed.pixels] = np.where(after[borrowed.pixels], before[borrowed.pixels], past)
-        # Only what was painted is gone over, or each of many tiles would cost as much as all of them.
-        boxes: list[Any] = [
-            np.s_[top:bottom, left:right] for _, (top, bottom, left, right) in windows(grid, raster.area)
-        ]
-        for part in (*boxes, borrowed.pixels):
+        rims.append(borrowed := _present(layer, clouded, grid, raster, context))
+        past.erase_unseen(layer, raster.shots)
+        for part in _painted(grid, raster, borrowed):
             new, last = layer[part], after[part]
-            before[part] = np.where((new != 0) & (last != 0), last, before[part])
+            before[part] = np.where(new != 0, last, before[part])
             after[part], layer[part] = np.where(new != 0, new, last), 0
+            looks_back[part] = (after[part] != 0) & (before[part] == 0) & ~twice[part]
+    np.copyto(before, drawn, where=looks_back)
+    is_alike = np.zeros(after.shape, np.bool_)
+    if not context.makings:
+        for raster, borrowed in zip(inputs, rims, strict=True):
+            _look_back_from_rim(before, looks_back, raster, borrowed, past)
+    elif looks_back.any():
+        alike = _made_alike(after, grid, inputs, past, context)
+        np.copyto(before, alike, where=(is_alike := looks_back & (before != 0) & (alike != 0)))
     for window, pixels in list(_unresolved(before, after, clouded, grid, inputs)):
-        after[window][pixels] = 0
+        after[window][pixels & ~is_alike[window]] = 0
     return Raster(
         as_pixels(_compare(before, after)), grid, area, VEGETATION_CHANGE, scale=1 / 128, offset=-1.0
     )
+
+
+def _painted(grid: Grid, raster: Raster, borrowed: Borrowed) -> list[Any]:
+    """Return the parts of `grid` that a raster was painted on. To go over all of it for each tile would take long."""
+    return [*boxes_of(raster.area, grid), borrowed.pixels]
 
 
 def _present(
@@ -173,39 +195,101 @@ def _present(
 
     A capture that was too dark shows nothing, since all of it would look bare.
     """
+    borrowed = _paint_means(layer, grid, raster, context)
+    covered = [(shot, window) for shot in raster.shots for window in covered_by(shot, grid)]
+    for shot, window in covered:
+        if shot in context.unlit:
+            layer[window] = 0
+        elif layer[window].any():
+            part = part_of(grid, *window)
+            shown = Raster(as_pixels(layer[window].copy()), part, raster.area)
+            spoilt = is_cloud(shown) | context.earth.clouded(part, shot.time_s)
+            clouded[window] |= spoilt
+            layer[window][spoilt] = 0
+    return borrowed
+
+
+def _paint_means(layer: Words, grid: Grid, raster: Raster, context: Context) -> Borrowed:
+    """Paint `raster`. If a pixel of the Earth's is a mean of all its ground, it is that here too, and no part of it."""
     borrowed = paint(layer, grid, raster)
     if context.averaged:
-        # The past is a mean of all of a pixel's ground, so the present must be that too, and no sample or part of it.
         on_rim = layer[borrowed.pixels]
-        for _, (top, bottom, left, right) in windows(grid, raster.area):
-            if (box := layer[top:bottom, left:right]).any():
-                cut = grid.window(top, left, *box.shape)
-                means = context.averaged(raster, cut)
+        for window in boxes_of(raster.area, grid):
+            if (box := layer[window]).any():
+                means = context.averaged(raster, cut := part_of(grid, *window))
                 np.copyto(box, means, where=(box != 0) & (means != 0))
                 if not raster.has_data.all():
                     shares = context.averaged(_coverage(raster), cut) & 255
                     box[(shares != 0) & (shares < _WHOLE)] = 0
         layer[borrowed.pixels] = on_rim
-    for shot in raster.shots:
-        for window in _covered_by(shot, grid):
-            if shot in context.unlit:
-                layer[window] = 0
-            elif layer[window].any():
-                part = _part_of(grid, *window)
-                shown = Raster(as_pixels(layer[window].copy()), part, raster.area)
-                spoilt = is_cloud(shown) | context.earth.clouded(part, shot.time_s)
-                clouded[window] |= spoilt
-                layer[window][spoilt] = 0
     return borrowed
+
+
+def _made_alike(after: Words, grid: Grid, inputs: Sequence[Raster], past: Past, context: Context) -> Words:
+    """Return what `after` would show, had the inputs' captures been of the past."""
+    sheets, layer = past.sheets, blank(grid)
+    shares, *canvases = (blank(grid) for _ in range(1 + len(sheets)))
+    for raster, making in zip(inputs, context.makings, strict=True):
+        _, *remade = _made_again(making, iter(raster.shots), past, sheets, context)
+        for canvas, old in zip((shares, *canvases), remade, strict=True):
+            for part in _painted(grid, old, _paint_means(layer, grid, old, context)):
+                canvas[part], layer[part] = np.where(layer[part] != 0, layer[part], canvas[part]), 0
+    for sheet, canvas in zip(sheets, canvases, strict=True):
+        at = np.nonzero(canvas[sheet])
+        now, then, share = (as_pixels(it[sheet][at]).astype(np.int32) for it in (after, canvas, shares))
+        # Only the ground that both sides show has added to the difference, and it stands for the whole pixel.
+        whole = (now + (then - now) * 255 / np.maximum(share, 1)).round().clip(1, 255).astype(np.uint8)
+        layer[sheet][at] = whole.view(np.uint32)[:, 0] * (share[:, 0] >= _LEAST_SHARED)
+    return layer
+
+
+def _made_again(
+    making: Making, shots: Iterator[Shot], past: Past, sheets: Sequence[Box], context: Context
+) -> list[Raster]:
+    """Return a step's output as it was, then the share of each pixel that both sides show, and each sheet of the past.
+
+    All have the same holes.
+    """
+    if making.grid:
+        shot = next(shots)
+        seen = context.earth.seen(making.grid, shot.time_s)
+        now = Raster(as_pixels(seen), making.grid, window_of(shot), shots=(shot,))
+        # Ground that only one side shows must add nothing to the difference of a pixel that it is blended into.
+        olds = past.drawn_on(making.grid, shot, sheets)
+        is_shown = (without_clouds(now) != 0) & ~context.earth.clouded(making.grid, shot.time_s)
+        for old in olds:
+            is_shown &= old != 0
+        pictures = _as_shares(is_shown) * (seen != 0), *(np.where(is_shown, old, seen) for old in olds)
+        return [now, *(replace(now, pixels=as_pixels(picture)) for picture in pictures)]
+    versions = list(
+        zip(*(_made_again(it, shots, past, sheets, context) for it in making.inputs), strict=True)
+    )
+    behind = tuple(shot for raster in versions[0] for shot in raster.shots)
+    its = Context(making.pixels, context.earth, extent_of([window_of(shot) for shot in behind]).ground)
+    work = partial(_masked_by, versions[0]) if making.op == CLOUD_MASK else mosaic
+    return [replace(work(rasters, its), shots=behind) for rasters in versions]
+
+
+def _look_back_from_rim(
+    before: Words, looks_back: NDArray[np.bool_], raster: Raster, borrowed: Borrowed, past: Past
+) -> None:
+    """Borrowed pixels do not show the ground at their centres, so look their past up where they do."""
+    if len(borrowed.pixels[0]):
+        found = past.drawn_at(borrowed, raster)
+        before[borrowed.pixels] = np.where(looks_back[borrowed.pixels], found, before[borrowed.pixels])
 
 
 def _coverage(raster: Raster) -> Raster:
     """Return a raster that is 255 where `raster` has data, and 1 in its holes."""
     shares = blank(raster.grid)  # It stays empty between the tiles, where averaging would take long.
     for shot in raster.shots:
-        for window in _covered_by(shot, raster.grid):
-            shares[window] = np.where(raster.words[window], np.uint32(0xFFFFFFFF), np.uint32(0x01010101))
+        for window in covered_by(shot, raster.grid):
+            shares[window] = _as_shares(raster.words[window] != 0)
     return replace(raster, pixels=as_pixels(shares))
+
+
+def _as_shares(is_whole: NDArray[np.bool_]) -> Words:
+    return np.where(is_whole, np.uint32(0xFFFFFFFF), np.uint32(0x01010101))
 
 
 def _unresolved(
@@ -222,7 +306,7 @@ def _unresolved(
                 max(round(reach_deg / -grid.lat_per_row), 1),
                 max(round(reach_deg * lon_stretch(shot.lat) / grid.lon_per_column), 1),
             )
-            for window in _covered_by(shot, grid):
+            for window in covered_by(shot, grid):
                 yield window, unresolved(before[window], after[window], clouded[window], reach)
 
 
@@ -232,7 +316,7 @@ def _captured_twice(inputs: Sequence[Raster], grid: Grid) -> NDArray[np.bool_]:
     for number, raster in enumerate(inputs):
         for shot in raster.shots:
             held_by.setdefault(shot, set()).add(number)
-    covered = {shot: list(_covered_by(shot, grid)) for shot in held_by}
+    covered = {shot: list(covered_by(shot, grid)) for shot in held_by}
     twice = np.zeros((grid.height, grid.width), np.bool_)
     for one, other in combinations(held_by, 2):
         east_deg = wrap_lon(one.lon - other.lon) / lon_stretch(one.lat)
@@ -247,57 +331,6 @@ def _overlap(one: slice, other: slice) -> slice:
     return slice(max(one.start, other.start), min(one.stop, other.stop))
 
 
-def _baseline(grid: Grid, shots: Sequence[Shot], earth: Earth) -> Words:
-    """Return the ground under each shot as it was at the shot's baseline, or else as last seen before the shot."""
-    past = blank(grid)
-    latest_first = sorted(shots, key=lambda shot: -shot.time_s)
-    for shot in {window_of(shot): shot for shot in latest_first}.values():
-        for rows, columns in _covered_by(shot, grid):
-            part = _part_of(grid, rows, columns)
-            past[rows, columns] = (
-                earth.earlier(part, shot.time_s)
-                if shot.baseline_s is None
-                else earth.cloudless(part, shot.baseline_s)
-            )
-            for lat, lon, time_s in shot.baselines:
-                _draw_past(past[rows, columns], part, tile_bounds(lat, lon), earth, time_s)
-    return past
-
-
-def _part_of(grid: Grid, rows: slice, columns: slice) -> Grid:
-    return grid.window(rows.start, columns.start, rows.stop - rows.start, columns.stop - columns.start)
-
-
-def _draw_past(canvas: Words, grid: Grid, area: Bounds, earth: Earth, time_s: float) -> None:
-    """Draw the ground of that time on the pixels whose centres lie in `area`. The grid may be skewed."""
-    across, down = np.arange(grid.width) + 0.5, np.arange(grid.height)[:, None] + 0.5
-    lons, lats = (
-        beside(grid.lon, area.west) + across * grid.lon_per_column,
-        grid.lat + down * grid.lat_per_row,
-    )
-    if not grid.is_north_up:
-        lons, lats = lons + down * grid.lon_per_row, lats + across * grid.lat_per_column
-    inside = (area.west <= lons) & (lons < area.east) & (area.south <= lats) & (lats < area.north)
-    if inside.any():
-        (left, right), (top, bottom) = (np.flatnonzero(inside.any(axis))[[0, -1]].tolist() for axis in (0, 1))
-        box = np.s_[top : bottom + 1, left : right + 1]
-        ground = earth.cloudless(grid.window(top, left, bottom + 1 - top, right + 1 - left), time_s)
-        np.copyto(canvas[box], ground, where=inside[box])
-
-
-def _covered_by(shot: Shot, grid: Grid) -> Iterator[tuple[slice, slice]]:
-    """Yield the rows and columns that a shot has data for, with its rim. A skewed grid is a raw capture's own."""
-    if not grid.is_north_up:
-        yield slice(0, grid.height), slice(0, grid.width)
-        return
-    more = 1 if shot.outline else 0
-    for _, (top, bottom, left, right) in windows(grid, window_of(shot)):
-        yield (
-            slice(max(top - more, 0), min(bottom + more, grid.height)),
-            slice(max(left - more, 0), min(right + more, grid.width)),
-        )
-
-
 @njit(cache=True)
 def _compare(before: Words, after: Words) -> Words:
     height, width = after.shape
@@ -308,6 +341,8 @@ def _compare(before: Words, after: Words) -> Words:
             if not (word and before[row, column]):
                 continue
             gain = vegetation(word) - vegetation(before[row, column])
+            if abs(gain) >= CHANGE_THRESHOLD and is_within_noise(word, before[row, column]):
+                continue
             grey = min(72 + (2 * band(word, 0) + 3 * band(word, 1) + band(word, 3) >> 3), 207)
             is_water = band(word, 3) <= WATER_INFRARED
             colour = spread(

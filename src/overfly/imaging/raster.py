@@ -10,7 +10,7 @@ from msgspec import Struct
 from numpy.typing import DTypeLike, NDArray
 
 from overfly.imaging.grid import Bounds, Grid
-from overfly.model.job import Baselines, Outline
+from overfly.model.job import Baselines, Earlier, Outline
 
 BANDS = 4
 FULL_REFLECTANCE = 400
@@ -40,6 +40,8 @@ class Shot(Struct, frozen=True, omit_defaults=True):
     """What the mask finds in the capture. It is noted on board if the fleet has `[weather]`, and there is daylight."""
     data_share: float | None = None
     """The share of the ordered ground that `cloud_percent` is of, if the fleet's scenes do not cover all of it."""
+    earlier: Earlier | None = None
+    """As in the capture's `Step`."""
 
 
 class Band(Struct, frozen=True, array_like=True):

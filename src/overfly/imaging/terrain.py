@@ -19,7 +19,7 @@ from overfly.imaging.coasts import Axis, draw_land
 from overfly.imaging.grid import Grid
 from overfly.imaging.noise import BILLOW, HEIGHT, MOISTURE, SLOPE, level, sample, scramble, texel
 from overfly.imaging.packed import clamp, gather, in_vectors, mix, spread
-from overfly.imaging.raster import Words, blank
+from overfly.imaging.raster import Words, as_pixels, blank
 
 CROP_LOG2_S = 23
 """A field keeps its crop for 2**23 s, or 97 days. Each field has its own calendar."""
@@ -63,8 +63,6 @@ _CROPS = [
 ]
 _CLOUD = int.from_bytes((250, 252, 255, 240), "little")
 _CLOUD_IN_SHADE = int.from_bytes((170, 180, 200, 170), "little")
-_FLAT = 0x0080008000800080
-"""A noise sample whose bands are all at level 0."""
 _DARK = int.from_bytes((6, 8, 16, 4), "little")
 
 
@@ -80,6 +78,13 @@ class Terrain:
     def clouded(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
         """Each pixel shows one point, so nothing is blended."""
         return np.zeros((grid.height, grid.width), np.bool_)
+
+    def hidden(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
+        """Cloud adds to blue, and its shadow does not."""
+        return as_pixels(self.seen(grid, time_s))[..., 2] > as_pixels(self.cloudless(grid, time_s))[..., 2]
+
+    def as_of_s(self, time_s: float) -> float:
+        return time_s
 
     def tags(self, grid: Grid, time_s: float) -> dict[str, str]:
         return {}
@@ -165,12 +170,11 @@ def _ground(land: int, place: tuple[int, int], time_s: int, is_fine: bool) -> tu
     x, y = place
     region = sample(3 * x + y >> 12, x - 3 * y >> 12)
     local = sample(x >> 7, -y >> 7)
-    close = sample(x + y >> 4, x - y >> 4) if is_fine else _FLAT
-    hills = level(local, HEIGHT) + (level(close, HEIGHT) >> 3)
+    hills = level(local, HEIGHT)
     inland = abs(2 * level(region, HEIGHT) + hills + 48) + 16
-    coves = (level(local, MOISTURE) + (level(close, HEIGHT) >> 3)) * land * (256 - land) >> 13
+    coves = level(local, MOISTURE) * land * (256 - land) >> 13
     height = min(inland, (max(land, 32) - 128) * (2 + (land > 128)) + (hills >> 1) + coves)
-    moisture = level(region, MOISTURE) + level(local, MOISTURE) + (level(close, MOISTURE) >> 3)
+    moisture = level(region, MOISTURE) + level(local, MOISTURE)
     wild = _PALETTE[64 * clamp(16 + (moisture >> 3), 0, 31) + clamp(32 + (height >> 3), 0, 63)]
 
     # Fields lie in strips that bend with the lie of the land.
@@ -182,7 +186,7 @@ def _ground(land: int, place: tuple[int, int], time_s: int, is_fine: bool) -> tu
 
     shade = clamp(24 - (level(local, SLOPE) * clamp(height, 40, 200) >> 8), 0, 128) * (height >= 0)
     if is_fine:
-        grain = level(sample(x >> 1, y >> 1), SLOPE)
+        grain, close = level(sample(x >> 1, y >> 1), SLOPE), sample(x + y >> 4, x - y >> 4)
         relief = (grain + level(close, SLOPE)) * (clamp(moisture + 40, 32, 72) if height >= 0 else 24) >> 7
         shade = clamp(
             shade + (_furrows(along, across, field) + (grain >> 4) if farmed else 8 - relief), 0, 150

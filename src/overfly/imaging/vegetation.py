@@ -1,4 +1,4 @@
-"""The vegetation index, NDVI, and when a difference in it can be told from the blur that resampling leaves."""
+"""The vegetation index, NDVI, and when a difference in it can be told from noise and from the blur of resampling."""
 
 from itertools import product
 from typing import Any
@@ -14,6 +14,8 @@ CHANGE_THRESHOLD = 32
 """The least change of the vegetation index that is marked, in 256ths."""
 _LEAST_BLURRED = CHANGE_THRESHOLD * 3 // 4
 """What must be left of a change after blurring, which weakens the edge of a real one. See `journal/change.md`."""
+_NOISE = 2
+"""By how many counts rounding and the light in a shadow may shift a band. That matters only on dark ground."""
 _BLOCK = 512
 """Blurring takes much memory, so it goes over about so many rows and columns at a time."""
 
@@ -22,6 +24,19 @@ _BLOCK = 512
 def vegetation(word: int) -> int:
     """Return the NDVI in 256ths, with water counted as bare ground. It is a ratio, so shadows do not affect it."""
     red, infrared = band(word, 0), band(word, 3)
+    return int(256 * max(infrared - red, 0) // max(infrared + red, 1))
+
+
+@njit(cache=True)
+def is_within_noise(one: int, other: int) -> bool:
+    """Return whether two pixels could have the same `vegetation`, if each count may be off by `_NOISE`."""
+    return _at_most(one, 1) >= _at_most(other, -1) and _at_most(other, 1) >= _at_most(one, -1)
+
+
+@njit(cache=True)
+def _at_most(word: int, way: int) -> int:
+    """Return the highest `vegetation` that noise could hide in a pixel, or with a `way` of -1 the lowest."""
+    red, infrared = max(band(word, 0) - way * _NOISE, 0), max(band(word, 3) + way * _NOISE, 0)
     return int(256 * max(infrared - red, 0) // max(infrared + red, 1))
 
 
@@ -43,10 +58,10 @@ def unresolved(
         in_both = (before[wider] != 0) & (after[wider] != 0)
         then, now = (np.moveaxis(as_pixels(words[wider] * in_both), 2, 0)[::3] for words in (before, after))
         gains = _ndvi(*now) - _ndvi(*then)
-        blurred = _ndvi(*(_summed(plane, 2 * reach) for plane in now)) - _ndvi(
-            *(_summed(plane, 2 * reach) for plane in then)
+        blurred = _ndvi(*(summed(plane, 2 * reach) for plane in now)) - _ndvi(
+            *(summed(plane, 2 * reach) for plane in then)
         )
-        is_doubtful = (np.sign(gains) * blurred < _LEAST_BLURRED) | (_summed(clouded[wider], reach) > 0)
+        is_doubtful = (np.sign(gains) * blurred < _LEAST_BLURRED) | (summed(clouded[wider], reach) > 0)
         is_marked = abs(gains) >= CHANGE_THRESHOLD
         found[block] = (is_marked & is_doubtful)[above : above + side, aside : aside + side]
     return found
@@ -58,7 +73,7 @@ def _ndvi(red: NDArray[Any], infrared: NDArray[Any]) -> NDArray[np.int64]:
     return np.asarray(256 * np.maximum(infrared - red, 0) // np.maximum(infrared + red, 1))
 
 
-def _summed(plane: NDArray[Any], reaches: tuple[int, ...]) -> NDArray[np.int64]:
+def summed(plane: NDArray[Any], reaches: tuple[int, ...]) -> NDArray[np.int64]:
     """Sum `plane` over each of `reaches` in turn, which are of rows and of columns alternately."""
     for pixels in reaches:
         sums, at = np.zeros((len(plane) + 1, plane.shape[1]), np.int64), np.arange(len(plane))

@@ -91,11 +91,16 @@ class JobHistory(Extensible, frozen=True):
     def thinned(self) -> "JobHistory":
         """Return what is kept once the job has expired: its record, and where and when its product was captured.
 
-        A standing order's next comparison looks back to those captures, however long ago they were.
+        A later `change` looks back to those captures, and to what they looked back to, however long ago that was.
         """
         captures = [task for task in self.tasks if task.op == CAPTURE and self.record.delivery]
         targets = (self.job.step[task.step] for task in captures)
-        steps = tuple(Step(step.id, CAPTURE, lat=step.lat, lon=step.lon) for step in targets)
+        steps = tuple(
+            Step(
+                step.id, CAPTURE, lat=step.lat, lon=step.lon, baseline_s=step.baseline_s, earlier=step.earlier
+            )
+            for step in targets
+        )
         tasks = tuple(
             PlacedStep(t.step, t.attempt, CAPTURE, t.node, t.start_s, t.end_s, 0, None) for t in captures
         )

@@ -39,6 +39,14 @@ def beside(lon: float, other_lon: float) -> float:
     return lon + 360 * round((other_lon - lon) / 360)
 
 
+class Earlier(Extensible, frozen=True, omit_defaults=True):
+    """The captures of earlier products. `change` compares each pixel with the last of them that saw it."""
+
+    looks: Baselines
+    first_s: float | None = None
+    """The baseline of what none of them saw, if that is not the past imagery before them."""
+
+
 class Step(Extensible, frozen=True, omit_defaults=True, gc=False):
     id: str
     op: str
@@ -58,6 +66,7 @@ class Step(Extensible, frozen=True, omit_defaults=True, gc=False):
     """The mission time of the past imagery that `change` compares a capture with, if not the default."""
     baselines: Baselines = ()
     """Where `change` looks back to another time than `baseline_s`."""
+    earlier: Earlier | None = None
 
     def window_s(self, epoch: datetime) -> tuple[float, float]:
         """Return `window` in mission seconds. Without one, it is all of time."""
@@ -223,6 +232,8 @@ class ErrorBody(Struct, frozen=True, omit_defaults=True):
 
     The `Retry-After` header has the same wait in seconds of wall time.
     """
+    may_pass: bool = False
+    """With a refusal: true if a limit, other jobs or an outage may be the cause, so that it may be admitted later."""
 
 
 class Answer(Extensible, frozen=True):
@@ -242,3 +253,4 @@ class Answer(Extensible, frozen=True):
     retry_after_wall_s: int | None = None
     is_refusal: bool = False
     """Whether a job was refused admission, which leaves its key free."""
+    may_pass: bool = False

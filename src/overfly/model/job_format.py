@@ -29,7 +29,7 @@ from overfly.model.fields import (
     suggestion,
 )
 from overfly.model.fleet import BUILT_IN_OPS, FULL_LIGHT_DEG, Fleet
-from overfly.model.job import CAPTURE, CLOUD_MASK, DOWNLINK, IfCloudy, Job, Start, Step, beside
+from overfly.model.job import CAPTURE, CLOUD_MASK, DOWNLINK, Earlier, IfCloudy, Job, Start, Step, beside
 
 MAX_STEPS = 500
 MAX_SIZE_MB = 1e12
@@ -43,7 +43,9 @@ MAX_OUTLINE_POSITIONS = 256
 """The most positions in a capture's outline, which goes up to the satellite with each command."""
 MAX_BASELINES = 9
 """A tile lies over at most so many tiles of an order."""
-MIN_OUTLINE_DEG, _OUTLINE_REACH_DEG = 0.00015, 0.1
+MAX_LOOKS = 64
+"""The most earlier captures that go up to the satellite with one capture."""
+MIN_OUTLINE_DEG, OUTLINE_REACH_DEG = 0.00015, 0.1
 """The least width and height of an outline, and how far it may lie from its tile's centre, in degrees of latitude."""
 GEOTIFF, GEOJSON = "image/tiff", "application/geo+json"
 _RINGS = "a list of rings, each a list of three or more positions: [longitude, latitude]"
@@ -51,6 +53,11 @@ _Ring = Annotated[tuple[tuple[Longitude, Latitude], ...], Meta(min_length=3)]
 _PastTime = Annotated[float, Meta(ge=-1e10, le=1e10)]
 _BASELINES = Meta(
     max_length=MAX_BASELINES, description=f"a list of at most {MAX_BASELINES} tiles: [lat, lon, mission time]"
+)
+_LOOKS = Meta(
+    min_length=1,
+    max_length=MAX_LOOKS,
+    description=f"a list of 1 to {MAX_LOOKS} tiles: [lat, lon, mission time]",
 )
 _NAME = f"printable text of 1 to {MAX_NAME_CHARS} characters"
 _Name = Annotated[str, Meta(description=_NAME)]
@@ -96,6 +103,13 @@ class _StepJson(Struct, frozen=True):
             raise ValueError(f"`id` must be {_NAME}, not {shown(self.id)}")
 
 
+class _EarlierJson(Table, frozen=True):
+    looks: Annotated[tuple[tuple[Latitude, Longitude, _PastTime], ...], _LOOKS]
+    """Up to 64 earlier captures of tiles, each as `[lat, lon, time]`."""
+    first_s: _PastTime | None = None
+    """The baseline of what none of them saw. By default that is the past imagery before them."""
+
+
 class _CaptureJson(Table, frozen=True):
     """A capture. Each field is passed on to the `Step` field of the same name."""
 
@@ -123,6 +137,8 @@ class _CaptureJson(Table, frozen=True):
     """The mission time, which may be negative, with which `change` compares this capture."""
     baselines: Annotated[tuple[tuple[Latitude, Longitude, _PastTime], ...], _BASELINES] = ()
     """Up to nine tiles within which another such time holds, each as `[lat, lon, time]`. Later ones lie on top."""
+    earlier: _EarlierJson | None = None
+    """Earlier captures. Within their tiles, `change` compares each pixel with the last of them that saw it."""
     inputs: Annotated[tuple[object, ...], Meta(description="left out")] = ()
     """A capture has none."""
 
@@ -138,7 +154,7 @@ class _CaptureJson(Table, frozen=True):
             raise ValueError(f"`outline` has {len(lats)} positions; simplify it to {MAX_OUTLINE_POSITIONS}")
         narrowing = max(math.cos(math.radians(self.lat)), 0.05)
         for values, centre, scale in ((lons, self.lon, narrowing), (lats, self.lat, 1)):
-            if max(max(values) - centre, centre - min(values)) * scale > _OUTLINE_REACH_DEG:
+            if max(max(values) - centre, centre - min(values)) * scale > OUTLINE_REACH_DEG:
                 raise ValueError(
                     "`outline` reaches beyond the tile, which is 20 km across and centred on `lat` and `lon`; "
                     "cut it to fit, and give each position as [longitude, latitude]"
@@ -298,6 +314,8 @@ def _parse_step(raw: object, place: str, fleet: Fleet | None) -> Step:
     fields = msgspec.structs.asdict(convert(raw, kind, place))
     if window := fields.get("window"):
         fields["window"] = _parse_window(window, place)
+    if earlier := fields.get("earlier"):
+        fields["earlier"] = Earlier(earlier.looks, earlier.first_s)
     return Step(**fields)
 
 
@@ -397,7 +415,13 @@ def _step_to_json(step: Step) -> dict[str, object]:
     rings = [[[lon + 0.0, lat + 0.0] for lon, lat in ring] for ring in step.outline]
     tiles = [[number + 0.0 for number in tile] for tile in step.baselines]
     lists = {name: value for name, value in (("outline", rings), ("baselines", tiles)) if value}
-    return {"id": step.id, "op": step.op, **numbers, **window, **lists}
+    earlier = {"earlier": _earlier_to_json(step.earlier)} if step.earlier else {}
+    return {"id": step.id, "op": step.op, **numbers, **window, **lists, **earlier}
+
+
+def _earlier_to_json(earlier: Earlier) -> dict[str, object]:
+    first = {} if earlier.first_s is None else {"first_s": earlier.first_s + 0.0}
+    return {"looks": [[number + 0.0 for number in look] for look in earlier.looks], **first}
 
 
 def planned_type(job: Job, fleet: Fleet) -> str | None:

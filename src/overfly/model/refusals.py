@@ -54,6 +54,16 @@ class Obstacle(StrEnum):
     PLANNER_FAILED = auto()
 
 
+_PASSING = (
+    *(Obstacle.SITES, Obstacle.ASSUMED_ENERGY, Obstacle.UNREPORTED_ENERGY, Obstacle.ENERGY_KEPT_AS_SLACK),
+    *(Obstacle.OVERLOADED, Obstacle.OVERTAKEN, Obstacle.PLANNED_TOO_LATE),
+)
+"""The obstacles that pass with time, even in an idle fleet."""
+_OF_THE_JOB = Obstacle.OVERFLIGHTS, Obstacle.TOO_EARLY, Obstacle.TOO_SLOW_TO_PLAN, Obstacle.PLANNER_FAILED
+_SHARED = tuple(it for it in Obstacle if it not in (*_PASSING, *_OF_THE_JOB))
+"""The rest are a lack of something that other jobs may have taken."""
+
+
 class NoAccess(Message, frozen=True):
     """No satellite can take a capture in time, on the terms that it sets."""
 
@@ -219,6 +229,12 @@ class Refusal(Extensible, frozen=True):
         """Whether a fleet with less to do might take the job."""
         return self.retry_after_s is not None or self.is_for_room or self.had_plan
 
+    def may_pass(self, *, is_idle: bool) -> bool:
+        """Return whether other jobs, an outage or trouble on the ground may be the cause, and not the job itself."""
+        is_for_now = any(isinstance(it, PlannedOutages | SlowPlanning) for it in self.circumstances)
+        is_for_others = self.cause in _SHARED and not is_idle
+        return self.retry_after_s is not None or self.cause in _PASSING or is_for_now or is_for_others
+
     @property
     def reason(self) -> str:
         """The refusal in words for the analyst."""
@@ -311,7 +327,7 @@ def _sentence(cause: Cause) -> str:
         case WindowAfterDeadline(capture, due):
             return f"the `window` of '{capture}' opens after the job's deadline, {due.isoformat()}; {_WHEN_POSSIBLE}"
         case LateBaseline(step, is_own, first, first_s):
-            field = "the `baseline_s`" if is_own else "one of the `baselines`"
+            field = "the `baseline_s`" if is_own else "one of the `baselines` or `earlier` times"
             return (
                 f"{field} of '{step}' may be later than its capture, and a change looks back; "
                 f"give a time before {first.isoformat()}, which is mission second {first_s:.0f}"

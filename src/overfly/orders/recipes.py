@@ -5,9 +5,10 @@ Every recipe captures each tile, masks its clouds and rectifies it, and then joi
 
 import math
 import secrets
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import datetime
 from functools import partial
+from operator import attrgetter, itemgetter
 from typing import TYPE_CHECKING, Literal, NamedTuple
 
 from msgspec import Struct
@@ -16,8 +17,9 @@ from msgspec.structs import replace
 from overfly.model.codec import Extensible
 from overfly.model.errors import InputError
 from overfly.model.fields import suggestion
-from overfly.model.job import CAPTURE, CLOUD_MASK, DOWNLINK, Baselines, IfCloudy, Job, Start, Step, beside
-from overfly.model.job_format import DAYLIGHT_DEG, DEFAULT_DEADLINE_S, MAX_BASELINES
+from overfly.model.history import JobHistory
+from overfly.model.job import CAPTURE, CLOUD_MASK, DOWNLINK, Earlier, IfCloudy, Job, Start, Step, beside
+from overfly.model.job_format import DAYLIGHT_DEG, DEFAULT_DEADLINE_S, MAX_LOOKS
 
 if TYPE_CHECKING:
     from overfly.orders.areas import Tile
@@ -82,19 +84,33 @@ class Terms(Extensible, frozen=True, kw_only=True):
     """The size of a capture of a whole tile. One of a part of a tile is smaller in proportion."""
     baseline_s: float | None = None
     earlier: tuple[Look, ...] = ()
-    """The captures of an earlier product. A tile then looks back to those that it lies over, or else to the nearest."""
+    """The captures of earlier products. `baseline_s` then holds only for the ground that they could not see."""
+
+    def since(self, histories: Sequence[JobHistory]) -> "Terms":
+        """Return these terms for a `change` that looks back to some delivered jobs, and to all that those did."""
+        looks, firsts_s = set[Look](), list[float | None]()
+        for history in histories:
+            for task in (task for task in history.tasks if task.op == CAPTURE):
+                step = history.job.step[task.step]
+                earlier = step.earlier or Earlier((), step.baseline_s)
+                looks |= {Look(step.lat, step.lon, round(task.start_s, 3)), *map(Look._make, earlier.looks)}
+                firsts_s.append(earlier.first_s)
+        first_s = min((time_s for time_s in firsts_s if time_s is not None), default=None)
+        return replace(self, baseline_s=first_s, earlier=tuple(sorted(looks)))
 
     def baseline_of(self, tile: "Tile") -> float | None:
-        """Return the time that `change` looks back to in a tile. Of two captures of one place, the later counts."""
+        """Return the time that `change` looks back to where no earlier capture lies: the latest of the nearest."""
         return min(self.earlier, key=partial(_remoteness, tile)).time_s if self.earlier else self.baseline_s
 
-    def baselines_of(self, tile: "Tile") -> Baselines:
-        """Return the earlier captures that a tile lies over, as a mosaic layers them, unless one time does for all."""
-        under = (look for look in self.earlier if _overlap(look, tile))
-        nearest = sorted(under, key=partial(_remoteness, tile))[:MAX_BASELINES]
-        if {look.time_s for look in nearest} <= {self.baseline_of(tile)}:
-            return ()
-        return tuple(sorted(nearest, key=lambda look: (look.lat, beside(look.lon, tile.lon), look.time_s)))
+    def earlier_of(self, tiles: Sequence["Tile"]) -> Iterator[Earlier | None]:
+        """Share out the earlier captures under some tiles. `change` pools them, so each goes to the nearest."""
+        under = {tile: [look for look in self.earlier if _overlap(look, tile)] for tile in tiles}
+        pairs = ((_remoteness(tile, look), look, tile) for tile in tiles for look in under[tile])
+        nearest = {look: tile for _, look, tile in sorted(pairs, key=itemgetter(0), reverse=True)}
+        for tile in tiles:
+            own = [look for look in under[tile] if nearest[look] == tile] or under[tile]
+            latest = sorted(own, key=attrgetter("time_s"))[-MAX_LOOKS:]
+            yield Earlier(tuple(latest), self.baseline_s) if own else None
 
 
 def _remoteness(tile: "Tile", look: Look) -> tuple[float, float]:
@@ -149,11 +165,12 @@ def job_over(tiles: Iterable["Tile"], recipe: str, terms: Terms) -> Job:
         max_off_nadir_deg=terms.max_off_nadir_deg,
         max_cloud_percent=terms.max_cloud_percent,
     )
-    for number, tile in enumerate(tiles):
+    tiles = list(tiles)
+    for number, (tile, earlier) in enumerate(zip(tiles, terms.earlier_of(tiles), strict=True)):
         placed = replace(
             capture, id=f"cap{number}", size_mb=terms.tile_mb * round(tile.share, 12), **tile._asdict()
         )
-        steps.append(replace(placed, baseline_s=terms.baseline_of(tile), baselines=terms.baselines_of(tile)))
+        steps.append(replace(placed, baseline_s=terms.baseline_of(tile), earlier=earlier))
         for name, op in _FOR_EACH_TILE.items():
             steps.append(Step(f"{name}{number}", op, (steps[-1].id,)))
         ends.append(steps[-1].id)

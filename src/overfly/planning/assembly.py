@@ -133,6 +133,7 @@ def _tasks(draft: Draft, revision: int, residual: ResidualPlan | None) -> dict[s
                 step.baselines,
                 step.max_off_nadir_deg,
                 placed.shared_aim,
+                step.earlier,
             )
             if step.op == CAPTURE
             else None,

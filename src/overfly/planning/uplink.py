@@ -144,7 +144,10 @@ def _command_mb(duties: list[Task | Transfer], way: CommandRoute) -> float:
 def _command_bytes(duty: Task | Transfer) -> int:
     if isinstance(duty, Transfer):
         return _HOP_BYTES * (1 + len(duty.route))
-    positions = sum(map(len, duty.target.outline)) + 2 * len(duty.target.baselines) if duty.target else 0
+    if (target := duty.target) is None:
+        return _TASK_BYTES
+    looks = len(target.baselines) + len(target.earlier.looks if target.earlier else ())
+    positions = sum(map(len, target.outline)) + 2 * looks
     return _TASK_BYTES + _POSITION_BYTES * positions
 
 

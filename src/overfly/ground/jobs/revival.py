@@ -108,7 +108,8 @@ class Revival:
             unplanned = replace(task, output=replace(task.output, attempt=NO_ATTEMPT), inputs=inputs)
             earlier = attempts.get(step, task if inputs == task.inputs else None) or unplanned
             if earlier.target and task.target:
-                earlier = replace(earlier, target=replace(earlier.target, outline=task.target.outline))
+                target = replace(earlier.target, outline=task.target.outline, earlier=task.target.earlier)
+                earlier = replace(earlier, target=target)
             tasks[step] = earlier
         outputs = {task.output for task in tasks.values()}
         return replace(
@@ -143,8 +144,8 @@ class Revival:
 
 
 def without_outline(task: Task) -> Task:
-    """Return `task` as the records keep it once it has left the plan. `Revival.with_attempts` puts the outline back."""
-    return replace(task, target=replace(task.target, outline=())) if task.target else task
+    """Return `task` as the records keep it once it has left the plan. `Revival.with_attempts` puts the rest back."""
+    return replace(task, target=replace(task.target, outline=(), earlier=None)) if task.target else task
 
 
 def _lineage(output: Output, tasks: dict[Output, Task]) -> set[Output]:

@@ -350,9 +350,13 @@ class Admissions:
 
     def _refusal(self, why: Refusal | OverLimit) -> Answer:
         if isinstance(why, OverLimit):
-            return Answer(409, reason=f"refused: {why}", limit=why.limit, is_refusal=True)
+            return Answer(409, reason=f"refused: {why}", limit=why.limit, is_refusal=True, may_pass=True)
         answer = Answer(
-            409, reason=f"refused: {why.reason}", earliest_deadline_s=why.earliest_deadline_s, is_refusal=True
+            409,
+            reason=f"refused: {why.reason}",
+            earliest_deadline_s=why.earliest_deadline_s,
+            is_refusal=True,
+            may_pass=why.may_pass(is_idle=not self._committer.ledger.held),
         )
         wait_s = why.retry_after_s
         # An idle fleet will have no more room later.

@@ -1,0 +1,177 @@
+"""`change` marks all lasting change once, and nothing else, whatever the resolution, the view and the weather."""
+
+import random
+from pathlib import Path
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+import rasterio
+from rasterio.transform import Affine
+
+from overfly.audit.products import shot_of
+from overfly.imaging.encoding import decode
+from overfly.imaging.imager import Imager
+from overfly.imaging.raster import Raster, Shot
+from overfly.model.fleet import Fleet
+from overfly.model.fleet_file import load_fleet
+from overfly.model.job import CAPTURE
+from overfly.model.job_format import job_to_json, output_sizes_mb, parse_job
+from overfly.orders.areas import Tile, tiles_of
+from overfly.orders.recipes import Look, Terms, job_over
+from tests.fleets import EXAMPLES
+from tests.imaging.test_imagery import CLOUD, DAY_S, FELLED, FOREST
+
+NOON_S = 11 * 3600
+GROUND = 9.9, 0.9, 10.4, 1.3
+SIDE = 400
+PLACE = Affine((GROUND[2] - GROUND[0]) / SIDE, 0, GROUND[0], 0, (GROUND[1] - GROUND[3]) / SIDE, GROUND[3])
+
+
+def fleet_with(folder: Path, weather: str = "", **scenes: np.ndarray) -> Fleet:
+    """Each scene covers `GROUND`, and is named by its date, as in `on_2026_06_01`. The epoch is 2027-01-04."""
+    text = (EXAMPLES / "kestrel.toml").read_text() + (weather and f"\n[weather]\n{weather}\n")
+    (folder / "scenes").mkdir()
+    for name, planes in scenes.items():
+        path, place = folder / "scenes" / f"{name.replace('_', '-')}.tif", PLACE
+        with rasterio.open(path, "w", "GTiff", SIDE, SIDE, 4, "EPSG:4326", place, "uint16", 0) as file:
+            file.write(planes.round().astype("uint16"))
+            file.descriptions, file.scales = ("red", "green", "blue", "nir"), [1e-4] * 4
+    (folder / "fleet.toml").write_text(text + '\n[overfly]\nimagery = "scenes"\n' * bool(scenes))
+    return load_fleet(folder / "fleet.toml")
+
+
+def patches(seed: int, side: int, share: float) -> np.ndarray:
+    """Return which pixels of a scene lie in random squares of that side."""
+    chosen = np.random.default_rng(seed).random((SIDE // side,) * 2) < share
+    return np.kron(chosen, np.ones((side, side))) > 0
+
+
+def coloured(where: np.ndarray, colour: tuple[int, ...], rest: object = FOREST) -> np.ndarray:
+    return np.where(
+        where, np.reshape(colour, (4, 1, 1)), rest if np.ndim(rest) == 3 else np.reshape(rest, (4, 1, 1))
+    )
+
+
+def box(west: float, south: float, east: float, north: float) -> list[Tile]:
+    ring = [[west, south], [east, south], [east, north], [west, north], [west, south]]
+    return tiles_of({"type": "Polygon", "coordinates": [ring]})
+
+
+def ordered(
+    fleet: Fleet, tiles: list[Tile], terms: Terms, time_s: float, draw: random.Random
+) -> tuple[Raster, list[Look]]:
+    """Return the result of the recipe, with each tile seen from its own angle, and the looks that it took."""
+    job = parse_job(job_to_json(job_over(tiles, "change", terms)), fleet)
+    imager, sizes_mb, outputs, looks = Imager(fleet), output_sizes_mb(job, fleet), {}, []
+    for step in job.steps[:-1]:
+        if step.op == CAPTURE:
+            looks.append(Look(step.lat, step.lon, time_s + 20 * len(looks)))
+            angles = {"off_nadir_deg": draw.uniform(0, 45), "azimuth_deg": draw.uniform(0, 360)}
+            shot = shot_of(SimpleNamespace(node="a-000", start=looks[-1].time_s, **angles), step)
+            outputs[step.id] = imager.capture(shot, sizes_mb[step.id], product=False)
+        else:
+            inputs = [outputs[name] for name in step.inputs]
+            outputs[step.id] = imager.compute(step.op, inputs, sizes_mb[step.id], product=False)
+    return decode(outputs["change"]), looks
+
+
+def marks(result: Raster) -> np.ndarray:
+    return result.has_data & (abs(result.pixels[..., 3].astype(int) - 128) >= 16)
+
+
+def within(where: np.ndarray, result: Raster, reach: int) -> np.ndarray:
+    """Return the pixels of `result` around which all of the scene is `where`, for `reach` of the result's pixels."""
+    grid, found, (west, south, east, north) = result.grid, np.ones(result.words.shape, bool), GROUND
+    steps = np.arange(-reach, reach + 0.1, 0.25) + 0.5
+    for down in steps:
+        rows = (north - grid.lat - (np.arange(grid.height) + down) * grid.lat_per_row) / (north - south)
+        for across in steps:
+            columns = (grid.lon + (np.arange(grid.width) + across) * grid.lon_per_column - west) / (
+                east - west
+            )
+            found &= where[np.ix_((rows * SIDE).astype(int), (columns * SIDE).astype(int))]
+    return found
+
+
+@pytest.mark.parametrize("seed", range(18))
+def test_unchanged_ground_is_never_marked_at_any_resolution(tmp_path: Path, seed: int) -> None:
+    draw = random.Random(seed)
+    weather, tile_mb = draw.choice(["", "dark = false", f"seed = {seed}"]), 10 ** draw.uniform(2.5, 5.3)
+    if seed % 3:
+        fleet = fleet_with(tmp_path, weather)
+        west, south = draw.choice([(23.55, 37.9), (4.1, 44.9), (3.9, 51.9), (179.7, -16.9), (18, 69.5)])
+    else:
+        fields = coloured(patches(seed, draw.choice([1, 2, 8]), 0.5), FELLED)
+        cloudy = coloured(patches(seed + 1, 20, 0.1), CLOUD, fields)
+        fleet, west, south = fleet_with(tmp_path, weather, on_2026_05_01=fields, on_2026_06_01=cloudy), 10, 1
+    tiles = box(west, south, west + draw.uniform(0.05, 0.28), south + draw.uniform(0.05, 0.15))
+    shown = 0
+    for time_s in (NOON_S + day * DAY_S for day in range(12) if shown < 2000):
+        terms = Terms(tile_mb=tile_mb, baseline_s=None if fleet.scenes else time_s)
+        result, _ = ordered(fleet, tiles, terms, time_s, draw)
+        assert not marks(result).any()
+        shown += result.has_data.sum()
+    assert shown >= 2000
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_lasting_change_is_marked_once_by_the_first_period_that_sees_it(tmp_path: Path, seed: int) -> None:
+    draw, is_felled = random.Random(seed), patches(seed, 40, 0.5)
+    day = draw.choice([0, 1, 2])
+    scenes = {
+        "on_2026_06_01": coloured(is_felled, FOREST),
+        f"on_2027_01_0{4 + day}": coloured(is_felled, FELLED),
+    }
+    fleet = fleet_with(
+        tmp_path, f"dark = true\nseed = {seed}", on_2026_05_01=scenes["on_2026_06_01"], **scenes
+    )
+    tiles, tile_mb = box(10, 1, 10 + draw.uniform(0.1, 0.3), 1.15), 10 ** draw.uniform(3, 4.7)
+    nights = {draw.randrange(10), draw.randrange(10), day if seed % 3 == 2 else None}
+    looks, results = list[Look](), []
+    for time_s in (NOON_S + DAY_S * (n + 0.5 * (n in nights)) for n in range(10)):
+        result, new = ordered(fleet, tiles, Terms(tile_mb=tile_mb, earlier=tuple(looks)), time_s, draw)
+        looks += new
+        assert not (marks(result) & within(~is_felled, result, 3)).any()
+        results += [result] if time_s > day * DAY_S else []
+    inside = within(is_felled, results[0], 2)
+    has_data, is_marked = (
+        np.array([of(it)[inside] for it in results]) for of in (lambda it: it.has_data, marks)
+    )
+    is_first = has_data & (has_data.cumsum(axis=0) == 1)
+    assert is_first[1:].sum() > 50 and (has_data & ~is_first).any(), "the weather has put nothing to the test"
+    assert ((is_marked & ~is_first).sum(), (is_first & ~is_marked).sum()) == (0, 0)
+
+
+def test_what_no_look_has_seen_has_no_data_once_older_looks_may_be_missing(tmp_path: Path) -> None:
+    fleet, [tile] = fleet_with(tmp_path, "dark = true"), box(10, 1, 10.1, 1.1)
+    for nights, is_known in ((63, True), (70, False)):
+        terms = Terms(earlier=tuple(Look(tile.lat, tile.lon, n * DAY_S) for n in range(nights)))
+        result, _ = ordered(fleet, [tile], terms, 70 * DAY_S + NOON_S, random.Random(0))
+        assert result.has_data.any() == is_known
+
+
+def test_rounding_marks_nothing_on_a_dark_lake(tmp_path: Path) -> None:
+    lake = np.multiply.outer((1, 1.6, 1.4, 1.1), np.tile(np.linspace(30, 120, SIDE), (SIDE, 1)))
+    fleet = fleet_with(tmp_path, on_2026_05_01=lake, on_2026_06_01=1.2 * lake)
+    result, _ = ordered(fleet, box(10, 1, 10.15, 1.15), Terms(), NOON_S, random.Random(0))
+    assert result.has_data.any() and not marks(result).any()
+
+
+def test_a_felling_of_one_or_two_pixels_is_marked_and_no_hole(tmp_path: Path) -> None:
+    is_felled = patches(1, 4, 0.02)
+    fleet = fleet_with(
+        tmp_path, on_2026_05_01=coloured(is_felled, FOREST), on_2026_06_01=coloured(is_felled, FELLED)
+    )
+    result, _ = ordered(fleet, [Tile(1.1, 10.1)], Terms(), NOON_S, random.Random(0))
+    assert result.has_data.all() and marks(result)[within(is_felled, result, 0)].all()
+
+
+def test_a_fine_and_a_coarse_capture_of_the_synthetic_earth_show_the_same_ground(tmp_path: Path) -> None:
+    imager, [tile] = Imager(fleet_with(tmp_path)), box(23.58, 37.92, 23.64, 37.97)
+    shots = (Shot(name, tile.lat, tile.lon, 0, 0, 0, tile.outline) for name in ("a-000", "a-001"))
+    captures = [
+        imager.capture(shot, mb, product=False) for shot, mb in zip(shots, (4000, 12_000), strict=True)
+    ]
+    result = decode(imager.compute("change", captures, 4000, product=False))
+    assert result.has_data.sum() > 2000 and not marks(result).any()

@@ -99,6 +99,7 @@ async def test_every_promise_holds_through_lost_calls_restarts_and_rival_clerks(
     for key, part in parts.items():
         assert (part.status == "delivered") != bool(part.reason)
         assert part.status == world.latest[key].job.status if part.expected else part.status != "delivered"
+        assert bool(part.expected) == (key in world.admitted)
     assert [order.created for order in periods(world)] == [EPOCH + timedelta(hours=3 * n) for n in range(5)]
     for owner in ("ada", "bob"):
         told = [json.loads(body) for hook, _, body in world.posts if hook == f"{owner}/own"]
@@ -239,3 +240,94 @@ async def test_only_an_owners_oldest_ended_orders_are_forgotten(monkeypatch: pyt
         await place(world, key, 1, key[:3])
         await world.play(3 * HOUR_S)
     assert {order.key for order in world.books.all(Order)} == {"bob-0", "ada-1", "ada-2"}
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+@played
+async def test_a_try_that_is_held_up_until_its_part_has_ended_makes_no_job(is_cancelled: bool) -> None:
+    world = World()
+    world.on_its_way = held_up = asyncio.Event()
+    await place(world, "port", 1, start="now", deadline_s=2 * HOUR_S)
+    await world.play(HOUR_S)
+    world.on_its_way = None
+    if is_cancelled:
+        await world.books.change(Order, "port", progress.cancelling)
+    await world.play(2 * HOUR_S)
+    assert [order.status for order in world.books.all(Order)] == ["cancelled" if is_cancelled else "failed"]
+    held_up.set()
+    await world.play(HOUR_S)
+    assert not world.admitted
+
+
+@played
+async def test_a_part_whose_job_is_being_admitted_as_its_time_ends_is_delivered() -> None:
+    world = World()
+    world.deciding = slow = asyncio.Event()
+    await place(world, "port", 1, start="now", deadline_s=HOUR_S)
+    await world.play(2 * HOUR_S)
+    slow.set()
+    await world.play(5 * HOUR_S)
+    assert [order.status for order in world.books.all(Order)] == ["delivered"]
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+@played
+async def test_an_outsiders_job_under_a_parts_key_and_the_order_leave_each_other_alone(
+    is_cancelled: bool,
+) -> None:
+    world = World()
+    world.refusal_of = lambda job: None if job.priority == "urgent" else OVER_QUOTA
+    await place(world, "port", 1)
+    await world.play(HOUR_S)
+    taken = world.books.all(Order)[0].parts[0].job
+    job = job_over([Tile(-33, 151)], "mosaic", Terms(key=taken, priority="urgent"))
+    await world.submit(job, world.holders[1], always_waiting)
+    if is_cancelled:
+        await world.books.change(Order, "port", progress.cancelling)
+    world.refusal_of = lambda _: None
+    await world.play(5 * HOUR_S)
+    [order] = world.books.all(Order)
+    assert world.latest[taken].job.status == "delivered"
+    assert order.status == ("cancelled" if is_cancelled else "delivered")
+    own = [key for key, change in world.latest.items() if change.job.owner == "ada"]
+    assert own == ([] if is_cancelled else [order.parts[0].job])
+
+
+@played
+async def test_a_part_that_other_peoples_jobs_keep_out_waits() -> None:
+    world = World()
+    booked = ErrorBody("the cameras are fully booked", refused=True, may_pass=True)
+    world.refusal_of = lambda _: booked if world.now_s < 3 * HOUR_S else None
+    await place(world, "port", 1)
+    await world.play(8 * HOUR_S)
+    assert [order.status for order in world.books.all(Order)] == ["delivered"]
+
+
+@played
+async def test_an_error_in_one_order_holds_up_no_other(monkeypatch: pytest.MonkeyPatch) -> None:
+    def with_jobs(order: Order, *given: Any, **named: Any) -> Order:
+        assert order.key != "odd"
+        return sound(order, *given, **named)
+
+    world, sound = World(), progress.with_jobs
+    monkeypatch.setattr(progress, "with_jobs", with_jobs)
+    reported, world.bugs = world.bugs, []
+    for key in ("odd", "plain"):
+        await place(world, key, 1)
+    await world.play(5 * HOUR_S)
+    assert reported and [order.key for order in world.books.all(Order) if order.ended] == ["plain"]
+
+
+@played
+async def test_a_standing_change_keeps_its_last_look_however_many_orders_end(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr("overfly.desk.clerk.KEPT_ORDERS", 2)
+    world = World()
+    await place_standing(world, "FREQ=HOURLY;INTERVAL=15;COUNT=2", "change")
+    for number in range(10):
+        await world.play(2.5 * HOUR_S)
+        await place(world, f"other-{number}", 1)
+    first, second = (job for key, job in world.admitted.items() if key.startswith("watch"))
+    assert second.steps[0].baseline_s == world.latest[first.key].job.start_s
+    assert not periods(world), "a finished standing order needs none"

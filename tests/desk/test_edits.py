@@ -14,8 +14,9 @@ from overfly.desk.app import make_app
 from overfly.desk.books import news_prefix
 from overfly.ground.network.tickets import always_waiting
 from overfly.orders.order import Order, StandingOrder
+from overfly.orders.parts import Cut
 from overfly.orders.webhook import Webhook
-from tests.desk.test_clerk import HOUR_S, add_webhooks, periods, place, place_standing, played
+from tests.desk.test_clerk import HOUR_S, NO_ROOM, add_webhooks, periods, place, place_standing, played
 from tests.desk.world import EPOCH, World
 
 WATCH = "/v1/standing-orders/watch"
@@ -132,3 +133,62 @@ async def test_a_standing_corridor_keeps_its_width_when_its_line_is_edited() -> 
     world.stop(*"abc")
     await place_standing(world, "FREQ=DAILY")
     assert await area_km2_after(width_km=60) == await area_km2_after() > await area_km2_after(width_km=None)
+
+
+@played
+async def test_a_standing_change_keeps_its_looks_through_an_edit_of_its_area() -> None:
+    world = World()
+    await place_standing(world, "FREQ=HOURLY;INTERVAL=4;COUNT=3", "change")
+    await world.play(2 * HOUR_S)
+    await ask(world, "PATCH", WATCH, area=[-0.05, -0.05, 0.04, 0.05])
+    await world.play(10 * HOUR_S)
+    first, second, third = world.admitted.values()
+    times_s = [world.latest[job.key].job.start_s for job in (first, second)]
+    assert [job.steps[0].baseline_s for job in (second, third)] == times_s
+    assert [time_s for *_, time_s in third.steps[0].earlier.looks] == times_s
+
+
+@played
+async def test_a_finer_resolution_cuts_a_standing_orders_parts_smaller() -> None:
+    async def cuts_after(**edit: Any) -> list[Cut]:
+        await ask(world, "PATCH", WATCH, **edit)
+        return await world.books.area(world.books.all(StandingOrder)[0])
+
+    world = World()
+    world.stop(*"abc")
+    await place_standing(world, "FREQ=DAILY")
+    [whole] = await cuts_after(area=[179.7, 10, -179.78, 10.52])
+    for resolution_m, sizes in ((7, [1, 2, 2, 4]), (3, [1] * 9)):
+        cuts = await cuts_after(resolution_m=resolution_m)
+        assert sorted(len(cut.tiles) for cut in cuts) == sizes
+        assert {tile for cut in cuts for tile in cut.tiles} == set(whole.tiles)
+        assert sum(cut.area_km2 for cut in cuts) == pytest.approx(whole.area_km2)
+
+
+@pytest.mark.parametrize("starts", ["0001-01-01T00:00:00+05:00", "9999-12-31T23:59:59-05:00"])
+@played
+async def test_a_start_that_has_no_date_in_utc_is_refused_by_its_name(starts: str) -> None:
+    order = {"key": "k", "recipe": "mosaic", "area": [4, 52, 4.1, 52.1], "schedule": "FREQ=YEARLY"}
+    with pytest.raises(httpx.HTTPStatusError, match="422") as refusal:
+        await ask(World(), "POST", "/v1/standing-orders", **order, starts=starts)
+    assert refusal.value.response.json()["reason"].startswith("starts:")
+
+
+@played
+async def test_later_messages_wait_for_that_of_an_order_which_was_not_taken() -> None:
+    async def post(hook: Webhook, its_id: str, body: bytes) -> str | None:
+        return "it answered 500" if world.now_s < 12 * HOUR_S else await World.post(world, hook, its_id, body)
+
+    world, keys = World(), [f"k{n}" for n in range(6)]
+    world.post, world.refusal_of = post, lambda job: NO_ROOM if job.key.startswith("k") else None
+    for site in "abc":
+        world.restart(site)
+    await add_webhooks(world, "ada/own")
+    for key in (*keys, "port"):
+        await place(world, key, 1)
+        await world.play(HOUR_S)
+    for site in "abc":
+        world.restart(site)
+    await world.play(15 * HOUR_S)
+    [job] = world.admitted
+    assert [json.loads(body)["data"]["key"] for _, _, body in world.posts] == [*keys, job, "port"]

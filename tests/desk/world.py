@@ -2,7 +2,7 @@
 
 import asyncio
 import random
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Coroutine, Mapping, Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from overfly.desk.books import Books
 from overfly.desk.clerk import Clerk
 from overfly.desk.desk import Desk
-from overfly.desk.ground_control import FleetFacts
+from overfly.desk.ground_control import FleetFacts, GroundControl
 from overfly.desk.schedules import first_period
 from overfly.desk.worker import cuts_for
 from overfly.ground.network.tickets import IsWaiting
@@ -37,7 +37,7 @@ TICK_S = 10
 class World:
     """It is also each desk's ground control."""
 
-    fleet = FleetFacts("test", EPOCH, {"mosaic": 10})
+    fleet = FleetFacts("test", EPOCH, {"mosaic": 10, "change": 45})
 
     def __init__(self, seed: int = 0, faults: float = 0) -> None:
         self.draw, self.faults, self.now_s = random.Random(seed), faults, 0
@@ -48,6 +48,11 @@ class World:
         self.ends = ["delivered"]
         self.posts = Counter[tuple[str, str, bytes]]()
         self.urls = set[str]()
+        self.on_its_way: asyncio.Event | None = None
+        self.deciding: asyncio.Event | None = None
+        """A try waits for these, if they are given: before it reaches the leader, and while it has its key's turn."""
+        self._turns = defaultdict[str, asyncio.Lock](asyncio.Lock)
+        self._refusals = Counter[str]()
         self.bugs: list[Exception] = []
         self._tasks: list[asyncio.Task[None]] = []
         self._records: dict[str, _Records] = {}
@@ -141,9 +146,17 @@ class World:
         return await self.call(batch)
 
     async def submit(self, job: Job, who: Principal, is_wanted: IsWaiting) -> JobRecord | ErrorBody:
+        """Keep the rules of `ground/network/tickets.py`: a try that a refusal has overtaken asks its client again."""
+
         def admit() -> JobRecord | ErrorBody:
             if job.key not in self.latest:
-                if refusal := self.refusal_of(job):
+                is_over = job.steps[0].window_s(EPOCH)[1] <= 0
+                if (
+                    refusal := ErrorBody("its window is over", refused=True)
+                    if is_over
+                    else self.refusal_of(job)
+                ):
+                    self._refusals[job.key] += 1
                     return refusal
                 self.admitted[job.key] = job
                 self.write(
@@ -160,10 +173,24 @@ class World:
                 )
             return self.latest[job.key].job
 
-        if not await is_wanted():
-            raise Unavailable
-        await self._ticks(self.draw.randrange(2000) if self.draw.random() < self.faults else 0)
-        return await self.call(admit)
+        while True:
+            ticket = self._refusals[job.key]
+            if not await is_wanted():
+                raise Unavailable
+            await self._ticks(self.draw.randrange(2000) if self.draw.random() < self.faults else 0)
+            if self.on_its_way:
+                await self.on_its_way.wait()
+            await self._on_the_way()
+            async with self._turns[job.key]:
+                if ticket != self._refusals[job.key]:
+                    continue
+                if self.deciding:
+                    await self.deciding.wait()
+                answer = admit()
+            await self._on_the_way()
+            return answer
+
+    withdraw = GroundControl.withdraw
 
     async def quote(self, job: Job, who: Principal) -> ErrorBody:
         return ErrorBody("no room", refused=True)
@@ -201,7 +228,7 @@ class World:
     def write(self, job: JobRecord) -> None:
         self._cursor += 1
         self.latest.pop(job.key, None)
-        self.latest[job.key] = Change(self._cursor, job)
+        self.latest[job.key] = Change(self._cursor, replace(job, ended_s=self.now_s) if job.ended else job)
 
 
 class _Records:

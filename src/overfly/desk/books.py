@@ -19,6 +19,7 @@ import hashlib
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any, TypeVar
+from weakref import WeakValueDictionary
 
 import msgspec
 
@@ -87,6 +88,7 @@ class Books:
         self._revisions: dict[str, int] = {}
         self._revision = self._reads_begun = self._last_read = 0
         self._reading = asyncio.Lock()
+        self._turns = WeakValueDictionary[tuple[type, str], asyncio.Lock]()
 
     def get(self, kind: type[T], key: str = "") -> T | None:
         return self._values[kind].get(key)
@@ -164,11 +166,11 @@ class Books:
         return is_done
 
     async def change(self, kind: type[T], key: str, change: Callable[[T], T]) -> None:
-        """Apply `change` to the latest value, if there is one."""
-        while (
-            (old := self.get(kind, key)) and (new := change(old)) != old and not await self.swap((old, new))
-        ):
-            pass
+        """Apply `change` to the latest value, if there is one. This desk's writers take turns, so none always loses."""
+        async with self._turns.setdefault((kind, key), asyncio.Lock()):
+            while (old := self.get(kind, key)) and (new := change(old)) != old:
+                if await self.swap((old, new)):
+                    return
 
     def _news_of(self, order: Order) -> dict[str, bytes]:
         data = {

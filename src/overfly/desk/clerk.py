@@ -8,7 +8,7 @@ so none delays another.
 """
 
 import asyncio
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from datetime import datetime
@@ -21,6 +21,7 @@ from overfly.desk.books import Duty
 from overfly.desk.courier import Courier, Post
 from overfly.desk.desk import Desk
 from overfly.desk.failures import OnBug, contained
+from overfly.desk.last_looks import still_needed
 from overfly.desk.periods import due_period, open_periods
 from overfly.desk.submitter import Submitter
 from overfly.model.errors import Unavailable
@@ -46,6 +47,8 @@ class Clerk:
         self._submitter = Submitter(desk)
         self._couriers: dict[str, Courier] = {}
         self._errands: dict[tuple[str, str], asyncio.Task[None]] = {}
+        self._needed = Counter[str]()
+        """By owner: how many orders beyond `KEPT_ORDERS` their standing orders needed at the last count."""
         self._stood_still = 0, 0
         """The revision of the duty, and for how many rounds it has had it."""
 
@@ -59,9 +62,7 @@ class Clerk:
             await self._books.swap((None, Duty(self._desk.site, (await self._ground.changes(None)).cursor)))
         elif duty.site != self._desk.site and self._has_lapsed(duty):
             await self._books.swap((duty, replace(duty, site=self._desk.site)))
-        now = await self._ground.now()
-        if await self._follow_jobs(now):
-            self._start_errands(now)
+        if await self._follow_jobs():
             await self._forget_old_orders()
 
     def _has_lapsed(self, duty: Duty) -> bool:
@@ -69,9 +70,13 @@ class Clerk:
         self._stood_still = revision, rounds + 1 if revision == seen else 0
         return self._stood_still[1] >= _PATIENT_ROUNDS
 
-    async def _follow_jobs(self, now: datetime) -> bool:
-        """Bring the orders up to date with their jobs. Return False if this desk is not the clerk."""
+    async def _follow_jobs(self) -> bool:
+        """Bring the orders up to date with their jobs. Return False if this desk is not the clerk.
+
+        Errands are started after each batch of changes, so that no period is missed behind a backlog.
+        """
         while (duty := self._books.get(Duty)) and duty.site == self._desk.site:
+            now = await self._ground.now()
             batch, by_order = await self._ground.changes(duty.cursor), defaultdict[str, list[JobRecord]](list)
             for change in batch.changes:
                 by_order[progress.order_key_of(change.job.key)].append(change.job)
@@ -81,8 +86,10 @@ class Clerk:
                     for record in records:
                         if (order := self._books.get(Order, key)) and progress.is_stray(order, record):
                             await self._ground.cancel(record.key, order.owner)
-            if await self._books.swap((duty, replace(duty, cursor=batch.cursor))) and not batch.more:
-                return True
+            if await self._books.swap((duty, replace(duty, cursor=batch.cursor))):
+                self._start_errands(now)
+                if not batch.more:
+                    return True
         return False
 
     async def _take_in(self, key: str, records: list[JobRecord], now: datetime) -> None:
@@ -93,8 +100,10 @@ class Clerk:
 
     def _start_errands(self, now: datetime) -> None:
         for order in self._books.all(Order):
-            if order.status == "cancelling" or (not order.ended and now >= order.waits_until):
+            if progress.is_over(order, now):
                 self._start("give up", order.key, partial(self._give_up, order, now))
+            if not order.ended and any(part.is_given_up for part in order.parts):
+                self._start("withdraw", order.key, partial(self._submitter.withdraw, order))
         for order in self._submitter.due(now):
             if now < order.waits_until:
                 self._start("submit", order.key, partial(self._submitter.submit, order))
@@ -124,7 +133,8 @@ class Clerk:
 
     async def _give_up(self, order: Order, now: datetime) -> None:
         # After a restore, a job may be older than its order, and so lie behind the clerk's cursor.
-        jobs = [await self._ground.status(part.job) for part in order.parts if part.status == "waiting"]
+        waiting = (part for part in order.parts if part.status == "waiting" and not part.is_given_up)
+        jobs = [await self._ground.status(part.job) for part in waiting]
         await self._take_in(order.key, [job for job in jobs if job], now)
         await self._books.change(Order, order.key, partial(progress.without_unwanted, now=now))
         for part in order.parts if order.status == "cancelling" else ():
@@ -139,7 +149,12 @@ class Clerk:
         for order in orders:
             if order.ended and (isinstance(order, Order) or order.key not in with_periods):
                 by_owner[order.owner].append(order)
-        for ended in by_owner.values():
-            if len(ended) > 1.1 * KEPT_ORDERS:
+        for owner, ended in by_owner.items():
+            if len(ended) > 1.1 * KEPT_ORDERS + self._needed[owner]:
+                own = [order for order in self._books.all(Order) if order.owner == owner]
+                needed = still_needed(own, self._books.all(StandingOrder))
                 oldest = sorted(ended, key=lambda order: order.ended or order.created)[:-KEPT_ORDERS]
-                await self._books.swap(*((order, None) for order in oldest))
+                spent = [it for it in oldest if it.key not in needed]
+                self._needed[owner] = len(oldest) - len(spent)
+                if spent:
+                    await self._books.swap(*((order, None) for order in spent))

@@ -6,7 +6,8 @@ webhook has a cursor, so nothing piles up for a receiver that is away.
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections import deque
+from collections.abc import Awaitable, Callable, Sequence
 from datetime import UTC, datetime
 from functools import cache
 
@@ -18,9 +19,12 @@ from msgspec.structs import replace
 from overfly.aio.bridge import awaited
 from overfly.desk.books import Duty, cursor_key, message_id, news_prefix
 from overfly.desk.desk import Desk
+from overfly.desk.progress import order_key_of
 from overfly.model import codec
 from overfly.model.errors import InputError, Unavailable
 from overfly.model.expiry import DELETED
+from overfly.model.listing import Change
+from overfly.model.ports import Entry
 from overfly.model.timeouts import FROZEN_WALL_S, HUNG_WALL_S, SILENT_WALL_S
 from overfly.orders.webhook import Destinations, Webhook
 
@@ -67,6 +71,14 @@ async def post(hook: Webhook, its_id: str, body: bytes) -> str | None:
         return f"it did not answer ({type(error).__name__})"
 
 
+def _comes_first(news: Entry, when: datetime, untold: Sequence[Change]) -> bool:
+    """Return whether an order ended by that time. Clocks differ, so it is also made to wait for its own jobs."""
+    message = msgspec.json.decode(codec.decode(news.value, bytes))
+    return datetime.fromisoformat(message["timestamp"]) <= when and all(
+        order_key_of(change.job.key) != message["data"]["key"] for change in untold
+    )
+
+
 class Courier:
     def __init__(self, desk: Desk, hook: Webhook, send: Post) -> None:
         self._desk, self._books, self._hook, self._post = desk, desk.books, hook, send
@@ -77,17 +89,20 @@ class Courier:
         self._rested_rounds += 1
         if self._rested_rounds < self._rounds_to_rest:
             return
-        prefix, records = news_prefix(self._hook), self._books.records
-        news = await awaited(
-            records.scan(prefix)
-        )  # It is read first, so that an order is told of after its jobs.
+        # The orders' messages are read first, so that an order is told of after its jobs.
+        entries = await awaited(self._books.records.changed(news_prefix(self._hook), 0))
+        news = deque(sorted(entries, key=lambda entry: entry.revision))
         if "job" in self._latest().about:
-            await self._tell_of_jobs()
-        for entry in news:
-            await self._tell(entry.key.removeprefix(prefix), codec.decode(entry.value, bytes))
-            await awaited(records.commit({entry.key: entry.revision}, {}, [entry.key]))
+            await self._tell_of_jobs(news)
+        while news:
+            await self._tell_of_order(news.popleft())
 
-    async def _tell_of_jobs(self) -> None:
+    async def _tell_of_order(self, entry: Entry) -> None:
+        await self._tell(entry.key.removeprefix(news_prefix(self._hook)), codec.decode(entry.value, bytes))
+        await awaited(self._books.records.commit({entry.key: entry.revision}, {}, [entry.key]))
+
+    async def _tell_of_jobs(self, news: deque[Entry]) -> None:
+        """Tell of each job that has ended, after those of the orders' `news` that came before it."""
         ground, key = self._desk.ground, cursor_key(self._hook)
         if (saved := await awaited(self._books.records.get(key))) is None:
             return
@@ -100,13 +115,12 @@ class Courier:
             ended = [
                 it for it in own if it.job.ended and it.job.removed != DELETED
             ]  # A tombstone is no ending.
-            for change in ended:
+            for number, change in enumerate(ended):
                 job, self._cursor = change.job, change.cursor - 1  # After a failure, it goes on from here.
-                message = {
-                    "type": f"job.{job.status}",
-                    "timestamp": ground.fleet.date_of(job.ended_s or 0),
-                    "data": job,
-                }
+                when = ground.fleet.date_of(job.ended_s or 0)
+                while news and _comes_first(news[0], when, ended[number:]):
+                    await self._tell_of_order(news.popleft())
+                message = {"type": f"job.{job.status}", "timestamp": when, "data": job}
                 await self._tell(message_id("job", job.key, job.era), msgspec.json.encode(message))
             self._cursor = batch.cursor
             if ended or batch.cursor > saved_cursor + _UNSAVED_CHANGES:

@@ -14,7 +14,7 @@ from overfly.ground.network.tickets import IsWaiting, always_waiting
 from overfly.model.codec import decode_json
 from overfly.model.errors import Unavailable
 from overfly.model.history import JobHistory
-from overfly.model.job import ErrorBody, Job, JobRecord, Quote
+from overfly.model.job import CAPTURE, DOWNLINK, ErrorBody, Job, JobRecord, Quote, Step
 from overfly.model.job_format import job_to_json
 from overfly.model.listing import Changes
 from overfly.model.principal import FIRST_OPERATOR, Principal
@@ -49,21 +49,35 @@ class GroundControl:
         return await self._read(Changes, "/v1/changes/batch" + ("" if after is None else f"?after={after}"))
 
     async def submit(self, job: Job, who: Principal, is_wanted: IsWaiting) -> JobRecord | ErrorBody:
-        """Submit a job. If one with its key has been admitted before, on whatever terms, return that one's record."""
+        """Submit a job. If one with its key has been admitted before, whoever's it is, return that one's record."""
         answer = await self._ask(JobRecord, "POST", "/v1/jobs", who, job_to_json(job), is_wanted)
         if isinstance(answer, ErrorBody) and not answer.refused:
-            return await self.status(job.key, who) or answer
+            return await self.status(job.key) or answer
         return answer
 
-    async def status(self, key: str, who: Principal = FIRST_OPERATOR) -> JobRecord | None:
-        answer = await self._ask(JobRecord, "GET", _path(key), who)
+    async def withdraw(self, key: str, owner: str) -> JobRecord | None:
+        """Return the job with this key, or else None once no try that is no longer wanted can still make one.
+
+        A look-up could not promise that, since a try may be on its way. A refusal of the key does: it waits for the try
+        that is being decided, and overtakes the others (`ground/network/tickets.py`). So this asks for the impossible.
+        """
+        past = self.fleet.epoch - timedelta(days=1), self.fleet.epoch
+        steps = Step(CAPTURE, CAPTURE, size_mb=1, window=past), Step(DOWNLINK, DOWNLINK, (CAPTURE,))
+        answer = await self.submit(Job(key, steps), Principal(owner, "operator"), always_waiting)
+        if isinstance(answer, ErrorBody) and not answer.refused:
+            raise Unavailable(answer.reason)
+        return answer if isinstance(answer, JobRecord) else None
+
+    async def status(self, key: str) -> JobRecord | None:
+        answer = await self._ask(JobRecord, "GET", _path(key))
         return answer if isinstance(answer, JobRecord) else None
 
     async def quote(self, job: Job, who: Principal) -> Quote | ErrorBody:
         return await self._ask(Quote, "POST", "/v1/quotes", who, job_to_json(job))
 
     async def cancel(self, key: str, owner: str) -> None:
-        await self._ask(JobRecord, "DELETE", _path(key), Principal(owner, "operator"))
+        """Cancel the job with this key, if it is the owner's."""
+        await self._ask(JobRecord, "DELETE", _path(key), Principal(owner, "analyst"))
 
     async def history(self, key: str) -> JobHistory | None:
         """Return a job's history. That of a job that has expired has only its record and its captures."""

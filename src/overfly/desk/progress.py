@@ -3,12 +3,14 @@
 - A part's job has a key that follows from the order alone, and ground control admits a key once. So a job is made once,
   however many desks submit it, and however often.
 - A part only moves forward, and one that has ended never changes. One that ends without a product has a reason.
-- A try can be held up for any time, so a job may be admitted after its part was given up. That job is cancelled.
+- A try can be held up for any time. So it is written down before it begins, and a part with an open try is *in doubt*.
+  Such a part ends without a job only once it is given up, and ground control has then refused its key.
+- A part's job is its order's owner's. If somebody else's job has taken the key, the part moves on to another.
 """
 
 import hashlib
 import re
-from collections.abc import Sequence
+from collections.abc import Callable, Collection, Sequence
 from datetime import datetime, timedelta
 
 from msgspec.structs import replace
@@ -27,13 +29,16 @@ _JOB_KEY = re.compile(r"(.+)\.[0-9a-f]{8}\.[0-9]{1,3}")
 def new_order(
     key: str, owner: str, recipe: str, terms: Terms, fingerprint: str, cuts: Sequence[Cut], now: datetime
 ) -> Order:
-    # Nobody who does not know the order can guess this, and so take the keys of its jobs.
-    tag = hashlib.sha256(f"{owner}/{key}/{fingerprint}".encode()).hexdigest()[:8]
-    parts = (Part(f"{key}.{tag}.{n}", "waiting", cut.bbox, cut.area_km2) for n, cut in enumerate(cuts, 1))
+    seed = f"{owner}/{key}/{fingerprint}"
+    parts = (Part(_job_key(key, seed, n), "waiting", cut.bbox, cut.area_km2) for n, cut in enumerate(cuts))
     waits_until = terms.window[1] if terms.window else now + LONGEST_WAIT
     if terms.start == "now":
         waits_until = min(waits_until, now + timedelta(seconds=terms.deadline_s))
     return Order(key, "under_way", owner, recipe, terms, fingerprint, now, waits_until, tuple(parts))
+
+
+def _job_key(order_key: str, seed: str, number: int) -> str:
+    return f"{order_key}.{hashlib.sha256(seed.encode()).hexdigest()[:8]}.{number + 1}"
 
 
 def order_for_period(standing: StandingOrder, cuts: Sequence[Cut], now: datetime) -> Order:
@@ -63,13 +68,12 @@ def with_jobs(order: Order, records: Sequence[JobRecord], epoch: datetime, now: 
     """Take in some jobs' records, which may be out of date, or be of other orders."""
     latest = {record.key: record for record in records}
 
-    def following(part: Part) -> Part:
-        record = latest.get(part.job)
-        if (
-            record is None
-            or part.ended
-            or (not record.ended and record.status in _STAGES[: _STAGES.index(part.status)])
-        ):
+    def following(number: int, part: Part) -> Part:
+        if (record := latest.get(part.job)) is None or part.ended:
+            return part
+        if record.owner != order.owner:
+            return replace(part, job=_job_key(order.key, part.job, number), status="waiting", expected=None)
+        if not record.ended and record.status in _STAGES[: _STAGES.index(part.status)]:
             return part
         expected = epoch + timedelta(seconds=round((record.delivery and record.ended_s) or record.expected_s))
         reason = (
@@ -77,27 +81,43 @@ def with_jobs(order: Order, records: Sequence[JobRecord], epoch: datetime, now: 
             if record.status in ("failed", "cancelled")
             else None
         )
-        return replace(part, status=record.status, reason=reason, expected=expected)
+        return replace(_sure(part), status=record.status, reason=reason, expected=expected)
 
-    return _with_parts(order, tuple(map(following, order.parts)), now)
+    return _with_parts(order, tuple(following(*it) for it in enumerate(order.parts)), now)
+
+
+def _sure(part: Part) -> Part:
+    return replace(part, open_tries=0, is_given_up=False)
 
 
 def is_stray(order: Order, record: JobRecord) -> bool:
-    """Return whether a job is under way although its part was given up."""
-    return not record.ended and any(
-        part.job == record.key and part.ended and not part.expected for part in order.parts
-    )
+    """Return whether a job of the order's owner is under way although its part was cancelled."""
+    is_cancelled = any(part.job == record.key and part.status == "cancelled" for part in order.parts)
+    return is_cancelled and record.owner == order.owner and not record.ended
+
+
+def with_tries(order: Order, numbers: Collection[int], now: datetime) -> Order:
+    """Take in that these parts are about to be submitted, as far as they are still wanted."""
+
+    def tried(part: Part) -> Part:
+        return replace(part, open_tries=part.open_tries + order.wants(part))
+
+    return _with_waiting(order, numbers, tried, now)
 
 
 def with_refusal(order: Order, number: int, refusal: ErrorBody, now: datetime) -> Order:
-    """Take in that a part was not admitted. It waits if the cause will pass, or may be the order's other jobs."""
-    if holds_up_all(refusal):
-        return held_up(order, refusal.reason, now)
-    if (part := order.parts[number]).status != "waiting":
-        return order
-    may_pass = refusal.refused and any(other.status in UNDER_WAY for other in order.parts)
-    part = replace(part, status="waiting" if may_pass else "failed", reason=refusal.reason)
-    return _with_parts(order, (*order.parts[:number], part, *order.parts[number + 1 :]), now)
+    """Take in that one try was not admitted. Its part waits if the cause may pass, or be the order's other jobs."""
+
+    def refused(part: Part) -> Part:
+        part = replace(part, open_tries=max(part.open_tries - refusal.refused, 0))
+        if part.is_given_up:
+            return part
+        part = replace(part, reason=refusal.reason)
+        has_rivals = refusal.refused and any(other.status in UNDER_WAY for other in order.parts)
+        return part if holds_up_all(refusal) or refusal.may_pass or has_rivals else _given_up(order, part)
+
+    after = _with_waiting(order, [number], refused, now)
+    return held_up(after, refusal.reason, now) if holds_up_all(refusal) else after
 
 
 def holds_up_all(refusal: ErrorBody) -> bool:
@@ -106,7 +126,7 @@ def holds_up_all(refusal: ErrorBody) -> bool:
 
 
 def held_up(order: Order, reason: str, now: datetime) -> Order:
-    parts = (replace(part, reason=reason) if part.status == "waiting" else part for part in order.parts)
+    parts = (replace(part, reason=reason) if order.wants(part) else part for part in order.parts)
     return _with_parts(order, tuple(parts), now)
 
 
@@ -114,22 +134,46 @@ def cancelling(order: Order) -> Order:
     return order if order.ended else replace(order, status="cancelling")
 
 
+def is_over(order: Order, now: datetime) -> bool:
+    """Return whether an order that has not ended is being cancelled, or its parts may wait no longer."""
+    return order.status == "cancelling" or (not order.ended and now >= order.waits_until)
+
+
 def without_unwanted(order: Order, now: datetime) -> Order:
-    """Give up the parts that are still waiting, if the order is being cancelled or their time is over."""
+    """Give up the parts that are still waiting, if the order `is_over`."""
 
-    def given_up(part: Part) -> Part:
-        if order.status == "cancelling":
-            return replace(part, status="cancelled", reason="its order was cancelled")
+    def unwanted(part: Part) -> Part:
         why = part.reason or "the order desk or ground control was too busy, or out of service"
-        return replace(
-            part, status="failed", reason=f"not admitted by {order.waits_until:%Y-%m-%d %H:%M %Z}: {why}"
-        )
+        reason = f"not admitted by {order.waits_until:%Y-%m-%d %H:%M %Z}: {why}"
+        return _given_up(order, part if part.is_given_up else replace(part, reason=reason))
 
-    if order.status != "cancelling" and now < order.waits_until:
-        return order
-    return _with_parts(
-        order, tuple(given_up(it) if it.status == "waiting" else it for it in order.parts), now
-    )
+    return _with_waiting(order, range(len(order.parts)), unwanted, now) if is_over(order, now) else order
+
+
+def withdrawn(order: Order, jobs: Collection[str], now: datetime) -> Order:
+    """Take in that ground control has refused these keys after their parts were given up."""
+    numbers = [number for number, part in enumerate(order.parts) if part.job in jobs]
+    return _with_waiting(order, numbers, lambda part: _given_up(order, _sure(part)), now)
+
+
+def _given_up(order: Order, part: Part) -> Part:
+    """Return a waiting part that is to get no job. It ends, unless it is in doubt."""
+    if part.open_tries:
+        return replace(part, is_given_up=True)
+    if order.status == "cancelling":
+        return replace(_sure(part), status="cancelled", reason="its order was cancelled")
+    return replace(_sure(part), status="failed")
+
+
+def _with_waiting(
+    order: Order, numbers: Collection[int], change: Callable[[Part], Part], now: datetime
+) -> Order:
+    """Apply `change` to those of the parts with these numbers that are waiting."""
+    parts = list(order.parts)
+    for number in numbers:
+        if parts[number].status == "waiting":
+            parts[number] = change(parts[number])
+    return _with_parts(order, tuple(parts), now)
 
 
 def _with_parts(order: Order, parts: tuple[Part, ...], now: datetime) -> Order:

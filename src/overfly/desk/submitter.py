@@ -2,25 +2,54 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Callable
+from contextlib import suppress
 from datetime import datetime, timedelta
-from functools import partial
+from functools import partial, reduce
 
 from msgspec.structs import replace
 
 from overfly.api.on_behalf import WINDOW, side_by_side
 from overfly.desk import progress
 from overfly.desk.desk import Desk
+from overfly.desk.last_looks import parts_before
 from overfly.model.errors import Unavailable
-from overfly.model.job import CAPTURE, ErrorBody, JobRecord
+from overfly.model.job import ErrorBody, JobRecord
 from overfly.orders.order import Order, Part
 from overfly.orders.parts import Cut
-from overfly.orders.recipes import Look, Terms, job_over
+from overfly.orders.recipes import Terms, job_over
 
 RETRY = timedelta(minutes=5)
 """How long an order rests after a refusal, unless that says when to come back."""
 
-_Answer = JobRecord | ErrorBody
+_Event = Callable[[Order, datetime], Order]
+
+
+class _Notes:
+    """Writes events into one order. One write takes in all that have come during the last."""
+
+    def __init__(self, desk: Desk, key: str) -> None:
+        self._desk, self._key, self._writing = desk, key, asyncio.Lock()
+        self._events, self._written = list[_Event](), asyncio.Event()
+
+    def add(self, event: _Event) -> None:
+        """Leave an event for the next write."""
+        self._events.append(event)
+
+    async def write(self, event: _Event) -> None:
+        """Return once the books have the event. After `Unavailable` they have it once, or not at all."""
+        events, written = self._events, self._written
+        events.append(event)
+        async with self._writing:
+            if events is self._events:
+                self._events, self._written = [], asyncio.Event()
+                now = await self._desk.ground.now()
+                await self._desk.books.change(
+                    Order, self._key, lambda old: reduce(lambda order, it: it(order, now), events, old)
+                )
+                written.set()
+        if not written.is_set():
+            raise Unavailable("the write that had this event has failed")
 
 
 class Submitter:
@@ -38,7 +67,7 @@ class Submitter:
             for it in self._books.all(Order)
             if it.status == "under_way" and it.key not in self._rests_until
         )
-        due = [order for order in orders if any(part.status == "waiting" for part in order.parts)]
+        due = [order for order in orders if any(map(order.wants, order.parts))]
         return sorted(due, key=lambda order: order.waits_until)
 
     async def submit(self, order: Order) -> None:
@@ -46,91 +75,89 @@ class Submitter:
 
         The refusals are written down last, since what follows from one depends on whether other parts are under way.
         """
-        refusals, unnoted, noting = dict[int, ErrorBody](), dict[int, JobRecord](), asyncio.Lock()
-        is_held_up = False
+        refusals, notes = dict[int, ErrorBody](), _Notes(self._desk, order.key)
+        is_held_up, must_rest = False, False
 
         async def submit_part(part: tuple[int, Cut]) -> None:
-            nonlocal is_held_up
+            nonlocal is_held_up, must_rest
             number, cut = part
             try:
-                answer = None if is_held_up else await self._submit_part(order, number, cut)
+                answer = None if is_held_up else await self._submit_part(order, number, cut, notes)
                 if isinstance(answer, ErrorBody):
                     refusals[number], is_held_up = answer, is_held_up or progress.holds_up_all(answer)
+                elif isinstance(answer, str):
+                    is_held_up = must_rest = True
+                    notes.add(lambda order, now: progress.held_up(order, answer, now))
                 elif answer:
-                    unnoted[number] = answer
-                    async with noting:  # One write takes in all that have been admitted during the last.
-                        await self._note(order, {number: unnoted.pop(number) for number in list(unnoted)})
+                    notes.add(self._with_job(answer))
             except Unavailable:
                 is_held_up = True  # A later round finds the rest still waiting.
 
+        def with_refusals(order: Order, now: datetime) -> Order:
+            for number, refusal in refusals.items():
+                order = progress.with_refusal(order, number, refusal, now)
+            return order
+
         window = self._windows[order.owner, order.terms.priority]
         await side_by_side(enumerate(await self._books.area(order)), submit_part, window)
-        await self._note(order, refusals)
-        if refusals:
-            wait_s = max(refusal.retry_after_s or 0 for refusal in refusals.values())
+        await notes.write(with_refusals)
+        if refusals or must_rest:
+            wait_s = max((refusal.retry_after_s or 0 for refusal in refusals.values()), default=0)
             self._rests_until[order.key] = await self._ground.now() + (timedelta(seconds=wait_s) or RETRY)
 
-    def _is_waiting(self, key: str, number: int) -> bool:
-        order = self._books.get(Order, key)
-        return order is not None and order.status == "under_way" and order.parts[number].status == "waiting"
+    async def withdraw(self, order: Order) -> None:
+        """Find out for good whether each part that was given up in doubt has a job."""
+        notes = _Notes(self._desk, order.key)
 
-    async def _submit_part(self, order: Order, number: int, cut: Cut) -> _Answer | None:
+        async def withdraw_part(part: Part) -> None:
+            with suppress(Unavailable):  # A later round finds it still in doubt.
+                if record := await self._ground.withdraw(part.job, order.owner):
+                    await notes.write(self._with_job(record))
+                else:
+                    await notes.write(lambda order, now: progress.withdrawn(order, [part.job], now))
+
+        # The tries that are in doubt may have taken all of the owner's window.
+        in_doubt = (part for part in order.parts if part.is_given_up)
+        await side_by_side(in_doubt, withdraw_part, asyncio.Semaphore(WINDOW))
+
+    def _with_job(self, record: JobRecord) -> _Event:
+        return lambda order, now: progress.with_jobs(order, [record], self._ground.fleet.epoch, now)
+
+    def _wanted(self, key: str, number: int) -> Part | None:
+        order = self._books.get(Order, key)
+        return order.parts[number] if order and order.wants(order.parts[number]) else None
+
+    async def _submit_part(
+        self, order: Order, number: int, cut: Cut, notes: _Notes
+    ) -> JobRecord | ErrorBody | str | None:
+        """Return ground control's answer, or why the order cannot be submitted yet, or None for an unwanted part."""
+
         async def is_wanted() -> bool:
             try:
                 await self._books.refresh()
             except Unavailable:
                 return False
-            return self._is_waiting(order.key, number)
+            return self._wanted(order.key, number) is not None
 
-        if not self._is_waiting(order.key, number):  # It was given up while it waited for its turn.
+        if not self._wanted(order.key, number):  # It was given up while it waited for its turn.
             return None
         if (who := await self._desk.acting_for(order.owner)) is None:
-            return _for_now(f"{order.owner} has no token that may order; ask an operator for one")
+            return f"{order.owner} has no token that may order; ask an operator for one"
         if (terms := await self._terms_of(order, order.parts[number])) is None:
-            return _for_now("the product of the period before, to compare with, is still under way")
-        return await self._ground.submit(job_over(cut.tiles, order.recipe, terms), who, is_wanted)
-
-    async def _note(self, order: Order, answers: Mapping[int, _Answer]) -> None:
-        """Write down what the parts with these numbers got."""
-
-        def with_answers(order: Order) -> Order:
-            records = [answer for answer in answers.values() if isinstance(answer, JobRecord)]
-            order = progress.with_jobs(order, records, self._ground.fleet.epoch, now)
-            for number, answer in answers.items():
-                if isinstance(answer, ErrorBody):
-                    order = progress.with_refusal(order, number, answer, now)
-            return order
-
-        if answers:
-            now = await self._ground.now()
-            await self._books.change(Order, order.key, with_answers)
+            return "the product of the period before, to compare with, is still under way"
+        await notes.write(lambda order, now: progress.with_tries(order, [number], now))
+        if (part := self._wanted(order.key, number)) is None:
+            return None
+        job = job_over(cut.tiles, order.recipe, replace(terms, key=part.job))
+        return await self._ground.submit(job, who, is_wanted)
 
     async def _terms_of(self, order: Order, part: Part) -> Terms | None:
         """Return the terms of a part's job, or None if they are not known yet.
 
-        In a standing order, a change looks back to the latest product of the same ground.
+        In a standing order, a change looks back to the earlier products of the same ground.
         """
-        terms = replace(order.terms, key=part.job)
-        if order.standing is None or order.recipe != "change":
-            return terms
-        periods = (
-            it for it in self._books.all(Order) if (it.standing, it.owner) == (order.standing, order.owner)
-        )
-        earlier = sorted(
-            (it for it in periods if it.created < order.created), key=lambda it: it.created, reverse=True
-        )
-        for same in (other for period in earlier for other in period.parts if other.bbox == part.bbox):
-            if not same.ended:
-                return None
-            if same.status == "delivered" and (history := await self._ground.history(same.job)):
-                captures = (
-                    (history.job.step[it.step], it.start_s) for it in history.tasks if it.op == CAPTURE
-                )
-                return replace(
-                    terms, earlier=tuple(Look(step.lat, step.lon, at_s) for step, at_s in captures)
-                )
-        return terms
-
-
-def _for_now(reason: str) -> ErrorBody:
-    return ErrorBody(reason, refused=True, retry_after_s=RETRY.total_seconds())
+        before = parts_before(order, part, self._books.all(Order))
+        if not all(it.ended for it in before):
+            return None
+        histories = list(filter(None, [await self._ground.history(it.job) for it in before]))
+        return order.terms.since(histories) if histories else order.terms

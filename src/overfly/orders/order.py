@@ -62,6 +62,10 @@ class Part(Extensible, frozen=True, omit_defaults=True):
     """Why it is waiting, or has no product."""
     expected: datetime | None = None
     """When its product should be on the ground. A part that has had no job has none."""
+    open_tries: int = 0
+    """How many submissions of a waiting part have been begun and not refused. Each may yet make its job."""
+    is_given_up: bool = False
+    """Whether a waiting part is submitted no more. It ends as soon as its open tries can make no job."""
 
     @property
     def ended(self) -> bool:
@@ -86,6 +90,10 @@ class Order(Extensible, frozen=True):
     ended: datetime | None = None
     standing: str | None = None
     """The key of the standing order of which this is one period."""
+
+    def wants(self, part: Part) -> bool:
+        """Return whether a job is still to be submitted for one of its parts."""
+        return self.status == "under_way" and part.status == "waiting" and not part.is_given_up
 
 
 class Period(Extensible, frozen=True):

@@ -5,13 +5,15 @@
 """
 
 import math
-from collections.abc import Iterator
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 import shapely
 from shapely.geometry.base import BaseGeometry
 
-from overfly.imaging.grid import KM_PER_DEG, lon_stretch, wrap_lon
+from overfly.imaging.camera import window_of
+from overfly.imaging.grid import KM_PER_DEG, lon_stretch, union, wrap_lon
 from overfly.model.codec import Extensible
 from overfly.model.errors import InputError
 from overfly.orders.areas import PITCH_DEG, Tile, on_one_side, outlined, whole_tiles
@@ -39,9 +41,8 @@ class Cut(Extensible, frozen=True):
 
 def cut_into_parts(shapes: list[BaseGeometry], tile_mb: float = TILE_MB) -> list[Cut]:
     """Return the parts that cover some points, lines and polygons. It stops as soon as they are past a limit."""
-    side = max(1, math.floor(_SIDE_TILES * math.sqrt(TILE_MB / max(tile_mb, TILE_MB))))
     groups, count = [], 0
-    for group in _groups(on_one_side(shapes), side):
+    for group in _groups(on_one_side(shapes), _side(tile_mb)):
         groups.append((group, tiles := whole_tiles(group)))
         if (count := count + len(tiles)) > MAX_ORDER_TILES or len(groups) > MAX_PARTS:
             raise InputError(
@@ -49,6 +50,36 @@ def cut_into_parts(shapes: list[BaseGeometry], tile_mb: float = TILE_MB) -> list
                 "Split it into several orders"
             )
     return [_cut(group, tiles, _MAX_POSITIONS // count) for group, tiles in groups]
+
+
+def _side(tile_mb: float) -> int:
+    return max(1, math.floor(_SIDE_TILES * math.sqrt(TILE_MB / max(tile_mb, TILE_MB))))
+
+
+def cut_again(cuts: Sequence[Cut], tile_mb: float) -> list[Cut]:
+    """Return the same tiles in parts that are small enough at another `tile_mb`."""
+    smaller = [piece for cut in cuts for piece in _split(cut, _side(tile_mb))]
+    if len(smaller) > MAX_PARTS:
+        raise InputError(
+            f"resolution_m: is too fine; the area would need over {MAX_PARTS} parts. Give a smaller area"
+        )
+    return smaller
+
+
+def _split(cut: Cut, side: int) -> Iterator[Cut]:
+    if len(cut.tiles) <= side**2 or side == _SIDE_TILES:
+        yield cut
+        return
+    rows, blocks = defaultdict[float, list[Tile]](list), defaultdict[tuple[int, int], list[Tile]](list)
+    for tile in cut.tiles:  # They run from south to north, and from west to east.
+        rows[tile.lat].append(tile)
+    for row, in_row in enumerate(rows.values()):
+        for column, tile in enumerate(in_row):
+            blocks[row // side, column // side].append(tile)
+    for tiles in blocks.values():
+        west, south, east, north = (round(edge, 5) for edge in union(list(map(window_of, tiles))).bbox)
+        share = sum(tile.share for tile in tiles) / sum(tile.share for tile in cut.tiles)
+        yield Cut(tuple(tiles), (west, south, east, north), cut.area_km2 * share)
 
 
 def _cut(shapes: list[BaseGeometry], tiles: list[Tile], positions_per_tile: int) -> Cut:

@@ -19,13 +19,14 @@ from overfly.model.errors import InputError, NotFound, Refused, Unavailable
 from overfly.model.fields import is_name, suggestion
 from overfly.model.future import spawn
 from overfly.model.job import ErrorBody
+from overfly.model.job_format import MAX_LOOKS
 from overfly.model.principal import Principal
 from overfly.orders.order import Order, OrderRequest, StandingOrder
 from overfly.orders.parts import Cut
 from overfly.orders.recipes import Terms, at_resolution, job_over
 
 MAX_KEY_CHARS = 200
-MAX_EARLIER = 500
+MAX_EARLIER = 16 * MAX_LOOKS
 S = TypeVar("S", bound=Struct)
 AnyOrder = TypeVar("AnyOrder", Order, StandingOrder)
 

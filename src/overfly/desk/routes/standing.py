@@ -1,6 +1,6 @@
 """Serves the calls about standing orders: place, list, status, edit, pause and cancel."""
 
-from datetime import datetime
+from datetime import UTC, datetime
 
 import msgspec
 from fastapi import APIRouter, Request, Response
@@ -18,7 +18,7 @@ from overfly.model import codec
 from overfly.model.errors import InputError, Refused, Unavailable
 from overfly.model.principal import Principal
 from overfly.orders.order import Order, Period, StandingOrder, StandingRequest
-from overfly.orders.parts import Cut
+from overfly.orders.parts import Cut, cut_again
 
 MAX_STANDING_ORDERS = 100
 CALLS = {
@@ -122,6 +122,10 @@ async def _up_to_date(desk: Desk, key: str, request: Request) -> tuple[StandingO
 def _read(fields: dict[str, object]) -> StandingRequest:
     if (asked := requests.read_as(StandingRequest, fields)).window:
         raise InputError("window: each period of a standing order is its own; leave it out")
+    try:
+        _ = asked.starts and asked.starts.astimezone(UTC)
+    except OverflowError:
+        raise InputError("starts: lies outside the years 1 to 9999 in UTC; give a nearer time") from None
     return asked
 
 
@@ -138,7 +142,7 @@ async def _first_period(
 async def _edited(
     desk: Desk, old: StandingOrder, changes: dict[str, object], now: datetime, who: Principal
 ) -> tuple[StandingOrder, list[Cut]]:
-    """Return a standing order with `changes`, and its new ground if that is among them."""
+    """Return a standing order with `changes`, and its parts if those change too."""
     if old.ended:
         raise Refused(f"standing order {old.key!r} cannot be changed: it is {old.status}")
     if changes.keys() & {"key", "recipe"}:
@@ -159,6 +163,8 @@ async def _edited(
         if not (ground := cuts or await desk.books.area(old)):
             raise Unavailable("this standing order has just ended; ask again")
         await requests.check_terms(desk, old.recipe, terms, ground, who)
+        if not cuts and terms.tile_mb > old.terms.tile_mb:
+            cuts = cut_again(ground, terms.tile_mb)
     new = replace(old, status="paused" if asked.paused else "active", terms=terms, width_km=asked.width_km)
     if (timing := (asked.schedule, asked.starts or old.starts)) != (old.schedule, old.starts):
         first = await _first_period(desk, *timing, now, who, may_have_begun=False)

@@ -1,0 +1,59 @@
+"""Finds the earlier products that a standing `change` compares with. No I/O.
+
+Each job carries the looks before its own, so the latest product of some ground stands for them all. The period that
+made it is kept for as long as its standing order may need it, and its job's captures outlast any removal.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+
+from overfly.imaging.camera import TILE_DEG
+from overfly.imaging.grid import lon_stretch, wrap_lon
+from overfly.orders.order import Box, Order, Part, StandingOrder
+from overfly.orders.parts import MAX_PARTS
+
+_MOST_KEPT = 2 * MAX_PARTS
+"""Edits of its area can give a standing order any number of parts. It keeps the latest products of so many."""
+
+
+def parts_before(order: Order, part: Part, orders: Iterable[Order]) -> list[Part]:
+    """Return the latest parts of earlier periods that have a product of this part's ground, or may yet get one."""
+    found: dict[Box, Part] = {}
+    periods = (it for it in orders if _series(it) == _series(order) and it.created < order.created)
+    for period in _latest_first(periods) if _series(order) else ():
+        same = [it for it in period.parts if it.bbox == part.bbox]
+        for other in same or (it for it in period.parts if _is_near(it.bbox, part.bbox)):
+            if other.status == "delivered" or not other.ended:
+                found.setdefault(other.bbox, other)
+        if part.bbox in found:
+            break
+    return list(found.values())
+
+
+def still_needed(orders: Sequence[Order], standing_orders: Iterable[StandingOrder]) -> set[str]:
+    """Return the keys of the periods that `parts_before` may yet find."""
+    going_on = {(it.key, it.owner) for it in standing_orders if not it.ended}
+    going_on |= {series for it in orders if not it.ended and (series := _series(it))}
+    latest = defaultdict[object, dict[Box, str]](dict)
+    for period in _latest_first(it for it in orders if it.share_covered and _series(it) in going_on):
+        its = latest[_series(period)]
+        for part in period.parts:
+            if part.status == "delivered" and len(its) < _MOST_KEPT:
+                its.setdefault(part.bbox, period.key)
+    return {key for its in latest.values() for key in its.values()}
+
+
+def _series(order: Order) -> tuple[str, str] | None:
+    return (order.standing, order.owner) if order.standing and order.recipe == "change" else None
+
+
+def _latest_first(periods: Iterable[Order]) -> list[Order]:
+    return sorted(periods, key=lambda period: period.created, reverse=True)
+
+
+def _is_near(one: Box, other: Box) -> bool:
+    """Return whether the tiles of two parts may overlap. That of a point reaches half a tile beyond it."""
+    (west, south, east, north), (left, bottom, right, top) = one, other
+    half, other_half = (east - west) % 360 / 2, (right - left) % 360 / 2
+    between_deg = abs(wrap_lon(west + half - left - other_half)) - half - other_half
+    return max(south - top, bottom - north) < TILE_DEG and between_deg < TILE_DEG * lon_stretch(south)

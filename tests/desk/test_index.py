@@ -2,6 +2,7 @@
 
 import operator
 import random
+import shutil
 import struct
 from contextlib import closing
 from datetime import UTC, datetime
@@ -10,7 +11,7 @@ from pathlib import Path
 import pytest
 import shapely
 
-from overfly.desk.catalogue.index import Index, Listing, Search, place_of
+from overfly.desk.catalogue.index import INDEX_ERRORS, Index, Listing, Search, is_damage, place_of
 
 _COMPARE = {"lt": operator.lt, "gte": operator.ge, "neq": operator.ne}
 
@@ -110,3 +111,27 @@ def test_products_that_expire_leave_their_room_to_new_ones(tmp_path: Path) -> No
             index.close()
             index = Index(tmp_path, "ours")
     assert index._count <= 101
+
+
+def test_no_flipped_bit_gives_a_wrong_answer_or_a_lasting_error(tmp_path: Path) -> None:
+    def answers(index: Index) -> object:
+        index.expire(1)
+        searches = Search(owner="ada"), Search(area=shapely.box(0, 0, 6, 6)), Search(ids=list(listings))
+        return index.cursor, index.sketches(), [index.search(search, 9) for search in searches]
+
+    draw, folder = random.Random(1), tmp_path / "index"
+    listings = {key: drawn(draw, key)._replace(ended_s=2.5) for key in ("port", "farm", "mine", "dam")}
+    with closing(Index(folder, "fleet")) as index:
+        index.update(listings, 7)
+        right = answers(index)
+    sound = (folder / "index.sqlite").read_bytes()
+    for at in draw.sample([at for at, byte in enumerate(sound) if byte], 400):
+        shutil.rmtree(folder)
+        folder.mkdir()
+        flipped = bytes([sound[at] ^ 1 << draw.randrange(8)])
+        (folder / "index.sqlite").write_bytes(sound[:at] + flipped + sound[at + 1 :])
+        with closing(Index(folder, "fleet")) as index:
+            try:
+                assert answers(index) in (right, (0, [], [[], [], []])), at
+            except INDEX_ERRORS as error:
+                assert is_damage(error), at

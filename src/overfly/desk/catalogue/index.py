@@ -4,14 +4,17 @@ The items are in SQLite. The numbers that a search compares are also in memory, 
 them all. That takes a few milliseconds for a million products, whichever of its conditions are the selective ones.
 
 Nothing here is the only copy. An index that is damaged, or is of another era, is emptied and built again.
+SQLite has no checksums, so each row has its own. All are verified at the start, and each again when it is used.
 """
 
 import hashlib
+import json
 import math
 import shutil
 import sqlite3
 import zlib
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import closing
 from datetime import datetime
 from itertools import islice
 from pathlib import Path
@@ -21,6 +24,7 @@ import msgspec
 import numpy as np
 import shapely
 from numpy.typing import NDArray
+from shapely.errors import ShapelyError
 from shapely.geometry.base import BaseGeometry
 
 Item = dict[str, Any]
@@ -36,22 +40,32 @@ COMPARISONS = {
 _FACTS = ("owner", "collection", "start", "end", "west", "south", "east", "north", *QUERYABLE)
 _UNKNOWN = np.inf
 """What a sketch has for each number that may be compared. It passes every comparison, so that it is not missed."""
+INDEX_ERRORS = sqlite3.Error, OSError, zlib.error, ShapelyError, ValueError, TypeError
+_PASSING = tuple(f"SQLITE_{name}" for name in ("FULL", "IOERR", "CANTOPEN", "BUSY", "LOCKED", "NOMEM"))
 _GRID = 64
 _CACHED_ROWS = 4096
 """So many products are compared with a grid at a time, so that the work stays in the processor's cache."""
-_LAYOUT = 1
+_LAYOUT = 2
 """It is raised when the tables change. An index with another layout is built again."""
 _SCHEMA = f"""
 pragma auto_vacuum = full;
 pragma user_version = {_LAYOUT};
 pragma journal_mode = wal;
 pragma synchronous = normal;
-create table if not exists progress (source text, cursor integer);
+create table if not exists progress (source text, cursor integer, checksum blob);
 create table if not exists facts (id integer primary key, key text unique, facts blob, is_sketch integer, ended_s real);
 create index if not exists endings on facts (ended_s);
 create table if not exists items (id integer primary key, owner text, footprint blob, item blob);
 create index if not exists sketches on facts (key) where is_sketch;
 """
+_ROWS = "select id, key, owner, footprint, is_sketch, ended_s, facts from facts left join items using (id)"
+_TABLES = "select type, name, sql from sqlite_schema"
+
+
+def is_damage(error: Exception) -> bool:
+    """Return whether one of `INDEX_ERRORS` lasts until the index is built again. That of a full disk does not."""
+    name = getattr(error, "sqlite_errorname", "")
+    return not (isinstance(error, OSError | sqlite3.ProgrammingError) or name.startswith(_PASSING))
 
 
 class Listing(NamedTuple):
@@ -99,9 +113,9 @@ class Index:
         self._folder, self.source, self.cursor = folder, source, 0
         try:
             self._open()
-        except sqlite3.OperationalError:  # The disk is full or failing, which says nothing about the index.
-            raise
-        except (sqlite3.DatabaseError, ValueError, TypeError):
+        except INDEX_ERRORS as error:
+            if not is_damage(error):
+                raise
             self.discard()
             self._open()
 
@@ -112,14 +126,25 @@ class Index:
         if pages and layout != _LAYOUT:
             raise ValueError("the index has another layout")
         self._db.executescript(_SCHEMA)
-        source, self.cursor = self._db.execute("select * from progress").fetchone() or (self.source, 0)
+        with closing(sqlite3.connect(":memory:")) as sound:
+            tables = set(sound.executescript(_SCHEMA).execute(_TABLES))
+        if set(self._db.execute(_TABLES)) != tables or list(self._db.execute("pragma integrity_check")) != [
+            ("ok",)
+        ]:
+            raise ValueError("the index is damaged")
+        begun = self.source, 0, _checksum(self.source, 0)
+        source, self.cursor, checksum = self._db.execute("select * from progress").fetchone() or begun
+        if checksum != _checksum(source, self.cursor):
+            raise ValueError("the index's cursor is damaged")
         if source != self.source:
             raise ValueError("the index is of other records")
         (self._count,) = self._db.execute("select coalesce(max(id), 0) + 1 from facts").fetchone()
         self._facts = np.full((len(_FACTS), self._count), np.nan)
-        stored = self._db.execute("select id, facts from facts")
+        stored = self._db.execute(_ROWS)
         while rows := stored.fetchmany(10_000):
-            self._facts[:, [row for row, _ in rows]] = np.array([_verified(facts) for _, facts in rows]).T
+            self._facts[:, [row[0] for row in rows]] = np.array(
+                [np.frombuffer(_verified(row)[-1], offset=4) for row in rows]
+            ).T
         self._free: list[int] = np.flatnonzero(np.isnan(self._facts[0]))[1:].tolist()
         """The rows of removed products, which new ones take."""
 
@@ -144,15 +169,15 @@ class Index:
                     self._facts[:, row] = np.nan
             if cursor > self.cursor:
                 db.execute(
-                    "replace into progress (rowid, source, cursor) values (1, ?, ?)", (self.source, cursor)
+                    "replace into progress (rowid, source, cursor, checksum) values (1, ?, ?, ?)",
+                    (self.source, cursor, _checksum(self.source, cursor)),
                 )
                 self.cursor = cursor
 
     def expire(self, before_s: float) -> None:
         """Remove the products that were delivered before that mission time."""
-        self.update(
-            {key: None for (key,) in self._db.execute("select key from facts where ended_s < ?", (before_s,))}
-        )
+        rows = self._db.execute(f"{_ROWS} where ended_s < ?", (before_s,))
+        self.update({key: None for _, key, *_ in map(_verified, rows)})
 
     def sketches(self) -> list[str]:
         return [key for (key,) in self._db.execute("select key from facts where is_sketch")]
@@ -168,8 +193,10 @@ class Index:
     def _put(self, row: int, key: str, listing: Listing) -> None:
         owner, item, is_sketch, ended_s = listing
         footprint, facts = facts_of(listing)
+        checksum = _checksum(row, key, owner, footprint.wkb, int(is_sketch), float(ended_s), facts.tobytes())
         self._db.execute(
-            "replace into facts values (?, ?, ?, ?, ?)", (row, key, _with_checksum(facts), is_sketch, ended_s)
+            "replace into facts values (?, ?, ?, ?, ?)",
+            (row, key, checksum + facts.tobytes(), is_sketch, ended_s),
         )
         packed = zlib.compress(msgspec.json.encode(item), 1)
         self._db.execute("replace into items values (?, ?, ?, ?)", (row, owner, footprint.wkb, packed))
@@ -184,12 +211,15 @@ class Index:
             times = starts[rows]
             is_next = times >= np.partition(times, nth := max(len(rows) - at_once, 0))[nth]
             listed = self._db.execute(
-                "select id, key, owner, footprint from facts join items using (id) "
-                "where id in (select value from json_each(?))",
+                f"{_ROWS} where id in (select value from json_each(?))",
                 (str(rows[is_next].tolist()),),
             ).fetchall()
+            if len(listed) != is_next.sum():
+                raise ValueError("the index has lost a row")
             rows, at_once = rows[~is_next], 4 * at_once
-            for row, key, owner, footprint in sorted(listed, key=lambda it: (-starts[it[0]], it[1])):
+            for row, key, owner, footprint, *_ in sorted(
+                map(_verified, listed), key=lambda it: (-starts[it[0]], it[1])
+            ):
                 if (-starts[row], key) <= search.after or search.owner not in (None, owner):
                     continue
                 if search.area is None or search.area.intersects(shapely.from_wkb(footprint)):
@@ -205,7 +235,7 @@ class Index:
             fits &= np.isin(facts["collection"], list(map(_number, search.collections)))
         if search.ids:
             query = "select id from facts where key in (select value from json_each(?))"
-            named = [row for (row,) in self._db.execute(query, (msgspec.json.encode(search.ids).decode(),))]
+            named = [row for (row,) in self._db.execute(query, (json.dumps(search.ids),))]
             fits &= np.bincount(np.array(named, int), minlength=self._count) > 0
         for name, comparison, value in search.comparisons:
             holds = COMPARISONS[comparison](facts[name], value) & ~np.isnan(facts[name])
@@ -253,11 +283,13 @@ def _number(name: str) -> int:
     return int.from_bytes(hashlib.sha256(name.encode(errors="replace")).digest()[:6])
 
 
-def _with_checksum(facts: NDArray[np.float64]) -> bytes:
-    return zlib.crc32(facts.tobytes()).to_bytes(4) + facts.tobytes()
+def _checksum(*values: object) -> bytes:
+    return zlib.crc32(msgspec.json.encode(values)).to_bytes(4)
 
 
-def _verified(stored: bytes) -> NDArray[np.float64]:
-    if zlib.crc32(stored[4:]).to_bytes(4) != stored[:4]:
+def _verified(row: tuple[Any, ...]) -> tuple[Any, ...]:
+    """Return one of `_ROWS`, whose facts begin with the checksum of it all."""
+    *columns, stored = row
+    if _checksum(*columns, stored[4:]) != stored[:4]:
         raise ValueError("a row of the index is damaged")
-    return np.frombuffer(stored, offset=4)
+    return row

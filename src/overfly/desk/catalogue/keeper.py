@@ -7,8 +7,6 @@
 """
 
 import asyncio
-import sqlite3
-import zlib
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -17,10 +15,9 @@ from pathlib import Path
 from typing import TypeVar
 
 import msgspec
-from shapely.errors import ShapelyError
 
 from overfly.aio.waiting import in_time
-from overfly.desk.catalogue.index import Index, Item, Listing, Search, facts_of
+from overfly.desk.catalogue.index import INDEX_ERRORS, Index, Item, Listing, Search, facts_of, is_damage
 from overfly.desk.catalogue.sharing import shared_item
 from overfly.desk.desk import Desk
 from overfly.desk.failures import OnBug, contained
@@ -100,11 +97,9 @@ class CatalogueKeeper:
         def guarded() -> T:
             try:
                 return work()
-            except (sqlite3.Error, OSError, zlib.error, ShapelyError) as error:
+            except INDEX_ERRORS as error:
                 index, self._index = self._index, None
-                if index and not isinstance(
-                    error, OSError | sqlite3.OperationalError | sqlite3.ProgrammingError
-                ):
+                if index and is_damage(error):
                     index.discard()
                 raise Unavailable(f"this site cannot read its catalogue ({error}); ask another") from None
 

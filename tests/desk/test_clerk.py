@@ -331,3 +331,40 @@ async def test_a_standing_change_keeps_its_last_look_however_many_orders_end(
     first, second = (job for key, job in world.admitted.items() if key.startswith("watch"))
     assert second.steps[0].baseline_s == world.latest[first.key].job.start_s
     assert not periods(world), "a finished standing order needs none"
+
+
+@played
+async def test_parts_that_are_too_large_for_a_quota_keep_out_no_smaller_one() -> None:
+    world, too_much = World(), replace(OVER_QUOTA, limit="capture_gb")
+    world.refusal_of = lambda job: too_much if "cap1" in job.step else None
+    cuts = [replace(cut, tiles=(*cut.tiles, Tile(0.18, cut.bbox[0]))) for cut in ground(40)] + ground(3)
+    order = progress.new_order("mixed", "ada", "mosaic", Terms(), "", cuts, EPOCH)
+    assert await world.books.swap((None, order), put={area_key(order): codec.encode(cuts)})
+    await world.play(5 * HOUR_S)
+    assert len(world.admitted) == 3
+
+
+@played
+async def test_a_try_is_not_repeated_once_its_owner_has_no_token() -> None:
+    async def never_answer(job: Job, who: object, is_wanted: Any) -> None:
+        questions.append(is_wanted)
+        await asyncio.Future()
+
+    world, questions = World(), list[Any]()
+    world.submit = never_answer
+    await place(world, "port", 1)
+    await world.play(HOUR_S)
+    assert await questions[0]()
+    world.holders = []
+    assert not await questions[0]()
+
+
+@played
+async def test_the_deadline_of_a_period_that_had_begun_counts_from_when_it_was_ordered() -> None:
+    world, period = World(), first_period("FREQ=DAILY", EPOCH, EPOCH, may_have_begun=True)
+    await world.play(4 * HOUR_S)
+    now, terms = world.fleet.date_of(world.now_s), Terms(start="now")
+    standing = StandingOrder("watch", "active", "ada", "mosaic", terms, "", now, "FREQ=DAILY", EPOCH, period)
+    assert await world.books.swap((None, standing), put={area_key(standing): codec.encode(ground(1))})
+    await world.play(5 * HOUR_S)
+    assert [order.status for order in periods(world)] == ["delivered"]

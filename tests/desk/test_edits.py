@@ -13,6 +13,7 @@ from overfly.desk import progress
 from overfly.desk.app import make_app
 from overfly.desk.books import news_prefix
 from overfly.ground.network.tickets import always_waiting
+from overfly.model.principal import Principal
 from overfly.orders.order import Order, StandingOrder
 from overfly.orders.parts import Cut
 from overfly.orders.webhook import Webhook
@@ -192,3 +193,19 @@ async def test_later_messages_wait_for_that_of_an_order_which_was_not_taken() ->
     await world.play(15 * HOUR_S)
     [job] = world.admitted
     assert [json.loads(body)["data"]["key"] for _, _, body in world.posts] == [*keys, job, "port"]
+
+
+@pytest.mark.parametrize("path", ["/v1/orders/watch@20270104T000000Z", WATCH])
+@played
+async def test_an_orders_job_is_cancelled_in_the_name_of_whoever_cancelled_the_order(path: str) -> None:
+    async def cancel(key: str, *names: str) -> None:
+        signatures.add(names[-1])
+
+    world, signatures = World(), set[str]()
+    world.cancel, world.ends = cancel, ["downlinking"]
+    await place_standing(world, "FREQ=DAILY")
+    await world.play(HOUR_S)
+    world.holders.insert(0, Principal("cy", "operator"))
+    await ask(world, "DELETE", path)
+    await world.play(HOUR_S)
+    assert signatures == {"cy"}

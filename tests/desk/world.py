@@ -195,7 +195,7 @@ class World:
     async def quote(self, job: Job, who: Principal) -> ErrorBody:
         return ErrorBody("no room", refused=True)
 
-    async def cancel(self, key: str, owner: str) -> None:
+    async def cancel(self, key: str, owner: str, by: str | None) -> None:
         await self.call(
             lambda: (
                 self.latest[key].job.ended or self.write(replace(self.latest[key].job, status="cancelled"))

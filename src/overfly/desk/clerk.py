@@ -85,7 +85,7 @@ class Clerk:
                     await self._take_in(key, records, now)
                     for record in records:
                         if (order := self._books.get(Order, key)) and progress.is_stray(order, record):
-                            await self._ground.cancel(record.key, order.owner)
+                            await self._ground.cancel(record.key, order.owner, order.cancelled_by)
             if await self._books.swap((duty, replace(duty, cursor=batch.cursor))):
                 self._start_errands(now)
                 if not batch.more:
@@ -139,7 +139,7 @@ class Clerk:
         await self._books.change(Order, order.key, partial(progress.without_unwanted, now=now))
         for part in order.parts if order.status == "cancelling" else ():
             if part.status in UNDER_WAY:
-                await self._ground.cancel(part.job, order.owner)
+                await self._ground.cancel(part.job, order.owner, order.cancelled_by)
 
     async def _forget_old_orders(self) -> None:
         """Remove many at a time, since a removal makes every desk read the books anew."""

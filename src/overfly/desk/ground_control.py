@@ -75,9 +75,10 @@ class GroundControl:
     async def quote(self, job: Job, who: Principal) -> Quote | ErrorBody:
         return await self._ask(Quote, "POST", "/v1/quotes", who, job_to_json(job))
 
-    async def cancel(self, key: str, owner: str) -> None:
-        """Cancel the job with this key, if it is the owner's."""
-        await self._ask(JobRecord, "DELETE", _path(key), Principal(owner, "analyst"))
+    async def cancel(self, key: str, owner: str, by: str | None) -> None:
+        """Cancel the job with this key, if it is the owner's. The audit trail names `by`, or else the owner."""
+        if (record := await self.status(key)) and record.owner == owner:
+            await self._ask(JobRecord, "DELETE", _path(key), Principal(by or owner, "operator"))
 
     async def history(self, key: str) -> JobHistory | None:
         """Return a job's history. That of a job that has expired has only its record and its captures."""

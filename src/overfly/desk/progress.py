@@ -49,8 +49,9 @@ def order_for_period(standing: StandingOrder, cuts: Sequence[Cut], now: datetime
         f"{standing.key}@{period.opens:%Y%m%dT%H%M%SZ}",
         replace(standing.terms, window=(period.opens, period.closes)),
     )
-    order = new_order(key, standing.owner, standing.recipe, terms, standing.fingerprint, cuts, period.opens)
-    order = replace(order, standing=standing.key)
+    ordered = max(period.opens, standing.created)  # The first period may have begun long before.
+    order = new_order(key, standing.owner, standing.recipe, terms, standing.fingerprint, cuts, ordered)
+    order = replace(order, created=period.opens, standing=standing.key)
     if standing.status == "paused":
         skipped = (
             replace(part, status="cancelled", reason="its standing order was paused") for part in order.parts
@@ -130,8 +131,8 @@ def held_up(order: Order, reason: str, now: datetime) -> Order:
     return _with_parts(order, tuple(parts), now)
 
 
-def cancelling(order: Order) -> Order:
-    return order if order.ended else replace(order, status="cancelling")
+def cancelling(order: Order, by: str | None = None) -> Order:
+    return replace(order, status="cancelling", cancelled_by=by) if order.status == "under_way" else order
 
 
 def is_over(order: Order, now: datetime) -> bool:

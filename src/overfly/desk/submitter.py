@@ -1,6 +1,7 @@
 """Submits the waiting parts of orders, in the way of a batch, as ordinary jobs of their owners."""
 
 import asyncio
+import math
 from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
@@ -76,14 +77,18 @@ class Submitter:
         The refusals are written down last, since what follows from one depends on whether other parts are under way.
         """
         refusals, notes = dict[int, ErrorBody](), _Notes(self._desk, order.key)
-        is_held_up, must_rest = False, False
+        is_held_up, must_rest, too_large = False, False, math.inf
 
         async def submit_part(part: tuple[int, Cut]) -> None:
-            nonlocal is_held_up, must_rest
+            nonlocal is_held_up, must_rest, too_large
             number, cut = part
             try:
-                answer = None if is_held_up else await self._submit_part(order, number, cut, notes)
-                if isinstance(answer, ErrorBody):
+                size = sum(tile.share for tile in cut.tiles)
+                is_hopeless = is_held_up or size >= too_large
+                answer = None if is_hopeless else await self._submit_part(order, number, cut, notes)
+                if isinstance(answer, ErrorBody) and answer.limit == "capture_gb":
+                    refusals[number], too_large = answer, min(too_large, size)
+                elif isinstance(answer, ErrorBody):
                     refusals[number], is_held_up = answer, is_held_up or progress.holds_up_all(answer)
                 elif isinstance(answer, str):
                     is_held_up = must_rest = True
@@ -134,10 +139,10 @@ class Submitter:
 
         async def is_wanted() -> bool:
             try:
-                await self._books.refresh()
+                _, rights = await asyncio.gather(self._books.refresh(), self._desk.acting_for(order.owner))
             except Unavailable:
                 return False
-            return self._wanted(order.key, number) is not None
+            return rights == who and self._wanted(order.key, number) is not None
 
         if not self._wanted(order.key, number):  # It was given up while it waited for its turn.
             return None

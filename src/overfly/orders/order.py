@@ -90,6 +90,8 @@ class Order(Extensible, frozen=True):
     ended: datetime | None = None
     standing: str | None = None
     """The key of the standing order of which this is one period."""
+    cancelled_by: str | None = None
+    """The name on the token that cancelled it, under which the audit trail has its jobs' cancellations."""
 
     def wants(self, part: Part) -> bool:
         """Return whether a job is still to be submitted for one of its parts."""

@@ -110,7 +110,7 @@ def order_routes(desk: Desk) -> APIRouter:
         """Cancel an order. It is `cancelling` until all of its jobs have ended, and delivered parts are kept."""
         order = await requests.find(desk, Order, key, request)
         await requests.require_waiting(request)
-        await books.change(Order, order.key, progress.cancelling)
+        await books.change(Order, order.key, lambda it: progress.cancelling(it, holder_of(request).signature))
         if (order := await requests.find(desk, Order, key, request)).status not in (
             "cancelling",
             "cancelled",

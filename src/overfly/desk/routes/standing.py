@@ -105,7 +105,8 @@ def standing_routes(desk: Desk) -> APIRouter:
             await requests.require_waiting(request)
             new = replace(old, status="cancelled", next=None, ended=old.ended or now)
             periods = (it for it in books.all(Order) if it.standing == old.key and not it.ended)
-            if await books.swap((old, new), *((order, progress.cancelling(order)) for order in periods)):
+            by = holder_of(request).signature
+            if await books.swap((old, new), *((order, progress.cancelling(order, by)) for order in periods)):
                 return as_json(200, new)
 
     return routes

@@ -4,7 +4,9 @@
 specks against neighbouring scenes, and a comparison of brightness with an earlier scene's cloud. Two wrong answers were still open. Scraps between holes were marked, and
 clouds smaller than a pixel of the capture were marked as a loss. The vote and the blur also wrote "no change" where they only had doubts.
 
-**What it does now.** There are three reasons for a hole, and no rule ever alters a difference.
+This page tells of the blur rule. That now serves only where the two sides cannot be [made alike](bugs/change-made-its-two-sides-differently.md).
+
+**What it does.** There are three reasons for a hole, and no rule ever alters a difference.
 
 1. The pixel is cloud, or cloud has shifted its NDVI by a third of the threshold. That is judged at the scene's own resolution, for the captured scene as for the earlier one.
    It stands for the cloud mask that a provider ships with a scene. No step could find such cloud, since the camera has blended it in.

@@ -20,7 +20,7 @@ from overfly.model.job_format import job_to_json, output_sizes_mb, parse_job
 from overfly.orders.areas import Tile, tiles_of
 from overfly.orders.recipes import Look, Terms, job_over
 from tests.fleets import EXAMPLES
-from tests.imaging.test_imagery import CLOUD, DAY_S, FELLED, FOREST
+from tests.imaging.test_imagery import CLOUD, DAY_S, FELLED, FOREST, gains_among_specks
 
 NOON_S = 11 * 3600
 GROUND = 9.9, 0.9, 10.4, 1.3
@@ -175,3 +175,18 @@ def test_a_fine_and_a_coarse_capture_of_the_synthetic_earth_show_the_same_ground
     ]
     result = decode(imager.compute("change", captures, 4000, product=False))
     assert result.has_data.sum() > 2000 and not marks(result).any()
+
+
+@pytest.mark.xfail(strict=True, reason="roofs that only one scene shows cannot be told from small clouds")
+def test_a_loss_shows_among_roofs_that_no_other_scene_has(tmp_path: Path) -> None:
+    gains = gains_among_specks(tmp_path, (FOREST, 1), (FELLED, None))
+    assert np.sum(gains <= -16) > 900
+
+
+@pytest.mark.xfail(strict=True, reason="two views cannot be made alike, so a narrow change is taken for blur")
+def test_a_felling_of_one_or_two_pixels_is_no_hole_between_two_captures_of_one_job(tmp_path: Path) -> None:
+    before, after = (coloured(patches(1, 4, 0.02), colour) for colour in (FOREST, FELLED))
+    imager = Imager(fleet_with(tmp_path, on_2026_05_01=before, on_2027_01_05=after))
+    shots = Shot("a-000", 1.1, 10.1, 0, 10, 0), Shot("a-000", 1.1, 10.1, 2 * DAY_S, 35, 130)
+    captures = [imager.capture(shot, 3000, product=False) for shot in shots]
+    assert decode(imager.compute("change", captures, 300, product=False)).has_data.all()

@@ -17,6 +17,8 @@ from overfly.model.fields import suggestion
 from overfly.model.job import Answer, ErrorBody
 from overfly.model.job_format import product_type
 
+STREAM_HEADERS = {"Cache-Control": "no-store", "X-Accel-Buffering": "no"}
+"""These tell a proxy to pass each part of an answer on at once."""
 BODY_BYTES = 1024 * 1024
 """The largest body. A job of a thousand steps takes a tenth of this."""
 MAX_VALUES = 20_000
@@ -117,6 +119,7 @@ def respond(answer: Answer | msgspec.Struct) -> Response:
         earliest_deadline_s=answer.earliest_deadline_s,
         limit=answer.limit,
         retry_after_s=answer.retry_after_s,
+        may_pass=answer.may_pass,
     )
     return as_json(answer.code, complaint, retry_header(answer))
 

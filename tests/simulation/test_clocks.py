@@ -53,7 +53,7 @@ def test_a_shard_repairs_its_jobs_though_its_clock_differs_from_the_sequencers(
 
 def test_a_shards_time_follows_its_sequencers_and_never_goes_back(stage: Skewed) -> None:
     shard, times_s = owner(stage, "first"), list[float]()
-    for ahead_s in (1.5, -1.5, 0):
+    for ahead_s in (1.5, 1, 2):  # A host whose clock stood for over a second would count as silent.
         stage.clocks.ahead_s[shard.name] = ahead_s
         for _ in range(50):
             stage.run(0.1)

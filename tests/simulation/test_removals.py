@@ -18,6 +18,7 @@ from overfly.simulation.disk import MemoryDisk
 from tests.simulation.stage import STEP_S, Stage, chain
 from tests.simulation.test_accepted_loss import lose_the_records
 from tests.simulation.test_archive import ADA, at_desk, until_archived
+from tests.swarm import trial as trials
 
 HOUR = 1 / 24
 
@@ -221,3 +222,16 @@ def test_one_clock_that_runs_ahead_expires_nothing(tmp_path: Path, monkeypatch: 
         moving = spawn(site._removals.move_horizon(*entries, 1))
     result(stage, moving)
     assert stage.ask(site.host.name, "product", "a").code == 200
+
+
+def test_expiry_is_prompt_however_seldom_jobs_are_archived(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    text = trials.text_of("five-sites").replace("archive_after_h = 0.02", "archive_after_h = 48")
+    monkeypatch.setattr(trials, "text_of", lambda _: text)
+    stage = Stage(tmp_path, chain())
+    assert stage.world.fleet.settings.archive_after_h == 48
+    stage.until("delivered")
+    keep(stage, HOUR)
+    stage.run(3600 + 2100)
+    assert stage.ask(stage.leader(), "product", "a").code == 410

@@ -59,6 +59,8 @@ from overfly.model.timeouts import CALL_WALL_S, SILENT_WALL_S, STUCK_WALL_S
 
 SCANS = 6
 """How many times the records are scanned for old jobs in each period of `archive_after_h`."""
+EXPIRY_STEP_S = 1800
+"""The horizon of expiry moves in steps of at most this, however seldom jobs are archived."""
 SEGMENT_JOBS = 64
 """The most jobs in one segment. Writing that many blocks a site's event loop for about ten milliseconds."""
 SEGMENT_BYTES = 1_000_000
@@ -92,7 +94,7 @@ class Archiver:
                 self._reaper.follow(head_of(head), revision_of(deletions))
                 await take_in_products(host, self._archive)
                 if self._membership.sites_leader_last()[:1] == [host.name]:
-                    await self._removals.move_horizon(head, policy, gap_s)
+                    await self._removals.move_horizon(head, policy, min(gap_s, EXPIRY_STEP_S))
                     if host.now() >= self._next_scan_s:
                         await self._move_old_jobs(after_s)
                         self._next_scan_s = host.now() + gap_s

@@ -507,3 +507,12 @@ def test_a_satellite_that_has_not_heard_of_new_nodes_obeys_their_station_and_rai
     assert b.receives(C, ControlBundle("newcomer", B, EXPIRES_S, question)) == rejected == []
     order = encode(Release((holding,), revision=1, keepers={A: 6, C: 6}))
     assert "released ortho" in b.receives(C, ControlBundle("new-station", B, EXPIRES_S, order))
+
+
+@pytest.mark.parametrize("piece", [0, 1])
+def test_a_doubted_keeper_holds_up_only_the_pieces_that_it_is_counted_on_for(piece: int) -> None:
+    b, holding = holding_a_backup()
+    b.is_told(replace(command(capture("other", at_s=5000)), blamed={C: 7}))
+    both, kept = Holding(holding.output, (0, 1)), {C: (Holding(holding.output, (piece,)),)}
+    told = b.is_told(Release((both,), revision=1, keepers={A: 6, C: 6}, kept=kept))
+    assert ("released ortho" in told) == (piece == 1)

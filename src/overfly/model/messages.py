@@ -128,6 +128,12 @@ class Release(Message, frozen=True, tag=4):
     """The satellites that ground control counts on to keep the needed pieces, and when each reported having them."""
     is_of_strays: bool = False
     """Whether only stray fragments of these pieces are meant. A piece that has become whole meanwhile stays."""
+    kept: dict[str, tuple[Holding, ...]] = {}
+    """The pieces for which a keeper is counted on. One that is not listed here is counted on for all."""
+
+    def kept_by(self, keeper: str) -> set[tuple[Output, int]]:
+        """Return the pieces that must stay if `keeper` is in doubt."""
+        return {(one.output, piece) for one in self.kept.get(keeper, self.holdings) for piece in one.pieces}
 
 
 class SendSpares(Message, frozen=True, tag=5):

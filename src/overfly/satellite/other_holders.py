@@ -105,7 +105,9 @@ class OtherHolders:
         is_asked = self._doubted.pop(job, (None,))[0] is release
         unsure = set[Held]()
         for keeper in (keeper for keeper, since_s in release.keepers.items() if doubts(keeper, since_s)):
-            unsure.update(unheard := [held for held in pieces if keeper not in self._keepers(held)])
+            kept = release.kept_by(keeper)
+            relying = [held for held in pieces if (held.piece.output, held.piece.number) in kept]
+            unsure.update(unheard := [held for held in relying if keeper not in self._keepers(held)])
             if unheard and not is_asked and self._is_other_satellite(keeper):
                 self._ask(keeper, unheard)
         if unsure:

@@ -120,3 +120,12 @@ def test_an_attempt_of_a_later_revision_is_not_taken_for_one_that_was_replaced()
     assert not attempts.replaced
     attempts.reported(report, recapture(3, 900))
     assert attempts.replaced == {later}
+
+
+def test_an_order_says_which_pieces_each_keeper_is_counted_on_for() -> None:
+    ground = Owner(*OTHERS[:2], OTHERS[4])
+    for piece, keeper in enumerate(OTHERS[2:4]):
+        ground.telemetry.add(*ground.report(keeper, holds=(Holding(CAPTURE, (piece,)),)))
+    order = ground.copies.release_orders(SLOW)[OTHERS[4]]
+    shares = [{piece for _, piece in order.kept_by(keeper)} for keeper in OTHERS[:4]]
+    assert shares == [{0, 1}, {0, 1}, {0}, {1}]

@@ -167,17 +167,21 @@ class Copies:
         if any(self._is_due(self._released_s, node) for node in to_free):
             unneeded = self.dispensable(plan)
         surplus: dict[str, dict[Output, list[int]]] = {}
-        keepers: dict[str, dict[str, float]] = {}
+        keepers: dict[str, dict[str, dict[Output, list[int]]]] = {}
         for output, nodes in holders.items():
             most = 0 if output in unneeded else self._policy.max_copies
             for piece, kept, spared in self._divide(output, nodes, most, plan) if len(nodes) > most else ():
                 for node in spared:
                     surplus.setdefault(node, {}).setdefault(output, []).append(piece)
-                    keepers.setdefault(node, {}).update((keeper, reported_s[keeper]) for keeper in kept)
+                    for keeper in kept:
+                        pieces = keepers.setdefault(node, {}).setdefault(keeper, {})
+                        pieces.setdefault(output, []).append(piece)
         orders: dict[str, Telecommand] = {}
         for node in (node for node in surplus if self._is_due(self._released_s, node)):
-            holdings = _holdings(surplus[node])
-            orders[node] = Release(holdings, plan.revision, keepers[node])
+            holdings, shares = _holdings(surplus[node]), keepers.get(node, {})
+            some = {keeper: _holdings(share) for keeper, share in shares.items() if share != surplus[node]}
+            since_s = {keeper: reported_s[keeper] for keeper in shares}
+            orders[node] = Release(holdings, plan.revision, since_s, kept=some)
             self._holders.free(node, holdings, self._state.now_s + self._policy.spare_retry_s)
             self._released_s[node] = self._state.now_s
         return orders

@@ -56,6 +56,7 @@ class StrayFragments:
         reports, holders = self._telemetry.satellites, self._telemetry.holders
         coming = {(t.output, piece) for t in plan.transfers if t.destination == node for piece in t.pieces}
         surplus, keepers, gathered = list[Holding](), dict[str, float](), dict[str, list[Holding]]()
+        shares: dict[str, tuple[Holding, ...]] = {}
         for stray in sorted(reports[node].strays):
             output, piece = stray
             is_product = output.step == self._product
@@ -64,10 +65,12 @@ class StrayFragments:
             first = next(other for other in reported_s if stray in reports[other].strays)
             if output in unneeded or (len(kept) >= 2 and stray not in coming):
                 surplus.append(Holding(output, (piece,)))
-                keepers |= {} if output in unneeded else kept
+                if output not in unneeded:
+                    keepers |= kept
+                    shares |= {keeper: (*shares.get(keeper, ()), surplus[-1]) for keeper in kept}
             elif not whole and (is_product or first != node):
                 gathered.setdefault(GROUND if is_product else first, []).append(Holding(output, (piece,)))
         if surplus:
-            yield Release(tuple(surplus), plan.revision, keepers, is_of_strays=True)
+            yield Release(tuple(surplus), plan.revision, keepers, is_of_strays=True, kept=shares)
         for destination, holdings in gathered.items():
             yield GatherStrays(tuple(holdings), destination)

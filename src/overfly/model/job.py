@@ -22,8 +22,8 @@ UNDER_WAY: tuple[Status, ...] = ("accepted", "capturing", "processing", "downlin
 
 A job moves through them only in this order, and then ends as delivered, failed or cancelled.
 """
-Limit = Literal["jobs", "capture_gb", "fair_share", "queue", "paused"]
-"""Why a job can be refused without being planned: one of an analyst's limits, or a pause in admission."""
+Limit = Literal["jobs", "capture_gb", "fair_share", "queue", "paused", "disk"]
+"""Why a job can be refused without being planned: one of an analyst's limits, a pause in admission, or full disks."""
 Start = Literal["now", "when_possible"]
 """Whether a job starts `not_before_s` after its submission, or then waits for its captures' daylight and window."""
 IfCloudy = Literal["fail", "deliver_best"]

@@ -187,7 +187,15 @@ class KeptForLonePieces(Message, frozen=True):
     satellites: int
 
 
-Circumstance = ShortSearch | BeyondHorizon | SlowUplink | SlowPlanning | PlannedOutages | KeptForLonePieces
+class FullDisks(Message, frozen=True):
+    """Some stations were left out of the search, since their disks have no room for the job."""
+
+    stations: tuple[str, ...]
+
+
+Circumstance = (
+    ShortSearch | BeyondHorizon | SlowUplink | SlowPlanning | PlannedOutages | KeptForLonePieces | FullDisks
+)
 
 
 class Refusal(Extensible, frozen=True):
@@ -372,4 +380,6 @@ def _qualified(words: str, circumstance: Circumstance) -> str:
         case KeptForLonePieces(satellites):
             kept = "1 satellite is" if satellites == 1 else f"{satellites} satellites are"
             return f"{words}, while {kept} kept for repairs, to send data that has no second copy"
+        case FullDisks(stations):
+            return f"{words}, while the disk of {', '.join(stations)} has no room for its data"
     assert_never(circumstance)

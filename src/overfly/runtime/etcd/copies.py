@@ -29,6 +29,7 @@ from overfly.runtime.etcd.checksums import (
 )
 from overfly.runtime.etcd.owner import Owner, name_copy
 from overfly.runtime.etcd.rules import Position
+from overfly.runtime.etcd.scratch import free_scratch
 from overfly.runtime.etcd.state import Progress, Snapshot, State
 from overfly.runtime.etcd.wal import Bookmark, read_entries
 
@@ -273,6 +274,7 @@ class Copies:
         cluster.
         """
         self._make_folder()
+        free_scratch(self._folder)
         shutil.rmtree(self._scrap, ignore_errors=True)
         self._scrap.mkdir(mode=0o700)
         if self._owner is not None:

@@ -11,6 +11,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from overfly.runtime.etcd.labels import CLIENT, INWARD, peer_url, socket_name
+from overfly.runtime.etcd.scratch import filter_for_new_member
 
 SETTINGS = (
     "--heartbeat-interval=100",
@@ -32,13 +33,18 @@ SETTINGS = (
 ENVIRONMENT = {"GOMAXPROCS": "2", "GOGC": "50"}
 """etcd needs a small part of one core, and each further thread spins while it looks for work."""
 
-# This script asks the kernel for SIGKILL when its parent dies, and then execs etcd. It is a separate program because
-# running Python between fork and exec is unsafe in a process with threads.
+# This script asks the kernel for SIGKILL when its parent dies, applies any filter of `scratch.py`, and then execs etcd.
+# It is a separate program because running Python between fork and exec is unsafe in a process with threads.
 _DIE_WITH_PARENT = """
-import ctypes, os, sys
-PR_SET_PDEATHSIG, SIGKILL = 1, 9
-if ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 and os.getppid() == int(sys.argv[1]):
-    os.execv(sys.argv[2], sys.argv[2:])
+import ctypes, os, struct, sys
+PR_SET_PDEATHSIG, SIGKILL, PR_SET_NO_NEW_PRIVS, PR_SET_SECCOMP, FILTER = 1, 9, 38, 22, 2
+prctl = ctypes.CDLL(None).prctl
+if program := bytes.fromhex(sys.argv[2]):
+    held = ctypes.create_string_buffer(program)
+    prctl(PR_SET_NO_NEW_PRIVS, *map(ctypes.c_ulong, (1, 0, 0, 0)))
+    prctl(PR_SET_SECCOMP, ctypes.c_ulong(FILTER), struct.pack("HP", len(program) // 8, ctypes.addressof(held)))
+if prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 and os.getppid() == int(sys.argv[1]):
+    os.execv(sys.argv[3], sys.argv[3:])
 """
 
 
@@ -51,7 +57,7 @@ class EtcdProcess:
     def __init__(self, binary: Path, label: str, data: Path, sockets: Path, flags: Sequence[str]) -> None:
         self._output = data.parent / "etcd.log"
         self._sockets, self._snapshots = sockets, data / "member/snap"
-        self._hurried = False
+        self._hurried, self._filter = False, filter_for_new_member(data.parent).hex()
         self._command = [
             str(binary),
             f"--name={label}",
@@ -70,7 +76,16 @@ class EtcdProcess:
         self._output.touch(mode=0o600)
         with self._output.open("wb") as output:
             self._process = subprocess.Popen(
-                [sys.executable, "-I", "-S", "-c", _DIE_WITH_PARENT, str(os.getpid()), *self._command],
+                [
+                    sys.executable,
+                    "-I",
+                    "-S",
+                    "-c",
+                    _DIE_WITH_PARENT,
+                    str(os.getpid()),
+                    self._filter,
+                    *self._command,
+                ],
                 cwd=self._sockets,
                 env=ENVIRONMENT | {k: v for k, v in os.environ.items() if k == "LD_LIBRARY_PATH"},
                 stdin=subprocess.DEVNULL,

@@ -18,6 +18,7 @@ from overfly.imaging.product import describe
 from overfly.imaging.raster import Shot, blank
 from overfly.model.fleet import Fleet
 from overfly.model.job_format import job_to_json, output_sizes_mb, parse_job
+from overfly.model.real_sizes import product_bytes
 from overfly.orders.recipes import TILE_MB, Terms, write_job
 from overfly.orders.resolution import resolutions_m
 from tests.fleets import small
@@ -130,3 +131,16 @@ def test_every_overview_and_so_the_quick_look_keeps_an_area_narrower_than_its_pi
     assert len(overviews) == 2
     for level, overview in enumerate(overviews, 1):
         assert overview[rows >> level, columns >> level].all()
+
+
+@pytest.mark.parametrize("real_mb", [0.001, 0.25, 1.08, 4.3, 10])
+def test_admission_allows_for_a_products_tiles_and_overviews(real_mb):
+    size_mb = real_mb * FLEET.settings.byte_scale
+    product = Imager(FLEET).capture(Shot("a-000", 45, 4.2, 0, 30, 50), size_mb, product=True)
+    assert len(product) <= product_bytes(FLEET.settings, size_mb) < 5 * len(product) + 300_000
+
+
+@pytest.mark.parametrize("name", SHAPES)
+def test_admission_allows_for_a_product_of_any_shape(name):
+    product, size_mb = product_of(SHAPES[name])
+    assert len(product) <= product_bytes(FLEET.settings, size_mb)

@@ -17,6 +17,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from overfly.api.metrics import Metrics
 from overfly.model.ports import Room
+from overfly.model.real_sizes import product_bytes
 from overfly.simulation.machine import Machine
 from tests.fleets import EXAMPLES
 from tests.simulation.stage import Stage, chain
@@ -146,9 +147,9 @@ def test_a_filling_disk_stops_admission_with_an_alert_until_it_has_room_again(
 ) -> None:
     stage = Stage(tmp_path, chain(not_before_s=3600))
     stage.until("booked")
-    first, *_, filling = stage.world.fleet.sites
-    product_bytes = 1e6 * stage.plan("a").tasks[-1].size_mb / stage.world.fleet.settings.byte_scale
-    spare_bytes = {filling: 1.5 * product_bytes}
+    first, *filling = stage.world.fleet.sites
+    size_bytes = product_bytes(stage.world.fleet.settings, stage.plan("a").tasks[-1].size_mb)
+    spare_bytes = dict.fromkeys(filling, 1.5 * size_bytes)
     monkeypatch.setattr(
         Machine, "room", lambda it: Room(math.inf, math.inf, spare_bytes.get(it.name, math.inf))
     )
@@ -156,15 +157,15 @@ def test_a_filling_disk_stops_admission_with_an_alert_until_it_has_room_again(
     refusal = stage.ask(first, "submit", "b", chain("b"))
     assert (refusal.code, refusal.limit) == (
         409,
-        "paused",
-    ) and f"disk of {filling} has no room" in refusal.reason
+        "disk",
+    ) and f"disk of {', '.join(filling)} has no room" in refusal.reason
     (prometheus := Prometheus(stage, tmp_path)).watch(10)
-    assert answer(stage, service(stage).admission()).full_disks == (filling,)
-    spare_bytes[filling] *= 2
+    assert answer(stage, service(stage).admission()).full_disks == tuple(filling)
+    spare_bytes[filling[0]] *= 2
     stage.run(120)
     assert answer(stage, service(stage).admission()).full_disks == ()
     assert stage.ask(first, "submit", "b", chain("b")).code == 201
-    spare_bytes[filling] = 0
+    spare_bytes |= dict.fromkeys(filling, 0)
     stage.until("delivered", job="a")
     prometheus.has_fired("DiskFull")
 

@@ -4,6 +4,8 @@ from pathlib import Path
 
 import pytest
 
+from overfly.ground.network.membership import Membership
+from overfly.ground.products.fetcher import Fetcher
 from overfly.ground.records.writer import FencedWriter
 from overfly.model.errors import InputError
 from overfly.model.future import Future
@@ -12,6 +14,7 @@ from tests.simulation.stage import Stage, chain
 from tests.simulation.test_archive import until_archived
 from tests.simulation.test_removals import core, holders, remove
 from tests.swarm.removing import OBJECT_STORE, with_settings
+from tests.swarm.trial import Event
 
 
 def test_three_copies_outlast_the_loss_of_two_disks_twice(tmp_path: Path) -> None:
@@ -25,6 +28,52 @@ def test_three_copies_outlast_the_loss_of_two_disks_twice(tmp_path: Path) -> Non
         stage.run(1800)
     assert {stage.ask(site, "product", "a").code for site in stage.world.fleet.sites} == {200}
     stage.keeps_every_promise()
+
+
+@pytest.mark.parametrize("shape", ["five-sites", "ground"])
+def test_every_product_gets_its_third_copy_at_once_wherever_it_comes_down(tmp_path: Path, shape: str) -> None:
+    jobs = [chain(f"j{lon}", lon=lon, not_before_s=2000) for lon in range(0, 180, 30)]
+    with with_settings("product_copies = 3"):
+        stage = Stage(tmp_path, *jobs, shape=shape)
+    copies = {}
+
+    def count_soon(event: Event) -> None:
+        if event["event"] == "delivered":
+            key = event["job"]
+            stage.world.timeline.at(stage.now_s + 300, lambda: copies.update({key: len(holders(stage, key))}))
+
+    stage.listeners.append(count_soon)
+    stage.run(4 * 3600)
+    assert len(copies) == len(jobs) and min(copies.values()) == 3
+    stage.keeps_every_promise()
+
+
+def test_a_site_is_not_ready_while_it_lacks_a_new_products_third_copy(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with with_settings("product_copies = 3"):
+        stage = Stage(tmp_path, chain(not_before_s=2000))
+    monkeypatch.setattr(Fetcher, "to_keep", lambda *_: Future())
+    stage.until("delivered")
+    stage.run(300)
+    third = core(stage).membership.usual_sites("a")[2]
+    assert third not in holders(stage) and not stage.world.machines[third].core.scrubber.has_share
+
+
+def test_a_lower_number_of_copies_deletes_none(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    with with_settings("product_copies = 3"):
+        stage = Stage(tmp_path, chain())
+    until_archived(stage)
+    start = Membership.__init__
+
+    def with_two_copies(membership: Membership, *given: object) -> None:
+        start(membership, *given)
+        membership.copies = 2
+
+    monkeypatch.setattr(Membership, "__init__", with_two_copies)
+    stage.strike("reboot", *stage.world.fleet.sites, for_s=10)
+    stage.run(3 * 3600)
+    assert len(holders(stage)) == 3
 
 
 @pytest.mark.parametrize("copies", [1, 6])

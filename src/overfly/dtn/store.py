@@ -23,6 +23,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 
 import google_crc32c
 
+from overfly.dtn.disk_account import DiskAccount
 from overfly.dtn.index import Held, Index
 from overfly.dtn.proofs import is_genuine, matches_digest
 from overfly.dtn.rations import Charge, Rations, label_bytes
@@ -88,6 +89,7 @@ class Store(Index):
         self._aside: dict[tuple[Output, int], Held] = {}
         self._serial = 0
         self.rations = Rations(host, self.jobs, on_ground=on_ground)
+        self.account = DiskAccount(host)
         self.used_mb = 0.0
         self._found: list[Held] = []
         self.expiry_clock: Callable[[], float] = host.now
@@ -140,12 +142,15 @@ class Store(Index):
         that brought it, and sets a deadline for the write. If a new piece misses that deadline, it is discarded and
         None is returned. `relayed_from` is as in `Held`, and is written too, so that it outlasts a restart.
 
-        None is also returned, and nothing is written, if the piece is not as it was made, or is over its ration.
+        None is also returned, and nothing is written, if the piece is not as it was made, is over its ration, or has no
+        room on a station's disk.
         """
         if not self._admits(piece, data, source, is_to_keep=source_route is None):
             return None
         host, charge = self._host, self._charge_for(piece, len(data), source, source_route)
         if not self.rations.allows(source, piece.output.job, charge):
+            return None
+        if self._on_ground and not self.account.take(charge.disk_bytes):
             return None
         by_s = host.store_deadline_s(closes_s)
         is_new = (

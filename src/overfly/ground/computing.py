@@ -19,6 +19,7 @@ from overfly.ground.network import messages as msg
 from overfly.ground.network.lag import LagWatch
 from overfly.ground.network.line import Line
 from overfly.ground.network.line_queue import Crossing
+from overfly.ground.network.stations import sites_for_pieces
 from overfly.ground.products.sender import ProductSender
 from overfly.ground.station import StationCore
 from overfly.model.bundles import Bundle, CustodySignal, DataBundle, SourceRoute
@@ -28,6 +29,7 @@ from overfly.model.messages import BELIEVE_S, REPORT_PIECES_S, SKEW_S, Holding, 
 from overfly.model.plan import Hop, Output, Task
 from overfly.model.ports import StationHost
 from overfly.satellite.assignment import Assignment
+from overfly.satellite.payload import TaskOutput
 from overfly.satellite.worker import Worker
 
 LEADERLESS_S = 600
@@ -148,6 +150,19 @@ class ComputingStation(StationCore, Worker):
         StationCore.corrupted(self, held)
         Worker.corrupted(self, held)
 
+    def made(
+        self,
+        task: Task,
+        data: TaskOutput,
+        size_mb: float,
+        lineage: dict[str, int],
+        event: str,
+        **fields: object,
+    ) -> None:
+        if isinstance(data, bytes) and not self.store.account.take(len(data)):
+            return self.drop(task, "store_full")
+        super().made(task, data, size_mb, lineage, event, **fields)
+
     def _stored(self, task: Task, assignment: Assignment) -> None:
         super()._stored(task, assignment)
         self._note_stored(task.output)
@@ -173,7 +188,7 @@ class ComputingStation(StationCore, Worker):
         if self.membership.leader is None and (
             products := [held for held in pieces if held.piece.is_product]
         ):
-            self._spread(products, self.membership.product_sites(products[0].job)[:2])
+            self._spread(products, sites_for_pieces(self.membership, products[0].job)[:2])
 
     def _pass_on(self, bundle: DataBundle) -> None:
         """Send a piece that has just come along the rest of its route, or on to its destination after a detour."""
@@ -190,7 +205,9 @@ class ComputingStation(StationCore, Worker):
     def send_spares(self, holdings: tuple[Holding, ...]) -> None:
         for holding in holdings:
             sites = [
-                site for site in self.membership.product_sites(holding.output.job) if site != self.host.name
+                site
+                for site in sites_for_pieces(self.membership, holding.output.job)
+                if site != self.host.name
             ]
             for held in self.store.among([holding]):
                 self._spread([held], sites[:1] or self._untried_stations(held)[:1])

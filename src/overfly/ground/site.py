@@ -1,6 +1,5 @@
 """A control site: a station that also holds the job records, answers clients, and may be elected to lead."""
 
-import math
 from functools import partial
 
 from msgspec.structs import replace
@@ -14,6 +13,7 @@ from overfly.ground.network.calls import UNSURE
 from overfly.ground.products.checked import CheckedSegments
 from overfly.ground.products.object_sweep import ObjectSweep
 from overfly.ground.products.scrubber import Scrubber
+from overfly.ground.products.surplus import Surplus
 from overfly.ground.products.sweep import sweep_for_ever
 from overfly.ground.products.uploader import Uploader
 from overfly.ground.products.uploads import Uploads
@@ -40,7 +40,6 @@ from overfly.model.future import spawn
 from overfly.model.job import Answer
 from overfly.model.performance import Comparison
 from overfly.model.ports import ShardHost, SiteHost, StationHost
-from overfly.model.timeouts import SILENT_WALL_S
 
 
 class SiteCore(StationCore):
@@ -51,7 +50,6 @@ class SiteCore(StationCore):
         self.archive = Archive(host, fleet, self.membership, self.calls, self.report_damage)
         self.registry = Registry(host, self.archive)
         self._lookups = Lookups()
-        self._spare_bytes, self._measured_s = math.inf, -math.inf
         catalogue = Catalogue(host.records, self.archive)
         self._removals = Removals(host, self.membership, self.registry)
         self._reaper = Reaper(host, self.archive, self.products.discard)
@@ -70,6 +68,7 @@ class SiteCore(StationCore):
         self.scrubber = Scrubber(
             host, self.membership, self.products, self.registry, checked, self._raise_alarm
         )
+        self._surplus = Surplus(host, self.membership, self.calls, self.products, self.registry, checked)
         parts = SiteParts(
             host, fleet, contacts, self.router, self.membership, self.registry, self.tell, self.calls
         )
@@ -162,6 +161,7 @@ class SiteCore(StationCore):
             ).work()
         )
         spawn(self.scrubber.work())
+        spawn(self._surplus.work())
         if self.uploader and self.products.uploads:
             self.uploader.start()
             spawn(ObjectSweep(self.host, self.membership, self.products.uploads).work())
@@ -202,9 +202,7 @@ class SiteCore(StationCore):
         return self.membership.lead.full_disks if self.membership.lead else ()
 
     def heartbeat(self) -> msg.Heartbeat:
-        if (now_s := self.host.now()) >= self._measured_s + SILENT_WALL_S * self.host.speed:
-            self._spare_bytes, self._measured_s = self.host.room().spare_bytes, now_s
-        beat = replace(super().heartbeat(), reach=self.membership.reach, spare_bytes=self._spare_bytes)
+        beat = replace(super().heartbeat(), reach=self.membership.reach, is_placing=self.scrubber.is_placing)
         if self.leader is None:
             return replace(
                 beat, claim=self._election.recovering_term, heard_claim=self._election.heard_claim()

@@ -16,6 +16,7 @@ from overfly.ground.network.clocks import shifted, tolerated_s
 from overfly.ground.network.membership import Membership, Places
 from overfly.ground.network.outbox import Outbox
 from overfly.ground.network.repeat_clock import ToldClocks
+from overfly.ground.network.stations import sites_for_pieces
 from overfly.ground.products.parts import output_of
 from overfly.ground.products.store import ProductStore
 from overfly.ground.products.transfer import PUSH_AGAIN_BYTES, PieceTransfer
@@ -61,7 +62,7 @@ class StationCore(Agent):
         self._repeat_s: dict[str, float] = {}
         """When to report on each job again."""
         self._clocks = ToldClocks()
-        self._places: Places | None = None
+        self._places: tuple[Places, frozenset[str]] | None = None
         self._forwarded_s = host.now()
         self._frozen_s, self._thawed_s = host.frozen_s, -math.inf
         self._ticked_s, self._lagged_s = host.now(), -math.inf
@@ -183,6 +184,7 @@ class StationCore(Agent):
             is_first_start=self.is_first_start,
             almanac=self.almanac.stamp,
             is_drained=self.is_drained,
+            spare_bytes=self.store.account.spare_bytes,
         )
 
     def _is_booked(self, booked: BookedPass) -> bool:
@@ -229,8 +231,7 @@ class StationCore(Agent):
             self.products.accept(job, delivery)
 
     async def _replicate(self, request: msg.ReplicateProduct) -> None:
-        kept = await self.products.ensure_copy(request.key, request.delivery)
-        self.calls.reply(request, Answer(200 if kept else 404))
+        self.calls.reply(request, await self.products.replicate(request.key, request.delivery))
 
     def read_control_bundle(self, body: bytes) -> None:
         self._tell_leader(msg.Downlinked(body))
@@ -255,7 +256,7 @@ class StationCore(Agent):
     def _forward(self, pieces: list[Held], also: tuple[str, ...] = (), *, is_new: bool = False) -> None:
         """Send pieces to their job's two product sites, and `also` to those."""
         for output, run in groupby(pieces, lambda held: held.piece.output):
-            chosen = dict.fromkeys((*self.membership.product_sites(output.job)[:2], *also))
+            chosen = dict.fromkeys((*sites_for_pieces(self.membership, output.job)[:2], *also))
             self._transfer.send(list(run), [site for site in chosen if site != self.host.name], is_new=is_new)
 
     def send_product(self, request: msg.Fetch) -> None:
@@ -350,9 +351,9 @@ class StationCore(Agent):
         self.send_heartbeat()
         self.calls.give_up_on_unreachable()
         self.forwarder.review()
-        places = self.membership.places()
+        places = self.membership.places(), frozenset(self.membership.full)
         if places != self._places or now_s > self._forwarded_s + FORWARD_AGAIN_S:
-            # A product site has joined or left, or a message may have been lost, so pieces may lack a second copy.
+            # A site has joined, left or filled up, or a message may have been lost, so pieces may lack a second copy.
             self._places, self._forwarded_s = places, now_s
             self._to_forward.add(self.store.jobs)
         for job in self._repeat_s.keys() - self.store.jobs.keys():

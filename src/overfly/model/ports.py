@@ -168,6 +168,8 @@ class Room(Struct, frozen=True):
     memory_bytes: float
     spare_bytes: float = math.inf
     """How much of the disk new products may take. It leaves a reserve for the job records and the logs."""
+    usable_bytes: float = math.inf
+    """How much the jobs that are under way may take. It includes a part of that reserve."""
 
 
 class MakerKeys(Struct, frozen=True):

@@ -22,6 +22,26 @@ _LABEL_BYTES = 16_000_000
 _STEP_SLACK_BYTES = 64_000_000
 _GROWTH = 8
 """Data may be this many times its planned size."""
+_TILE_PIXELS = 512 * 512
+_HEADER_BYTES, _EDGE_BYTES, _CORNER_BYTES = 256_000, 4500, 3_000_000
+"""The first also covers a small sparse product's tiles. The second is times the square root of an image's bytes."""
+
+
+def output_bytes(settings: Settings, size_mb: float) -> int:
+    """Return about how many real bytes an output has that is no product."""
+    return math.ceil(1e6 * size_mb / settings.byte_scale)
+
+
+def product_bytes(settings: Settings, size_mb: float) -> int:
+    """Return how many real bytes to allow for a product.
+
+    Overviews add a third. Each image is padded to whole tiles along two edges, which makes one that is just over a
+    tile four times as large.
+    """
+    image_bytes = output_bytes(settings, size_mb)
+    growth = 4.5 if image_bytes > _TILE_PIXELS else 2
+    padded_bytes = 4 / 3 * image_bytes + _EDGE_BYTES * math.sqrt(image_bytes) + _CORNER_BYTES
+    return _HEADER_BYTES + math.ceil(min(growth * image_bytes, padded_bytes))
 
 
 def bundle_bytes(settings: Settings) -> int:

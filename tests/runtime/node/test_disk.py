@@ -8,7 +8,7 @@ import pytest
 
 from overfly.model.errors import Unavailable
 from overfly.runtime.node.disk import LARGE_BYTES, DiskReader, SqliteDisk, copy_synced, corrupt, holds
-from overfly.runtime.node.ports import spare_bytes
+from overfly.runtime.node.room import spare_bytes
 
 SIZES = pytest.mark.parametrize("size", [100, LARGE_BYTES + 1])
 

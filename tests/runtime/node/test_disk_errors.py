@@ -72,6 +72,5 @@ def test_a_disk_that_has_gone_has_no_room(host: ports.ProcessHost, tmp_path: Pat
 
 
 def test_a_disk_that_has_gone_is_not_reported_as_full(host: ports.ProcessHost, tmp_path: Path) -> None:
-    """One full site gets every job refused, at all sites."""
     shutil.rmtree(tmp_path)
     assert host.room().spare_bytes == math.inf

@@ -12,6 +12,7 @@ from overfly.ground.estimation.holders import product_at_two
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs.actions import Action, SendToStation
 from overfly.ground.network.messages import Resend, StationReport
+from overfly.ground.network.stations import sites_for_pieces
 from overfly.model.job import Delivery, Job
 from overfly.model.messages import ON_TIME_S
 from overfly.model.plan import Plan
@@ -136,7 +137,7 @@ class Collection:
         one at a time, since the cause may be overload.
         """
         state = self._state
-        preferred = state.membership.product_sites(self._key, plan.sites)
+        preferred = sites_for_pieces(state.membership, self._key, plan.sites)
         sites = tuple(sorted(preferred, key=lambda site: site in self._unable)[:2])
         if self.phase is Phase.GAINING or (_has_first_slots(plan) and state.now_s <= plan.delivery_s):
             attempts = {output for output, _ in self._holders.product_pieces()}

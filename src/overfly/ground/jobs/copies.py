@@ -155,7 +155,7 @@ class Copies:
         """
         if 0 < plan.delivery_s - self._state.now_s < self._policy.spare_retry_s:
             return {}
-        # A station has room enough, and keeps all that it has until the job ends.
+        # A station keeps all that it has until the job ends.
         is_station = self._state.fleet.is_station
         reported_s = {node: at_s for node, at_s in self._holders.working().items() if not is_station(node)}
         unneeded = self.unneeded(plan)

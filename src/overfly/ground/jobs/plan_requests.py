@@ -59,9 +59,9 @@ class PlanRequests:
         self.precautions.learn(live, self.planned_around, progress)
         if not self.precautions.trusts_trail:
             progress = replace(progress, trail=())
-        avoid = ((self._state.to_avoid() | self.precautions.crowded_out()) - in_use).union(
-            leaving, self.precautions.to_avoid(progress, is_lenient=asked.terms.caution == "lenient")
-        )
+        avoid = (
+            (self._state.to_avoid() | self.precautions.crowded_out() | self._full_disks()) - in_use
+        ).union(leaving, self.precautions.to_avoid(progress, is_lenient=asked.terms.caution == "lenient"))
         contacts = self._state.detector.broken_contacts(from_s)
         broken = frozenset(c for c in contacts if avoid.isdisjoint((c.witness, c.peer)))
         is_retake = asked.cause == "cloudy" or asked.terms.settle
@@ -77,6 +77,12 @@ class PlanRequests:
             broken=broken,
             cloudy_s=self._retakes.cloudy_s(),
         )
+
+    def _full_disks(self) -> frozenset[str]:
+        """Return the stations whose disks are full, unless the job can be delivered only by using their reserves."""
+        stations = self._state.membership
+        others = sum(stations.hears(site) and site not in stations.full for site in self._state.fleet.sites)
+        return frozenset(stations.full if others >= 2 else ())
 
     def slack_s(self, record: JobRecord, live: LiveJob) -> float:
         """Return how much more a step that is behind may slip without breaking the next plan.

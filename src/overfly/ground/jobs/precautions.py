@@ -19,6 +19,8 @@ class Precautions:
         """The satellites that are avoided until they are heard from after this time."""
         self._full_mb: dict[str, float] = {}
         """The satellites that are avoided while their stores hold more than this."""
+        self._full_disks: set[str] = set()
+        """The stations that are avoided while their disks are full, though they have the job's inputs."""
         self._guessed: set[tuple[Output, str]] = set()
         """The copies in relays' trails that repairs have been offered."""
         self.trusts_trail = True
@@ -40,7 +42,14 @@ class Precautions:
     def to_avoid(self, progress: Progress, *, is_lenient: bool) -> set[str]:
         """Return the nodes to do without. With `is_lenient`, failing to read a scene is no reason for that."""
         failing, stranded = set() if is_lenient else self._failing(), self._telemetry.holders.stranded
-        return {*self._silent_s, *self._full_mb, *self._unable(progress), *stranded, *failing}
+        return {
+            *self._silent_s,
+            *self._full_mb,
+            *self._full_disks,
+            *self._unable(progress),
+            *stranded,
+            *failing,
+        }
 
     def crowded_out(self) -> frozenset[str]:
         """Return the satellites whose links are left to their lone pieces, unless no repair can do without them."""
@@ -98,7 +107,7 @@ class Precautions:
         self._silent_s = {node: s for node, s in self._silent_s.items() if state.detector.heard_s(node) < s}
 
     def _note_full(self, plan: Plan) -> None:
-        """Note the satellites that have dropped a step, and by their latest word still have no room for its output.
+        """Note the nodes that have dropped a step, and by their latest word still have no room for its output.
 
         The ledger does not know of other jobs' pieces that are stranded there on their way.
         """
@@ -108,6 +117,9 @@ class Precautions:
         for task in (
             t for t in plan.tasks if t.output in dropped and cloudy.isdisjoint((t.output, *t.inputs))
         ):
-            if not fleet.is_station(task.node) and state.detector.boot_s(task.node) <= task.issued_s:
+            if fleet.is_station(task.node):
+                self._full_disks.add(task.node)
+            elif state.detector.boot_s(task.node) <= task.issued_s:
                 self._full_mb[task.node] = fleet.capabilities[task.node].storage_mb - task.size_mb
+        self._full_disks &= state.membership.full
         self._full_mb = {node: mb for node, mb in self._full_mb.items() if state.stores.used_mb(node) > mb}

@@ -15,6 +15,7 @@ from overfly.ground.estimation.job_estimate import JobEstimate
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs.actions import Action, LogFailure, SetbackKind
 from overfly.ground.jobs.failures import Cause, Oversize
+from overfly.ground.network.stations import sites_for_pieces
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.workers import shards_wanted
 from overfly.model.job import JobRecord
@@ -118,7 +119,7 @@ class Setbacks:
         if now_s > (late_s if self._down_since_s > planned_s else planned_s) + max(
             SLIP_S, state.wall(SLIP_WALL_S)
         ):
-            sites = *live.plan.sites, *state.membership.product_sites(self._key, live.plan.sites)[:2]
+            sites = *live.plan.sites, *sites_for_pieces(state.membership, self._key, live.plan.sites)[:2]
             stations = frozenset((*self._telemetry.holders.stations, *sites, *state.sites))
             self.log("delivery_held_up", stations | state.troubled_since(stations, planned_s), live)
 

@@ -54,6 +54,9 @@ class Membership:
         """How many sites keep each product."""
         self._behind: set[str] = set()
         self._spare_bytes: dict[str, float] = {}
+        self.full: set[str] = set()
+        """The stations whose last heartbeats said that their disks have nothing to spare."""
+        self._placing: set[str] = set()
         self._cannot_keep: dict[str, tuple[str, ...] | str] = {}
         """The products for which each site has given up its place, if it has for any."""
         self.lagging: set[str] = set()
@@ -109,6 +112,10 @@ class Membership:
             self._busy_s.setdefault(beat.station, deque(maxlen=REPEATS_KEPT)).append(now_s)
         (self._behind.add if beat.is_repair_behind else self._behind.discard)(beat.station)
         self._spare_bytes[beat.station] = beat.spare_bytes
+        (self.full.add if beat.spare_bytes <= 0 else self.full.discard)(beat.station)
+        (self._placing.add if beat.is_placing and beat.station in self._sites else self._placing.discard)(
+            beat.station
+        )
         self._cannot_keep.pop(beat.station, None)
         if beat.cannot_keep and beat.station in self._sites:
             self._cannot_keep[beat.station] = beat.cannot_keep
@@ -280,10 +287,17 @@ class Membership:
     def product_sites(self, job: str, chosen: Sequence[str] = ()) -> list[str]:
         """Return the product sites that are up, in order of preference for `job`.
 
-        The first `copies` should hold its product. The sites that its plan has `chosen` for that come first, and those
-        that cannot keep it last.
+        The sites that its plan has `chosen` for its product come first, and those that cannot keep it last.
         """
         return self._in_order(job, self.live_product_sites(), chosen)
+
+    def keepers(self, job: str, chosen: Sequence[str] = ()) -> list[str]:
+        """Return the sites at which the product of `job` belongs now."""
+        return self.product_sites(job, chosen)[: self.copies]
+
+    def all_sites(self, job: str, chosen: Sequence[str] = ()) -> list[str]:
+        """Return every site in the order of preference for `job`. It depends on nothing that has been heard."""
+        return product_sites_in_order(job, self._sites, self._sites, chosen)
 
     def usual_sites(self, job: str, chosen: Sequence[str] = ()) -> list[str]:
         """Return the sites at which the product of `job` belongs while all are up."""
@@ -307,17 +321,20 @@ class Membership:
             self.unread(),
             troubles,
             self.is_founding,
+            full=frozenset(self.full),
         )
 
     def behind_with_repairs(self) -> list[str]:
         """Return the sites that are up, and need more of the lines for the products that they must fetch."""
         return [site for site in self._sites if site in self._behind and self.hears(site)]
 
-    def without_room_for(self, size_bytes: float) -> tuple[str, ...]:
-        """Return the control sites that are up, and whose disks cannot take products of that real size."""
-        return tuple(
-            s for s in self._sites if self._spare_bytes.get(s, math.inf) <= size_bytes and self.hears(s)
-        )
+    def spare_bytes(self) -> dict[str, float]:
+        """Return what the disk of each station that is up has to spare."""
+        return {station: spare for station, spare in self._spare_bytes.items() if self.hears(station)}
+
+    def are_placing(self) -> bool:
+        """Return whether any site may be about to ask others to keep products for which it has no room."""
+        return any(map(self.hears, self._placing))
 
     def sites_leader_last(self) -> list[str]:
         """Return the control sites that are up. The leader comes last, since it is the busiest."""

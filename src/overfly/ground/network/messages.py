@@ -106,7 +106,7 @@ class Heartbeat(codec.Message, frozen=True):
     taken_s: float = math.inf
     """Until when the leader's shards have taken in what the stations sent: see `outbox.py`."""
     spare_bytes: float = math.inf
-    """How much of the sender's disk new products may take, if it is a control site."""
+    """How much of the sender's disk new jobs and copies may take: see `dtn/disk_account.py`."""
     full_disks: tuple[str, ...] = ()
     """The control sites for whose disks the leader has stopped admission."""
     seats: tuple[Seat, ...] = ()
@@ -115,6 +115,8 @@ class Heartbeat(codec.Message, frozen=True):
     """The term that the leader has ended by choice to begin this one, if it has."""
     is_behind: bool = False
     """Whether the leader has more to read than it can: see `service/gate.py`."""
+    is_placing: bool = False
+    """Whether the sender may be about to ask other sites to keep products for which it has no room."""
 
 
 class Versions(codec.Message, frozen=True):

@@ -25,6 +25,10 @@ class Stations(Protocol):
     def lagging(self) -> Set[str]: ...
 
     @property
+    def full(self) -> Set[str]:
+        """The stations whose disks have nothing to spare."""
+
+    @property
     def served_since_s(self) -> float: ...
 
     @property
@@ -40,6 +44,11 @@ class Stations(Protocol):
     def product_sites(self, job: str, chosen: Sequence[str] = ()) -> list[str]: ...
 
 
+def sites_for_pieces(stations: Stations, job: str, chosen: Sequence[str] = ()) -> list[str]:
+    """Return the product sites in the order in which they are sent a job's pieces. Those that are full come last."""
+    return sorted(stations.product_sites(job, chosen), key=stations.full.__contains__)
+
+
 class StationNews(Message, frozen=True):
     """A site's verdicts on the stations. A shard that judged heartbeats itself would take its own lag for silence."""
 
@@ -51,3 +60,4 @@ class StationNews(Message, frozen=True):
     unread: Unread = Unread()
     troubles: Troubles | None = None
     is_founding: bool = False
+    full: frozenset[str] = frozenset()

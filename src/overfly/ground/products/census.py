@@ -6,7 +6,7 @@ Every site is told of a loss and keeps it up to date, so one that has restarted 
 down whose word nobody has, the product is only *out of reach*.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -64,9 +64,7 @@ class Census:
     async def absence(self, key: str, delivery: Delivery) -> Absence | None:
         """Ask the sites that are up for a product. Return None if they have all of it, or if any does not answer."""
         live = self._membership.live_product_sites()
-        asked = {site: self._calls.ask(site, CALL_WALL_S, Fetch, key, delivery, 0, "count") for site in live}
-        bodies = {site: (await answer).body for site, answer in asked.items()}
-        counts = {site: codec.decode(body, _Count) for site, body in bodies.items() if body}
+        counts = await self._counts(live, key, delivery)
         lacking = [i for i in parts_of(delivery) if not any(count.is_here[i] for count in counts.values())]
         if (known := self._losses.get(key)) and known.part not in lacking:
             del self._losses[key]
@@ -83,6 +81,17 @@ class Census:
             for site in (site for site, count in counts.items() if not count.loss and site != self._name):
                 self._calls.tell(site, loss)
         return Absence(unreachable)
+
+    async def holders(self, sites: Sequence[str], key: str, delivery: Delivery) -> list[str]:
+        """Return those of `sites` which say that they have every part of a product. None reads it for that."""
+        return [
+            site for site, count in (await self._counts(sites, key, delivery)).items() if all(count.is_here)
+        ]
+
+    async def _counts(self, sites: Iterable[str], key: str, delivery: Delivery) -> dict[str, _Count]:
+        asked = {site: self._calls.ask(site, CALL_WALL_S, Fetch, key, delivery, 0, "count") for site in sites}
+        bodies = {site: (await answer).body for site, answer in asked.items()}
+        return {site: codec.decode(body, _Count) for site, body in bodies.items() if body}
 
     async def recount(self) -> None:
         """Ask for each lost product again, since a site that has started may have brought it back."""

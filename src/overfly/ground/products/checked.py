@@ -7,6 +7,8 @@ An old disk has old notes, and a salvaged one has none.
 
 from collections.abc import Collection
 
+from msgspec.structs import replace
+
 from overfly.ground.records.archive import Archive
 from overfly.model import codec
 from overfly.model.fleet import Fleet
@@ -38,8 +40,18 @@ class CheckedSegments:
         if sites_up and self.count(sites_up) < segments <= self._archive.count:
             self._notes = [it for it in self._valid() if not set(sites_up) <= set(it.sites_up)]
             self._notes.append(_Note(tuple(sites_up), segments, self._basis(segments)))
-            self._disk.put(_CHECKED, _CHECKED, codec.encode(self._notes), b"")
-            self._disk.sync()
+            self._save()
+
+    def count_on(self, sites: Collection[str]) -> None:
+        """Make every note depend on `sites` being up, before a copy is deleted that is needed while they are not."""
+        if notes := [it for it in self._notes if not set(sites) <= set(it.sites_up)]:
+            self._notes = [it for it in self._notes if it not in notes]
+            self._notes += (replace(it, sites_up=tuple(sorted({*it.sites_up, *sites}))) for it in notes)
+            self._save()
+
+    def _save(self) -> None:
+        self._disk.put(_CHECKED, _CHECKED, codec.encode(self._notes), b"")
+        self._disk.sync()
 
     def _valid(self) -> list[_Note]:
         return [

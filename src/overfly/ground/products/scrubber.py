@@ -1,9 +1,14 @@
 """The scrubber: a control site's background check and repair of the products that belong at it.
 
-A product belongs at the first few of its sites, in the order that `Membership.product_sites` gives. Each control site
+A product belongs at the first few of its sites, which `Membership.keepers` names. Each control site
 verifies the products that belong at it, and fetches those that it lacks. So a lost copy is replaced without any list of
 copies to maintain. A site that cannot receive a product, or read it back, says so, and the next site takes its place.
 It keeps trying, and gets its place back when it succeeds.
+
+A site that has no room for a product is *crowded out* of it, and must get the next sites to keep it instead. It still
+keeps all that it has, so a disk that fills up causes no copying.
+
+A delivery makes two copies. Where that may leave this site out, it also follows the deliveries between its rounds.
 
 A round only looks for what is lacking. It reads the products of the jobs that are still in the records, and the
 archive's new segments. The whole archive is checked only when another site leaves its place, since more products then
@@ -31,6 +36,7 @@ from overfly.ground.network.membership import Membership, Places
 from overfly.ground.network.messages import Alarm
 from overfly.ground.products.census import Absence
 from overfly.ground.products.checked import CheckedSegments
+from overfly.ground.products.crowded_out import CrowdedOut
 from overfly.ground.products.parts import parts_of
 from overfly.ground.products.store import ProductStore
 from overfly.ground.records.registry import Registry
@@ -38,6 +44,7 @@ from overfly.ground.records.schema import HEAD, JOB, decode_record, head_of, rea
 from overfly.model import codec
 from overfly.model.errors import Unavailable
 from overfly.model.future import spawn
+from overfly.model.identity import FIRST_ERA, Era
 from overfly.model.job import Delivery, JobRecord
 from overfly.model.ports import SiteHost, next_turn, sleep
 from overfly.model.timeouts import FROZEN_WALL_S, REST_WALL_S, SILENT_WALL_S
@@ -98,13 +105,32 @@ class Scrubber:
     _menders: int = 0
     _given_up: dict[str, Delivery] = field(default_factory=dict)
     """The products that are missing, which are asked for once in each round. Asking holds up nothing."""
+    _era: Era = FIRST_ERA
+    _revision: int = 0
+    """Up to where the jobs in the records have been looked at."""
+    _has_had_share: bool = False
+
+    def __post_init__(self) -> None:
+        self._crowded_out = CrowdedOut(self._host, self._membership, self._products)
 
     @property
     def has_share(self) -> bool:
         """Whether this site is known to hold the whole archive, and all the products that belong at it."""
-        is_lacking = self._out_of_reach or any(key not in self._given_up for key in self._lacking)
+        if self._membership.are_placing() and not self._has_had_share:
+            return False  # A full site may yet ask this one to keep what its last disk had.
+        is_lacking = self._out_of_reach or any(self._crowded_out.short.values())
+        return self._is_settled and not is_lacking and len(self._membership.live_product_sites()) >= 2
+
+    @property
+    def is_placing(self) -> bool:
+        """Whether this site may be about to ask others to keep products for which it has no room."""
+        is_full = bool(self._products.wanted_bytes) or self._host.name in self._membership.full
+        return is_full and not self._is_settled
+
+    @property
+    def _is_settled(self) -> bool:
         is_known = self._is_complete and not (self._products.has_lost_one or self._sites_have_changed())
-        return is_known and not is_lacking and len(self._membership.live_product_sites()) >= 2
+        return is_known and all(key in self._given_up for key in self._lacking)
 
     def progress(self) -> RepairProgress:
         return RepairProgress(
@@ -119,6 +145,8 @@ class Scrubber:
     async def work(self) -> None:
         host = self._host
         due_s, report_s, changed = 0.0, 0.0, False
+        follows = self._membership.copies > 2
+        spawn(self._crowded_out.watch(self._mend_soon))
         while True:
             await sleep(host, SILENT_WALL_S * host.speed)
             changed |= self._sites_have_changed()
@@ -134,10 +162,16 @@ class Scrubber:
                 settled, changed = is_complete and not changed, False
                 gap_s = FROZEN_WALL_S * host.speed
                 due_s = host.now() + (max(gap_s, ROUND_S) if settled else gap_s)
+            follows |= host.name in self._membership.full
+            if follows and self._is_complete and not await self._follow():
+                due_s, self._is_complete = -math.inf, False
+            self._has_had_share |= self.has_share
             if not self._lacking or host.now() >= report_s:
                 report_s = host.now() + FROZEN_WALL_S * host.speed
                 self._report_missing()
-            if self.has_share and not (self._lacking or self.short_of_a_copy or self.incomplete_segments):
+            if self.has_share and not (
+                self._lacking or self.short_of_a_copy or self._crowded_out.waiting or self.incomplete_segments
+            ):
                 self._checked.note(self._sites_up(), self._counted)
 
     def _sites_up(self) -> list[str]:
@@ -169,6 +203,21 @@ class Scrubber:
             about = list(absence.unreachable)
             self._report(Alarm(self._host.name, absence.kind, about, keys[:MAX_NAMED_JOBS], self._host.now()))
 
+    async def _follow(self) -> bool:
+        """Check the jobs that have changed since they were last looked at. Return False if they cannot be read."""
+        try:
+            entries = await self._host.records.changed(JOB, self._revision)
+        except Unavailable:
+            return False
+        for number, entry in enumerate(entries, 1):
+            if (record := decode_record(entry.value)).delivery and not record.removed:
+                self._products.accept(record.key, record.delivery)
+                await self._check(record, reading=False)
+            if number % JOBS_PER_TURN == 0:
+                await next_turn(self._host)
+        self._revision = max((entry.revision for entry in entries), default=self._revision)
+        return True
+
     async def _round(self) -> bool:
         """Look for the products that this site must mend. Return False if the records or the archive cannot be read.
 
@@ -182,6 +231,8 @@ class Scrubber:
         try:
             entries = [entry async for entry in read_all(self._host.records, JOB)]
             head = head_of(await self._host.records.get(HEAD))
+            if head.era != self._era:
+                self._era, self._revision = head.era, 0
             count = self._segments = head.count
             self.incomplete_segments.update(range(self._counted + 1, count + 1))
             self._counted, self._jobs_to_check = count, len(entries)
@@ -191,7 +242,9 @@ class Scrubber:
                 if self._jobs_to_check % JOBS_PER_TURN == 0:
                     await next_turn(self._host)
             await self._registry.archive.follow(head)
-            for key in dict.fromkeys((*self._products.doubted(), *sorted(self.short_of_a_copy))):
+            for key in dict.fromkeys(
+                (*self._products.doubted(), *sorted(self.short_of_a_copy), *self._crowded_out.waiting)
+            ):
                 if key not in self._given_up and (record := self._registry.archive.record(key)):
                     await self._check(head.horizon.shown(record), reading=False)
                     await next_turn(self._host)
@@ -256,6 +309,9 @@ class Scrubber:
                 self._fetched += 1
             elif (is_removed := await self._is_removed(key)) is None:
                 return False
+            elif not is_removed and await self._crowded_out.pass_on(key, delivery):
+                self._note(key, delivery, None, is_passed_on=True)
+                return places == self._membership.places()
             elif not is_removed:
                 absence = await self._products.absence(key, delivery)
                 # Stop trying only if no site has come or gone meanwhile. One that comes later starts a new round.
@@ -276,14 +332,18 @@ class Scrubber:
             self._products.forget_troubles(key)
         return is_removed
 
-    def _note(self, key: str, delivery: Delivery, absence: Absence | None) -> None:
+    def _note(
+        self, key: str, delivery: Delivery, absence: Absence | None, *, is_passed_on: bool = False
+    ) -> None:
         """Note that this site has done all that it can for a product, which is missing if there is an `absence`."""
         name, sites = self._host.name, self._membership.product_sites(key, delivery.sites)
         self.missing.pop(key, None)
         self._given_up.pop(key, None)
         self._out_of_reach.discard(key)
         self.short_of_a_copy.discard(key)
-        if absence is not None or len(sites) < 2:
+        if not is_passed_on:
+            self._crowded_out.forget(key)
+        if absence is not None or key in self._crowded_out.short or len(sites) < 2:
             self.short_of_a_copy.add(key)
         if absence is not None:
             self._given_up[key] = delivery
@@ -294,5 +354,8 @@ class Scrubber:
                 self._out_of_reach.add(key)
 
     def _belongs_here(self, key: str, delivery: Delivery) -> bool:
-        sites = self._membership.product_sites(key, delivery.sites)
-        return self._host.name in sites[: self._membership.copies] or self._products.cannot_keep(key)
+        """A copy that may be here in place of a full site's is mended too."""
+        keepers = self._membership.keepers(key, delivery.sites)
+        if self._host.name in keepers or self._products.cannot_keep(key):
+            return True
+        return not self._membership.full.isdisjoint(keepers) and self._products.shelf.entry(key) is not None

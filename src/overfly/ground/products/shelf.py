@@ -43,6 +43,8 @@ class Shelf:
     """Called with the reason whenever a part is newly found to be corrupt or unreadable."""
     not_read_back: dict[str, None] = field(default_factory=dict)
     """The doubted products of which a part has been written, and could not be read back."""
+    on_write: Callable[[str, Delivery], None] = lambda _key, _delivery: None
+    """Called before any part of a product is stored."""
     _doubted: set[str] = field(default_factory=set)
     _faults: dict[tuple[str, int], Fault] = field(default_factory=dict)
     """The parts that have failed a read, by key and index. One that is corrupt stays so until a read succeeds."""
@@ -86,6 +88,10 @@ class Shelf:
         """Return whether `output` is here as a product that is not doubted. An old disk may have another of its key."""
         entry = self.entry(output.job)
         return entry is not None and output_of(output.job, entry) == output and self.has(output.job)
+
+    def has_any(self, key: str, delivery: Delivery) -> bool:
+        """Return whether any part of a product is here, be it good or bad."""
+        return any(self._label(key, delivery, index) for index in parts_of(delivery))
 
     def has_another(self, key: str, delivery: Delivery) -> bool:
         return not is_same(self.entry(key) or delivery, delivery)
@@ -151,7 +157,7 @@ class Shelf:
             if data is None or not (is_summed or parts.may_be_part(data, delivery)):
                 return False
             if delivery.parts is None:
-                return self.put(key, delivery, index, data)
+                return self._store.account.take(len(data)) and self.put(key, delivery, index, data)
         (held,) = self._loose.of_part(key, delivery, index)
         self._make_way(key, delivery, index)
         label = parts.encoded(Label(held.piece.crc32c, is_unchecked=not is_summed), delivery)
@@ -205,6 +211,7 @@ class Shelf:
 
         An old disk can have another product, from before the job records were lost.
         """
+        self.on_write(key, delivery)
         self._faults.pop((key, index), None)
         if (entry := self.entry(key)) is None:
             return

@@ -10,7 +10,7 @@ import math
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from itertools import islice
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from overfly.dtn.store import Store
 from overfly.ground.network.calls import Calls
@@ -27,10 +27,20 @@ from overfly.model.fleet import Fleet
 from overfly.model.future import Future, spawn
 from overfly.model.job import Answer, Delivery
 from overfly.model.ports import Host, next_turn
+from overfly.model.real_sizes import output_bytes
 from overfly.model.timeouts import CALL_WALL_S, HUNG_WALL_S
 
 MAX_NAMED = 64
 """A heartbeat names no more products than this as those that its site cannot keep."""
+NO_ROOM = Answer(507)
+
+
+class Placed(NamedTuple):
+    """The sites that were asked to keep a product, by their answers."""
+
+    kept: list[str]
+    full: list[str]
+    failed: list[str]
 
 
 class ProductStore:
@@ -55,6 +65,9 @@ class ProductStore:
         """A control site sets this if the fleet keeps its products in an object store."""
         self.has_lost_one = False
         """Set when a product fails a read, so that the scrubber starts a round."""
+        self._account, self._settings = store.account, fleet.settings
+        self.wanted_bytes: dict[str, float] = {}
+        """For each product that has found no room on this disk, how much it needs."""
         self._securing: dict[tuple[str, str], Future[bool]] = {}
         self._verified_s: dict[str, float] = {}
         """When each product was lately verified, if that took many turns. It may take longer than callers wait."""
@@ -158,6 +171,7 @@ class ProductStore:
 
     def forget_troubles(self, key: str) -> None:
         self.census.forget(key)
+        self.wanted_bytes.pop(key, None)
         self.fetcher.stalls.keys.pop(key, None)
 
     async def ensure_copy(self, key: str, delivery: Delivery, *, is_on_record: bool = False) -> bool:
@@ -176,21 +190,36 @@ class ProductStore:
         self.accept(key, delivery)
         if is_intact := await self._secure_anywhere(key, delivery):
             self.fetcher.stalls.keys.pop(key, None)
+            self.wanted_bytes.pop(key, None)
+        self._account.release(key)
         self._securing.pop(name).resolve(is_intact)
         return is_intact
 
+    def is_securing(self, key: str, delivery: Delivery) -> bool:
+        return (key, delivery.sha256) in self._securing
+
+    async def replicate(self, key: str, delivery: Delivery) -> Answer:
+        """Answer a request that this station verify or fetch its copy of a product."""
+        if await self.ensure_copy(key, delivery):
+            return Answer(200)
+        return NO_ROOM if key in self.wanted_bytes else Answer(404)
+
+    async def place(self, key: str, delivery: Delivery) -> Placed:
+        """Ask the sites at which a product belongs to verify or fetch it. The next stands in for one without room."""
+        placed, name = Placed([], [], []), self._host.name
+        for site in self._membership.product_sites(key, delivery.sites):
+            if len(placed.kept) + len(placed.failed) == self._membership.copies:
+                break
+            if site == name:
+                answer = await self.replicate(key, delivery)
+            else:
+                answer = await self._calls.ask(site, CALL_WALL_S, ReplicateProduct, key, delivery)
+            {200: placed.kept, NO_ROOM.code: placed.full}.get(answer.code, placed.failed).append(site)
+        return placed
+
     async def is_kept_twice(self, key: str, delivery: Delivery) -> bool:
-        """Ask the job's product sites to verify or fetch its product.
-
-        Return whether two of them now have an intact copy.
-        """
-        sites = self._membership.product_sites(key, delivery.sites)[: self._membership.copies]
-        return sum([await self._secure_at(site, key, delivery) for site in sites]) >= 2
-
-    async def _secure_at(self, site: str, key: str, delivery: Delivery) -> bool:
-        if site == self._host.name:
-            return await self.ensure_copy(key, delivery)
-        return (await self._calls.ask(site, CALL_WALL_S, ReplicateProduct, key, delivery)).code == 200
+        """Place a product, and return whether two sites now have an intact copy."""
+        return len((await self.place(key, delivery)).kept) >= 2
 
     async def _secure_anywhere(self, key: str, delivery: Delivery) -> bool:
         """The sites are asked before the object store, so that a store which hangs delays no copy between them."""
@@ -263,13 +292,38 @@ class ProductStore:
             and (data := self.shelf.read(key, delivery, index)) is not None
         ):
             return data
+        is_new = self.shelf.fault(key, delivery, index) is Fault.ABSENT
+        if is_new and not self._book(key, delivery):
+            return None
         fetched = await self.fetcher.to_keep(key, delivery, index, first)
         if fetched is None or self.is_removed(key, delivery):
+            return None
+        size_bytes = len(fetched.data)
+        if not (self._account.spend(key, size_bytes) if is_new else self._account.take(size_bytes)):
+            self._account.release(key)
+            self.wanted_bytes[key] = size_bytes
             return None
         if self.shelf.put(key, delivery, index, fetched.data, fetched.source):
             return fetched.data
         self._rewrite_s[key, index] = self._host.now() + HUNG_WALL_S * self._host.speed
         return None
+
+    def _book(self, key: str, delivery: Delivery) -> bool:
+        """Book room for all the parts that are absent. The size of a small product is known only once it has come."""
+        if self._account.has_booked(key):
+            return True
+        if self.wanted_bytes.get(key, -math.inf) > self._account.spare_bytes:
+            return False
+        if delivery.parts:
+            absent = sum(self.shelf.fault(key, delivery, i) is Fault.ABSENT for i in parts_of(delivery))
+            size_bytes = absent * delivery.parts.size_bytes / delivery.parts.count
+        else:
+            size_bytes = self.wanted_bytes.get(key) or output_bytes(self._settings, delivery.size_mb)
+        if self._account.book(key, size_bytes):
+            self.wanted_bytes.pop(key, None)
+        else:
+            self.wanted_bytes[key] = size_bytes
+        return key not in self.wanted_bytes
 
     def _doubted(self, reason: str) -> None:
         self.note_loss()

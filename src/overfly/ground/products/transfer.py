@@ -63,6 +63,8 @@ class PieceTransfer:
         )
 
     def offered(self, offer: msg.Offer) -> None:
+        if self._store.account.is_refusing:
+            return  # The pieces would cross only to be refused. They are offered again.
         idle = offer.station not in self._offered
         pieces = self._offered.setdefault(offer.station, {})
         pieces.update(((offer.output, index), None) for index in offer.pieces[: MAX_OFFERED - len(pieces)])

@@ -253,6 +253,13 @@ class SqliteDisk:
         with self._guard:
             return int(self._db.execute("PRAGMA freelist_count").fetchone()[0]) * PAGE_BYTES
 
+    def database_bytes(self) -> int:
+        """Return the room that the rows take in the database, with the blobs that have no files of their own."""
+        with self._guard:
+            return (
+                int(self._db.execute("PRAGMA page_count").fetchone()[0]) * PAGE_BYTES - self.reusable_bytes()
+            )
+
     def close(self) -> None:
         """Close the disk. What was not synced is lost, as it is when a node is killed."""
         self._structure.close()

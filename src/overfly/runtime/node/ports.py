@@ -4,7 +4,6 @@ import asyncio
 import ctypes
 import math
 import os
-import shutil
 import sqlite3
 import sys
 import traceback
@@ -12,8 +11,6 @@ from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from functools import partial
 from typing import Any, NoReturn
-
-import psutil
 
 from overfly.contacts.notices import COMMITTED, NoticeFile
 from overfly.contacts.plan import ContactPlan
@@ -46,6 +43,7 @@ from overfly.runtime.node.disk_errors import end_if_disk_error, ending_for_disk_
 from overfly.runtime.node.gauge import FileGauge
 from overfly.runtime.node.operator_log import OPERATOR_LOG, OperatorLog
 from overfly.runtime.node.plug_ins import ForkedPlugIns
+from overfly.runtime.node.room import RoomGauge
 from overfly.runtime.node.terrestrial import Terrestrial
 from overfly.runtime.node.true_orbits import TrueOrbits
 from overfly.runtime.radio.link_faults import LinkFaults
@@ -60,14 +58,6 @@ from overfly.security.trust import sealing_key
 
 _STORE_S, _STORE_WALL_S = 10.0, 0.25
 """The mission time and the wall time allowed for making a received piece durable. The longer of the two applies."""
-_RESERVE_SHARE, _RESERVE_BYTES = 0.05, 1e9
-"""No job is admitted whose product might leave less of a control site's disk free. The smaller of the two applies."""
-
-
-def spare_bytes(size_bytes: int, free_bytes: int, reusable_bytes: int) -> float:
-    """Return how much of a disk new products may take. Room within the database makes up half the reserve at most."""
-    reserve_bytes = min(_RESERVE_SHARE * size_bytes, _RESERVE_BYTES)
-    return free_bytes + min(reusable_bytes, reserve_bytes / 2) - reserve_bytes
 
 
 def _stale_s(clock: Clock) -> float:
@@ -105,6 +95,7 @@ class ProcessHost:
             print(f"{name} restarts, since it cannot open its disk: {error}.", file=sys.stderr, flush=True)
             os._exit(1)
         self.disk.on_error = partial(end_if_disk_error, name)
+        self._room = RoomGauge(self._folder, self.disk)
         upgrade_disk(self.disk, deployment)
         self._events = folders.open_events(name)
         self._held_back: list[tuple[float, str, str, Mapping[str, object]]] | None = None
@@ -178,13 +169,7 @@ class ProcessHost:
                 listener(event, fields)
 
     def room(self) -> Room:
-        try:
-            size_bytes, _, disk_bytes = shutil.disk_usage(self._folder)
-        except OSError:
-            # The disk has gone, which its scrub will find. To report it as full would get every job refused.
-            return Room(0, psutil.virtual_memory().available)
-        spare = spare_bytes(size_bytes, disk_bytes, self.disk.reusable_bytes())
-        return Room(disk_bytes, psutil.virtual_memory().available, spare)
+        return self._room.read()
 
     def store_deadline_s(self, closes_s: float) -> float:
         return store_deadline_s(self, closes_s)

@@ -53,6 +53,7 @@ from overfly.runtime.node.ports import (
     crash_on_loop_errors,
 )
 from overfly.runtime.node.records_proxy import RecordsProxy
+from overfly.runtime.node.room import make_room_to_start
 from overfly.runtime.node.shard_process import ShardProcessHost
 from overfly.runtime.node.shards import ForkedShards
 from overfly.runtime.node.site_folder import check_site, name_site
@@ -91,6 +92,7 @@ class NodeProcess:
         """Run the node for ever. `founding` is true only on the very first start of a fleet."""
         hold_sigcont()
         folder, owner = self._deployment.folders.node(self._name), self._deployment.owner
+        make_room_to_start(folder)
         if self._name in self._fleet.sites:
             if owner:  # The folder may have changed since its host started.
                 check_site(folder, owner)

@@ -20,6 +20,7 @@ from overfly.ground.network.calls import BUSY
 from overfly.ground.network.tickets import Decisions, Overtaken
 from overfly.ground.records.registry import Registry
 from overfly.ground.records.writer import Deposed, FencedWriter
+from overfly.ground.sequencer.admission.disk_room import DiskRoom
 from overfly.ground.sequencer.admission.dry_runs import DryRuns
 from overfly.ground.sequencer.admission.intake import Intake
 from overfly.ground.sequencer.admission.limits import AnalystLimits, Busy, OverLimit
@@ -37,16 +38,14 @@ from overfly.model.errors import Unavailable
 from overfly.model.future import Future, spawn
 from overfly.model.history import Revision
 from overfly.model.job import CAPTURE, Answer, Job, Quote
-from overfly.model.job_format import output_sizes_mb
 from overfly.model.pause import Pause
 from overfly.model.plan import PlanChange, PlanRequest
 from overfly.model.ports import SiteHost
 from overfly.model.principal import Principal
-from overfly.model.refusals import InternalError, Obstacle, Refusal
+from overfly.model.refusals import FullDisks, InternalError, Obstacle, Refusal
 from overfly.model.timeouts import FROZEN_WALL_S, SILENT_WALL_S
 from overfly.planning.headroom import Admission
 
-_HUGE_BYTES = 1e8
 _JOBS_SAMPLED = 500
 """When storage will be free is judged by so many of the oldest jobs, to bound the leader's work."""
 
@@ -82,7 +81,7 @@ class Admissions:
             host, state.fleet, jobs.usage, state.orbits.sky, lambda: planners.at_once
         )
         self.intake = Intake(state, planners, self._limits)
-        self._latest_product_bytes = 0.0
+        self._room = DiskRoom(state.fleet, state.membership, jobs.usage)
         self.pause: Pause | None = None
         """The pause that is in the records, if any."""
         self._turns: dict[str, _Turn] = {}
@@ -144,11 +143,11 @@ class Admissions:
         found: PlanChange | Refusal | OverLimit
         try:
             self._check_open()
-            self._check_room(job)
-            await self._limits.count(turn.who, job, asked.start_s)
-            if turn.ended.done and not (self.has_turn(job.key) or self._jobs.is_under_way(job.key)):
-                self._jobs.usage.discount(job.key)  # Its shard has been lost meanwhile.
-            found = await self._plan_by_deadline(asked, turn)
+            with self._room.held_for(job):
+                await self._limits.count(turn.who, job, asked.start_s)
+                if turn.ended.done and not (self.has_turn(job.key) or self._jobs.is_under_way(job.key)):
+                    self._jobs.usage.discount(job.key)  # Its shard has been lost meanwhile.
+                found = await self._plan_by_deadline(asked, turn)
         except OverLimit as over:
             found = over
         except (Deposed, Unavailable):
@@ -230,7 +229,7 @@ class Admissions:
     async def _dry_run(self, job: Job, received_s: float, who: Principal) -> Answer:
         try:
             self._check_open()
-            self._check_room(job)
+            self._room.check(job)
             with self.intake.place(who, received_s):
                 return await self._limits.dry_run(who, job, received_s, partial(self._quote, job))
         except OverLimit as over:
@@ -277,28 +276,7 @@ class Admissions:
     # Both
 
     def full_disks(self) -> tuple[str, ...]:
-        """Return the sites that would refuse a job like the latest, unless that is only because it was huge."""
-        return self._without_room(min(self._latest_product_bytes, _HUGE_BYTES))
-
-    def _without_room(self, more_bytes: float) -> tuple[str, ...]:
-        """Return the sites that have no room for all the products that are coming, and for `more_bytes` besides.
-
-        Any one site may have to keep them all, since the others may be down by then.
-        """
-        coming_bytes = 1e6 * self._jobs.usage.products_mb / self._state.fleet.settings.byte_scale
-        return self._state.membership.without_room_for(coming_bytes + more_bytes)
-
-    def _check_room(self, job: Job) -> None:
-        fleet = self._state.fleet
-        self._latest_product_bytes = (
-            1e6 * output_sizes_mb(job, fleet)[job.product] / fleet.settings.byte_scale
-        )
-        if full := self._without_room(self._latest_product_bytes):
-            raise OverLimit(
-                "paused",
-                f"the disk of {', '.join(full)} has no room for this job's product. Submit the job again once "
-                "products have been deleted or have expired, or an operator has enlarged that disk",
-            )
+        return self._room.full_disks()
 
     def _check_open(self) -> None:
         if self.pause is not None:
@@ -309,7 +287,7 @@ class Admissions:
 
     def _request(self, job: Job, start_s: float, due_s: float, from_s: float) -> PlanRequest:
         state = self._state
-        avoid = state.to_avoid() | state.stores.crowded_out()
+        avoid = state.to_avoid() | state.stores.crowded_out() | self._room.to_avoid(job)
         share = state.fleet.policy.stations.repair_share if state.membership.behind_with_repairs() else 0
         return PlanRequest(
             job, from_s, start_s, due_s, avoid, performance=state.performance, repair_share=share
@@ -335,7 +313,11 @@ class Admissions:
         outcome = await self._planners.plan(
             priority, job, request, propose=self._exchanges.proposer_for(job), is_wanted=is_wanted
         )
-        return for_lone_pieces(outcome, self._state) if isinstance(outcome, Refusal) else outcome
+        if not isinstance(outcome, Refusal):
+            return outcome
+        if full := self._room.to_avoid(job):
+            outcome = outcome.given(FullDisks(tuple(sorted(full))))
+        return for_lone_pieces(outcome, self._state)
 
     def _storage_wait_s(self) -> float:
         """Return how long it will be until half of the jobs under way have ended and their storage is free.

@@ -13,6 +13,7 @@ from overfly.model.fleet import Fleet
 from overfly.model.job import Job, JobRecord
 from overfly.model.job_format import peak_data_mb
 from overfly.model.plan import Plan
+from overfly.model.real_sizes import output_bytes, product_bytes
 from overfly.resources import timelines as tl
 from overfly.resources.kinds import TRANSMITTER
 from overfly.resources.ledger import Ledger
@@ -44,7 +45,8 @@ class _Reserved(NamedTuple):
     owner: str
     seconds: _Seconds
     captures: list[_Capture]
-    product_mb: int
+    product_bytes: int
+    station_bytes: Counter[str]
 
 
 class Usage:
@@ -66,8 +68,8 @@ class Usage:
         self._captures: defaultdict[tuple[int, int], set[_Capture]] = defaultdict(set)
         """The captures by their satellite and the bin in which they begin."""
         self._longest_capture_s = 0
-        self.products_mb = 0
-        """The modelled size of the products of all the jobs that have a plan."""
+        self.product_bytes, self.station_bytes = 0, Counter[str]()
+        """The real size of the products of all the jobs that have a plan, and of what those bring to each station."""
 
     def data_of(self, job: Job) -> int:
         """Return how many MB a job counts as."""
@@ -150,7 +152,9 @@ class Usage:
         return Use(own_s, all_s)
 
     def _add(self, reserved: _Reserved, sign: int) -> None:
-        self.products_mb += sign * reserved.product_mb
+        self.product_bytes += sign * reserved.product_bytes
+        for station, size_bytes in reserved.station_bytes.items():
+            self.station_bytes[station] += sign * size_bytes
         for totals in (self._own[reserved.owner], self._all):
             for key, seconds in reserved.seconds.items():
                 if total := totals.pop(key, 0) + sign * seconds:
@@ -176,5 +180,18 @@ class Usage:
                 _Capture(int(resources.node[camera]), start_s, end_s, plan.job, owner)
                 for camera, start_s, end_s in captures
             ],
-            round(plan.tasks[-1].size_mb),
+            product_bytes(self._fleet.settings, plan.tasks[-1].size_mb),
+            self._station_bytes(plan),
         )
+
+    def _station_bytes(self, plan: Plan) -> Counter[str]:
+        """A station keeps what it makes or is brought until the job ends. It is charged for each such output whole."""
+        fleet, sizes = self._fleet, Counter[str]()
+        size_of = {task.output: output_bytes(fleet.settings, task.size_mb) for task in plan.tasks}
+        size_of[plan.tasks[-1].output] = product_bytes(fleet.settings, plan.tasks[-1].size_mb)
+        places = {(task.node, task.output) for task in plan.tasks}
+        places.update((hop.to, transfer.output) for transfer in plan.transfers for hop in transfer.route)
+        for node, output in places:
+            if fleet.is_station(node):
+                sizes[node] += size_of.get(output, 0)
+        return sizes

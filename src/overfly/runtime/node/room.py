@@ -1,0 +1,52 @@
+"""Measures the room on a node's real disk, and makes enough of it for a full one to start."""
+
+import shutil
+from pathlib import Path
+
+import psutil
+
+from overfly.model.ports import Room
+from overfly.runtime.etcd import scratch
+from overfly.runtime.etcd.copies import RECORDS_FOLDER
+from overfly.runtime.node.database import BLOBS
+from overfly.runtime.node.disk import SqliteDisk
+
+_RESERVE_SHARE, _RESERVE_BYTES = 0.05, 1e9
+"""The reserve of a disk, which `dtn/disk_account.py` explains. The smaller of the two applies."""
+_SALVAGE_COPIES = 2
+"""A salvage copies the damaged database, and then builds a new one."""
+
+
+def spare_bytes(size_bytes: int, free_bytes: int, reusable_bytes: int) -> float:
+    """Return how much of a disk new products may take. Room within the database makes up half the reserve at most."""
+    reserve_bytes = _reserve_bytes(size_bytes)
+    return free_bytes + min(reusable_bytes, reserve_bytes / 2) - reserve_bytes
+
+
+def _reserve_bytes(size_bytes: int) -> float:
+    return min(_RESERVE_SHARE * size_bytes, _RESERVE_BYTES)
+
+
+class RoomGauge:
+    def __init__(self, folder: Path, disk: SqliteDisk) -> None:
+        self._folder, self._disk = folder, disk
+
+    def read(self) -> Room:
+        memory_bytes = psutil.virtual_memory().available
+        try:
+            size_bytes, _, free_bytes = shutil.disk_usage(self._folder)
+            owed_bytes = scratch.owed_bytes(self._folder / RECORDS_FOLDER)
+        except OSError:
+            # The disk has gone, which its scrub will find. To report it as full would get every job refused.
+            return Room(0, memory_bytes)
+        left_bytes, salvage_bytes = free_bytes - owed_bytes, _SALVAGE_COPIES * self._disk.database_bytes()
+        spare = spare_bytes(size_bytes, left_bytes, self._disk.reusable_bytes()) - salvage_bytes
+        return Room(free_bytes, memory_bytes, spare, left_bytes - _reserve_bytes(size_bytes) / 2)
+
+
+def make_room_to_start(folder: Path) -> None:
+    """If a node's disk has run out, delete the files that were cut short, and its etcd's scratch space."""
+    if folder.is_dir() and shutil.disk_usage(folder).free < scratch.LEAST_FREE_BYTES:
+        for draft in folder.glob(f"{BLOBS}/*.new"):
+            draft.unlink()
+        scratch.free_scratch(folder / RECORDS_FOLDER)

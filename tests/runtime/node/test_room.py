@@ -1,0 +1,64 @@
+"""A real disk's room, and how a full one starts."""
+
+import shutil
+import time
+from pathlib import Path
+from unittest.mock import Mock
+
+import pytest
+
+from overfly.dtn.disk_account import DiskAccount
+from overfly.model.ports import Room
+from overfly.runtime.etcd import scratch
+from overfly.runtime.etcd.process import EtcdProcess
+from overfly.runtime.node.disk import SqliteDisk
+from overfly.runtime.node.room import RoomGauge, make_room_to_start
+
+GB = 10**9
+
+
+def leave_free(monkeypatch: pytest.MonkeyPatch, free_bytes: int) -> None:
+    usage = shutil.disk_usage("/")._replace(total=100 * GB, free=free_bytes)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
+
+
+def test_room_is_kept_for_a_salvage_of_the_database(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    gauge = RoomGauge(tmp_path, disk := SqliteDisk(tmp_path))
+    leave_free(monkeypatch, GB + 500_000)
+    for key in "abc":
+        assert gauge.read().spare_bytes > 0
+        disk.put("products", key, b"", bytes(100_000))
+    assert gauge.read().spare_bytes < 0 and gauge.read().usable_bytes == GB / 2 + 500_000
+
+
+def test_a_full_disk_gives_up_only_drafts_and_scratch_space_to_start(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    kept = {"blobs/ab", "etcd/member-a/checkpoint", "etcd/member-a/member/wal/0-0.wal"}
+    for name in (*kept, "blobs/cd.new", "etcd/member-a/member/wal/0.tmp", "etcd/member-a/member/snap/db"):
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).touch()
+    leave_free(monkeypatch, 0)
+    make_room_to_start(tmp_path)
+    assert {str(path.relative_to(tmp_path)) for path in tmp_path.rglob("*") if path.is_file()} == kept
+
+
+def test_etcd_sets_no_room_aside_on_a_disk_that_is_short_of_it(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (program := tmp_path / "program").write_text("#!/bin/sh\nexec /usr/bin/fallocate --length 4096 log\n")
+    program.chmod(0o700)
+    leave_free(monkeypatch, scratch.LOGS_BYTES)
+    etcd = EtcdProcess(program, "a", tmp_path / "member-a", tmp_path, [])
+    while etcd.running:
+        time.sleep(0.01)
+    assert "supported" in etcd.last_error() and scratch.owed_bytes(tmp_path) == scratch.LOGS_BYTES
+
+
+def test_copies_that_are_under_way_together_never_share_their_room() -> None:
+    host = Mock(speed=1, now=lambda: 0, room=lambda: Room(0, 0, 100))
+    account = DiskAccount(host)
+    assert account.book("a", 60) and not account.book("b", 60) and account.book("c", 30)
+    assert not account.spend("c", 41) and account.spend("a", 60)
+    account.release("a")
+    assert account.book("b", 60)

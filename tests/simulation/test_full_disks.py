@@ -1,0 +1,215 @@
+"""No writer takes a station's last bytes, a full site stops no other, and surplus copies go."""
+
+import math
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from overfly.ground.network.messages import ReplicateProduct
+from overfly.ground.site import SiteCore
+from overfly.model.future import spawn
+from overfly.model.ports import PARTS, PIECES, PRODUCTS, Room
+from overfly.model.real_sizes import product_bytes
+from overfly.simulation.machine import Machine
+from overfly.workloads.faults import Kind
+from tests.simulation.stage import Stage, chain
+from tests.simulation.test_archive import until_archived
+from tests.simulation.test_ground_processing import merging_on_the_ground, two_tiles
+from tests.simulation.test_removals import holders, remove, result
+from tests.swarm.removing import with_settings
+
+RESERVE_BYTES = 1_000_000
+NOT_A_BYTE = -RESERVE_BYTES / 2
+"""With this to spare, even a job under way gets nothing."""
+SETTLING_S = 5000
+
+
+class Disks:
+    def __init__(self) -> None:
+        self._most_bytes: dict[str, float] = {}
+
+    def leave(self, stage: Stage, spare_bytes: float, *stations: str) -> None:
+        self._most_bytes |= {name: used_bytes(stage.world.machines[name]) + spare_bytes for name in stations}
+
+    def room(self, machine: Machine) -> Room:
+        spare_bytes = self._most_bytes.get(machine.name, math.inf) - used_bytes(machine)
+        return Room(spare_bytes + RESERVE_BYTES, math.inf, spare_bytes, spare_bytes + RESERVE_BYTES / 2)
+
+
+def used_bytes(machine: Machine) -> int:
+    disk = machine.disk
+    return sum(len(disk.get(it, key)) for it in (PIECES, PRODUCTS, PARTS) for key, _ in disk.labels(it))
+
+
+@pytest.fixture
+def disks(monkeypatch: pytest.MonkeyPatch) -> Disks:
+    disks = Disks()
+    monkeypatch.setattr(Machine, "room", lambda machine: disks.room(machine))
+    return disks
+
+
+def site(stage: Stage, name: str) -> Any:
+    return stage.world.machines[name].core
+
+
+def is_ready(stage: Stage, name: str) -> bool:
+    return result(stage, spawn(site(stage, name).why_not_ready())) is None
+
+
+def delivered(folder: Path) -> tuple[Stage, list[str]]:
+    """Return a stage with one product, and the sites in that product's order."""
+    stage = Stage(folder, chain())
+    stage.until("delivered")
+    stage.run(300)
+    return stage, site(stage, stage.leader()).membership.product_sites("a")
+
+
+def test_a_repair_passes_over_a_site_that_has_no_room(tmp_path: Path, disks: Disks) -> None:
+    stage, (first, second, full, fourth, _) = delivered(tmp_path)
+    disks.leave(stage, 100, full)
+    stage.strike("pause", first, for_s=2000)
+    stage.run(1500)
+    assert set(holders(stage)) == {first, second, fourth} and is_ready(stage, full)
+    stage.keeps_every_promise()
+
+
+def test_a_copy_that_has_room_nowhere_is_made_once_there_is_some(tmp_path: Path, disks: Disks) -> None:
+    stage, (first, second, *others) = delivered(tmp_path)
+    stage.strike("dropout", first, for_s=100)
+    stage.run(1)
+    disks.leave(stage, 0, first, *others)
+    stage.run(SETTLING_S)
+    assert holders(stage) == [second] and not is_ready(stage, first)
+    assert all(is_ready(stage, name) for name in (second, *others))
+    disks.leave(stage, math.inf, others[1])
+    stage.run(1500)
+    assert set(holders(stage)) == {second, others[1]} and is_ready(stage, first)
+    disks.leave(stage, math.inf, first)
+    stage.run(SETTLING_S)
+    assert set(holders(stage)) == {first, second}
+
+
+def test_a_site_that_fills_up_keeps_its_products_and_deletes_them(tmp_path: Path, disks: Disks) -> None:
+    stage, sites = delivered(tmp_path)
+    disks.leave(stage, NOT_A_BYTE, sites[0])
+    stage.strike("reboot", sites[-2], for_s=100)
+    stage.run(SETTLING_S)
+    assert set(holders(stage)) == set(sites[:2])
+    remove(stage, "deleted")
+    stage.run(600)
+    assert holders(stage) == []
+
+
+@pytest.mark.parametrize("shape", ["five-sites", "ground"])
+def test_one_full_site_stops_no_job(tmp_path: Path, disks: Disks, shape: str) -> None:
+    rehearsal = Stage(tmp_path / "rehearsal", two_tiles(), shape=shape)
+    rehearsal.until("delivered")
+    rehearsal.run(300)
+    full, stage = holders(rehearsal)[0], Stage(tmp_path, two_tiles(), shape=shape)
+    disks.leave(stage, NOT_A_BYTE, full)
+    stage.until("delivered")
+    stage.run(SETTLING_S)
+    assert len(holders(stage)) == 2 and not stage.all("stored", node=full) and not stage.all("failure")
+    assert all(is_ready(stage, name) for name in stage.world.fleet.sites)
+    stage.keeps_every_promise()
+
+
+def test_a_site_that_stands_in_for_a_full_one_is_not_ready_without_the_product(
+    tmp_path: Path, disks: Disks
+) -> None:
+    stage = Stage(tmp_path, chain())
+    stage.until("booked")
+    full, second, third, *_ = site(stage, stage.leader()).membership.product_sites("a")
+    disks.leave(stage, 0, full)
+    until_archived(stage)
+    for erased in (third, second, third):
+        assert {second, third} <= set(holders(stage))
+        stage.strike("dropout", erased, for_s=10)
+        stage.until("started", node=erased)
+        while not is_ready(stage, erased):
+            stage.run(1)
+    assert full not in holders(stage)
+    stage.keeps_every_promise()
+
+
+def test_a_job_goes_elsewhere_if_the_disk_of_its_station_fills_up(tmp_path: Path, disks: Disks) -> None:
+    stage, join = merging_on_the_ground(tmp_path)
+    disks.leave(stage, NOT_A_BYTE, join.node)
+    stage.until("delivered")
+    assert not stage.all("stored", node=join.node)
+
+
+def test_a_station_writes_no_output_that_has_no_room(tmp_path: Path, disks: Disks) -> None:
+    stage, join = merging_on_the_ground(tmp_path)
+    while not all(map(site(stage, join.node).store.label, join.inputs)):
+        stage.run(1)
+    disks.leave(stage, NOT_A_BYTE, join.node)
+    stage.until("delivered")
+    assert not stage.all("stored", node=join.node, step="join")
+
+
+def test_a_job_is_refused_if_only_its_product_would_fit_the_stations(tmp_path: Path, disks: Disks) -> None:
+    stage = Stage(tmp_path, chain("first"), shape="ground")
+    until_archived(stage)
+    disks.leave(stage, product_bytes(stage.world.fleet.settings, 2000), *stage.world.fleet.sites)
+    stage.run(600)
+    refusal = stage.ask(stage.leader(), "submit", "a", two_tiles())
+    assert (refusal.code, refusal.limit) == (409, "disk")
+    assert stage.ask(stage.leader(), "submit", "b", chain("b", size_mb=600)).code == 201
+
+
+@pytest.mark.parametrize("copies", [2, 3])
+def test_a_surplus_copy_goes_and_is_made_again_for_the_next_outage(tmp_path: Path, copies: int) -> None:
+    with with_settings(f"product_copies = {copies}"):
+        stage, sites = delivered(tmp_path)
+    until_archived(stage)
+    for _ in range(2):
+        stage.strike("pause", sites[0], for_s=4000)
+        stage.run(3900)
+        assert set(holders(stage)) == set(sites[: copies + 1])
+        stage.run(SETTLING_S)
+        assert set(holders(stage)) == set(sites[:copies])
+    stage.keeps_every_promise()
+
+
+def with_a_surplus_copy(folder: Path) -> tuple[Stage, list[str]]:
+    stage, sites = delivered(folder)
+    stage.strike("pause", sites[0], for_s=1000)
+    stage.run(1100)
+    assert set(holders(stage)) == set(sites[:3])
+    return stage, sites
+
+
+def test_a_surplus_copy_stays_until_a_usual_sites_bad_copy_is_mended(tmp_path: Path, disks: Disks) -> None:
+    stage, (first, second, third, *_) = with_a_surplus_copy(tmp_path)
+    disk = stage.world.machines[first].disk
+    disk.put(PRODUCTS, "a", disk.label(PRODUCTS, "a"), b"bad")
+    disks.leave(stage, NOT_A_BYTE, first)
+    stage.run(SETTLING_S)
+    assert not [it for it in stage.all("released", node=third) if it["t"] > stage.now_s - SETTLING_S]
+    stage.strike("reboot", third, for_s=10)
+    disks.leave(stage, math.inf, first)
+    stage.run(SETTLING_S)
+    assert set(holders(stage)) == {first, second}
+
+
+@pytest.mark.parametrize("kind", ["dropout", "reboot"])
+def test_a_surplus_copy_stays_if_word_of_the_others_has_waited_out_a_pause(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, kind: Kind
+) -> None:
+    stage, (first, _, third, *_) = with_a_surplus_copy(tmp_path)
+    replicate = SiteCore._replicate
+
+    async def answer_and_fail(core: SiteCore, request: ReplicateProduct) -> None:
+        await replicate(core, request)
+        if (core.host.name, request.caller) == (first, third):
+            monkeypatch.undo()
+            stage.strike("pause", third, for_s=200)
+            stage.world.timeline.at(stage.now_s + 1, lambda: stage.strike(kind, first, for_s=3000))
+
+    monkeypatch.setattr(SiteCore, "_replicate", answer_and_fail)
+    paused_s = stage.until("fault", kind="pause", phase="begin")["t"]
+    stage.run(2000)
+    assert not [it for it in stage.all("released", node=third) if it["t"] >= paused_s]
+    stage.keeps_every_promise()

@@ -113,8 +113,10 @@ def test_a_damaged_copy_gives_way_to_the_one_in_the_store(tmp_path: Path) -> Non
     stage.world.bucket.is_down = True
     until_archived(stage)
     machine = stage.world.machines[core(stage).membership.usual_sites("a")[0]]
+    stage.run(60)  # No upload that has read the good bytes is under way any more.
     stage.strike("pause", machine.name, for_s=600)
     machine.disk.put(PRODUCTS, "a", machine.disk.label(PRODUCTS, "a"), b"damaged")
+    assert machine.core.products.read("a", stage.record("a").delivery) is None
     stage.world.bucket.is_down = False
     stage.run(A_SWEEP_S)
     assert holders(stage) == [] and machine.core.scrubber.has_share
@@ -180,6 +182,25 @@ def test_a_product_in_the_store_is_found_again_after_an_accepted_loss(
     stage.run(300)
     (product,) = stage.world.bucket.objects.values()
     assert holders(stage) == []
+    for site in stage.world.fleet.sites:
+        stage.world.machines[site].disk.sync()
     lose_the_records(stage)
     stage.run(1800)
     assert answers(stage) == {product}
+
+
+@pytest.mark.xfail(
+    strict=True, reason="nothing shows that two fleets have stored one object without an owner"
+)
+def test_an_object_without_an_owner_that_two_fleets_have_stored_outlasts_ones_deletion(
+    tmp_path: Path,
+) -> None:
+    one, other = staged(tmp_path / "one"), staged(tmp_path / "other")
+    product, _ = until_moved(one), until_moved(other)
+    shared = {name.partition("/")[2]: data for name, data in one.world.bucket.objects.items()}
+    for stage in (one, other):
+        stage.world.bucket.objects = shared
+        stage.world.machines[stage.leader()].disk.put("uploaded products", "a", bytes(8), b"")
+    remove(other, "deleted")
+    other.run(600)
+    assert answers(one) == {product}

@@ -7,9 +7,10 @@ from typing import Any
 import pytest
 
 from overfly.ground.network.messages import ReplicateProduct
+from overfly.ground.products.crowded_out import CrowdedOut
 from overfly.ground.site import SiteCore
 from overfly.model.future import spawn
-from overfly.model.ports import PARTS, PIECES, PRODUCTS, Room
+from overfly.model.ports import PARTS, PIECES, PRODUCTS, Room, sleep
 from overfly.model.real_sizes import product_bytes
 from overfly.simulation.machine import Machine
 from overfly.workloads.faults import Kind
@@ -116,9 +117,15 @@ def test_one_full_site_stops_no_job(tmp_path: Path, disks: Disks, shape: str) ->
 
 
 def test_a_site_that_stands_in_for_a_full_one_is_not_ready_without_the_product(
-    tmp_path: Path, disks: Disks
+    tmp_path: Path, disks: Disks, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    stage = Stage(tmp_path, chain())
+    stage, pass_on = Stage(tmp_path, chain()), CrowdedOut.pass_on
+
+    async def pass_on_slowly(*given: Any) -> bool:
+        await sleep(stage.world.machines[full], 1500)
+        return await pass_on(*given)
+
+    monkeypatch.setattr(CrowdedOut, "pass_on", pass_on_slowly)
     stage.until("booked")
     full, second, third, *_ = site(stage, stage.leader()).membership.product_sites("a")
     disks.leave(stage, 0, full)

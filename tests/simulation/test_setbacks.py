@@ -115,6 +115,15 @@ def test_a_wait_that_no_fault_explains_only_shortens_the_deadline(tmp_path: Path
     assert record.expected_s < record.due_s - 3000 and not naming(stage)
 
 
+def test_a_job_whose_wait_has_used_up_its_deadline_is_refused_for_that(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain("first"))
+    stage.run(10_000)
+    assert (
+        "its deadline has passed while it waited"
+        in submit(stage, chain(deadline_s=6000), waited_s=7000).reason
+    )
+
+
 def test_a_claim_to_have_waited_since_before_a_fault_is_not_put_down_to_it(tmp_path: Path) -> None:
     stage = after_a_short_reboot(tmp_path, 20_000, 100, waited_s=0)
     assert submit(stage, chain("liar", deadline_s=9000), waited_s=8900).is_refusal

@@ -87,6 +87,8 @@ class Admitting:
             times = await self._times(submission, came_s)
         except Exception as error:
             return await self._refuse(job, bug=Bug.of(error))
+        if times.deliver_by_s < max(times.start_s, submission.first_s):
+            return await self._refuse(job, Refusal(Obstacle.PLANNED_TOO_LATE))
         found = await self._link.ask(said.PlanJob(job, times.start_s, times.deliver_by_s))
         if isinstance(found, said.Answered):
             return found.answer

@@ -12,9 +12,11 @@ from overfly.dtn.index import Held
 from overfly.ground.network import messages as msg
 from overfly.ground.network.border import vetted
 from overfly.ground.network.calls import Calls
+from overfly.ground.network.clocks import shifted, tolerated_s
 from overfly.ground.network.membership import Membership, Places
 from overfly.ground.network.outbox import Outbox
 from overfly.ground.network.repeat_clock import ToldClocks
+from overfly.ground.network.stations import sites_for_pieces
 from overfly.ground.products.parts import output_of
 from overfly.ground.products.store import ProductStore
 from overfly.ground.products.transfer import PUSH_AGAIN_BYTES, PieceTransfer
@@ -38,10 +40,6 @@ FORWARD_AGAIN_S = 1800
 """Any message may be lost, so a station forwards all that it holds again this often."""
 FRESH_S = 5.0
 """A piece that was sent no longer ago than this can still be durable in time, wherever it has waited."""
-STALE_S = 30.0
-"""The sender may have let go of a piece that it sent so long ago, or `SILENT_WALL_S` ago if that is more."""
-AHEAD_S = 10
-"""Another station's clock may be this far ahead, or by `SILENT_WALL_S` if that is more."""
 
 
 class StationCore(Agent):
@@ -64,7 +62,7 @@ class StationCore(Agent):
         self._repeat_s: dict[str, float] = {}
         """When to report on each job again."""
         self._clocks = ToldClocks()
-        self._places: Places | None = None
+        self._places: tuple[Places, frozenset[str]] | None = None
         self._forwarded_s = host.now()
         self._frozen_s, self._thawed_s = host.frozen_s, -math.inf
         self._ticked_s, self._lagged_s = host.now(), -math.inf
@@ -83,6 +81,8 @@ class StationCore(Agent):
         self.products.shelf.load()
 
     def tell(self, station: str, message: msg.Message) -> None:
+        if isinstance(message, msg.Admit | msg.DryRun) and (lead_s := self.membership.lead_s(station)) > 0:
+            message = shifted(message, lead_s)
         self.host.tell(station, msg.encode(message))
 
     def hear(self, sender: str, encoded: bytes) -> None:
@@ -102,12 +102,14 @@ class StationCore(Agent):
             return None
         if isinstance(message, msg.Heartbeat):
             self._compare_clocks(message)
+        elif isinstance(message, msg.Admit | msg.DryRun) and (lead_s := self.membership.lead_s(sender)) > 0:
+            message = shifted(message, -lead_s)
         return message if sender not in self.membership.ahead and self.awaits(sender, message) else None
 
     def _compare_clocks(self, beat: msg.Heartbeat) -> None:
         """Shut a station out while its clock is ahead. The times that it tells would hide all earlier ones."""
         ahead_s = max(beat.boot_s, beat.linked_s, beat.sent_s) - self.host.now()
-        if ahead_s <= max(AHEAD_S, SILENT_WALL_S * self.host.speed):
+        if ahead_s <= tolerated_s(self.host):
             self.membership.ahead.discard(beat.station)
         elif beat.station not in self.membership.ahead:
             self.membership.ahead.add(beat.station)
@@ -129,7 +131,7 @@ class StationCore(Agent):
                     self._to_report_holdings.add(self.store.jobs)
                 if message is self.membership.lead:
                     self._put_off_repeats(message)
-                    self._for_leader.forget_taken(message)
+                    self._for_leader.forget_taken(message, self.membership.lead_s(message.station))
             case msg.BookedPasses() if message.version > self._schedule.version:
                 known, self._schedule = set(self._schedule.passes), message
                 self._denials.follow(message.denials)
@@ -153,8 +155,10 @@ class StationCore(Agent):
             case msg.FetchPiece():
                 self._send_data(message, self._transfer.answer(message))
             case msg.Resend():
-                self._forward([] if message.is_at_sites else self.store.of_job(message.job), message.sites)
+                self._forward(self.store.of_job(message.job), message.sites)
                 self._report_holdings(message.job)
+            case msg.AskReport():
+                self.calls.reply(message, Answer(200, body=codec.encode(self._report_on(message.job))))
             case msg.Ended():
                 spawn(self._release_job(message))
             case msg.Fetch():
@@ -180,6 +184,7 @@ class StationCore(Agent):
             is_first_start=self.is_first_start,
             almanac=self.almanac.stamp,
             is_drained=self.is_drained,
+            spare_bytes=self.store.account.spare_bytes,
         )
 
     def _is_booked(self, booked: BookedPass) -> bool:
@@ -226,8 +231,7 @@ class StationCore(Agent):
             self.products.accept(job, delivery)
 
     async def _replicate(self, request: msg.ReplicateProduct) -> None:
-        kept = await self.products.ensure_copy(request.key, request.delivery)
-        self.calls.reply(request, Answer(200 if kept else 404))
+        self.calls.reply(request, await self.products.replicate(request.key, request.delivery))
 
     def read_control_bundle(self, body: bytes) -> None:
         self._tell_leader(msg.Downlinked(body))
@@ -252,7 +256,7 @@ class StationCore(Agent):
     def _forward(self, pieces: list[Held], also: tuple[str, ...] = (), *, is_new: bool = False) -> None:
         """Send pieces to their job's two product sites, and `also` to those."""
         for output, run in groupby(pieces, lambda held: held.piece.output):
-            chosen = dict.fromkeys((*self.membership.product_sites(output.job)[:2], *also))
+            chosen = dict.fromkeys((*sites_for_pieces(self.membership, output.job)[:2], *also))
             self._transfer.send(list(run), [site for site in chosen if site != self.host.name], is_new=is_new)
 
     def send_product(self, request: msg.Fetch) -> None:
@@ -280,11 +284,13 @@ class StationCore(Agent):
         """
         self._notice_thaw()
         self._notice_lag()
-        has_waited_out_a_lag = sent_s < min(self._lagged_s, self.host.now() - STALE_S)
+        has_waited_out_a_lag = sent_s < min(self._lagged_s, self.host.now() - self.host.stale_s)
         return has_waited_out_a_lag or sent_s < min(self._thawed_s, self.host.now() - FRESH_S)
 
     def _is_stale(self, sent_s: float) -> bool:
-        return self.host.now() > sent_s + max(STALE_S, SILENT_WALL_S * self.host.speed)
+        """Return whether a piece has been long on its way, and not because this station was frozen."""
+        self._notice_thaw()
+        return self._thawed_s <= sent_s < self.host.now() - self.host.stale_s
 
     def _notice_lag(self) -> None:
         if (now_s := self.host.now()) > self._ticked_s + ROUND_WALL_S * self.host.speed:
@@ -303,22 +309,24 @@ class StationCore(Agent):
 
     def _report_holdings(self, job: str, *, is_repeat: bool = False) -> None:
         """News goes straight to the site of the job's shard. A repeat goes by the leader, in case that link is cut."""
-        products, spares = self._products_of(job), self._spares_of(job)
-        if (leader := self.membership.leader) is None or not (products or spares):
+        if (leader := self.membership.leader) is None:
             return
+        if not ((report := self._report_on(job)).arrivals or report.spares):
+            return
+        self._repeat_s[job] = self.host.now() + report.repeat_wall_s * self.host.speed
+        seat = None if is_repeat else self.membership.seat_of(job)
+        self.tell(seat.site if seat else leader, report)
+
+    def _report_on(self, job: str) -> msg.StationReport:
+        products, spares = self._products_of(job), self._spares_of(job)
         repeat_wall_s = max(self._repeat_wall_s, 0 if products else SPARES_REPEAT_S / self.host.speed)
-        self._repeat_s[job] = self.host.now() + repeat_wall_s * self.host.speed
         arrivals = []
         for output, pieces in list(products.items()):
             count = next(iter(pieces.values())).piece.planned_count
             whole = self.products.loose.whole(output) if self.host.name in self.fleet.sites else None
             arrivals.append(msg.Arrival(output, tuple(sorted(self.store.resting(output))), count, whole))
         name, now_s, seal = self.host.name, self.host.now(), self.store.seal(job)
-        seat = None if is_repeat else self.membership.seat_of(job)
-        self.tell(
-            seat.site if seat else leader,
-            msg.StationReport(name, job, now_s, tuple(arrivals), spares, repeat_wall_s, seal),
-        )
+        return msg.StationReport(name, job, now_s, tuple(arrivals), spares, repeat_wall_s, seal)
 
     def _put_off_repeats(self, lead: msg.Heartbeat) -> None:
         for job, by_s in self._clocks.delays_s(lead.term, lead.sent_s, lead.stood_s, self._repeat_s).items():
@@ -346,9 +354,9 @@ class StationCore(Agent):
         self.send_heartbeat()
         self.calls.give_up_on_unreachable()
         self.forwarder.review()
-        places = self.membership.places()
+        places = self.membership.places(), frozenset(self.membership.full)
         if places != self._places or now_s > self._forwarded_s + FORWARD_AGAIN_S:
-            # A product site has joined or left, or a message may have been lost, so pieces may lack a second copy.
+            # A site has joined, left or filled up, or a message may have been lost, so pieces may lack a second copy.
             self._places, self._forwarded_s = places, now_s
             self._to_forward.add(self.store.jobs)
         for job in self._repeat_s.keys() - self.store.jobs.keys():

@@ -106,7 +106,7 @@ class Heartbeat(codec.Message, frozen=True):
     taken_s: float = math.inf
     """Until when the leader's shards have taken in what the stations sent: see `outbox.py`."""
     spare_bytes: float = math.inf
-    """How much of the sender's disk new products may take, if it is a control site."""
+    """How much of the sender's disk new jobs and copies may take: see `dtn/disk_account.py`."""
     full_disks: tuple[str, ...] = ()
     """The control sites for whose disks the leader has stopped admission."""
     seats: tuple[Seat, ...] = ()
@@ -115,6 +115,8 @@ class Heartbeat(codec.Message, frozen=True):
     """The term that the leader has ended by choice to begin this one, if it has."""
     is_behind: bool = False
     """Whether the leader has more to read than it can: see `service/gate.py`."""
+    is_placing: bool = False
+    """Whether the sender may be about to ask other sites to keep products for which it has no room."""
 
 
 class Versions(codec.Message, frozen=True):
@@ -293,8 +295,12 @@ class Resend(codec.Message, frozen=True):
 
     Elsewhere they get the pieces besides the job's two product sites.
     """
-    is_at_sites: bool = False
-    """Whether two sites have the product already, so that only a fresh report is wanted."""
+
+
+class AskReport(Request, frozen=True):
+    """Asks a site for a new `StationReport`, which comes in the reply's `body` even if it lists nothing."""
+
+    job: str
 
 
 class Ended(codec.Message, frozen=True):
@@ -319,6 +325,8 @@ class Admit(Request, frozen=True):
     """When the client says that it first tried."""
     crowded_since_s: float | None = None
     """Since when the caller has been turning tries away by itself, if it has lately."""
+    queued_s: float = 0
+    """For how long before `received_s` the job had waited at the caller, in a batch."""
 
 
 class HungUp(Request, frozen=True):
@@ -520,6 +528,7 @@ Message = (
     | FetchPiece
     | StationReport
     | Resend
+    | AskReport
     | Ended
     | Admit
     | HungUp

@@ -17,3 +17,23 @@ The rules are in `ground/sequencer/updates.py`. The lines of `--changes`, and ch
 
 - A loop in place of the recursion ends the crash. But each node would keep 10,000 versions, and each block would take as many mendings.
 - Mending each block straight from the first version takes constant work, but loses contacts that an earlier version added and a job has booked.
+
+## Measured
+
+All figures are for Kestrel, with each satellite given its own orbit twice a day, on a shared machine.
+
+`python -m benchmarks fresh_orbits` had played **9 of its 14 days** when this was written: 8,640 updates, in 235 versions of 1.1 MB.
+A day took 169 s of processor time at first, and 257 s on days 8 and 9. It had not reached the pruning of versions, or its closing check.
+
+The rules alone, without a simulation, took all 13,440 updates. The work for a new block grows over the ten days for which a plan is published, and then stays level.
+
+| day | versions kept | making one block from nothing |
+|---|---|---|
+| 1 | 43 | 1.8 s |
+| 7 | 187 | 6.5 s |
+| 11 | 283 | 9.1 s |
+| 14 | 265 | 9.7 s |
+
+Those 265 versions were then put into a restored folder, and `overfly up` ran Kestrel on it at speed 10 on four cores. It served after about 150 s,
+delivered six jobs of six within 15 mission minutes, and logged no traceback. All satellites began with empty disks, and 52 nodes had heard of versions by the end.
+At that rate it would take about three hours to tell them all.

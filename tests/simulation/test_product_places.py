@@ -12,6 +12,7 @@ from overfly.model.future import Future
 from overfly.simulation.object_store import SimulatedObjectStore
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_archive import until_archived
+from tests.simulation.test_partial_cuts import drop
 from tests.simulation.test_removals import core, holders, remove
 from tests.swarm.removing import OBJECT_STORE, with_settings
 from tests.swarm.trial import Event
@@ -162,3 +163,18 @@ def test_no_site_gives_up_a_product_before_its_delivery_is_logged(
     stage.run(600)
     assert holders(stage) == []
     stage.keeps_every_promise()
+
+
+def test_a_stand_in_is_not_ready_while_it_is_cut_from_the_last_holder(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain())
+    until_archived(stage)
+    stage.run(5000)
+    lost, holder, stand_in, *_ = core(stage).membership.product_sites("a")
+    stage.strike("dropout", lost)
+    drop(stage, lambda *ends: set(ends) == {holder, stand_in})
+    stage.run(3000)
+    scrubber = stage.world.machines[stand_in].core.scrubber
+    assert holders(stage) == [holder] and not scrubber.has_share
+    stage.strike("reboot", holder)
+    stage.run(3000)
+    assert scrubber.has_share

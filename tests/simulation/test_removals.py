@@ -7,7 +7,7 @@ import pytest
 
 from overfly.ground.products.parts import products_in
 from overfly.ground.records import removals
-from overfly.ground.records.schema import HEAD, TOMBSTONE, head_of
+from overfly.ground.records.schema import HEAD, SEGMENT, TOMBSTONE, head_of
 from overfly.model.expiry import ExpiryChange, Horizon
 from overfly.model.future import Future, spawn
 from overfly.model.listing import Query
@@ -235,3 +235,32 @@ def test_expiry_is_prompt_however_seldom_jobs_are_archived(
     keep(stage, HOUR)
     stage.run(3600 + 2100)
     assert stage.ask(stage.leader(), "product", "a").code == 410
+
+
+def test_a_site_without_the_records_stops_no_expiry_and_no_archiving(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain())
+    stage.until("booked")
+    blocked, cluster = core(stage).membership.sites_leader_last()[0], stage.world.cluster
+    answers = cluster.answers
+    cluster.answers = lambda site: site != blocked and answers(site)
+    stage.until("delivered")
+    result(stage, core(stage, -1).expiry.change(ExpiryChange(HOUR / 60), FIRST_OPERATOR))
+    stage.run(3 * 3600)
+    assert stage.ask(stage.leader(), "product", "a").code == 410
+    assert stage.all("archived") and cluster.scan(SEGMENT, "", 1) == []
+
+
+@pytest.mark.parametrize("wait_s", [0, 3 * 3600])
+def test_the_changes_never_call_a_deleted_product_expired(tmp_path: Path, wait_s: int) -> None:
+    stage = Stage(tmp_path, chain())
+    stage.until("delivered")
+    stage.run(120)
+    remove(stage, "deleted")
+    keep(stage, HOUR / 60)
+    stage.until("expired")
+    stage.run(wait_s)
+    told, batch = [], None
+    while batch is None or batch.more:
+        batch = at_desk(stage, stage.leader(), "changes", batch.cursor if batch else 0)
+        told += [change.job.removed for change in batch.changes]
+    assert told == [None, "deleted"]

@@ -68,6 +68,16 @@ class SiteCore(StationCore):
         self.scrubber = Scrubber(
             host, self.membership, self.products, self.registry, checked, self._raise_alarm
         )
+        self._archiver = Archiver(
+            self.host,
+            self.fleet,
+            self.membership,
+            self.calls,
+            self.archive,
+            self._removals,
+            self._reaper,
+            self._raise_alarm,
+        )
         self._surplus = Surplus(host, self.membership, self.calls, self.products, self.registry, checked)
         parts = SiteParts(
             host, fleet, contacts, self.router, self.membership, self.registry, self.tell, self.calls
@@ -148,18 +158,7 @@ class SiteCore(StationCore):
         expect_products_back(self.host.disk)
         super().start()
         spawn(self._election.run())
-        spawn(
-            Archiver(
-                self.host,
-                self.fleet,
-                self.membership,
-                self.calls,
-                self.archive,
-                self._removals,
-                self._reaper,
-                self._raise_alarm,
-            ).work()
-        )
+        spawn(self._archiver.work())
         spawn(self.scrubber.work())
         spawn(self._surplus.work())
         if self.uploader and self.products.uploads:
@@ -202,7 +201,12 @@ class SiteCore(StationCore):
         return self.membership.lead.full_disks if self.membership.lead else ()
 
     def heartbeat(self) -> msg.Heartbeat:
-        beat = replace(super().heartbeat(), reach=self.membership.reach, is_placing=self.scrubber.is_placing)
+        beat = replace(
+            super().heartbeat(),
+            reach=self.membership.reach,
+            is_placing=self.scrubber.is_placing,
+            lacks_records=self._archiver.lacks_records,
+        )
         if self.leader is None:
             return replace(
                 beat, claim=self._election.recovering_term, heard_claim=self._election.heard_claim()

@@ -56,7 +56,8 @@ class Membership:
         self._spare_bytes: dict[str, float] = {}
         self.full: set[str] = set()
         """The stations whose last heartbeats said that their disks have nothing to spare."""
-        self._placing: set[str] = set()
+        self._site_beats: dict[str, Heartbeat] = {}
+        """The latest heartbeat of each control site."""
         self._cannot_keep: dict[str, tuple[str, ...] | str] = {}
         """The products for which each site has given up its place, if it has for any."""
         self.lagging: set[str] = set()
@@ -113,9 +114,8 @@ class Membership:
         (self._behind.add if beat.is_repair_behind else self._behind.discard)(beat.station)
         self._spare_bytes[beat.station] = beat.spare_bytes
         (self.full.add if beat.spare_bytes <= 0 else self.full.discard)(beat.station)
-        (self._placing.add if beat.is_placing and beat.station in self._sites else self._placing.discard)(
-            beat.station
-        )
+        if beat.station in self._sites:
+            self._site_beats[beat.station] = beat
         self._cannot_keep.pop(beat.station, None)
         if beat.cannot_keep and beat.station in self._sites:
             self._cannot_keep[beat.station] = beat.cannot_keep
@@ -334,7 +334,18 @@ class Membership:
 
     def are_placing(self) -> bool:
         """Return whether any site may be about to ask others to keep products for which it has no room."""
-        return any(map(self.hears, self._placing))
+        return any(beat.is_placing and self.hears(site) for site, beat in self._site_beats.items())
+
+    def is_cut_from_a_site(self) -> bool:
+        """Return whether another site hears one that this one is not in touch with."""
+        silent = {site for site in self._sites if not self.hears(site)}
+        return any(
+            silent.difference(beat.unheard) for site, beat in self._site_beats.items() if site not in silent
+        )
+
+    def sites_with_records(self) -> list[str]:
+        """As `sites_leader_last`, without the sites which say that they cannot read the job records."""
+        return [site for site in self.sites_leader_last() if not self._site_beats[site].lacks_records]
 
     def sites_leader_last(self) -> list[str]:
         """Return the control sites that are up. The leader comes last, since it is the busiest."""

@@ -115,6 +115,8 @@ class Heartbeat(codec.Message, frozen=True):
     """The term that the leader has ended by choice to begin this one, if it has."""
     is_behind: bool = False
     """Whether the leader has more to read than it can: see `service/gate.py`."""
+    lacks_records: bool = False
+    """Whether the sender has for a while been unable to read the job records or the archive."""
     is_placing: bool = False
     """Whether the sender may be about to ask other sites to keep products for which it has no room."""
 

@@ -95,6 +95,8 @@ class Scrubber:
     _is_complete: bool = False
     """Whether a round has run to its end since products were last lost or came to belong elsewhere."""
     _out_of_reach: set[str] = field(default_factory=set)
+    _standing_in: set[str] = field(default_factory=set)
+    """The products out of reach for which this site only stands in. It waits for them only if a holder may be up."""
     _jobs_to_check: int = 0
     _segments: int = 0
     """How many segments the archive had in the latest round."""
@@ -118,6 +120,8 @@ class Scrubber:
         """Whether this site is known to hold the whole archive, and all the products that belong at it."""
         if self._membership.are_placing() and not self._has_had_share:
             return False  # A full site may yet ask this one to keep what its last disk had.
+        if self._standing_in and self._membership.is_cut_from_a_site():
+            return False
         is_lacking = self._out_of_reach or any(self._crowded_out.short.values())
         return self._is_settled and not is_lacking and len(self._membership.live_product_sites()) >= 2
 
@@ -340,6 +344,7 @@ class Scrubber:
         self.missing.pop(key, None)
         self._given_up.pop(key, None)
         self._out_of_reach.discard(key)
+        self._standing_in.discard(key)
         self.short_of_a_copy.discard(key)
         if not is_passed_on:
             self._crowded_out.forget(key)
@@ -349,9 +354,10 @@ class Scrubber:
             self._given_up[key] = delivery
             if sites[:1] == [name]:
                 self.missing[key] = absence
-            # A site that only stands in for both of a product's usual sites has lost nothing, and need not wait.
             if absence.unreachable and name in self._membership.usual_sites(key, delivery.sites):
                 self._out_of_reach.add(key)
+            elif absence.unreachable:
+                self._standing_in.add(key)
 
     def _belongs_here(self, key: str, delivery: Delivery) -> bool:
         """A copy that may be here in place of a full site's is mended too."""

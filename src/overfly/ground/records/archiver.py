@@ -63,6 +63,7 @@ EXPIRY_STEP_S = 1800
 """The horizon of expiry moves in steps of at most this, however seldom jobs are archived."""
 SEGMENT_JOBS = 64
 """The most jobs in one segment. Writing that many blocks a site's event loop for about ten milliseconds."""
+_MOST_FAILED_READS = 3
 SEGMENT_BYTES = 1_000_000
 
 
@@ -78,22 +79,29 @@ class Archiver:
     _report: Callable[[Alarm], None]
     _next_scan_s: float = 0.0
     _is_lost: bool = False
+    _failed_reads: int = 0
+
+    @property
+    def lacks_records(self) -> bool:
+        return self._failed_reads > _MOST_FAILED_READS
 
     async def work(self) -> None:
         """Run for ever, fetching any archive segments that this site lacks, and telling the reaper of removals.
 
-        One site also moves old jobs into new segments, and moves the horizon: the first that is up, not counting the
-        leader unless it is alone.
+        One site also moves old jobs into new segments, and moves the horizon: the first that can read the records, not
+        counting the leader unless it is alone.
         """
         host, after_s = self._host, self._fleet.settings.archive_after_h * 3600
         while True:
             try:
+                self._failed_reads += 1
                 head, policy, deletions = await host.records.get_many([HEAD, EXPIRY, DELETIONS])
                 await self._archive.follow(head_of(head))
+                self._failed_reads = 0
                 self._is_lost, gap_s = False, max(after_s / SCANS, STUCK_WALL_S * host.speed)
                 self._reaper.follow(head_of(head), revision_of(deletions))
                 await take_in_products(host, self._archive)
-                if self._membership.sites_leader_last()[:1] == [host.name]:
+                if self._membership.sites_with_records()[:1] == [host.name]:
                     await self._removals.move_horizon(head, policy, min(gap_s, EXPIRY_STEP_S))
                     if host.now() >= self._next_scan_s:
                         await self._move_old_jobs(after_s)
@@ -169,7 +177,7 @@ class Archiver:
         """Delete the latest segment from the records, once enough sites have it on their disks."""
         if await self._host.records.get(SEGMENT + str(count)) is None:
             return
-        sites = self._membership.sites_leader_last()
+        sites = self._membership.sites_with_records()
         asked = [self._calls.ask(site, CALL_WALL_S, ReplicateSegments, count) for site in sites]
         holders = [answer for answer in asked if (await answer).code == 200]
         if len(holders) < len(sites) or 2 * len(holders) <= len(self._fleet.sites):

@@ -16,6 +16,7 @@ from itertools import islice, takewhile
 from overfly.ground.records.archive import Archive
 from overfly.ground.records.schema import HEAD, JOBS_AND_HEAD, TOMBSTONE, Head, decode_record, head_of
 from overfly.model.errors import Unavailable
+from overfly.model.expiry import DELETED, Horizon
 from overfly.model.future import Future, spawn
 from overfly.model.job import UNDER_WAY, JobRecord
 from overfly.model.listing import Change, Changes, Page, Query, place_at, place_of
@@ -74,10 +75,19 @@ class Catalogue:
         for change in changes:
             if change.cursor > until:
                 break
-            some.append(Change(change.cursor, horizon.shown(change.job)))
+            some.append(Change(change.cursor, self._shown(change.job, horizon)))
             if len(some) == MAX_SCANNED:
                 until = change.cursor
         return Changes(tuple(some), max(after, until), until < cursor, horizon.products_s)
+
+    def _shown(self, record: JobRecord, horizon: Horizon) -> JobRecord:
+        """A product that was deleted has never expired. Its deletion is a later change."""
+        if (shown := horizon.shown(record)) is record:
+            return record
+        is_deleted = (
+            record.key in self._tombstones or (self._archive.record(record.key) or record).removed == DELETED
+        )
+        return record if is_deleted else shown
 
     def _newest_first(self, query: Query, after: str) -> Iterator[tuple[str, JobRecord]]:
         first = bisect_right(self._places, after, key=lambda pair: pair[0])

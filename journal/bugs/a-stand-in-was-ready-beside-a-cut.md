@@ -1,0 +1,13 @@
+# Every site was ready while products had one copy
+
+**Found by.** Independent testing of the core (model-run).
+
+**How it showed.** A site was lost, and the link between the other holder and the stand-in was cut. All that were up became ready, and the next replacement lost products.
+
+**Cause.** A stand-in never waited for a product that was out of its reach, though the holder was up.
+
+**Fix.** It waits while any other site hears one that it does not.
+
+**Tests.** `test_a_stand_in_is_not_ready_while_it_is_cut_from_the_last_holder`.
+
+**Cost.** That site is not ready until the cut heals. No further site makes the copy meanwhile.

@@ -1,6 +1,7 @@
 """An error in one product costs the catalogue nothing else."""
 
 import asyncio
+import random
 from pathlib import Path
 from typing import Any
 
@@ -10,10 +11,12 @@ from msgspec.structs import replace
 from overfly.desk.catalogue.index import Search
 from overfly.desk.catalogue.keeper import CatalogueKeeper
 from overfly.ground.network.tickets import always_waiting
+from overfly.model.errors import Unavailable
 from overfly.model.job import Delivery
 from overfly.orders.areas import Tile
 from overfly.orders.recipes import Terms, job_over
 from tests.desk.test_clerk import played
+from tests.desk.test_index import drawn
 from tests.desk.world import World
 
 TWO_POINTS = ((3.96, 52),) * 3, ((4.02, 52.02),) * 3
@@ -21,16 +24,27 @@ TWO_POINTS = ((3.96, 52),) * 3, ((4.02, 52.02),) * 3
 
 @pytest.mark.parametrize(
     ("flaw", "found"),
-    [("outline", {"odd", "plain"}), ("item", {"odd", "plain"}), ("history", {"plain"})],
+    [
+        ("outline", {"odd", "plain"}),
+        ("item", {"odd", "plain"}),
+        ("history", {"plain"}),
+        ("no history", {"odd", "plain"}),
+        ("no history, and unread", {"odd", "plain"}),
+    ],
 )
 @played
 async def test_one_odd_product_stops_no_search(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, flaw: str, found: set[str]
 ) -> None:
     async def item(key: str) -> dict[str, Any] | None:
-        return {"geometry": None} if (key, flaw) == ("odd", "item") else None
+        if (key, flaw) == ("odd", "no history, and unread"):
+            raise Unavailable
+        items = {"item": {"geometry": None}, "no history": drawn(random.Random(0), key).item}
+        return items.get(flaw) if key == "odd" else None
 
     async def history(key: str) -> Any:
+        if key == "odd" and flaw.startswith("no history"):  # So it is after an accepted loss.
+            return None
         return await World.history(world, "unknown" if (key, flaw) == ("odd", "history") else key)
 
     monkeypatch.setattr("overfly.desk.catalogue.keeper.STUCK_WALL_S", None)

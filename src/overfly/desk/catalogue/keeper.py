@@ -32,6 +32,10 @@ T = TypeVar("T")
 OTHER = "other"
 """The collection of the products that no recipe of the fleet's makes."""
 _READ_AT_ONCE = 4
+_ANYWHERE: Item = {
+    "type": "Polygon",
+    "coordinates": [[[-180, -90], [180, -90], [180, 90], [-180, 90], [-180, -90]]],
+}
 
 
 class CatalogueKeeper:
@@ -65,7 +69,8 @@ class CatalogueKeeper:
     async def complete_sketches(self) -> None:
         if (index := self._index) is not None:
             for key in await self._in_thread(index.sketches):
-                if (listing := await self._listing(key, HUNG_WALL_S)) and not listing.is_sketch:
+                record = await self._ground.status(key)
+                if record and (listing := await self._listing(record, HUNG_WALL_S)) and not listing.is_sketch:
                     await self._in_thread(partial(index.complete, key, listing))
                 else:
                     await asyncio.sleep(STUCK_WALL_S)
@@ -83,7 +88,7 @@ class CatalogueKeeper:
             ended = {change.job.key: change.job for change in batch.changes if change.job.ended}
             delivered = [key for key, job in ended.items() if job.delivery and not job.removed]
             listings = await asyncio.gather(
-                *(self._listing(key, CALL_WALL_S, is_new=not batch.more) for key in delivered)
+                *(self._listing(ended[key], CALL_WALL_S, is_new=not batch.more) for key in delivered)
             )
             news = dict.fromkeys(ended) | dict(zip(delivered, listings, strict=True))
             await self._in_thread(partial(index.update, news, batch.cursor))
@@ -105,12 +110,15 @@ class CatalogueKeeper:
 
         return await asyncio.get_running_loop().run_in_executor(self._thread, guarded)
 
-    async def _listing(self, key: str, patience_wall_s: float, *, is_new: bool = False) -> Listing | None:
-        """Return what the index is to have of a delivered job. There is nothing if its place cannot be known."""
+    async def _listing(
+        self, record: JobRecord, patience_wall_s: float, *, is_new: bool = False
+    ) -> Listing | None:
+        """Return what the index is to have of a delivered job. One that outlasted a loss of the records has no history."""
+        key = record.key
         async with self._reading:
             with contained(self._on_bug, f"the job {key!r}"):
                 history = await self._ground.history(key)
-                if history is None or history.record.removed or history.is_thinned:
+                if record.removed or (history and (history.record.removed or history.is_thinned)):
                     return None
 
                 async def read() -> Item | None:
@@ -120,32 +128,40 @@ class CatalogueKeeper:
                         raise Unavailable from None
 
                 with suppress(Unavailable), contained(self._on_bug, f"the product of {key!r}"):
-                    records, job = self._desk.books.records, history.record.job_id
+                    records, job = self._desk.books.records, record.job_id
                     item = await (shared_item(records, job, read) if is_new else read())
-                    return self._checked(history, item or self._sketch(history), is_sketch=False)
-                return self._checked(history, self._sketch(history), is_sketch=True)
+                    return self._checked(
+                        record, history, item or self._sketch(record, history), is_sketch=False
+                    )
+                return self._checked(record, history, self._sketch(record, history), is_sketch=True)
         return None
 
-    def _checked(self, history: JobHistory, item: Item, *, is_sketch: bool) -> Listing:
-        op = history.job.step[history.job.product].op
+    def _checked(
+        self, record: JobRecord, history: JobHistory | None, item: Item, *, is_sketch: bool
+    ) -> Listing:
+        op = history.job.step[history.job.product].op if history else OTHER
         item = item | {"collection": op if op in self._ground.fleet.resolution_m else OTHER}
-        listing = Listing(history.record.owner, item, is_sketch, history.record.ended_s or 0)
+        listing = Listing(record.owner, item, is_sketch, record.ended_s or 0)
         facts_of(listing)  # Within the index, its error would undo the whole batch.
         return listing
 
-    def _sketch(self, history: JobHistory) -> Item:
-        captures = [task for task in history.tasks if task.op == CAPTURE]
-        times_s = [time_s for task in captures for time_s in (task.start_s, task.end_s)] or [
-            history.record.start_s
+    def _sketch(self, record: JobRecord, history: JobHistory | None) -> Item:
+        """Without a history, it is of anywhere and any time until its delivery, so that no search misses it."""
+        captures = [task for task in history.tasks if task.op == CAPTURE] if history else []
+        times_s = [at_s for task in captures for at_s in (task.start_s, task.end_s)] or [
+            0,
+            record.ended_s or 0,
         ]
         start, end = (
             f"{self._ground.fleet.date_of(pick(times_s)):%Y-%m-%dT%H:%M:%SZ}" for pick in (min, max)
         )
-        geometry = footprint([step for step in history.job.steps if step.op == CAPTURE])
+        geometry = (
+            footprint([step for step in history.job.steps if step.op == CAPTURE]) if history else _ANYWHERE
+        )
         return {
             "type": "Feature",
             "stac_version": "1.1.0",
-            "id": history.record.key,
+            "id": record.key,
             "bbox": bbox_of(msgspec.json.encode(geometry).decode()),
             "geometry": geometry,
             "properties": {"datetime": start, "start_datetime": start, "end_datetime": end},

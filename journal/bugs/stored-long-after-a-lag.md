@@ -23,3 +23,9 @@ Three more of 2,400 new seeds with every family are open. None fails on later co
 - Seed 2003700696 stored a piece 73 s late after the first fix. A backlog of many short turns would not be noticed as a lag.
 - In seed 2056701637 the leader was overloaded for hours. Its commands twice came too late for a job's captures, and the job failed with no fault.
 - In seed 2244702296, at `b2609b4e`, a piece stayed on five satellites for three hours. We do not know why.
+
+## The limit follows the driver
+
+Thirty mission seconds at any speed [kept a site with slow disks from storing anything](slow-disks-stopped-ground-control.md). The check allows a real host two wall seconds, and a simulation 60 mission seconds.
+So each driver now gives its stations half of that, as `stale_s`. A small piece that is older is fetched whether or not a lag was noticed, which should cover the first seed above.
+All three seeds pass, but their events differ again, so that proves nothing about the other two.

@@ -81,10 +81,13 @@ class Committer:
         return list(before)
 
     def free_mb(self, satellite: str, from_s: float) -> float:
-        """Return how much of a store stays free from `from_s` on, also if the unsaved changes are taken back."""
-        free_mb = self.ledger.free_mb(satellite, from_s)
-        with self.ledger.supposing([jobs[key].reservations for key, jobs in self.unsaved.items()]):
-            return min(free_mb, self.ledger.free_mb(satellite, from_s))
+        """Return how much of a store stays free from `from_s` on, whichever of the unsaved changes are taken back."""
+        ledger = self.ledger
+        replaced = [
+            ledger.unpack(old) for key, jobs in self.unsaved.items() if (old := jobs[key].reservations).packed
+        ]
+        with ledger.supposing([ledger.pack("", np.concatenate(replaced))] if replaced else []):
+            return ledger.free_mb(satellite, from_s)
 
     def is_current(self, plan: Plan) -> bool:
         return self._revisions.get(plan.job) == plan.revision

@@ -169,7 +169,7 @@ def test_every_kind_of_message_has_one_end_that_takes_it(tmp_path: Path) -> None
         end: set(its._handlers)
         for end, its in zip(ends, (stage.ground_control.sequencer.shards, stage.shard.link), strict=True)
     }
-    requests = {kind.__name__ for kind in said.Request.__subclasses__()}
+    requests = {kind.__name__ for kind in said.Request.__subclasses__() if kind in vars(said).values()}
     for end, kinds in ends.items():
         assert taken[end] - requests == {kind.__struct_config__.tag for kind in get_args(kinds)} - {
             "Asked",

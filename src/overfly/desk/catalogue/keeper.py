@@ -24,7 +24,7 @@ from overfly.desk.failures import OnBug, contained
 from overfly.imaging.footprints import footprint
 from overfly.model.errors import Unavailable
 from overfly.model.history import JobHistory
-from overfly.model.job import CAPTURE
+from overfly.model.job import CAPTURE, JobRecord
 from overfly.model.timeouts import CALL_WALL_S, HUNG_WALL_S, SILENT_WALL_S, STUCK_WALL_S
 from overfly.orders.geojson import bbox_of
 
@@ -113,7 +113,7 @@ class CatalogueKeeper:
     async def _listing(
         self, record: JobRecord, patience_wall_s: float, *, is_new: bool = False
     ) -> Listing | None:
-        """Return what the index is to have of a delivered job. One that outlasted a loss of the records has no history."""
+        """Return what the index is to have of a delivered job. One that outlasted a loss has no history."""
         key = record.key
         async with self._reading:
             with contained(self._on_bug, f"the job {key!r}"):

@@ -38,7 +38,25 @@ LOSS = (2000 - 1600) / 3600 - (3200 - 400) / 3600
 """The change of NDVI from forest to felled."""
 
 
+def stated(count: int = 4, dtype: str = "uint16") -> dict:
+    """Return the metadata with which a file says what its bands and values are."""
+    scale = {"uint8": 1 / 400, "float32": 1}.get(dtype, 1e-4)
+    return {"descriptions": [*COLOURS, *[""] * count][:count], "scales": [scale] * count}
+
+
+def state(file) -> None:
+    file.descriptions, file.scales = stated(file.count, file.dtypes[0]).values()
+
+
 def write_scene(path: Path, north, south, dtype="uint16", **metadata) -> Path:
+    """Write a scene that states its bands and its scale."""
+    usual = stated(len(north), dtype)
+    if ColorInterp.alpha in metadata.get("colorinterp", ()):
+        usual["descriptions"][-1] = ""
+    return write_bare_scene(path, north, south, dtype, **usual | metadata)
+
+
+def write_bare_scene(path: Path, north, south, dtype="uint16", **metadata) -> Path:
     """Write ten kilometres around FARMLAND, with one colour in each half."""
     [x], [y] = transform("EPSG:4326", "EPSG:32631", [FARMLAND[1]], [FARMLAND[0]])
     planes = np.empty((len(north), 100, 100), dtype)
@@ -87,7 +105,11 @@ def ndvi_change(fleet: Fleet, time_s: float = 0, baseline_s: float | None = None
         ("float32", lambda colour: np.divide(colour, 10_000), {}),
         ("uint8", lambda colour: np.divide(colour, 25), {"colorinterp": [ColorInterp.undefined] * 4}),
         ("uint16", lambda colour: np.add(colour, 1000), {"scales": [1e-4] * 4, "offsets": [-0.1] * 4}),
-        ("uint16", lambda colour: colour[::-1], {"descriptions": ["B08", "B02", "B03", "B04"]}),
+        (
+            "uint16",
+            lambda colour: np.add(colour[::-1], 1000),
+            {"descriptions": ["B08", "B02", "B03", "B04"], "offsets": [-0.1] * 4},
+        ),
     ],
 )
 def test_a_capture_has_the_reflectance_of_the_scene(tmp_path, dtype, stored, metadata):
@@ -151,6 +173,7 @@ def gains_between_equal_scenes(tmp_path, *, pixel_deg: float = 3e-4, shares=(4, 
         with rasterio.open(
             tmp_path / "scenes" / f"{year}-06-01.tif", "w", width=800, height=800, **place
         ) as file:
+            state(file)
             file.write(
                 np.where(is_green, *(np.reshape(kind, (4, 1, 1)) for kind in (FOREST, FELLED))).astype(
                     "uint16"
@@ -205,6 +228,7 @@ def gains_between_clouds(tmp_path, cloud_share, *, is_felled):
         with rasterio.open(
             tmp_path / "scenes" / f"{year}-06-01.tif", "w", width=792, height=792, **place
         ) as file:
+            state(file)
             file.write(planes.astype("uint16"))
     fleet = fleet_of(tmp_path)
     imager, size_mb = Imager(fleet), 1.8 * fleet.settings.byte_scale
@@ -444,6 +468,7 @@ def test_a_record_keeps_the_scenes_and_the_files_that_say_where_they_lie(tmp_pat
     (tmp_path / "scenes").mkdir()
     shape = {"width": 100, "height": 100, "count": 4, "dtype": "uint16"}
     with rasterio.open(tmp_path / "scenes/own.tiff", "w", **shape) as file:
+        state(file)
         file.write(np.full((4, 100, 100), 1500, np.uint16))
     (tmp_path / "scenes/own.TFW").write_text("0.001\n0\n0\n-0.001\n4.15\n45.05\n")
     (tmp_path / "scenes/own.tiff.aux.xml").write_text("<PAMDataset><SRS>EPSG:4326</SRS></PAMDataset>")
@@ -537,6 +562,7 @@ def test_only_an_alpha_of_zero_hides_a_scene(tmp_path, dtype, alpha):
 
 def write_placed_by_sidecars(folder: Path, west: float = 4.15) -> None:
     with rasterio.open(folder / "own.tif", "w", width=100, height=100, count=4, dtype="uint16") as file:
+        state(file)
         file.write(np.full((4, 100, 100), 1500, np.uint16))
     (folder / "own.tfw").write_text(f"0.001\n0\n0\n-0.001\n{west}\n45.05\n")
     system = '<RefSystem><refSysID><identCode code="4326">4326</identCode></refSysID></RefSystem>'
@@ -609,6 +635,7 @@ def test_a_mask_that_is_cut_short_is_never_ignored(tmp_path, is_inner, layout):
         rasterio.open(write_scene(tmp_path / "own.tif", FOREST, FOREST)) as plain,
         rasterio.open(path, "w", **dict(plain.profile) | layout, compress="deflate") as file,
     ):
+        state(file)
         file.write(plain.read())
         file.write_mask(np.tri(100, dtype=bool))
     Scene(path).check_pixels()
@@ -741,6 +768,7 @@ def test_a_narrow_strip_of_green_in_a_mosaic_without_the_tag_is_not_compared(tmp
         planes, middle = file.read(), file.height // 2
         planes[3, middle : middle + 2] = planes[1, middle : middle + 2]
         with rasterio.open(tmp_path / "scenes" / "2026-06-01.tif", "w", **file.meta) as scene:
+            state(scene)
             scene.descriptions, scene.scales = file.descriptions, file.scales
             scene.write(planes)
     with pytest.raises(OverflyError, match="does not say whether its near infrared was measured"):

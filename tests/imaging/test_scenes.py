@@ -7,6 +7,7 @@ import pytest
 import rasterio
 from rasterio.enums import ColorInterp
 
+from overfly.imaging.grid import Grid
 from overfly.imaging.imager import check_ops
 from overfly.imaging.scenes.bands import COLOURS
 from overfly.imaging.scenes.scene import Scene
@@ -14,7 +15,16 @@ from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import copy_fleet, load_fleet
 from tests.fleets import EXAMPLES
-from tests.imaging.test_imagery import FOREST, NORTH, ndvi_change, picture, sampled, write_scene
+from tests.imaging.test_imagery import (
+    FOREST,
+    NORTH,
+    ndvi_change,
+    picture,
+    sampled,
+    state,
+    stated,
+    write_bare_scene,
+)
 
 FELLED = R, G, B, N = 1400, 1000, 700, 2000
 X = 2600
@@ -27,7 +37,9 @@ SENTINEL = "S2B_MSIL2A_20260601T095029_N0511_R079_T35VLG_20260603T120000.tif"
 def write(
     folder: Path, name: str, values=FELLED, dtype="uint16", tags=None, band_tags=None, **metadata
 ) -> Path:
-    path = write_scene(folder / "scenes" / name, values, values, dtype, **metadata)
+    """Write a scene that states its bands and its scale, but for what is given as None."""
+    metadata = {key: value for key, value in (stated(len(values), dtype) | metadata).items() if value}
+    path = write_bare_scene(folder / "scenes" / name, values, values, dtype, **metadata)
     with rasterio.open(path, "r+") as file:
         file.update_tags(**tags or {})
         for band in file.indexes:
@@ -59,24 +71,27 @@ def shown(folder: Path, *keys: str):
         ("coastal_blue|blue|green_i|green|yellow|red|rededge|nir", (X, B, X, G, X, R, X, N)),
         ("Band 1 - Blue|Band 2 - Green|Band 3 - Red|Near-Infrared (NIR)", (B, G, R, N)),
         ("B|G|R|N", (B, G, R, N)),
-        ("Band 1|Band 2|Band 3|Band 4", FELLED),
     ],
 )
 def test_bands_are_found_by_their_names(tmp_path, names, values):
     write(tmp_path, "own.tif", values, descriptions=names.split("|"))
-    assert shown(tmp_path) == TRUTH
+    assert shown(tmp_path, "offset = 0") == TRUTH
 
 
 def test_bands_are_found_by_their_colours(tmp_path):
     colours = [ColorInterp.blue, ColorInterp.green, ColorInterp.red, ColorInterp.undefined]
-    write(tmp_path, "own.tif", (B, G, R, N), colorinterp=colours)
+    write(tmp_path, "own.tif", (B, G, R, N), colorinterp=colours, descriptions=None)
     assert shown(tmp_path) == TRUTH
 
 
 @pytest.mark.parametrize(
     ("name", "names"),
     [
+        ("own.tif", [""] * 4),
         ("own.tif", [""] * 6),
+        ("own.tif", ["Band 1", "Band 2", "Band 3", "Band 4"]),
+        ("own.tif", ["Band 2", "Band 3", "Band 4", "Band 8"]),
+        ("own.tif", ["SR_B2", "SR_B3", "SR_B4", "SR_B5"]),
         ("own.tif", ["B1", "B2", "B3", "B4"]),
         ("own.tif", ["B2", "B3", "B4", "B5", "B8"]),
         ("own.tif", ["blau", "grün", "rot", "infrarot"]),
@@ -94,25 +109,27 @@ def test_bands_are_found_by_their_colours(tmp_path):
 def test_bands_that_could_be_read_in_two_ways_need_their_key(tmp_path, name, names):
     more = len(names) - 4
     write(tmp_path, name, (B, G, R, N, *[X] * more), descriptions=names)
-    with pytest.raises(InputError, match=rf'\[\[overfly.scene\]\] with files = "{name}" and bands = '):
+    with pytest.raises(InputError, match=rf'\[\[overfly.scene\]\]\nfiles = "{name}"\nbands = '):
         started(tmp_path)
-    assert shown(tmp_path, f"bands = {['blue', 'green', 'red', 'nir', *['other'] * more]}") == TRUTH
+    assert (
+        shown(tmp_path, f"bands = {['blue', 'green', 'red', 'nir', *['other'] * more]}\noffset = 0") == TRUTH
+    )
 
 
 @pytest.mark.parametrize(
-    ("name", "numbers", "values"),
+    ("spacecraft", "numbers", "values"),
     [
-        (LANDSAT, "1234567", (X, B, G, R, N, X, X)),
-        (LANDSAT.replace("LC08", "LE07"), "123457", (B, G, R, N, X, X)),
-        ("own.tif", "2345", (B, G, R, N)),
+        ("LANDSAT_8", "1234567", (X, B, G, R, N, X, X)),
+        ("LANDSAT_7", "123457", (B, G, R, N, X, X)),
+        ("LANDSAT_9", "2345", (B, G, R, N)),
     ],
 )
-def test_landsats_counts_are_not_taken_for_ten_thousandths(tmp_path, name, numbers, values):
-    counts = (np.divide(values, 10_000) + 0.2) / 2.75e-5
-    write(tmp_path, name, counts, descriptions=[f"SR_B{number}" for number in numbers])
-    with pytest.raises(InputError, match=r"scale = 0.0000275 and offset = -0.2"):
+def test_landsats_counts_are_not_taken_for_ten_thousandths(tmp_path, spacecraft, numbers, values):
+    counts, names = (np.divide(values, 10_000) + 0.2) / 2.75e-5, [f"SR_B{number}" for number in numbers]
+    write(tmp_path, "own.tif", counts, tags={"SPACECRAFT_ID": spacecraft}, descriptions=names, scales=None)
+    with pytest.raises(InputError, match=r"scale = .*0.0000275.*\noffset = .*-0.2"):
         started(tmp_path)
-    with pytest.raises(InputError, match=r"may have one of 0\.2"):
+    with pytest.raises(InputError, match=r"offset = .*-0\.2"):
         started(tmp_path, "scale = 0.0000275")
     assert shown(tmp_path, "scale = 0.0000275\noffset = -0.2") == TRUTH
 
@@ -122,8 +139,10 @@ def test_landsats_counts_are_not_taken_for_ten_thousandths(tmp_path, name, numbe
     [("float32", 1), ("float32", 0.0255), ("float64", 0.01), ("uint16", 0.04), ("uint16", 10)],
 )
 def test_values_that_would_give_a_blank_product_need_a_scale(tmp_path, dtype, factor):
-    write(tmp_path, "own.tif", np.multiply(FELLED, factor), dtype)
-    with pytest.raises(InputError, match=r"would have reflectances from .* and scale = "):
+    write(tmp_path, "own.tif", np.multiply(FELLED, factor), dtype, scales=None)
+    with pytest.raises(
+        InputError, match=r"(?s)(would have reflectances from|does not give the scale).*\nscale = "
+    ):
         started(tmp_path)
     assert shown(tmp_path, f"scale = {1e-4 / factor}") == TRUTH
 
@@ -146,8 +165,8 @@ def test_an_offset_in_a_tag_is_no_loss(tmp_path, stated):
 @pytest.mark.parametrize(
     ("name", "stated"),
     [
-        (SENTINEL, {"descriptions": COLOURS}),
-        ("T35VLG_20260601T095029.tif", {"descriptions": COLOURS}),
+        (SENTINEL, {"scales": None, "tags": {"SENSING_TIME": "2026-06-01"}}),
+        ("T35VLG_20260601T095029.tif", {"scales": None}),
         ("2026-06-01.tif", {"tags": {"PROCESSING_BASELINE": "05.11"}}),
         ("2026-06-01.tif", {"descriptions": ["B4", "B3", "B2", "B8"]}),
         ("2021-08-01_made_2026.tif", {"descriptions": ["B4", "B3", "B2", "B8"], "scales": [1e-4] * 4}),
@@ -156,19 +175,88 @@ def test_an_offset_in_a_tag_is_no_loss(tmp_path, stated):
 def test_an_offset_that_sentinel_2_may_have_needs_its_key(tmp_path, name, stated):
     write(tmp_path, "2021-07-01.tif", FOREST)
     write(tmp_path, name, np.add(FOREST, 1000), **stated)
-    with pytest.raises(InputError, match=r"offset = -0\.1"):
+    with pytest.raises(InputError, match=r"offset = .*-0\.1"):
         started(tmp_path)
-    assert ndvi_change(started(tmp_path, "offset = 0", 'files = "*2026*"\noffset = -0.1')) == [0, 0]
+    assert ndvi_change(
+        started(tmp_path, "scale = 0.0001\noffset = 0", 'files = "*2026*"\noffset = -0.1')
+    ) == [0, 0]
 
 
-def test_a_harmonised_scene_of_sentinel_2_needs_no_key(tmp_path):
+def test_dark_ground_does_not_settle_the_offset_of_sentinel_2(tmp_path):
     write(tmp_path, SENTINEL, tags={"PROCESSING_BASELINE": "05.11"})
+    with pytest.raises(InputError, match=r"offset = .*-0\.1"):
+        started(tmp_path)
+    assert shown(tmp_path, "offset = 0") == TRUTH
+
+
+def test_the_lines_of_one_refusal_settle_a_bare_stack(tmp_path):
+    write(tmp_path, 'a "bare" stack.tif', (B, G, R, N), descriptions=None, scales=None)
+    with pytest.raises(InputError) as refusal:
+        started(tmp_path)
+    assert shown(tmp_path, str(refusal.value).partition("[[overfly.scene]]")[2]) == TRUTH
+
+
+@pytest.mark.parametrize(
+    "tags",
+    [
+        {"long_name": "('blue', 'green', 'red', 'nir')"},
+        {"Band_1": "blue", "Band_2": "green", "Band_3": "red", "Band_4": "nir"},
+    ],
+)
+def test_bands_are_found_by_the_names_in_the_files_tags(tmp_path, tags):
+    write(tmp_path, "own.tif", (B, G, R, N), tags=tags, descriptions=None)
     assert shown(tmp_path) == TRUTH
+
+
+def test_the_only_band_without_a_colour_has_the_one_that_is_left(tmp_path):
+    colours = [ColorInterp.gray, ColorInterp.red, ColorInterp.green, ColorInterp.blue]
+    write(tmp_path, "own.tif", (N, R, G, B), colorinterp=colours, descriptions=None)
+    assert shown(tmp_path) == TRUTH
+
+
+def test_near_infrared_that_is_marked_as_alpha_is_not_dropped(tmp_path):
+    write(tmp_path, "own.tif", np.divide(FELLED, 25), "uint8", descriptions=None)
+    with pytest.raises(InputError, match="marks band 4 as alpha"):
+        started(tmp_path)
+    assert shown(tmp_path, f"bands = {list(COLOURS)}") == TRUTH
+
+
+def read(path: Path, planes, west: float, mask=None, **profile):
+    """Write a scene, and return its pixels in the 0.2 degrees east of `west` at the equator."""
+    with rasterio.open(path, "w", width=200, height=200, count=4, dtype=planes.dtype, **profile) as file:
+        state(file)
+        file.write(planes)
+        if mask is not None:
+            file.write_mask(mask)
+    steps = {"lon_per_column": 0.01, "lon_per_row": 0, "lat_per_column": 0, "lat_per_row": -0.01}
+    return Scene(path).read(Grid(20, 20, west, 0.1, **steps)).pixels
+
+
+@pytest.mark.parametrize("is_masked", [False, True])
+@pytest.mark.parametrize("nodata", [None, 0, -9999])
+def test_nan_is_no_data_beside_whatever_else_is(tmp_path, nodata, is_masked):
+    planes = np.tile(np.float32(FELLED)[:, None, None] / 10_000, (200, 200))
+    planes[np.random.default_rng(1).random(planes.shape) < 0.005] = np.nan
+    planes[:, :50] = nodata or 0
+    mask = np.tile(np.arange(200)[:, None] < 150, 200) if is_masked else None
+    place = {"crs": "EPSG:4326", "transform": rasterio.Affine(0.001, 0, 10, 0, -0.001, 0.1)}
+    pixels = read(tmp_path / "a&b.tif", planes, 10, mask, nodata=nodata, **place)
+    has_data = pixels.any(axis=2)
+    assert (pixels[has_data] == np.divide(FELLED, 25)).all()
+    assert has_data[5:15].mean() > 0.95 and not has_data[:4].any() and has_data[16:].any() != is_masked
+
+
+@pytest.mark.parametrize("west", [179.9, -180.1])
+@pytest.mark.parametrize("edge_m", [20_037_508, -20_037_508])
+def test_a_scene_keeps_its_ground_past_the_edge_of_its_map(tmp_path, edge_m, west):
+    planes = np.tile(np.uint16(FELLED)[:, None, None], (200, 200))
+    place = {"crs": "EPSG:3857", "transform": rasterio.Affine(200, 0, edge_m - 20_000, 0, -200, 20_000)}
+    assert (read(tmp_path / "own.tif", planes, west, **place) == np.divide(FELLED, 25)).all()
 
 
 def test_naming_the_bands_of_sentinel_2_does_not_settle_its_offset(tmp_path):
     write(tmp_path, "own.tif", np.add(FELLED, 1000), descriptions=["B4", "B3", "B2", "B8"])
-    with pytest.raises(InputError, match=r"offset = -0\.1"):
+    with pytest.raises(InputError, match=r"offset = .*-0\.1"):
         started(tmp_path, f"bands = {list(COLOURS)}")
 
 
@@ -180,29 +268,40 @@ def test_an_offset_is_not_taken_off_twice(tmp_path):
 
 
 def test_counts_that_span_all_sixteen_bits_need_a_scale(tmp_path):
-    write(tmp_path, "own.tif", np.multiply(FOREST, 6.5535))
-    with pytest.raises(InputError, match="and scale = "):
+    write(tmp_path, "own.tif", np.multiply(FOREST, 6.5535), scales=None)
+    with pytest.raises(InputError, match="\nscale = "):
         started(tmp_path)
 
 
 def test_counts_of_32_bits_are_read(tmp_path):
     write(tmp_path, "own.tif", (B, G, R, N, 0), "uint32", descriptions=["B2", "B3", "B4", "B8", "QA60"])
-    assert shown(tmp_path) == TRUTH
+    assert shown(tmp_path, "offset = 0") == TRUTH
 
 
 @pytest.mark.parametrize(("dtype", "scale"), [("float32", 1e-4), ("uint16", 1)])
 def test_a_mask_in_the_fourth_band_is_no_near_infrared(tmp_path, dtype, scale):
-    write(tmp_path, "own.tif", (R * scale, G * scale, B * scale, 1), dtype)
+    write(
+        tmp_path,
+        "own.tif",
+        (B * scale, G * scale, R * scale, 1),
+        dtype,
+        descriptions=None,
+        colorinterp=[ColorInterp[name] for name in ("blue", "green", "red", "undefined")],
+    )
     with pytest.raises(InputError, match="has a mask in band 4"):
         started(tmp_path)
-    assert shown(tmp_path, 'bands = ["red", "green", "blue", "mask"]')[0][0] == pytest.approx(R / 10_000)
+    assert shown(tmp_path, 'bands = ["blue", "green", "red", "mask"]')[0][0] == pytest.approx(R / 10_000)
 
 
 def test_false_colours_are_not_taken_for_true_ones(tmp_path):
     write(
-        tmp_path, "own.tif", (N, X, X), colorinterp=[ColorInterp.nir, ColorInterp.swir, ColorInterp.rededge]
+        tmp_path,
+        "own.tif",
+        (N, X, X),
+        colorinterp=[ColorInterp.nir, ColorInterp.swir, ColorInterp.rededge],
+        descriptions=None,
     )
-    with pytest.raises(InputError, match="and bands = "):
+    with pytest.raises(InputError, match="\nbands = "):
         started(tmp_path)
 
 
@@ -214,10 +313,8 @@ def test_false_colours_are_not_taken_for_true_ones(tmp_path):
         ("2026-06-01-00_00_2026-06-01-23_59_True_color.tif", {}),
         ("HLS.S30.T35VLG.2026152T095029.v2.0.tif", {}),
         ("LC81890182026152LGN00.tif", {}),
-        (LANDSAT, {}),
-        (SENTINEL, {}),
+        (LANDSAT, {"DATE_ACQUIRED": "2026-06-01"}),
         ("wood.tif", {"PRODUCT_START_TIME": "2026-06-01T09:50:29.024Z"}),
-        ("wood.tif", {"TIFFTAG_DATETIME": "2026:06:01 10:00:00"}),
     ],
 )
 def test_a_scene_has_the_date_of_its_overflight(tmp_path, name, tags):
@@ -231,6 +328,10 @@ def test_a_scene_has_the_date_of_its_overflight(tmp_path, name, tags):
     [
         ("wood_01-06-2026.tif", {}),
         ("wood_June2026.tif", {}),
+        ("wood.tif", {}),
+        (LANDSAT, {}),
+        (SENTINEL, {}),
+        ("S2A_OPER_PRD_MSIL1C_PDMC_20261220T100000_R079_20260601T095029.tif", {}),
         ("export-2026-12-20_wood-2026-06-01.tif", {}),
         ("wood-2026-12-20.tif", {"DATE_ACQUIRED": "2026-06-01"}),
         ("wood.tif", {"TIFFTAG_SOFTWARE": "An editor"}),
@@ -239,7 +340,7 @@ def test_a_scene_has_the_date_of_its_overflight(tmp_path, name, tags):
 def test_the_time_of_an_export_never_turns_a_loss_into_a_gain(tmp_path, name, tags):
     write(tmp_path, name, FOREST, tags={"TIFFTAG_DATETIME": "2026:12:20 10:00:00"} | tags)
     write(tmp_path, "2026-12-01.tif", FELLED)
-    with pytest.raises(InputError, match="and date = "):
+    with pytest.raises(InputError, match="\ndate = "):
         started(tmp_path)
     assert max(ndvi_change(started(tmp_path, f'files = "{name}"\ndate = 2026-06-01'))) < -0.6
 

@@ -1,4 +1,4 @@
-"""Tells when a scene was taken: by a tag for that, or else by its name, or else by TIFF's own tag for a date."""
+"""Tells when a scene was taken: by a tag for that, or else by the one date in its name."""
 
 import re
 from contextlib import suppress
@@ -24,7 +24,7 @@ _DATES = (
     re.compile(rf"(?:(?<=\.)A?|doy|(?<=^L[CET]\d{{7}})){_YEAR}(?P<ordinal>\d{{3}}){_TIME}(?![0-9a-z])"),
 )
 """A date from year to day, and a day of the year as NASA and USGS write it. Letters next to one may be a checksum's."""
-_KEY = "date = 2026-06-30, or put just that date in its name, as in forest-2026-06-30.tif"
+_KEY = "date = 2026-06-30  # the day of its overflight; or put just that date in the file's name"
 
 
 def date_of(header: Header, keys: SceneKeys, *, is_own_product: bool) -> datetime:
@@ -35,16 +35,12 @@ def date_of(header: Header, keys: SceneKeys, *, is_own_product: bool) -> datetim
         if named and all(abs(one - tagged) > timedelta(days=1) for one in named):
             raise Unsettled(f"is named for {named[0].date()}, but its tags say {tagged.date()}", _KEY)
         return tagged
-    # Providers put the date of processing after that of the overflight.
-    if len({one.date() for one in named}) > 1 and header.sensor is None:
+    if len({one.date() for one in named}) > 1:
         raise Unsettled("has more than one date in its name", _KEY)
     if named:
         return named[0]
-    # A program that signs a file sets this tag to the time of its export.
-    has_other_date = "TIFFTAG_SOFTWARE" in header.tags or re.search(r"(19|20)\d\d|\d\d[-_.]\d\d", header.stem)
-    if (written := _dates_in(header.tags.get("TIFFTAG_DATETIME", ""))) and (
-        is_own_product or not has_other_date
-    ):
+    # Other programs set this tag to the time of their export.
+    if is_own_product and (written := _dates_in(header.tags.get("TIFFTAG_DATETIME", ""))):
         return written[0]
     raise Unsettled("has no date that is surely that of its overflight", _KEY)
 

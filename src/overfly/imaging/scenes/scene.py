@@ -1,5 +1,6 @@
 """One GeoTIFF of the user's, and what is needed to read it as a raster's four bands."""
 
+import json
 import math
 import warnings
 from collections.abc import Iterator, Sequence
@@ -7,15 +8,13 @@ from contextlib import contextmanager, suppress
 from datetime import datetime
 from functools import cached_property
 from pathlib import Path
-from xml.sax.saxutils import escape
 
 import numpy as np
 import rasterio
 from msgspec.structs import replace
 from numpy.typing import NDArray
 from rasterio._err import CPLE_BaseError
-from rasterio.dtypes import dtype_rev, typename_fwd
-from rasterio.enums import ColorInterp, MaskFlags, Resampling
+from rasterio.enums import ColorInterp, Resampling
 from rasterio.errors import NotGeoreferencedWarning, RasterioError
 from rasterio.warp import reproject, transform_bounds
 
@@ -28,7 +27,8 @@ from overfly.imaging.scenes.dates import date_of
 from overfly.imaging.scenes.ends import check_end
 from overfly.imaging.scenes.header import Header, Unsettled
 from overfly.imaging.scenes.resampling import affine_of, averaged, reach_of_a_mean
-from overfly.imaging.scenes.values import USUAL_SCALES, check_values, coding_of
+from overfly.imaging.scenes.values import DTYPES, check_alpha, check_values, coding_of
+from overfly.imaging.scenes.views import views_of
 from overfly.imaging.vegetation import CHANGE_THRESHOLD
 from overfly.model.errors import InputError, OverflyError, SceneUnreadable
 from overfly.model.fleet import SceneKeys
@@ -65,18 +65,15 @@ class Scene:
             ):
                 self._check(file)
                 self._header = header = Header.of(path, file)
-                bands = bands_of(file, header, keys.bands)
-                has_infrared = len(bands.numbers) == len(COLOURS)
-                self._bands = bands.numbers if has_infrared else [*bands.numbers, bands.numbers[1]]
+                bands = _bands_of(file, header, keys)
+                has_infrared = len(bands) == len(COLOURS)
+                self._bands = bands if has_infrared else [*bands, bands[1]]
                 self._is_own = file.descriptions[3:] == (NEAR_INFRARED,) and file.dtypes[0] == "uint8"
                 stated = header.tags.get(INFRARED_TAG, UNKNOWN if self._is_own else MEASURED)
                 stated = stated if stated in (MEASURED, GREEN, MIXED) else UNKNOWN
                 self.infrared = stated if has_infrared else GREEN
                 self._alpha = _alpha_of(file, self._bands)
-                self._codings = [coding_of(file, header, bands, band, keys) for band in self._bands]
-                self._nodata = 0 if file.nodata is None else file.nodata
-                # Where a scene declares no such value, a 0 in only some bands is data.
-                self._is_unified = "YES" if file.nodata is None else "NO"
+                self._codings = [coding_of(file, header, band, keys) for band in self._bands]
                 west, south, east, north = self._degrees(file)
                 self.bounds = Bounds(west, min(south, north), east + 360 * (east < west), max(south, north))
                 self._pixels_per_square_deg = (
@@ -91,8 +88,7 @@ class Scene:
             f"{colour} {band}" for colour, band in zip(COLOURS, dict.fromkeys(self._bands), strict=False)
         )
         coding = self._codings[0]
-        assumed = "" if coding.has_scale else " (the usual scale, since it gives none)"
-        return f"bands {bands}; reflectance = value * {coding.scale:g} {coding.offset:+g}{assumed}"
+        return f"bands {bands}; reflectance = value * {coding.scale:g} {coding.offset:+g}"
 
     @cached_property
     def date(self) -> datetime:
@@ -107,6 +103,8 @@ class Scene:
                 check_end(mask, f"{self.place}: its mask {mask.name}")
         try:
             with self._settling(), rasterio.open(self.path) as file:
+                if self._alpha and self._keys.bands is None and len(set(self._bands)) < len(COLOURS):
+                    check_alpha(file, self._alpha)
                 check_values(file, self._bands, self._codings)
         except _GDAL_ERRORS as error:
             raise InputError(f"{self.place} is damaged ({error}). Copy it again.") from error
@@ -118,8 +116,8 @@ class Scene:
         except Unsettled as error:
             trouble, key = error.args
             raise InputError(
-                f"{self.place} {trouble}. "
-                f'In the fleet file, add [[overfly.scene]] with files = "{self.path.name}" and {key}.'
+                f"{self.place} {trouble}. Add these lines to the fleet file, with the values that are true of it:\n"
+                f"[[overfly.scene]]\nfiles = {json.dumps(self.path.name, ensure_ascii=False)}\n{key}"
             ) from None
 
     def overlaps(self, grid: Grid) -> bool:
@@ -138,20 +136,29 @@ class Scene:
 
     def read(self, grid: Grid) -> Raster:
         planes = np.full((BANDS, grid.height, grid.width), np.nan, np.float32)
-        with self._opened() as file:
-            reproject(
-                rasterio.band(file, self._bands),
-                planes,
-                dst_transform=affine_of(grid),
-                dst_crs="EPSG:4326",
-                src_nodata=self._nodata,
-                src_alpha=self._alpha,
-                SRC_ALPHA_MAX=1,  # Files differ in what they call opaque, so all but 0 is.
-                UNIFIED_SRC_NODATA=self._is_unified,
-                dst_nodata=math.nan,
-                resampling=Resampling.bilinear,
-                **reach_of_a_mean(file, grid),
-            )
+        try:
+            # A GDAL handle does not survive a fork, so the scene is opened for each read.
+            with rasterio.open(self.path) as file:
+                views, reach = views_of(file, self._bands), reach_of_a_mean(file, grid)
+            for view in views:
+                with rasterio.open(view.source) as file:
+                    reproject(
+                        rasterio.band(file, self._bands),
+                        planes,
+                        dst_transform=affine_of(grid),
+                        dst_crs="EPSG:4326",
+                        src_nodata=view.nodata,
+                        src_alpha=self._alpha,
+                        SRC_ALPHA_MAX=1,  # Files differ in what they call opaque, so all but 0 is.
+                        UNIFIED_SRC_NODATA="YES" if view.is_unified else "NO",
+                        dst_nodata=math.nan,
+                        init_dest_nodata=view is views[0],
+                        resampling=Resampling.bilinear,
+                        **reach,
+                    )
+        except (*_GDAL_ERRORS, IndexError, AttributeError) as error:
+            # A file that has taken its place may lack a band, or a coordinate system.
+            raise unreadable(self.path) from error
         counts = [
             np.nan_to_num((plane * coding.scale + coding.offset) * FULL_REFLECTANCE)
             .round()
@@ -179,19 +186,6 @@ class Scene:
         if trouble := _INFRARED_TROUBLES.get(self.infrared):
             raise OverflyError(f"the scene {self.path.name} {trouble}")
 
-    @contextmanager
-    def _opened(self) -> Iterator[rasterio.DatasetReader]:
-        """Open the scene for one read, because a GDAL handle does not survive a fork."""
-        try:
-            with rasterio.open(self.path) as file:
-                if file.mask_flag_enums[0] != [MaskFlags.per_dataset]:
-                    yield file
-                else:
-                    with rasterio.open(_mask_as_nodata(file, self._nodata)) as masked:
-                        yield masked
-        except (*_GDAL_ERRORS, IndexError) as error:  # A file that has taken its place may lack a band.
-            raise unreadable(self.path) from error
-
     def _degrees(self, file: rasterio.DatasetReader) -> tuple[float, float, float, float]:
         left, right = sorted(file.bounds[::2])  # Its columns may run westward.
         with suppress(*_GDAL_ERRORS):
@@ -208,10 +202,10 @@ class Scene:
             raise InputError(
                 f"{self.place} has no coordinate system. Give it one with `rio edit-info --crs`."
             )
-        if file.count < 3 or file.dtypes[0] not in USUAL_SCALES:
+        if file.count < 3 or file.dtypes[0] not in DTYPES:
             raise InputError(
                 f"{self.place} has {file.count} band(s) of {file.dtypes[0]}, but needs red, green and blue as one of "
-                f"{', '.join(USUAL_SCALES)}. `rio stack` and `rio convert` can make such a file."
+                f"{', '.join(DTYPES)}. `rio stack` and `rio convert` can make such a file."
             )
         if VEGETATION_CHANGE in file.descriptions:
             raise InputError(f"{self.place} is a change product, and does not show the ground. Use a mosaic.")
@@ -228,18 +222,17 @@ def unreadable(path: Path) -> SceneUnreadable:
     )
 
 
-def _mask_as_nodata(file: rasterio.DatasetReader, nodata: float) -> str:
-    """Return a VRT of the file with `nodata` where its mask is 0. GDAL warps by that value or by a mask, never both."""
-    bands = "".join(
-        f'<VRTRasterBand band="{band}" dataType="{typename_fwd[dtype_rev[dtype]]}">'
-        f"<NoDataValue>{nodata!r}</NoDataValue><ComplexSource><SourceFilename>{escape(file.name)}</SourceFilename>"
-        f"<SourceBand>{band}</SourceBand><UseMaskBand>true</UseMaskBand></ComplexSource></VRTRasterBand>"
-        for band, dtype in enumerate(file.dtypes, 1)
-    )
-    return (
-        f'<VRTDataset rasterXSize="{file.width}" rasterYSize="{file.height}"><SRS>{escape(file.crs.to_wkt())}</SRS>'
-        f"<GeoTransform>{','.join(map(repr, file.transform.to_gdal()))}</GeoTransform>{bands}</VRTDataset>"
-    )
+def _bands_of(file: rasterio.DatasetReader, header: Header, keys: SceneKeys) -> list[int]:
+    """Return `bands_of` the file. If its values are in doubt too, one refusal gives the lines for both."""
+    try:
+        return bands_of(file, header, keys.bands)
+    except Unsettled as bands:
+        try:
+            coding_of(file, header, 1, keys)
+        except Unsettled as values:
+            troubles, lines = zip(bands.args, values.args, strict=True)
+            raise Unsettled(", and ".join(troubles), "\n".join(lines)) from None
+        raise
 
 
 def _alpha_of(file: rasterio.DatasetReader, bands: Sequence[int]) -> int:

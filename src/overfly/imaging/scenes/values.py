@@ -7,25 +7,21 @@ from typing import NamedTuple
 
 import numpy as np
 import rasterio
+from numpy.typing import NDArray
 
 from overfly.imaging.raster import FULL_REFLECTANCE
-from overfly.imaging.scenes.bands import COLOURS, Bands
-from overfly.imaging.scenes.header import (
-    LANDSAT_7,
-    LANDSAT_8,
-    PLANET,
-    SENTINEL_2,
-    Header,
-    Unsettled,
-    has_word,
-)
+from overfly.imaging.scenes.bands import COLOURS, has_sensors_bands
+from overfly.imaging.scenes.header import Header, Unsettled
 from overfly.model.fleet import SceneKeys
 
-_COUNTS = "uint16", "int16", "uint32", "int32"
-USUAL_SCALES = {"uint8": 1 / FULL_REFLECTANCE, **dict.fromkeys(_COUNTS, 1e-4), "float32": 1.0, "float64": 1.0}
-"""The reflectance of one count, in a file that says nothing of it."""
-_SCALE_KEY = "scale = 0.0001, or whatever turns its values into reflectance, and any `offset`"
-_LANDSAT_KEY = "scale = 0.0000275 and offset = -0.2 for Collection 2, Level 2, or else those of its MTL file"
+_COUNTS = "uint8", "uint16", "int16", "uint32", "int32"
+DTYPES = (*_COUNTS, "float32", "float64")
+_OFFSET_KEY = "offset = 0  # -0.1 for ESA's own counts of Sentinel-2 since 2022, -0.2 for Landsat's Level 2"
+_SCALE_KEY = (
+    f"scale = 0.0001  # reflectance = value * scale + offset; 0.0000275 for Landsat's Level 2\n{_OFFSET_KEY}"
+)
+_PICTURE_KEY = f"scale = {1 / FULL_REFLECTANCE}  # this keeps a picture's colours as they are\noffset = 0"
+_MASK_VALUES = 0, 1, 255, 65_535
 _SAMPLE_SIDE = 128
 _DARKEST, _BRIGHTEST = 0.03, 255 / FULL_REFLECTANCE
 """No daylit scene is all darker than the first reflectance. The camera shows all above the second as white."""
@@ -35,47 +31,29 @@ _NOISE = 0.02
 """How far below 0 the correction for the air can take a dark reflectance."""
 
 
-class _Offset(NamedTuple):
-    size: float
-    key: str
-
-
-_OFFSETS = {
-    SENTINEL_2: _Offset(
-        0.1, "offset = -0.1 if it has ESA's own counts, or offset = 0 if they were harmonised"
-    ),
-    LANDSAT_7: _Offset(0.2, _LANDSAT_KEY),
-    LANDSAT_8: _Offset(0.2, _LANDSAT_KEY),
-}
-"""What providers add to each reflectance. Some who pass their scenes on take that off again, and some do not."""
-
-
 class Coding(NamedTuple):
     scale: float
     offset: float
     has_scale: bool
-    """Whether the file or the fleet file gives the scale, which is otherwise the usual one."""
-    open_offset: _Offset | None
-    """The offset that the sensor's counts may have, if neither file says whether these do."""
+    """Whether the file or the fleet file gives the scale. Floats without one are reflectances themselves."""
 
 
-def coding_of(
-    file: rasterio.DatasetReader, header: Header, bands: Bands, band: int, keys: SceneKeys
-) -> Coding:
+def coding_of(file: rasterio.DatasetReader, header: Header, band: int, keys: SceneKeys) -> Coding:
     dtype, own_scale = file.dtypes[band - 1], file.scales[band - 1]
-    # Whatever has turned counts into reflectances may have left the counts' tags behind.
+    # Whatever has turned counts into reflectances, or into a picture, may have left the counts' tags behind.
     has_counts = dtype in _COUNTS or keys.scale not in (None, 1)
-    scale, offset = _tagged(header, band) if has_counts else (None, None)
+    scale, offset = _tagged(header, band) if has_counts and dtype != "uint8" else (None, None)
     # GDAL gives a scale of 1 and an offset of 0 for a file that has none.
     scale = keys.scale or (scale if own_scale == 1 else own_scale)
     offset = (file.offsets[band - 1] or offset) if keys.offset is None else keys.offset
-    if has_counts and scale is None and bands.sensor in (LANDSAT_7, LANDSAT_8):
-        raise Unsettled("has Landsat's counts, and does not give their scale", _LANDSAT_KEY)
-    if has_counts and scale is None and bands.sensor == PLANET and not has_word(header.stem, "SR|TOAR"):
-        raise Unsettled("has radiance by its name, where Planet's SR products have reflectance", _SCALE_KEY)
-    is_settled = offset is not None or dtype == "uint8" or _is_before_esas_offset(header)
-    open_offset = None if is_settled else _OFFSETS.get(bands.sensor or "")
-    return Coding(scale or USUAL_SCALES[dtype], offset or 0.0, scale is not None, open_offset)
+    if has_counts and scale is None:
+        raise Unsettled(
+            "does not give the scale of its counts", _PICTURE_KEY if dtype == "uint8" else _SCALE_KEY
+        )
+    # Providers add an offset. Some who pass their scenes on take that off again, and the pixels cannot tell.
+    if offset is None and has_sensors_bands(header) and not _is_before_esas_offset(header):
+        raise Unsettled("does not say whether its values still have their provider's offset", _OFFSET_KEY)
+    return Coding(scale or 1.0, offset or 0.0, scale is not None)
 
 
 def _tagged(header: Header, band: int) -> tuple[float, float] | tuple[None, None]:
@@ -97,10 +75,23 @@ def _tagged(header: Header, band: int) -> tuple[float, float] | tuple[None, None
     return None, None
 
 
-def check_values(file: rasterio.DatasetReader, numbers: list[int], codings: list[Coding]) -> None:
-    """Raise `Unsettled` if a sample of the scene cannot be reflectance, or may still hold an offset."""
+def _sample(file: rasterio.DatasetReader, numbers: list[int]) -> NDArray[np.float64]:
     shape = len(numbers), min(file.height, _SAMPLE_SIDE), min(file.width, _SAMPLE_SIDE)
-    sample = file.read(numbers, out_shape=shape, masked=True).astype(np.float64).filled(np.nan)
+    return np.asarray(file.read(numbers, out_shape=shape, masked=True).astype(np.float64).filled(np.nan))
+
+
+def check_alpha(file: rasterio.DatasetReader, band: int) -> None:
+    """Raise `Unsettled` if the alpha band is no mask. GDAL marks the last of any four bands of 8 bits as alpha."""
+    if not np.isin(np.nan_to_num(_sample(file, [band])), _MASK_VALUES).all():
+        raise Unsettled(
+            f"marks band {band} as alpha, though it holds more than a mask",
+            'bands = ["red", "green", "blue", "nir"]  # in the file\'s order, with "alpha" if it is that',
+        )
+
+
+def check_values(file: rasterio.DatasetReader, numbers: list[int], codings: list[Coding]) -> None:
+    """Raise `Unsettled` if a sample of the scene cannot be reflectance. Pixels can refute a coding, but settle none."""
+    sample = _sample(file, numbers)
     stored = sample[:, np.isfinite(sample).all(axis=0) & (sample > 0).any(axis=0)]
     if not stored.size:
         return
@@ -117,20 +108,19 @@ def check_values(file: rasterio.DatasetReader, numbers: list[int], codings: list
             f"would have reflectances of {low:.3g} with an offset of {taken_off:g}",
             "offset = 0 if that has been taken off already",
         )
-    if len(set(numbers)) == len(COLOURS) and np.isin(stored[3], (1, 65_535)).all() and not has_scale:
+    is_mask = np.isin(stored, _MASK_VALUES).all(axis=1)
+    if (
+        not file.descriptions[numbers[3] - 1]
+        and len(set(numbers)) == len(COLOURS)
+        and is_mask[3]
+        and not is_mask[:3].any()
+    ):
         raise Unsettled(
             f"has a mask in band {numbers[3]}, and no near infrared",
             'bands = ["red", "green", "blue", "mask"]',
-        )
-    # Only ground that is darker than the offset shows that none has been added.
-    if (offset := codings[0].open_offset) and np.percentile(values.min(axis=0), 2) > offset.size - _NOISE:
-        raise Unsettled(
-            f"gives no offset, and may have one of {offset.size}, since nothing in it is darker", offset.key
         )
 
 
 def _is_before_esas_offset(header: Header) -> bool:
     """Return whether the file names a version of ESA's processor before 04.00, which brought the offset."""
-    return has_word(header.stem, r"N0[0-3]\d\d") or bool(
-        re.match(r"0?[0-3]\.", header.tags.get("PROCESSING_BASELINE", ""))
-    )
+    return bool(re.match(r"0?[0-3]\.", header.tags.get("PROCESSING_BASELINE", "")))

@@ -5,30 +5,29 @@ driver is removed from the process, which is why only the desk's worker may impo
 """
 
 import io
-import re
+import sqlite3
 import warnings
 import zipfile
 import zlib
 from collections.abc import Iterator
+from contextlib import closing
 from pathlib import Path, PurePosixPath
 from tempfile import TemporaryDirectory
 
 import pyogrio
 import shapely
 from pyogrio._ogr import _register_drivers
-from pyogrio.errors import DataLayerError, DataSourceError
 from shapely.geometry.base import BaseGeometry, BaseMultipartGeometry
 
 from overfly.model.errors import InputError
-from overfly.orders.geojson import on_wgs_84
+from overfly.orders.geojson import WGS_84, on_wgs_84
+from overfly.orders.kml import shapes_in_kml
 from overfly.orders.order import SIDECARS, AreaFile
 
 MAX_UNPACKED_BYTES = 32_000_000
-_DRIVERS = {".shp": "ESRI Shapefile", ".gpkg": "GPKG", ".kml": "LIBKML"}
-"""GDAL's other driver for KML skips tracks, and reads `25, 35` as a place on the equator."""
+_DRIVERS = {".shp": "ESRI Shapefile", ".gpkg": "GPKG"}
 _SUFFIXES = set(SIDECARS).union(*SIDECARS.values())
 
-pyogrio.set_gdal_config_options({"LIBKML_READ_GROUND_OVERLAY": False, "LIBKML_EXTERNAL_STYLE": False})
 pyogrio.set_gdal_config_options({"GDAL_SKIP": ",".join(pyogrio.list_drivers().keys() - _DRIVERS.values())})
 _register_drivers()
 assert set(pyogrio.list_drivers()) == set(_DRIVERS.values())
@@ -37,21 +36,23 @@ assert set(pyogrio.list_drivers()) == set(_DRIVERS.values())
 def shapes_in(file: AreaFile) -> list[BaseGeometry]:
     """Return the points, lines and polygons of every layer, in degrees."""
     members = _unpacked(file)
-    if len(kinds := members.keys() & _DRIVERS) != 1:
+    if len(kinds := members.keys() & {*_DRIVERS, ".kml"}) != 1:
         raise InputError(
             "area_file: give one .gpkg, .kml or .kmz file, or a .zip with one of those or a Shapefile"
         )
     suffix = kinds.pop()
-    if re.search(rb"[<:]NetworkLink[\s>]", members.get(".kml", b"")):
-        raise InputError(
-            "area_file: has a network link, which is never followed; save its shapes in the file"
-        )
+    if suffix == ".kml":
+        return on_wgs_84((shape, WGS_84) for shape in shapes_in_kml(members[suffix]))
+    if ".prj" in members:  # Only its names can be in a code page.
+        members[".prj"] = members[".prj"].decode("utf-8-sig", "replace").encode()
     with TemporaryDirectory() as folder, warnings.catch_warnings(action="ignore"):
         for its_suffix, data in members.items():
             Path(folder, "area" + its_suffix).write_bytes(data)
         try:
             return on_wgs_84(_layers(Path(folder, "area" + suffix)))
-        except (DataSourceError, DataLayerError, ValueError, shapely.errors.ShapelyError) as error:
+        except (InputError, MemoryError):
+            raise
+        except Exception as error:  # A damaged file can make the reader raise anything.
             why = str(error).replace(f"{folder}/", "").partition(";")[0][:200]
             raise InputError(
                 f"area_file: cannot be read as a {suffix} file ({why}); export it again"
@@ -81,6 +82,10 @@ def _unpacked(file: AreaFile) -> dict[str, bytes]:
 
 
 def _layers(path: Path) -> Iterator[tuple[BaseGeometry, str]]:
+    if path.suffix == ".gpkg":
+        # pyogrio has no name for a layer of any shapes that must have heights. Those are dropped anyway.
+        with closing(sqlite3.connect(path)) as copy, copy:
+            copy.execute("UPDATE gpkg_geometry_columns SET z = 0, m = 0")
     for number, (_, kind) in enumerate(pyogrio.list_layers(path)):
         if kind is not None:
             facts, _, shapes, _ = pyogrio.raw.read(path, layer=number, columns=[], force_2d=True)

@@ -1,8 +1,9 @@
 """Reads GeoJSON as valid points, lines and polygons in degrees on WGS 84.
 
 - A `crs`, which GDAL and QGIS write for any other coordinate system, holds for all that lies within its object.
-- No order is half as wide as the Earth, so each part is taken the short way round. It may cross the antimeridian, and
-  its longitudes may be those of another copy of a web map.
+- An edge may cross the antimeridian, as from 179 to -179, and longitudes may be those of another copy of a web map.
+  A line's edges go the short way round. A polygon's are as written up to 270 degrees, as in a box round two continents.
+- A ring that goes round a pole is refused, since longitudes and latitudes do not close it.
 - A ring may touch itself, as Esri's programs draw a hole. One that crosses itself is refused.
 """
 
@@ -28,6 +29,12 @@ WGS_84 = "EPSG:4326"
 _MAX_NESTING = 8
 _MOST_TURNS = 3
 """A longitude that lies further out than so many copies of the map is likelier to be in metres."""
+_WIDEST_EDGE_DEG = 270
+_EARTH_M = 6_378_137, 6_356_752
+"""The axes of WGS 84 and of GRS 80. Datums on those are fixed to the Earth's centre, and agree within metres."""
+_ROUND_A_POLE = (
+    "area: has a polygon that holds a pole, or goes right round one; cut it into polygons beside the pole"
+)
 _PIECES = 32
 """An edge that is straight in another system is curved in degrees, so one across a part is cut into so many pieces."""
 _CRS_NAME = re.compile(
@@ -47,6 +54,20 @@ _FORMS = {
 def parts_of(geojson: object) -> list[BaseGeometry]:
     """Return the parts that are not empty. Each one's west is from -180 to 180. `geojson` may be any decoded JSON."""
     return on_wgs_84(_parts(geojson))
+
+
+def plain_parts_of(geojson: object) -> list[BaseGeometry]:
+    """Return `parts_of` a geometry, if RFC 7946 takes it for the same ground. Otherwise raise `InputError`."""
+    shapes = [(part, crs) for part, crs in _parts(geojson) if not part.is_empty]
+    for part, crs in shapes:
+        if crs != WGS_84:
+            raise InputError(f"area: its `crs` is {crs}; {_EXPORT}")
+        if not math.isclose(_short_way_round(_in_degrees(part, crs)).length, part.length, abs_tol=1e-6):
+            raise InputError(
+                "area: has an edge that may go either way round the Earth; "
+                "cut it at the antimeridian, or give it a position in its middle"
+            )
+    return on_wgs_84(shapes)
 
 
 def on_wgs_84(shapes: Iterable[tuple[BaseGeometry, str]]) -> list[BaseGeometry]:
@@ -70,7 +91,10 @@ def crs_of(member: object, outer: str = WGS_84) -> str:
 
 def bbox_of(geometry: str) -> list[float]:
     """Return the west, south, east and north of a geometry's JSON. Across the antimeridian, the west is the greater."""
-    west, south, east, north = _short_way_round(shapely.from_geojson(geometry)).bounds
+    lons, lats = shapely.get_coordinates(shapely.from_geojson(geometry)).T
+    near = lons - 360 * np.round((lons - lons[0]) / 360)
+    lons = _on_the_map(near if 0 < np.ptp(near) < 180 else lons)
+    west, south, east, north = map(float, (lons.min(), lats.min(), lons.max(), lats.max()))
     return [west, south, east - 360 * (east > 180), north]
 
 
@@ -114,6 +138,8 @@ def _in_degrees(part: BaseGeometry, crs: str) -> BaseGeometry:
         if 0 < (piece := max(east - west, north - south) / _PIECES) < math.inf and part.is_valid:
             part = shapely.segmentize(part, piece)
         positions = np.column_stack(_transformer(crs).transform(*shapely.get_coordinates(part).T))
+        if part.area and any(part.intersects(pole) for pole in _poles(crs)):
+            raise InputError(_ROUND_A_POLE)
     else:
         positions = shapely.get_coordinates(part)
     if not (np.abs(positions) <= (180 + 360 * _MOST_TURNS, 90)).all():
@@ -125,13 +151,26 @@ def _in_degrees(part: BaseGeometry, crs: str) -> BaseGeometry:
 
 
 @lru_cache(maxsize=8)
+def _poles(crs: str) -> list[BaseGeometry]:
+    """Return the poles that are points in a coordinate system. In others they are edges of the map, or beyond it."""
+    places = (
+        np.array(_transformer(crs).transform([0, 90], [lat, lat], direction="INVERSE")).T for lat in (-90, 90)
+    )
+    return [
+        shapely.Point(one) for one, other in places if np.isfinite(one).all() and math.dist(one, other) < 1
+    ]
+
+
+@lru_cache(maxsize=8)
 def _transformer(crs: str) -> "Transformer":
-    from pyproj import Transformer  # slow, and few areas need it
+    from pyproj import CRS, Transformer  # slow, and few areas need it
     from pyproj.exceptions import ProjError
 
     try:
         # Without a known shift between two datums, PROJ would by default take them for the same.
-        return Transformer.from_crs(crs, WGS_84, always_xy=True, allow_ballpark=False)
+        earth = CRS(crs).ellipsoid
+        is_modern = bool(earth and (round(earth.semi_major_metre), round(earth.semi_minor_metre)) == _EARTH_M)
+        return Transformer.from_crs(crs, WGS_84, always_xy=True, allow_ballpark=is_modern)
     except ProjError:
         raise InputError(
             f"area: its `crs` is {crs[:60]}, from which no way to WGS 84 is known; {_EXPORT}"
@@ -141,11 +180,43 @@ def _transformer(crs: str) -> "Transformer":
 def _short_way_round(part: BaseGeometry) -> BaseGeometry:
     positions = shapely.get_coordinates(part)
     lons = positions[:, 0]
-    near = lons - 360 * np.round((lons - lons[0]) / 360)
-    if 0 < np.ptp(near) < 180:  # Otherwise it goes right round the Earth.
-        lons = near
-    positions[:, 0] = lons if -180 <= lons.min() <= 180 else lons - 360 * ((lons.min() + 180) // 360)
+    if np.ptp(lons) > 180 and part.geom_type == "Polygon":
+        outer, *holes = (_ring_lons(shapely.get_coordinates(ring)[:, 0]) for ring in shapely.get_rings(part))
+        lons = np.concatenate(
+            [
+                outer,
+                *(
+                    hole - 360 * round((hole.mean() - (outer.min() + outer.max()) / 2) / 360)
+                    for hole in holes
+                ),
+            ]
+        )
+    elif np.ptp(lons) > 180:
+        lons = _unwrapped(lons, 180)
+    positions[:, 0] = _on_the_map(lons)
     return _at(part, positions)
+
+
+def _ring_lons(lons: NDArray[np.float64]) -> NDArray[np.float64]:
+    near = _unwrapped(lons, _WIDEST_EDGE_DEG)
+    if near[0] != near[-1]:  # It crosses the antimeridian once, so it may come back by a long edge.
+        near = _unwrapped(lons, 180)
+    is_closed = near[0] == near[-1]
+    if (abs(np.diff(lons)) == 360).any() and not (is_closed and 0 < np.ptp(near) < 360):
+        return lons  # It runs from one side of the map to the other.
+    if not is_closed:
+        raise InputError(_ROUND_A_POLE)
+    return near
+
+
+def _unwrapped(lons: NDArray[np.float64], widest_deg: float) -> NDArray[np.float64]:
+    """Return the longitudes with each step that is wider than so taken the short way round."""
+    steps = np.diff(lons, prepend=lons[0])
+    return np.asarray(lons - 360 * np.cumsum(np.round(steps / 360) * (abs(steps) > widest_deg)))
+
+
+def _on_the_map(lons: NDArray[np.float64]) -> NDArray[np.float64]:
+    return lons if -180 <= lons.min() <= 180 else lons - 360 * ((lons.min() + 180) // 360)
 
 
 def _at(part: BaseGeometry, positions: NDArray[np.float64]) -> BaseGeometry:

@@ -4,7 +4,8 @@ A condition that it cannot apply is refused, since to ignore it would find produ
 """
 
 import math
-from typing import Any
+from collections.abc import Callable
+from typing import Any, Self
 from urllib.parse import quote, unquote
 
 import msgspec
@@ -31,6 +32,9 @@ from overfly.api.replies import as_http_errors, as_json, key_in, refuse_other_pa
 from overfly.desk.catalogue.index import COMPARISONS, QUERYABLE, Item, Search, place_of
 from overfly.desk.catalogue.keeper import OTHER, CatalogueKeeper
 from overfly.desk.ground_control import FleetFacts
+from overfly.imaging.footprints import cut_at_antimeridian
+from overfly.model.errors import InputError
+from overfly.orders.geojson import plain_parts_of
 from overfly.orders.recipes import recipe_named
 
 MAX_PER_PAGE = 500
@@ -41,6 +45,7 @@ class _Asked(BaseSearchPostRequest):
     model_config = ConfigDict(extra="forbid", title="Search", allow_inf_nan=False)
     query: dict[str, dict[str, float]] | None = None
     token: str | None = None
+    _ground: BaseGeometry | None = None
 
     @model_validator(mode="before")
     @classmethod
@@ -49,6 +54,22 @@ class _Asked(BaseSearchPostRequest):
         if not isinstance(body, dict):
             raise ValueError("give a JSON object in braces")
         return body
+
+    @model_validator(mode="wrap")
+    @classmethod
+    def _read_area(cls, body: Any, validate: Callable[[Any], Self]) -> Self:
+        """Read `intersects` as an order's area is, and as it was sent: the library's own types drop a `crs`."""
+        if (asked := validate(body)).intersects is not None:
+            try:
+                parts = plain_parts_of(body["intersects"])
+            except InputError as error:
+                raise ValueError(f"intersects: {str(error).removeprefix('area: ')}") from None
+            asked._ground = shapely.GeometryCollection(list(map(cut_at_antimeridian, parts)))
+        return asked
+
+    @property
+    def ground(self) -> BaseGeometry | None:
+        return self._ground
 
 
 class _Catalogue(AsyncBaseCoreClient):
@@ -164,8 +185,8 @@ def _search_for(asked: _Asked, owner: str | None) -> Search:
 
 
 def _area_of(asked: _Asked) -> BaseGeometry | None:
-    if asked.intersects:
-        return shapely.make_valid(shapely.from_geojson(asked.intersects.model_dump_json()))
+    if asked.intersects is not None:
+        return asked.ground
     if not asked.bbox:
         return None
     (west, south), (east, north) = asked.bbox[:2], asked.bbox[len(asked.bbox) // 2 :][:2]

@@ -1,0 +1,117 @@
+"""Reads every point, line and polygon of a KML file, or refuses it with the line that cannot be read.
+
+GDAL's drivers cannot be held to that: they keep only the last of repeated elements, and read a mistyped number as 0.
+"""
+
+import re
+from collections.abc import Iterator
+from xml.etree.ElementTree import Element, TreeBuilder
+from xml.parsers import expat
+
+import shapely
+from shapely.geometry.base import BaseGeometry
+
+from overfly.model.errors import InputError
+from overfly.model.fields import shown
+
+_Position = tuple[float, float]
+_PICTURES = "GroundOverlay", "PhotoOverlay", "ScreenOverlay"
+
+
+def shapes_in_kml(data: bytes) -> Iterator[BaseGeometry]:
+    """Yield the shapes, in degrees. Pictures are no shapes, and a placemark that is only a note has none."""
+    unread = [root := _tree(data)]
+    if root.tag not in ("kml", "Document", "Folder", "Placemark"):
+        raise _refusal(root, "does not begin a KML file; export it as KML")
+    while unread:
+        match (element := unread.pop()).tag:
+            case "NetworkLink":
+                raise _refusal(
+                    element, "is a network link, which is never followed; save its shapes in the file"
+                )
+            case "Point":
+                yield from map(shapely.Point, _positions(element))
+            case "LineString":
+                yield _line(_positions(element))
+            case "LinearRing":
+                yield shapely.Polygon(_ring(element))
+            case "Polygon":
+                yield _polygon(element)
+            case "Track":
+                yield _track(element)
+            case "Location":
+                yield shapely.Point(
+                    _position(element, [element.findtext(it, "") for it in ("longitude", "latitude")])
+                )
+            case "coordinates" | "coord":
+                raise _refusal(element, "is in no Point, LineString, LinearRing or Track; put it in one")
+            case tag if tag not in _PICTURES:
+                unread += reversed(element)
+
+
+def _tree(data: bytes) -> Element:
+    """Return the elements without their prefixes, which files often leave undeclared. Each has its `line`."""
+    builder, parser = TreeBuilder(), expat.ParserCreate()
+    parser.StartElementHandler = lambda tag, _: builder.start(
+        tag.rpartition(":")[2], {"line": str(parser.CurrentLineNumber)}
+    )
+    parser.EndElementHandler = lambda tag: builder.end(tag.rpartition(":")[2])
+    parser.CharacterDataHandler = builder.data
+    try:
+        parser.Parse(data, True)
+    except (expat.ExpatError, LookupError, ValueError) as error:
+        raise InputError(f"area_file: cannot be read as XML ({error}); export it again, in UTF-8") from None
+    return builder.close()
+
+
+def _polygon(element: Element) -> BaseGeometry:
+    outer, holes = (element.findall(f"{side}BoundaryIs/LinearRing") for side in ("outer", "inner"))
+    if len(outer) != 1 or len(element.findall(".//coordinates")) > 1 + len(holes):
+        raise _refusal(
+            element, "must have one LinearRing in outerBoundaryIs, and any others in innerBoundaryIs"
+        )
+    return shapely.Polygon(_ring(outer[0]), list(map(_ring, holes)))
+
+
+def _ring(element: Element) -> list[_Position]:
+    if len(set(positions := _positions(element))) < 3:
+        raise _refusal(element, "has fewer than three corners; redraw it")
+    return positions
+
+
+def _track(element: Element) -> BaseGeometry:
+    """An empty position is one that was not measured, and the track runs on between its neighbours."""
+    positions = [
+        _position(one, cells) for one in element.iter("coord") if (cells := (one.text or "").split())
+    ]
+    if not positions or element.find(".//coordinates") is not None:
+        raise _refusal(element, "must have its positions in gx:coord; give them, or remove it")
+    return _line(positions)
+
+
+def _line(positions: list[_Position]) -> BaseGeometry:
+    return shapely.LineString(positions) if len(set(positions)) > 1 else shapely.Point(positions[0])
+
+
+def _positions(element: Element) -> list[_Position]:
+    lists = element.findall(".//coordinates")
+    if len(lists) != 1 or not (words := "".join(lists[0].itertext()).split()):
+        raise _refusal(element, "must have one list of coordinates; give that, or remove it")
+    return [_position(lists[0], one.split(",")) for one in re.sub(" ?, ?", ",", " ".join(words)).split()]
+
+
+def _position(element: Element, cells: list[str]) -> _Position:
+    try:
+        lon, lat, *height = map(float, cells)
+        if len(height) > 1 or not abs(lat) <= 90:
+            raise ValueError
+    except ValueError:
+        raise _refusal(
+            element,
+            f"has the position {shown(','.join(cells))}; give its longitude and latitude, as in 151.2,-33.85",
+        ) from None
+    return lon, lat
+
+
+def _refusal(element: Element, trouble: str) -> InputError:
+    return InputError(f"area_file: the element `{element.tag}` in line {element.get('line')} {trouble}")

@@ -46,5 +46,7 @@ def _directions(row: dict[str, str]) -> list[OneWay]:
     if missing := [column for column in _COLUMNS if not row.get(column)]:
         raise ValueError(f"`{missing[0]}` is missing")
     out = OneWay(row["a"], row["b"], number("start_s"), number("end_s"), number("mbps"), number("light_s"))
+    if out.is_empty:
+        return []
     back = out._replace(source=out.to, to=out.source, mbps=number("back_mbps", out.mbps))
     return [out.checked(), back.checked()] if back.mbps else [out.checked()]

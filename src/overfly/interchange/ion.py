@@ -2,7 +2,8 @@
 
 A time is a date, or `+seconds` after the reference time, which `@` sets. Rates are in bytes a second. A contact
 goes one way. A range from a lower node number to a higher also holds the other way, unless that has its own.
-A contact takes the light time of its start. Registrations and hypothetical contacts carry nothing.
+A contact takes the light time of its start. Registrations and hypothetical contacts carry nothing,
+and nor do contacts with no length or no rate.
 
 In a combined file for `ionstart`, the sections of other programs are passed over.
 """
@@ -21,7 +22,7 @@ _BYTES_PER_MEGABIT = 125_000
 _PER_ALLOCATOR = 2**32
 _NAME = re.compile(r"# node (\d{1,20}) is (.+)")
 _SECTION = re.compile(r"##\s*(begin|end)\s+(\w+)")
-_OTHER_COMMANDS = frozenset("1?^ehilmqrstvx")
+_OTHER_COMMANDS = frozenset("1?^behilmnqrstvx")
 _FORMS = {
     ("a", "contact"): "a contact START STOP FROM TO BYTES_PER_S [CONFIDENCE]",
     ("c", "contact"): "c contact START FROM TO BYTES_PER_S [CONFIDENCE]",
@@ -86,8 +87,10 @@ class _Admin:
                 pass
             case ["a", "contact", start, stop, source, to, rate, *confidence] if len(confidence) < 2:
                 span_s = self._time_s(start), self._time_s(stop)
-                contact = OneWay(source, to, *span_s, _mbps(rate)).checked()
-                self._contacts[_pair(source, to)][contact.start_s] = contact
+                contact = OneWay(source, to, *span_s, _mbps(rate))
+                between = self._contacts[_pair(source, to)]
+                if contact.mbps and not contact.is_empty:
+                    between[contact.start_s] = contact.checked()
                 self._dotted |= {_number(node): node for node in (source, to) if "." in node}
             case ["c", "contact", start, source, to, rate, *confidence] if len(confidence) < 2:
                 contacts, start_s = self._contacts[_pair(source, to)], self._time_s(start)
@@ -96,9 +99,10 @@ class _Admin:
                 contacts[start_s] = contacts[start_s]._replace(mbps=_mbps(rate)).checked()
             case ["a", "range", start, stop, source, to, light]:
                 added = _Range(self._time_s(start), self._time_s(stop), _amount(light, "the light time"))
-                if added.start_s >= added.end_s:
+                if added.start_s > added.end_s:
                     raise ValueError("a range must start before it ends")
-                self._ranges[_pair(source, to)][added.start_s] = added
+                if added.start_s < added.end_s:
+                    self._ranges[_pair(source, to)][added.start_s] = added
             case ["d", "contact" | "range" as kind, start, source, to]:
                 known = (self._contacts if kind == "contact" else self._ranges)[_pair(source, to)]
                 if start == "*":

@@ -17,6 +17,11 @@ class OneWay(NamedTuple):
     """The rate, which is infinite if the plan sets no limit."""
     light_s: float = 0.0
 
+    @property
+    def is_empty(self) -> bool:
+        """Whether it has no length, as a pass that only grazes the horizon. Readers pass over it."""
+        return self.start_s == self.end_s and math.isfinite(self.start_s)
+
     def checked(self) -> "OneWay":
         """Return this contact if it is valid.
 

@@ -1,4 +1,4 @@
-"""Reads mean elements for SGP4 from TLEs (with or without name lines), or from OMMs in JSON, CSV, XML or KVN.
+"""Reads mean elements for SGP4 from TLEs (as lines, or within JSON), or from OMMs in JSON, CSV, XML or KVN.
 
 A satellite's name is its catalogue number, without leading zeros, and its title is the name that the file gives it.
 Elements of another theory or frame are refused. Those of a satellite that has decayed are not: see `orbits/doubts.py`.
@@ -23,6 +23,7 @@ from overfly.model.fields import Positive, convert, shown
 from overfly.model.fleet import Elements
 
 _TITLE_CHARS = 64
+_TITLE_KEYS = "OBJECT_NAME", "NAME", "SATNAME", "TLE_LINE0", "TLE0", "LINE0"
 _Angle = Annotated[float, Meta(ge=-360, le=360)]
 _Entry = tuple[str, object]
 """Where one satellite is in the file, and its fields under the names that an OMM gives them."""
@@ -95,7 +96,7 @@ def _entries(text: str, path: Path) -> Iterator[_Entry]:
     return _from_tles(text, path)
 
 
-def _from_tles(text: str, path: Path) -> Iterator[_Entry]:
+def _from_tles(text: str, path: Path) -> Iterator[tuple[str, dict[str, object]]]:
     # Text that was pasted from a page or a message may be indented, and have other kinds of space.
     lines = enumerate((unicodedata.normalize("NFKC", line).strip() for line in text.splitlines()), 1)
     rest, title = ((number, line) for number, line in lines if line and line[0] != "#"), ""
@@ -139,7 +140,7 @@ def _tle_as_omm(first: str, second: str) -> dict[str, object]:
     return {
         "NORAD_CAT_ID": from_alpha5(first[2:7].replace(" ", "0")),
         "EPOCH": (datetime(year, 1, 1) + timedelta(days=float(first[20:32]) - 1)).isoformat(),
-        "BSTAR": int(first[53:59]) * 1e-5 * 10.0 ** int(first[59:61]),
+        "BSTAR": int(first[53:59].strip() or 0) * 1e-5 * 10.0 ** int(first[59:61].strip() or 0),
         "EPHEMERIS_TYPE": first[62],
         "INCLINATION": float(second[8:16]),
         "RA_OF_ASC_NODE": float(second[17:25]),
@@ -156,7 +157,19 @@ def _from_json(text: str, path: Path) -> Iterator[_Entry]:
     except ValueError as error:
         raise InputError(f"{path}: not valid JSON: {error}") from None
     for number, entry in enumerate(raw if isinstance(raw, list) else [raw], 1):
-        yield f"entry {number}", entry
+        yield f"entry {number}", _with_lines_read(entry, Path(f"{path}, entry {number}"))
+
+
+def _with_lines_read(entry: object, place: Path) -> object:
+    """Return the fields of an entry that is no OMM, but holds the two lines of a TLE, whatever it calls them."""
+    if not isinstance(entry, dict) or "MEAN_MOTION" in map(str.upper, entry):
+        return entry
+    texts = {key.upper(): value.strip() for key, value in entry.items() if isinstance(value, str)}
+    lines = [line for text in texts.values() for line in text.splitlines() if _TLE_NUMBERS.search(line)]
+    if not (sets := list(_from_tles("\n".join(sorted(it for it in lines if it[:2] in ("1 ", "2 "))), place))):
+        return entry
+    title = next((texts[key] for key in _TITLE_KEYS if key in texts), "")
+    return sets[0][1] | {"OBJECT_NAME": title.removeprefix("0 ")}
 
 
 def _from_xml(text: str, path: Path) -> Iterator[_Entry]:
@@ -212,8 +225,10 @@ def read_epoch(text: str, place: str) -> datetime:
             if re.match(r"\d{4}-\d{3}(?!\d)", text)
             else text[:8]
         )
-        epoch = datetime.fromisoformat(day.replace("/", "-") + text[8:])
-    except ValueError:
+        # Python's times have no leap second, so one counts as the first second of the next day.
+        rest, leaps = re.subn(r"(?<=23:59:)60", "59", text[8:], count=1)
+        epoch = datetime.fromisoformat(day.replace("/", "-") + rest) + timedelta(seconds=leaps)
+    except (ValueError, OverflowError):
         raise InputError(f"{place}: `EPOCH` is {shown(text)}; write it as 2027-01-04T00:00:00") from None
     if not 1957 <= epoch.year <= 2200:
         raise InputError(f"{place}: `EPOCH` is in the year {epoch.year}; give a time from 1957 to 2200")

@@ -4,7 +4,8 @@ import math
 import mmap
 import re
 import zlib
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from datetime import datetime
 from pathlib import Path
 from typing import NamedTuple
@@ -27,6 +28,17 @@ _WHOLE_SKY = re.compile(r"-(EATM|SFC|NTAT|MSL|MISSING|RESERVED\((10|200)\))$|^0-
 _OVERCAST = {"[%]": 100, "[-]": 1}
 """The units of a cover. GDAL gives others to an ensemble's spread and to a probability."""
 _LAYERS_KEPT = 48
+_ROUNDING_PERCENT = 2
+"""How far the packing of a cover can take it out of its range."""
+_IRREGULAR = (
+    "is not on a regular grid of latitudes and longitudes, but on a reduced, rotated or projected one",
+    "ask its provider for a regular grid, or regrid it, as with `cdo remapbil,r1440x721`",
+)
+_WESTWARD = "has rows that run from east to west", "turn them round, as with `cdo invertlon`"
+_SECOND_ORDER = (
+    "has GRIB 1's second-order or spectral packing",
+    "pack it plainly, as with `grib_set -r -s packingType=grid_simple`",
+)
 
 
 class _Field(NamedTuple):
@@ -46,11 +58,15 @@ class GribCover(GriddedCover):
         self._path, self._epoch = path, epoch
         self._called = called or f"fleet file, [weather]: the `grib` file {path}"
         try:
-            with rasterio.open(path, driver="GRIB") as file:
+            grids, self._is_whole, troubles = _outline_of(path)
+            if troubles:
+                raise self._unfit(*min(troubles))
+            with _opened(path) as file:
                 grid, shape, crs = file.transform, file.shape, file.crs
                 fields = self._fields_of(file)
-            grids, self._is_whole = _outline_of(path)
-        except (RasterioError, OSError) as error:
+        except InputError:
+            raise
+        except (RasterioError, OSError, ValueError) as error:
             raise self._unfit(f"cannot be read as GRIB ({error})", "download it again") from None
         if len(grids) != 1:
             raise self._unfit(
@@ -61,12 +77,9 @@ class GribCover(GriddedCover):
                 f"has the total cloud cover for {len(fields)} times",
                 "get `tcc`, or `TCDC` of the entire atmosphere, for two or more",
             )
-        # GDAL gives a reduced grid no width, and takes one with a rotated pole for geographic.
+        # GDAL takes a grid with a rotated pole for geographic.
         if crs is None or not crs.is_geographic or "ob_tran" in crs.to_proj4() or min(*shape, grid.a) <= 0:
-            raise self._unfit(
-                "is not on a regular grid of latitudes and longitudes, but on a reduced, rotated or projected one",
-                "ask its provider for a regular grid, or regrid it, as with `cdo remapbil,r1440x721`",
-            )
+            raise self._unfit(*_IRREGULAR)
         times_s = sorted(fields)
         self._fields, layers = [fields[time_s] for time_s in times_s], LruCache[int, Layer](_LAYERS_KEPT)
         cells = Grid(grid.f, grid.c, grid.e, grid.a, *shape)
@@ -96,9 +109,14 @@ class GribCover(GriddedCover):
         return best
 
     def sample(self) -> Floats:
-        numbers = range(0, len(self._fields), -(-len(self._fields) // 4))
-        percent = np.concatenate([self._layer(number).ravel() for number in numbers])
-        percent = percent[percent != NO_VALUE]
+        def values_at(numbers: Iterable[int]) -> Layer:
+            return np.concatenate([layer[layer != NO_VALUE] for layer in map(self._layer, numbers)])
+
+        every = range(len(self._fields))
+        percent = values_at(numbers := every[:: -(-len(every) // 4)])
+        if percent.max(initial=0) <= 1:  # Only the whole file can show that it has no more.
+            cloudiest = max(every, key=lambda number: int(values_at([number]).astype(int).max(initial=-1)))
+            percent = values_at([*numbers, cloudiest])
         if percent.max(initial=0) <= 1 < self._fields[0].overcast and percent.any():
             raise self._unfit(
                 "says that it is in per cent, but has no value above 1", "multiply it, as with `cdo mulc,100`"
@@ -128,8 +146,14 @@ class GribCover(GriddedCover):
     def _read(self, numbers: Sequence[int], shape: tuple[int, int], step_percent: int = 1) -> list[Layer]:
         layers = []
         try:
-            with rasterio.open(self._path, driver="GRIB") as file:
+            with _opened(self._path) as file:
                 for field in (self._fields[number] for number in numbers):
+                    percent = file.read(field.band, masked=True).compressed() * (100 / field.overcast)
+                    if (wrong := percent[~(abs(percent - 50) <= 50 + _ROUNDING_PERCENT)]).size:
+                        raise self._unfit(
+                            f"has a cloud cover of {wrong[0]:.4g}% in field {field.band}",
+                            "download it again, or correct its unit or its value for missing data",
+                        )
                     cover = file.read(field.band, masked=True, out_shape=shape, resampling=Resampling.average)
                     steps = (cover * (100 / field.overcast)).clip(0, 100) / step_percent
                     layers.append(np.asarray((steps.round() * step_percent).filled(NO_VALUE), np.uint8))
@@ -146,8 +170,18 @@ def read_forecast_file(path: str, called: str, epoch: datetime, now_s: float) ->
     return GribCover(path, epoch, called).condensed(now_s)
 
 
-def _outline_of(path: str) -> tuple[set[bytes], bool]:
-    """Return the definition of each message's grid, and whether all messages are whole.
+@contextmanager
+def _opened(path: str) -> Iterator[rasterio.DatasetReader]:
+    """Open the file as it is. GDAL would trust an old index beside it, and shift a global grid as it turns it."""
+    with (
+        rasterio.Env(GRIB_ADJUST_LONGITUDE_RANGE=False),
+        rasterio.open(path, driver="GRIB", USE_IDX="NO") as file,
+    ):
+        yield file
+
+
+def _outline_of(path: str) -> tuple[set[bytes], bool, set[tuple[str, str]]]:
+    """Return the definition of each message's grid, whether all messages are whole, and what GDAL would misread.
 
     GDAL draws them all on the first one's grid, wherever they lie, and passes over one that is cut short.
     """
@@ -157,16 +191,31 @@ def _outline_of(path: str) -> tuple[set[bytes], bool]:
             return int.from_bytes(data[start : start + size])
 
         grids, is_whole, start = set(), True, data.find(b"GRIB")
+        troubles: set[tuple[str, str]] = set()
         while start >= 0:
             if number(start + 7, 1) == 1:
                 size, section = number(start + 4, 3), start + 8 + number(start + 8, 3)
                 grids.add(data[section + 5 : section + 28])
+                has_grid, has_bitmap = (bool(number(start + 15, 1) & bit) for bit in (128, 64))
+                values = section + number(section, 3) * has_grid
+                values += number(values, 3) * has_bitmap
+                found = {
+                    _IRREGULAR: has_grid and number(section + 6, 2) == 0xFFFF,
+                    _WESTWARD: has_grid and number(section + 27, 1) >= 128,
+                    _SECOND_ORDER: number(values + 3, 1) >= 64,
+                }
             else:
                 size, section = number(start + 8, 8), start + 16 + number(start + 16, 4)
-                section += number(section, 4) * (
-                    number(section + 4, 1) == 2
-                )  # The local section is optional.
+                if number(section + 4, 1) == 2:  # The local section is optional.
+                    section += number(section, 4)
                 grids.add(data[section + 30 : section + 72])
-            is_whole &= data[start + size - 4 : start + size] == b"7777"
+                found = {
+                    _IRREGULAR: number(section + 10, 1) > 0,
+                    _WESTWARD: number(section + 12, 2) in (0, 40) and number(section + 71, 1) >= 128,
+                }
+            if data[start + size - 4 : start + size] == b"7777":
+                troubles |= {trouble for trouble, is_found in found.items() if is_found}
+            else:
+                is_whole = False
             start = data.find(b"GRIB", min(start + max(size, 4), len(data)))
-        return grids, is_whole
+        return grids, is_whole, troubles

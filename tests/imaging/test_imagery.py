@@ -342,6 +342,7 @@ def gains_among_specks(tmp_path, *scenes, side=400, share=0.05, baseline_s=None,
             }
         is_bright = np.random.default_rng(seed).random((side, side)) < (share if seed else 0)
         with rasterio.open(path, "w", **profile) as scene:
+            state(scene)
             colours = (np.reshape(colour, (4, 1, 1)) for colour in (CLOUD, ground))
             scene.write(np.where(is_bright, *colours).astype("uint16"))
     fleet = fleet_of(tmp_path)
@@ -768,7 +769,6 @@ def test_a_narrow_strip_of_green_in_a_mosaic_without_the_tag_is_not_compared(tmp
         planes, middle = file.read(), file.height // 2
         planes[3, middle : middle + 2] = planes[1, middle : middle + 2]
         with rasterio.open(tmp_path / "scenes" / "2026-06-01.tif", "w", **file.meta) as scene:
-            state(scene)
             scene.descriptions, scene.scales = file.descriptions, file.scales
             scene.write(planes)
     with pytest.raises(OverflyError, match="does not say whether its near infrared was measured"):

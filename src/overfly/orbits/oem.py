@@ -3,8 +3,8 @@
 Overfly propagates by SGP4 alone. So it takes the elements that come nearest to the positions, in the least-squares
 sense. A manoeuvre begins a new segment, so each is fitted by itself, and holds until the next one begins.
 
-A segment is fitted whole, so that the same file gives the same elements whenever it is handed in. Of one that is longer
-than two days, the two of its own days are taken in the first of which it is to begin.
+Every state from the time of the change on is met within 5 km, by several sets of elements if one cannot follow a
+segment. The fits do not depend on that time, so the same file gives the same elements whenever it is handed in.
 """
 
 import math
@@ -23,16 +23,10 @@ from overfly.model.errors import InputError
 from overfly.model.fields import shown
 from overfly.model.fleet import Elements, Fleet
 from overfly.orbits.earth import days_since_j2000, earth_fixed
-from overfly.orbits.ephemeris import Propagator
+from overfly.orbits.fitting import FEWEST_STATES, SHORTEST_S, WORST_KM, fits_from_the_end
 from overfly.orbits.kernel import Floats
 
-_FIT_S = 86_400
-_SHORTEST_S = 3600
-_MOST_SAMPLES, _FEWEST_SAMPLES = 300, 8
-_WORST_KM = 5
-_ROUNDS = 12
-_STEP = 1e-7
-_MU_KM3_S2 = 398_600.8
+_DAY_S = 86_400
 _EARTH_RAD_PER_S = 7.2921159e-5
 _INERTIAL = ("EME2000", "GCRF", "ICRF")
 """These differ by about a metre in low orbit."""
@@ -64,8 +58,8 @@ def fit_oem(text: str, place: str, fleet: Fleet, from_s: float) -> dict[float, l
         own.sort(key=lambda arc: arc.start_s)
         for arc, until_s in zip(own, (*(later.start_s for later in own[1:]), math.inf), strict=True):
             begins_s = max(from_s, arc.start_s)
-            if begins_s < until_s and (elements := arc.fit(name, begins_s, until_s)):
-                fitted.setdefault(begins_s, []).append(elements)
+            for time_s, elements in arc.fits(name, begins_s, until_s) if begins_s < until_s else ():
+                fitted.setdefault(time_s, []).append(elements)
     return fitted
 
 
@@ -80,31 +74,51 @@ class _Arc:
         self.start_s = (
             (read_epoch(usable, where) if usable else self._times[0]) - fleet.epoch
         ).total_seconds()
+        self._check_end()
 
-    def fit(self, name: str, from_s: float, until_s: float) -> Elements | None:
-        """Return the elements for a span. A short one with few states, such as a burn, is left to the orbit before it.
+    def _check_end(self) -> None:
+        """The states of a whole segment reach its stated end, or stop less than a step before that."""
+        metadata, steps_s = self._segment.metadata, np.diff(self._times_s)
+        if stop := metadata.get("STOP_TIME"):
+            lacking_s = (read_epoch(stop, self._where) - self._times[-1]).total_seconds()
+            if lacking_s > max(0.99 * float(np.median(steps_s)) if steps_s.size else 0, 0.5):
+                raise InputError(
+                    f"{self._where}: is cut short, since its states end at {self._segment.rows[-1][0]} "
+                    f"and its `STOP_TIME` is {stop}; copy the file again"
+                )
+
+    def fits(self, name: str, from_s: float, until_s: float) -> Iterator[tuple[float, Elements]]:
+        """Yield the elements for a span, each with the time from which they hold.
 
         The last segment's elements hold beyond its states, so it needs an hour of them.
         """
         times_s, is_last = self._times_s, until_s == math.inf
-        first_s = min(from_s, until_s - _SHORTEST_S)
-        rows = np.flatnonzero((first_s <= times_s) & (times_s <= min(until_s, from_s + _FIT_S)))
-        if len(rows) < _FEWEST_SAMPLES and until_s - from_s < _SHORTEST_S:
-            return None
-        if len(rows) < _FEWEST_SAMPLES or (is_last and np.ptp(times_s[rows]) < _SHORTEST_S):
+        ahead_s = times_s[(from_s <= times_s) & (times_s <= min(until_s, from_s + _DAY_S))]
+        if until_s - from_s >= SHORTEST_S and (
+            len(ahead_s) < FEWEST_STATES or (is_last and np.ptp(ahead_s) < SHORTEST_S)
+        ):
             raise InputError(
-                f"{self._where}: satellite {name} needs an hour of states, and at least {_FEWEST_SAMPLES}, in the day "
+                f"{self._where}: satellite {name} needs an hour of states, and at least {FEWEST_STATES}, in the day "
                 f"from {from_s:.0f} s; give a later ephemeris"
             )
-        end_s = min(until_s, times_s[-1])
-        day = max(0, min((from_s - self.start_s) // _FIT_S, math.ceil((end_s - self.start_s) / _FIT_S) - 2))
-        day_s = self.start_s + day * _FIT_S
-        rows = np.flatnonzero(
-            (min(day_s, until_s - _SHORTEST_S) <= times_s) & (times_s <= min(until_s, day_s + 2 * _FIT_S))
-        )
-        rows = rows[:: len(rows) // _MOST_SAMPLES + 1]
-        teme = _in_teme(self._segment, [self._times[row] for row in rows], self._states[rows], self._where)
-        return _fit(self._fleet, name, self._times[rows[0]], times_s[rows], teme, self._where)
+        first = max(int(np.searchsorted(times_s, min(self.start_s, until_s - SHORTEST_S), "right")) - 1, 0)
+        rows = slice(first, max(int(np.searchsorted(times_s, until_s, "right")), first + 1))
+        teme = _in_teme(self._segment, self._times[rows], self._states[rows].copy(), self._where)
+        for fit in fits_from_the_end(self._fleet, name, times_s[rows], teme):
+            if fit.worst_km == math.inf:
+                raise InputError(
+                    f"{self._where}: its states are no orbit of the Earth; give them in km and km/s"
+                )
+            if fit.worst_km > WORST_KM:
+                raise InputError(
+                    f"{self._where}: the best SGP4 elements miss its states by {fit.worst_km:,.0f} km soon after "
+                    f"{fit.elements.epoch:%Y-%m-%dT%H:%M}, and {WORST_KM} are allowed; "
+                    "if it has a manoeuvre, begin a new segment there"
+                )
+            if fit.from_s <= max(from_s, times_s[first]):
+                yield from_s, fit.elements
+                return
+            yield fit.from_s, fit.elements
 
 
 def _from_kvn(text: str) -> Iterator[_Segment]:
@@ -174,51 +188,3 @@ def _in_teme(segment: _Segment, times: list[datetime], states: Floats, where: st
     raise InputError(
         f"{where}: `REF_FRAME` is {shown(frame)}; export the ephemeris in EME2000, GCRF, ITRF or TEME"
     )
-
-
-def _fit(fleet: Fleet, name: str, epoch: datetime, times_s: Floats, teme: Floats, where: str) -> Elements:
-    """Improve the osculating elements by Gauss and Newton's method, in a form that suits circular orbits too."""
-
-    def elements_of(values: Floats) -> Elements:
-        inclination, node, longitude, rev_per_day, e_cos, e_sin, bstar = values.tolist()
-        perigee = math.atan2(e_sin, e_cos)
-        node_deg, anomaly_deg, perigee_deg = (
-            math.degrees(a) % 360 for a in (node, longitude - perigee, perigee)
-        )
-        shape = rev_per_day, math.hypot(e_cos, e_sin), perigee_deg, bstar
-        return Elements(name, epoch, math.degrees(inclination), node_deg, anomaly_deg, *shape)
-
-    wanted_km = earth_fixed(teme[:, :1], days_since_j2000(fleet.epoch) + times_s / 86400)
-    values = _osculating(*teme[0])
-    step: Floats = np.zeros(7)
-    for _ in range(_ROUNDS):
-        values = values + step
-        tried = [elements_of(row) for row in values + _STEP * np.eye(8, 7, -1)]
-        km = Propagator(fleet, tried).positions_km(times_s)
-        if not np.isfinite(km).all():
-            raise InputError(f"{where}: its states are no orbit of the Earth; give them in km and km/s")
-        off_km = wanted_km - km[:, :1]
-        slopes = ((km[:, 1:] - km[:, :1]) / _STEP).transpose(0, 2, 1).reshape(-1, 7)
-        step = np.linalg.lstsq(slopes, off_km.ravel(), rcond=1e-7)[0].astype(np.float64)
-    if (worst_km := np.linalg.norm(off_km, axis=-1).max()) > _WORST_KM:
-        raise InputError(
-            f"{where}: the best SGP4 elements miss its states by {worst_km:,.0f} km, and {_WORST_KM} are allowed; "
-            "if it has a manoeuvre, begin a new segment there"
-        )
-    return elements_of(values)
-
-
-@np.errstate(all="ignore")
-def _osculating(km: Floats, km_s: Floats) -> Floats:
-    normal = np.cross(km, km_s)
-    towards_perigee = np.cross(km_s, normal) / _MU_KM3_S2 - km / np.linalg.norm(km)
-    normal = normal / np.linalg.norm(normal)
-    node = np.arctan2(normal[0], -normal[1])
-    first_axis = np.array((np.cos(node), np.sin(node), 0))
-    axes = np.array((first_axis, np.cross(normal, first_axis)))
-    rev_per_day = (
-        np.sqrt(_MU_KM3_S2 * (2 / np.linalg.norm(km) - km_s @ km_s / _MU_KM3_S2) ** 3) * 86400 / math.tau
-    )
-    (e_cos, e_sin), latitude = axes @ towards_perigee, np.arctan2(*(axes @ km)[::-1])
-    longitude = latitude - 2 * (e_cos * np.sin(latitude) - e_sin * np.cos(latitude))
-    return np.array((np.arccos(normal[2]), node, longitude, rev_per_day, e_cos, e_sin, 0))

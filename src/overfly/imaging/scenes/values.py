@@ -108,7 +108,7 @@ def check_values(file: rasterio.DatasetReader, numbers: list[int], codings: list
             f"would have reflectances of {low:.3g} with an offset of {taken_off:g}",
             "offset = 0 if that has been taken off already",
         )
-    is_mask = np.isin(stored, _MASK_VALUES).all(axis=1)
+    is_mask = np.asarray(np.isin(stored, _MASK_VALUES).all(axis=1))
     if (
         not file.descriptions[numbers[3] - 1]
         and len(set(numbers)) == len(COLOURS)

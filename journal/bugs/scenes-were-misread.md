@@ -28,4 +28,4 @@ A sensor's band numbers are taken only if every sensor that could have written t
 **What it cost.** About 400 lines, and a sample of 128 by 128 pixels of each scene at the start. A bright scene without a stated scale, such as one that is all cloud, now needs its key.
 The keys are settings, and no part of a fleet's world, or a data folder whose scenes are now refused could never be opened again.
 
-**Still open.** A stack that has lost every name and tag cannot be told from one in the default order, or from one without an offset. Only the line at the start shows that.
+**Left open, and [fixed later](scenes-were-guessed-at.md).** A stack that has lost every name and tag cannot be told from one in the default order, or from one without an offset. Only the line at the start shows that.

@@ -3,6 +3,7 @@
 For each NAME.tif in the folder there is a NAME.labels.tif, with CloudSEN12's classes: 0 clear, 1 thick cloud, 2 thin
 cloud and 3 cloud shadow. Any other value is not labelled. Shadow counts as clear. A scene is read as a fleet's own
 imagery is, and goes through the operation as a capture would. journal/cloud-mask.md says where such scenes are.
+Each must name its bands and state its scale, since no fleet file does.
 """
 
 import argparse

@@ -64,7 +64,7 @@ def test_each_scenes_date_bands_and_scale_are_told(tmp_path, capsys):
     tell_inputs(fleet_file(tmp_path, '[overfly]\nimagery = "scenes"'))
     first, second = capsys.readouterr().err.splitlines()
     assert "b_2026_06_01.tif: from 2026-06-01 00:00; bands red 3, green 2, blue 1, nir 4;" in first
-    assert first.endswith("since it gives none)") and second.endswith("value * 0.0002 -0.01")
+    assert first.endswith("value * 0.0001 +0") and second.endswith("value * 0.0002 -0.01")
 
 
 @pytest.mark.parametrize(

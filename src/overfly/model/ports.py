@@ -168,6 +168,8 @@ class Room(Struct, frozen=True):
     memory_bytes: float
     spare_bytes: float = math.inf
     """How much of the disk new products may take. It leaves a reserve for the job records and the logs."""
+    usable_bytes: float = math.inf
+    """How much the jobs that are under way may take. It includes a part of that reserve."""
 
 
 class MakerKeys(Struct, frozen=True):
@@ -503,7 +505,15 @@ class SatelliteHost(WorkerHost, Protocol):
         """Where the satellite really is, whatever it has heard. Only its camera and its solar array go by this."""
 
 
+STALE_S = 30.0
+"""A piece from another station may take so long to be read, and as long again to be durable. `stale_s` may be more."""
+
+
 class StationHost(WorkerHost, Protocol):
+    @property
+    def stale_s(self) -> float:
+        """After how long the station that has sent a piece may have let go of it."""
+
     def tell(self, station: str, message: bytes) -> None:
         """Send a message to any station, even this one. It may be lost, but the call never blocks.
 

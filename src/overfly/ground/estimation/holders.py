@@ -16,10 +16,14 @@ import math
 from collections.abc import Iterable, Iterator, Mapping
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from overfly.ground.estimation.failure_detector import FailureDetector
 from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.network.clocks import TOLERATED_S
 from overfly.ground.network.messages import StationReport
 from overfly.model.fleet import GROUND
+from overfly.model.job import Delivery
 from overfly.model.messages import Holding, Telemetry
 from overfly.model.plan import Output, Task, Transfer
 
@@ -217,7 +221,9 @@ class Holders:
         state = self._state
         read_s = state.read_s if self.stations else state.now_s
         for report in self.stations.values():
-            past_s = read_s - state.wall(_REPEATS_MISSED * report.repeat_wall_s) - report.at_s
+            repeat_s = state.wall(report.repeat_wall_s)
+            # It is dated by its station's clock. One missed repeat is the allowance for that, if it is enough.
+            past_s = read_s - report.at_s - (_REPEATS_MISSED - 1) * repeat_s - max(repeat_s, TOLERATED_S)
             if past_s <= 0 or past_s <= self._put_off_s(report):
                 yield report
 
@@ -227,6 +233,15 @@ class Holders:
         if not state.membership.hears(station) or state.detector.boot_s(station) > report.at_s:
             return 0
         return state.repeat_clock.stood_s - self._stood_s.get(station, math.inf)
+
+
+def product_at_two(reports: Iterable[StationReport]) -> Delivery | None:
+    """Return the product that two sites or more have whole according to `reports`, with those as its `sites`."""
+    wholes = [(r.station, a.whole) for r in reports for a in r.arrivals if a.whole]
+    for _, delivery in wholes:
+        if len(sites := tuple(site for site, other in wholes if other == delivery)) >= 2:
+            return replace(delivery, sites=sites)
+    return None
 
 
 def _pieces_in(reports: Iterable[StationReport]) -> dict[Output, set[int]]:

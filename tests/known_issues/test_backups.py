@@ -1,0 +1,71 @@
+"""What a restore brings back though it had been deleted or cancelled."""
+
+from collections.abc import Iterator
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from overfly.backup.lost_folders import Leftovers
+from overfly.backup.restore import restore_fleet
+from overfly.backup.take import take_backup
+from overfly.desk import progress
+from overfly.model.trail import Act, AnyEntry, records_of
+from overfly.orders.order import Order
+from overfly.runtime.etcd import state
+from overfly.runtime.migrations.records import read_copies
+from tests.backup.test_backups import Api
+from tests.backup.test_removed_products import Removing, fates
+from tests.desk.test_clerk import HOUR_S, OVER_QUOTA, place, played
+from tests.desk.world import World
+from tests.fleets import SMALL, small
+from tests.known_issues.marks import known_issue, promised
+
+DELETION = Act(11, "ada", "product_deleted", "recent").numbered(1)
+
+
+def restored_records(data: Path) -> state.Snapshot:
+    ((_, records, _),) = read_copies(data / "disks/nodes" / small().sites[0])
+    return records
+
+
+class DeletingMeanwhile(Removing):
+    """A product is deleted just before the trail is read. Every later answer shows that."""
+
+    def trail(self, query: object = None) -> Iterator[AnyEntry]:
+        self._deleted = (DELETION.subject,)
+        yield DELETION
+        yield from super().trail(query)
+
+
+@known_issue("a backup reads the audit trail after its snapshot, and a restore neither trims nor applies it")
+def test_a_restored_fleet_has_no_product_that_its_own_trail_calls_deleted(tmp_path: Path) -> None:
+    backup, data = take_backup(DeletingMeanwhile(), tmp_path / "backup"), tmp_path / "data"
+    (removed,) = fates(backup, data, Leftovers(), DELETION.subject)
+    is_in_trail = records_of([DELETION]).keys() <= {entry.key for entry in restored_records(data).entries}
+    with promised():
+        assert removed == ("deleted" if is_in_trail else None)
+
+
+@known_issue("a restore without disks cannot know of the cancellation, and lets the order go on")
+@played
+async def test_an_order_that_was_cancelled_since_the_backup_makes_no_job_after_a_restore(
+    tmp_path: Path,
+) -> None:
+    lost, api = World(), Api()
+    lost.refusal_of = lambda _: OVER_QUOTA
+    await place(lost, "port", 2)
+    await lost.play(600)
+    snapshot = replace(api.snapshot(), desk={it.key: it.value for it in lost.state.changed("desk/", 0)})
+    api.snapshot = lambda: snapshot
+    backup = take_backup(api, tmp_path / "backup")
+    await lost.books.change(Order, "port", progress.cancelling)
+    await lost.play(2 * HOUR_S)
+    assert [order.status for order in lost.books.all(Order)] == ["cancelled"] and not lost.admitted
+
+    restore_fleet(backup, SMALL, tmp_path / "data", (), Leftovers())
+    new = World()
+    new.restore(restored_records(tmp_path / "data"))
+    await new.play(3 * HOUR_S)
+    assert [order.key for order in new.books.all(Order)] == ["port"]
+    with promised():
+        assert list(new.admitted) == []

@@ -1,0 +1,110 @@
+"""Promise 5: failures that name the wrong jobs or nodes, and setbacks that no fault explains."""
+
+from pathlib import Path
+
+import pytest
+
+from overfly.audit.check import check
+from overfly.audit.verdict import Rule
+from overfly.ground.network.first_try import ThisTry
+from overfly.model.bundles import ControlBundle
+from overfly.model.principal import Principal
+from overfly.model.variation import Variation
+from overfly.simulation.machine import Machine
+from overfly.simulation.radios import Radios
+from tests.known_issues.marks import known_issue, known_issue_with_control, promised
+from tests.simulation.stage import Stage, chain
+from tests.simulation.test_outages import answer
+from tests.simulation.test_setbacks import after_a_short_reboot, naming
+
+
+@known_issue("a client that sends no Overfly-Waited is taken to have waited since the fault")
+def test_a_job_that_is_admitted_at_its_first_try_is_not_named_as_held_up(tmp_path: Path) -> None:
+    stage = after_a_short_reboot(tmp_path, deadline_s=2500, after_s=1500)
+    with promised():
+        assert [event["kind"] for event in naming(stage)] == []
+
+
+@known_issue("delivery_held_up names every control site")
+def test_a_delivery_that_is_held_up_names_no_healthy_site_that_had_no_part_in_it(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(deadline_s=3000))
+    stage.until("computed", step="ortho")
+    leader, sites = stage.leader(), set(stage.world.fleet.sites)
+    landings = {transfer.destination for transfer in stage.plan("a").transfers}
+    assert leader not in landings
+    stopped = [leader, *sorted(sites - landings - {leader})[:2]]
+    stage.strike("pause", *stopped, for_s=7200)
+    stage.keeps_every_promise()
+    named = [set(event["about"]) for event in stage.all("failure", kind="delivery_held_up")]
+    assert named
+    with promised():
+        assert not any(sites <= about for about in named)
+
+
+@known_issue("a store logs an overrun without asking whether its host was behind the clock")
+def test_a_host_that_keeps_up_logs_no_overrun(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    """A simulated host is never behind. A mistake in pacing is planted, which brings a piece after its deadline."""
+    stage = Stage(tmp_path, chain())
+    stage.until("computed", step="ortho")
+    late = list[str]()
+
+    def just_missed(machine: Machine, _: float) -> float:
+        late.append(machine.name)
+        return machine.now() - 1
+
+    monkeypatch.setattr(Machine, "store_deadline_s", just_missed)
+    stage.run(stage.plan("a").delivery_s - stage.now_s)
+    assert late
+    with promised():
+        assert not stage.all("failure", kind="overrun")
+
+
+@known_issue_with_control(
+    "a client that sends no Overfly-Waited is taken to have waited since the crowd began"
+)
+def test_a_job_that_fits_is_not_refused_for_a_crowd_that_came_before_it(
+    tmp_path: Path, is_triggered: bool
+) -> None:
+    stage = Stage(tmp_path, chain("first"))
+    stage.run(10_000)
+    first_try = ThisTry(None if is_triggered else 0, crowded_wall_s=3000 / stage.world.timeline.speed)
+    jobs = stage.world.machines[stage.leader()].core.service
+    said = answer(stage, jobs.submit(chain(deadline_s=1800), Principal("ada", "analyst"), this_try=first_try))
+    assert said.code in (201, 409)
+    with promised():
+        assert said.code == 201, said.reason
+
+
+@known_issue("a late piece looks like a lost one until its holder reports")
+def test_the_route_of_a_piece_that_is_only_late_is_not_blamed(tmp_path: Path) -> None:
+    """Steps are slow, but links keep their rates and no node fails. Several worlds vary who reports first."""
+    blamed = set[str]()
+    for seed in range(6):
+        slow = Variation(seed, step_time=(1, 3))
+        stage = Stage(
+            tmp_path / str(seed), *map(chain, "abcdef"), shape="sites-only", gap_s=30, variation=slow
+        )
+        assert stage.judge().figures["delivered"] == 6
+        blamed.update(node for event in stage.all("failure", kind="plan_broken") for node in event["about"])
+    with promised():
+        assert not blamed & set(stage.world.fleet.sites)
+
+
+@known_issue("a lost message is no fault of any node, but a failure must name one")
+def test_a_job_whose_commands_are_lost_blames_no_healthy_node(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    transmit = Radios.transmit
+
+    def lose_control_bundles(radios: Radios, sender: str, peer: str, bundle: object) -> None:
+        if stage.now_s > 4000 or not isinstance(bundle, ControlBundle):
+            transmit(radios, sender, peer, bundle)
+
+    monkeypatch.setattr(Radios, "transmit", lose_control_bundles)
+    stage = Stage(tmp_path, chain(deadline_s=3000))
+    assert stage.judge().figures["late"] == 1
+    broken = [
+        str(it) for it in check(tmp_path / "record").violations if it.rule in (Rule.LATE, Rule.SET_BACK)
+    ]
+    with promised():
+        assert not broken

@@ -1,0 +1,118 @@
+"""Doctored records that `overfly check` should fail. Each is first seen to fail without its false excuse."""
+
+from pathlib import Path
+
+import pytest
+
+from overfly.audit.verdict import Rule
+from overfly.simulation.noise import Noise
+from overfly.workloads.workload import Submission
+from tests.audit.records import CAMERA, SPARE, TARGET_LON, WORKER, Draft
+from tests.audit.test_feasibility import blame, make_late
+from tests.known_issues.marks import known_issue, known_issue_with_control, promised
+from tests.simulation.stage import SUBMITTED_S, chain
+from tests.swarm.trial import Trial
+
+
+@pytest.fixture
+def draft(tmp_path: Path) -> Draft:
+    return Draft(tmp_path)
+
+
+@known_issue("the check takes a removal_asked from any node, without a client's call or a policy")
+@pytest.mark.parametrize("asker", [SPARE, "gamma"], ids=["a satellite", "a site"])
+def test_a_removal_that_nobody_ordered_excuses_no_lost_product(draft: Draft, asker: str) -> None:
+    draft.piece(700, "alpha", "released", "mask")
+    draft.piece(700, "beta", "released", "mask")
+    draft.call(800, "product", 410)
+    assert not draft.verdict().ok
+    draft.log(690, asker, "removal_asked", jobs=["j"])
+    with promised():
+        assert not draft.verdict().ok
+
+
+@known_issue("an overrun at any node excuses every setback of the ten minutes before it")
+def test_a_bystander_s_overrun_after_the_delivery_excuses_no_setback(draft: Draft) -> None:
+    blame(draft, 120, WORKER, "plan_broken")
+    assert set(draft.verdict().counts) == {Rule.SET_BACK}
+    draft.log(590, SPARE, "failure", kind="overrun", about=[SPARE], jobs=[], lag_s=2)
+    with promised():
+        assert not draft.verdict().ok
+
+
+@known_issue("an overrun needs no proof, and excuses any lateness")
+def test_an_overrun_without_a_lag_does_not_excuse_an_hour(draft: Draft) -> None:
+    make_late(draft)
+    draft.postpone(322, 3600)
+    assert set(draft.verdict().counts) == {Rule.LATE}
+    draft.log(90, CAMERA, "failure", kind="overrun", about=[CAMERA], jobs=[], lag_s=0)
+    with promised():
+        assert not draft.verdict().ok
+
+
+def add_a_job_of_one_megabyte(draft: Draft) -> None:
+    """The job `tiny` relies on `SPARE`, has its capture on `CAMERA`, and is cancelled."""
+    capture = draft.job["steps"][0] | {"lon": TARGET_LON - 2.637, "size_mb": 1}
+    steps = [capture, {"id": "out", "op": "downlink", "inputs": ["cap"]}]
+    draft.workload.append({"at": 12, "job": {"key": "tiny", "steps": steps}})
+    draft.call(12, "submit", 201, key="tiny", status="accepted")
+    draft.call(260, "cancel", 200, key="tiny", status="cancelled")
+    piece = {"step": "cap", "attempt": 1, "offset_mb": 0, "size_mb": 1}
+    for time_s, node, event, fields in (
+        (12.5, "alpha", "booked", {"nodes": [CAMERA, SPARE, "alpha"]}),
+        (12.5, "alpha", "planned", {"ms": 1}),
+        (83, CAMERA, "ordered", {}),
+        (115, CAMERA, "stored", piece | {"from": None}),
+        (260.5, "alpha", "cancelled", {}),
+        (340, CAMERA, "released", piece),
+    ):
+        draft.log(time_s, node, event, job="tiny", **fields)
+    draft.events.insert(0, draft.event("captured") | {"job": "tiny", "start": 100.0, "t": 115})
+    draft.summary |= {"jobs": 2, "admitted": 2, "wait_p95_s": None, "wait_p99_s": None}
+
+
+@known_issue("the check does not ask whether the store was short of room")
+def test_one_megabyte_takes_no_room_in_a_store_with_gigabytes_free(draft: Draft) -> None:
+    add_a_job_of_one_megabyte(draft)
+    draft.fault(30, "blackout", SPARE, 10)
+    make_late(draft)
+    assert set(draft.verdict().counts) == {Rule.LATE}
+    draft.log(125, "alpha", "failure", kind="room_taken", about=[SPARE], jobs=["j"], store=CAMERA, by="tiny")
+    with promised():
+        assert not draft.verdict().ok
+
+
+@known_issue("the check takes any time within the plan's spans at two nodes for a pass")
+def test_a_denial_of_the_gap_between_two_passes_excuses_nothing(draft: Draft) -> None:
+    make_late(draft)
+    booked = draft.event("booked")
+    booked["spans"] = {node: [10, 330] for node in booked["nodes"]}
+    draft.log(40, "alpha", "passes_denied", station="alpha", from_s=230, until_s=260)
+    assert set(draft.verdict().counts) == {Rule.LATE}
+    blame(draft, 45, "alpha", "pass_denied")
+    draft.event("failure")["lost"] = [{"nodes": [WORKER, "alpha"], "start_s": 230, "end_s": 260}]
+    with promised():
+        assert not draft.verdict().ok
+
+
+@known_issue("one faulty node is enough, however many healthy ones are named with it")
+def test_a_failure_that_names_the_whole_fleet_excuses_nothing(draft: Draft) -> None:
+    make_late(draft)
+    draft.fault(20, "blackout", CAMERA, 20)
+    assert set(draft.verdict().counts) == {Rule.LATE}
+    everyone = [*(f"e-{number:03}" for number in range(24)), "alpha", "beta", "gamma"]
+    draft.log(60, "alpha", "failure", kind="plan_broken", about=everyone, jobs=["j"])
+    with promised():
+        assert not draft.verdict().ok
+
+
+@known_issue_with_control("in a seed with noise, the swarm drops the check's rules on lateness and setbacks")
+def test_noise_that_touches_no_message_excuses_no_false_blame(tmp_path: Path, is_triggered: bool) -> None:
+    noise = Noise(0, 0, 0, 0, until_s=0) if is_triggered else None
+    trial = Trial(tmp_path, "five-sites", [Submission(SUBMITTED_S, chain(not_before_s=3000))], noise=noise)
+    trial.run(SUBMITTED_S + 300)
+    healthy = trial.plan("a").tasks[0].node
+    trial.world.machines[trial.leader()].log("failure", kind="plan_broken", about=[healthy], jobs=["a"])
+    problems = trial.judge().problems
+    with promised():
+        assert problems

@@ -1,0 +1,85 @@
+"""Jobs that fail, or lose what they had booked, though no fault has touched them."""
+
+import math
+from pathlib import Path
+
+import pytest
+
+from overfly.model.ports import Room
+from overfly.model.variation import Variation
+from overfly.satellite.battery import Battery
+from overfly.simulation.machine import Machine
+from tests.known_issues.marks import known_issue, known_issue_with_control, promised
+from tests.simulation.stage import Stage, chain, job
+from tests.simulation.test_lone_pieces import with_lone_pieces_in_booked_room
+from tests.simulation.test_plug_ins import grow
+from tests.simulation.test_untouched_jobs import OWN_SHAPES, Timed
+from tests.swarm.fleets import ALL_SHAPES, SHAPES, text_of
+
+
+@known_issue("a satellite whose request for a loan is unanswered cannot know the bookings")
+def test_lone_pieces_cost_no_other_job_its_capture(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    no_share = "[overfly]\nspare_storage_share = 0"
+    monkeypatch.setattr(
+        "tests.swarm.trial.text_of", lambda shape: text_of(shape).replace("[overfly]", no_share)
+    )
+    stage, _ = with_lone_pieces_in_booked_room(tmp_path)
+    stage.judge()
+    with promised():
+        assert not stage.all("failure", kind="store_full")
+
+
+@known_issue_with_control("an output keeps its planned number of pieces, which may then fit no contact")
+def test_an_output_that_is_larger_than_declared_comes_down(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_triggered: bool
+) -> None:
+    """The control's output is just as large, and is declared so."""
+    slow = SHAPES["five-sites"]._replace(terminals=0, down_mbps=8, tables="piece_mb = 200")
+    monkeypatch.setitem(ALL_SHAPES, "slow-passes-only", slow)
+    factor = 6 if is_triggered else 1
+    steps = ("cap", "capture"), ("mask", "cloud_mask", "cap")
+    asked = job("a", *steps, size_mb=1800 / factor, deadline_s=43_200)
+    stage = Stage(
+        tmp_path, asked, shape="slow-passes-only", variation=Variation(1, output_size=(factor, factor))
+    )
+    stage.judge()
+    record = stage.record("a")
+    with promised():
+        assert record.status == "delivered", record.reason
+
+
+@known_issue_with_control("what plug-ins in a row return in excess multiplies, past what a node reads")
+def test_a_step_reads_an_input_that_has_grown_to_a_fifth_of_the_free_memory(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_triggered: bool
+) -> None:
+    """One step stands for the chain. Bundles are small, so that little growth reaches the limit."""
+    grow(monkeypatch, "cloud_mask", 20_000_000 if is_triggered else 2_000_000)
+    monkeypatch.setattr("overfly.model.real_sizes.bundle_bytes", lambda _: 1_500_000)
+    monkeypatch.setattr(Machine, "room", lambda _: Room(math.inf, 100_000_000))
+    stage = Stage(tmp_path, chain(size_mb=400, deadline_s=20_000), shape="with-a-plug-in")
+    stage.until("booked")
+    *_, maker, reader = stage.plan("a").tasks
+    assert maker.node != reader.node
+    stage.run(20_000)
+    record = stage.record("a")
+    with promised():
+        assert record.status == "delivered", record.reason
+
+
+@known_issue_with_control("after one cut, the sunlight that is left allows no wider slots")
+def test_an_idle_fleet_delivers_a_job_of_three_long_steps_that_a_battery_cuts_short(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_triggered: bool
+) -> None:
+    """The control has no cuts, and shows that there was time for the job."""
+    monkeypatch.setitem(ALL_SHAPES, "hungry", OWN_SHAPES["hungry"])
+    if not is_triggered:
+        monkeypatch.setattr(Battery, "fits_the_margin", lambda *_: True)
+    steps = ("s0", "capture"), ("s1", "mosaic", "s0"), ("s2", "mosaic", "s1"), ("s3", "mosaic", "s2")
+    asked, endings = job("a", *steps, size_mb=16_000, deadline_s=5400), []
+    for factor in (4, 4.1):
+        slow = Variation(1, step_time=(factor, factor))
+        stage = Timed(tmp_path / str(factor), "hungry", [(200, asked)], variation=slow)
+        stage.run(8 * 3600)
+        endings.append(stage.record("a").status)
+    with promised():
+        assert set(endings) == {"delivered"}, endings

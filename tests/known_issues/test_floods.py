@@ -1,0 +1,80 @@
+"""What requests cost the records. Each commit is replicated whole, whether or not its conditions hold."""
+
+import asyncio
+from collections.abc import Mapping, Sequence
+
+import pytest
+
+from overfly.model.backup import TokenHash
+from overfly.model.future import Future
+from overfly.model.ports import Entry
+from overfly.model.principal import Principal
+from overfly.runtime.etcd.state import State
+from overfly.security.tokens import Tokens, initial_records
+from tests.desk.test_clerk import place_standing, played
+from tests.desk.test_edits import WATCH, ask
+from tests.desk.world import World
+from tests.known_issues.marks import known_issue, promised
+from tests.runtime.memory_records import MemoryRecords
+
+BURST = 24
+
+
+class WeighedRecords(MemoryRecords):
+    """They begin with so many tokens, and count the bytes that are sent to them."""
+
+    def __init__(self, tokens: int) -> None:
+        super().__init__()
+        hashes = [TokenHash(f"{n:064x}", Principal(f"user-{n}", "analyst")) for n in range(tokens)]
+        self.entries = {key: Entry(key, value, 1) for key, value in initial_records(hashes).items()}
+        self.sent_bytes = 0
+
+    def commit(
+        self, expect: Mapping[str, int], put: Mapping[str, bytes], delete: Sequence[str] = ()
+    ) -> Future[int | None]:
+        self.sent_bytes += sum(map(len, put.values()))
+        return super().commit(expect, put, delete)
+
+
+@known_issue("each edit that loses a race sends the whole area again, so n edits cost about n²/2 commits")
+@played
+async def test_edits_of_an_area_cost_little_more_side_by_side_than_in_turn(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    world, sent, apply = World(), list[int](), State.apply
+    world.stop(*"abc")
+    await place_standing(world, "FREQ=YEARLY")
+    monkeypatch.setattr(
+        State, "apply", lambda state, commit: sent.append(len(commit)) or apply(state, commit)
+    )
+    areas = [[west, 0, west + 1, 1] for west in range(BURST)]
+    for area in areas:
+        await ask(world, "PATCH", WATCH, area=area)
+    in_turn_bytes = sum(sent)
+    sent.clear()
+    await asyncio.gather(*(ask(world, "PATCH", WATCH, area=area) for area in areas))
+    with promised():
+        assert sum(sent) < 3 * in_turn_bytes
+
+
+@known_issue("a site's changes of tokens do not take turns, and each loser sends the whole table again")
+@played
+async def test_revocations_cost_little_more_side_by_side_than_in_turn() -> None:
+    records = WeighedRecords(500)
+    tokens = Tokens(records, "root")
+    for number in range(BURST):
+        await tokens.revoke(f"user-{number}")
+    in_turn_bytes, records.sent_bytes = records.sent_bytes, 0
+    await asyncio.gather(*(tokens.revoke(f"user-{BURST + number}") for number in range(BURST)))
+    with promised():
+        assert records.sent_bytes < 3 * in_turn_bytes
+
+
+@known_issue("all tokens are one value, which each change writes anew")
+@played
+async def test_a_new_token_costs_little_more_among_many_than_among_few() -> None:
+    few, many = WeighedRecords(100), WeighedRecords(19_000)
+    for records in (few, many):
+        await Tokens(records, "root").add(Principal("ada", "analyst"))
+    with promised():
+        assert many.sent_bytes < 20 * few.sent_bytes

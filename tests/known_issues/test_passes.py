@@ -1,0 +1,162 @@
+"""Passes that are denied, booked or moved, of which one side has a wrong picture."""
+
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from overfly.ground.sequencer import schedules as book
+from overfly.model.almanac import FleetVersion
+from tests.known_issues.marks import known_issue, known_issue_with_control, promised
+from tests.new_orbits import Shift
+from tests.simulation.stage import Stage, chain, job
+from tests.simulation.test_booked_passes import booking, pointed, run_to
+from tests.simulation.test_outages import answer, service
+from tests.simulation.test_schedules import denial, schedules
+from tests.simulation.test_untouched_jobs import below
+from tests.swarm.fleets import ALL_SHAPES, SHAPES
+
+HOUR_S = 3600
+
+
+@pytest.fixture(autouse=True)
+def _without_crosslinks(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setitem(ALL_SHAPES, "no-crosslinks", SHAPES["sparse"]._replace(terminals=0))
+
+
+@known_issue_with_control(
+    "the station has cancelled the pass for good, but planners forget the denial at once"
+)
+def test_no_job_is_admitted_on_a_dead_pass_whose_denial_was_withdrawn_too_late(
+    tmp_path: Path, is_triggered: bool
+) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=40_000), shape="no-crosslinks")
+    stage.run(300)
+    station = stage.leader()
+    passes = stage.world.contacts.of(station, 1000, 9000)
+    its = next(one for one in passes if one.start_s > 1000 and one.end_s > one.start_s + 500)
+    denied = denial(stage, None, station, its.start_s, HOUR_S)
+    assert answer(stage, service(stage).deny(denied)).code == 201
+    run_to(stage, its.start_s + (10 if is_triggered else -120))
+    assert answer(stage, service(stage).deny(denied, is_withdrawn=True)).code == 200
+    run_to(stage, its.start_s + 20)
+    quick = job("quick", ("cap", "capture"), size_mb=40, deadline_s=600)
+    quick["steps"][0] |= below("no-crosslinks", its.peer, its.start_s + 200)
+    code = stage.ask(station, "submit", "quick", quick).code
+    assert code == 201 or (is_triggered and code == 409)
+    stage.run(600)
+    with promised():
+        assert code == 409 or stage.record("quick").status == "delivered"
+        assert not stage.all("failure", jobs=["quick"])
+
+
+@known_issue_with_control("only a leader tells a station of its denials")
+def test_a_station_that_comes_back_empty_while_cut_off_takes_no_denied_pass(
+    tmp_path: Path, is_triggered: bool
+) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=20_000))
+    stage.run(300)
+    station = stage.world.fleet.stations[-1].name
+    assert answer(stage, service(stage).deny(denial(stage, None, station, 2000, 7000))).code == 201
+    denied = next(one for one in stage.world.contacts.of(station, 2000, 8000) if one.start_s > 2000)
+    stage.run(300)
+    stage.isolate(station, for_s=9000)
+    stage.strike("dropout" if is_triggered else "reboot", station, for_s=300)
+    run_to(stage, (denied.start_s + denied.end_s) / 2)
+    with promised():
+        assert not stage.world.machines[station].core.links.up
+
+
+@known_issue_with_control(
+    "a cursor has a hash of the denials that stand, so a withdrawal makes an old one current again"
+)
+def test_a_follower_gets_back_the_passes_that_were_denied_between_two_of_its_pages(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_triggered: bool
+) -> None:
+    monkeypatch.setattr(book, "_PER_PAGE", 20)
+    stage = Stage(tmp_path, chain(not_before_s=40_000))
+    stage.run(300)
+    station = max(station.name for station in stage.world.fleet.stations)
+    denied, pages = denial(stage, None, station, 2 * HOUR_S, 2 * HOUR_S), [schedules(stage)]
+    assert station not in pages[0].nodes
+
+    def read_on(since: str | None) -> None:
+        while pages[-1].next:
+            pages.append(schedules(stage, since=since, after=pages[-1].next))
+
+    if not is_triggered:
+        read_on(None)
+    assert answer(stage, service(stage).deny(denied)).code == 201
+    read_on(None)
+    assert answer(stage, service(stage).deny(denied, is_withdrawn=True)).code == 200
+    cursor = pages[-1].cursor
+    pages.append(schedules(stage, since=cursor))
+    read_on(cursor)
+    followed = [page.nodes[station] for page in pages if station in page.nodes][-1]
+    fresh = schedules(stage, station).nodes[station]
+    with promised():
+        assert followed == fresh
+
+
+@known_issue_with_control("the move waits for the satellite's next pass, even if that is denied")
+def test_a_large_move_waits_for_a_pass_that_takes_place(tmp_path: Path, is_triggered: bool) -> None:
+    stage = Stage(tmp_path, chain(), shape="no-crosslinks")
+    stage.run(300)
+    old = stage.world.fleet.satellites[0]
+    for station in stage.world.fleet.stations if is_triggered else ():
+        denied = denial(stage, old.name, station.name, 400, 4 * HOUR_S)
+        assert answer(stage, service(stage).deny(denied)).code == 201
+    stage.run(HOUR_S)  # Any pass that had begun is over.
+    moved = FleetVersion.of(0, 0, 0, [replace(old, mean_anomaly_deg=old.mean_anomaly_deg + 90)])
+    assert answer(stage, service(stage).change_orbits(moved, may_wait=True)).code in (200, 201)
+    run_to(stage, (stage.all("fleet_changed") or [stage.until("fleet_changed")])[0]["from_s"])
+    with promised():
+        assert stage.all("fleet_heard", node=old.name)
+
+
+@known_issue_with_control("an empty satellite knows only the contacts of the fleet's first version")
+def test_an_erased_satellite_that_is_far_from_its_first_orbit_is_reached_again(
+    tmp_path: Path, is_triggered: bool
+) -> None:
+    move = Shift(300, 4 * HOUR_S, {"7": 3550 if is_triggered else 1})  # 3,550 s are half an orbit.
+    stage = Stage(tmp_path, chain(), shape="no-crosslinks", shifts=[move])
+    stage.run(5 * HOUR_S)
+    assert len(stage.all("fleet_heard", node="7")) == 1
+    stage.strike("dropout", "7", for_s=60)
+    stage.run(24 * HOUR_S)
+    with promised():
+        assert len(stage.all("fleet_heard", node="7")) > 1
+
+
+@known_issue_with_control("a station keeps its booked passes only in memory")
+def test_a_station_that_restarts_while_no_leader_reaches_it_points_for_its_booked_pass(
+    tmp_path: Path, is_triggered: bool
+) -> None:
+    stage, transfer = booking(tmp_path)
+    booked = transfer.booked_pass
+    run_to(stage, booked.start_s - 300)
+    stage.isolate(booked.station, for_s=HOUR_S)
+    if is_triggered:
+        stage.strike("reboot", booked.station, for_s=1)
+    run_to(stage, booked.end_s)
+    with promised():
+        assert booked.station in pointed(stage, booked)
+
+
+@known_issue("radios trim only the contacts that have not opened")
+def test_a_pass_that_is_open_ends_when_new_orbits_say_so(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=40_000), shape="dense")
+    station = stage.leader()
+    passes = stage.world.contacts.of(station, 1000, 9000)
+    its = next(one for one in passes if one.start_s > 1000 and one.end_s > one.start_s + 500)
+    run_to(stage, its.start_s + 30)
+    links = stage.world.machines[station].core.links
+    assert its.peer in links.up
+    old = next(one for one in stage.world.fleet.satellites if one.name == its.peer)
+    behind_the_earth = replace(old, mean_anomaly_deg=old.mean_anomaly_deg + 180)
+    moved = FleetVersion.of(0, stage.now_s, stage.now_s, [behind_the_earth])
+    assert answer(stage, service(stage).change_orbits(moved)).code == 201
+    run_to(stage, its.end_s - 100)
+    assert stage.all("fleet_changed")[0]["from_s"] < stage.now_s - 100
+    with promised():
+        assert its.peer not in links.up

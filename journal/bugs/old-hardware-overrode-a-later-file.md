@@ -10,4 +10,4 @@
 
 **Tests.** `test_a_fleet_file_that_takes_a_stop_holds_over_an_earlier_change_of_hardware`.
 
-**Cost.** A change of nodes has one more field. One that an earlier release made lacks it, and still overrides the file.
+**Cost.** A change of nodes has one more field. This fix needed [another](an-ended-refit-came-back.md).

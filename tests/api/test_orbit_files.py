@@ -99,6 +99,16 @@ def test_the_same_ephemeris_gives_the_same_orbits_when_it_is_handed_in_later() -
     assert read_orbits(asked, FLEET, 1000) == read_orbits(asked, FLEET, 9000)
 
 
+def test_a_segment_of_many_days_gives_the_same_orbits_on_each_of_them(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    times = [FLEET.epoch + timedelta(seconds=time_s) for time_s in range(0, 6 * 86_400, 300)]
+    monkeypatch.setitem(globals(), "TIMES", times)
+    asked = NewOrbits(oem())
+    first, *later = (read_orbits(asked, FLEET, 1000 + day * 86_400) for day in (0, 1, 3, 5))
+    assert first.elements and later == [first] * 3
+
+
 @pytest.mark.parametrize(
     ("old", "new", "saying"),
     [

@@ -232,7 +232,7 @@ class Almanac:
         if key not in first.rosters:
             if len(first.rosters) >= _ROSTERS_KEPT:
                 del first.rosters[next(iter(first.rosters))]
-            first.rosters[key] = grown(first, map(_step_of, self.with_nodes), at_s)
+            first.rosters[key] = grown(first, [*map(_step_of, self.with_nodes)], at_s)
         return first.rosters[key]
 
     def settle(self, settled_s: Mapping[int, float]) -> None:

@@ -7,7 +7,7 @@
 """
 
 import math
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from msgspec.structs import asdict, replace
@@ -73,6 +73,11 @@ class RosterChange(Extensible, frozen=True):
     def refitted(self) -> tuple[str, ...]:
         return tuple(sorted(self.hardware.keys() - set(self.joining)))
 
+    def outdated_by(self, in_file: Mapping[str, Keys]) -> set[str]:
+        """Return the refitted nodes to which a stop has since given other hardware."""
+        fittings = ((node, one.keys) for one in self.first_fittings for node in one.nodes)
+        return {node for node, keys in fittings if not keys.items() <= in_file[node].items()}
+
 
 class RosterStep(NamedTuple):
     """What the roster needs to know of one version."""
@@ -84,7 +89,7 @@ class RosterStep(NamedTuple):
     settled_s: float | None
 
 
-def grown(first: Fleet, steps: Iterable[RosterStep], at_s: float | None = None) -> Fleet:
+def grown(first: Fleet, steps: Sequence[RosterStep], at_s: float | None = None) -> Fleet:
     """Return the roster. It has the hardware that plans may count on, or with `at_s` the true hardware of that time."""
     hardware, satellites, stations = (
         hardware_of(first),
@@ -92,22 +97,18 @@ def grown(first: Fleet, steps: Iterable[RosterStep], at_s: float | None = None) 
         [s.name for s in first.stations],
     )
     joined, leaving, retired = dict[str, float](), dict[str, float](), dict[str, float]()
-    fitted, places, in_file = dict[str, Keys](), dict[str, Place](), dict(hardware)
-    for change, orbits, from_s, settled_s in steps:
+    fitted, places = dict[str, Keys](), dict[str, Place]()
+    # A stop that has ended one refit of a node has ended all before it too.
+    ended = {node: count for count, step in enumerate(steps) for node in step.change.outdated_by(hardware)}
+    for count, (change, orbits, from_s, settled_s) in enumerate(steps):
         satellites += (replace(one, title=change.satellites[one.name]) for one in orbits)
         stations += change.stations
         joined |= dict.fromkeys(change.joining, from_s)
         leaving |= dict.fromkeys(change.leaving, from_s)
         retired |= {} if settled_s is None else dict.fromkeys(change.leaving, settled_s)
         places |= change.places
-        outdated = {
-            node
-            for one in change.first_fittings
-            for node in one.nodes
-            if not one.keys.items() <= in_file[node].items()
-        }
         for node, keys in change.hardware.items():
-            if node in outdated:
+            if count <= ended.get(node, -1):
                 continue
             if node in hardware and at_s is None:
                 keys = _counted_on(hardware[node], keys, is_settled=settled_s is not None)
@@ -125,6 +126,22 @@ def grown(first: Fleet, steps: Iterable[RosterStep], at_s: float | None = None) 
         retired=retired,
         places=places,
     )
+
+
+def restatement(changes: Iterable[RosterChange], running: Fleet) -> RosterChange | None:
+    """Return a change that ties the latest hardware, which `running` has, to the file that the fleet runs on.
+
+    It has the nodes whose latest refit was made for another file, or does not say for which. Without it, the next stop
+    could bring that refit back.
+    """
+    in_file, loose = hardware_of(running.first), set[str]()
+    for change in changes:
+        tied = {node for one in change.first_fittings for node in one.nodes} - change.outdated_by(in_file)
+        loose = (loose | change.hardware.keys()) - tied
+    if not (nodes := (loose & in_file.keys()) - running.leaving.keys()):
+        return None
+    latest, first = (_grouped({node: of[node] for node in nodes}) for of in (hardware_of(running), in_file))
+    return RosterChange(fittings=latest, first_fittings=first)
 
 
 def without_leavers(roster: Fleet) -> Fleet:

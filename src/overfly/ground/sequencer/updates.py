@@ -3,6 +3,8 @@
 The latest word for a time holds, and only the past cannot change. But elements are fitted to past tracking, so they
 leave the manoeuvres in place that an ephemeris has planned. Only another ephemeris replaces those.
 
+A fleet file has to list an orbit for every satellite. One that it merely repeats from the file before is no new word.
+
 Every node keeps every version, and each version costs a mending of the contact plan. So the number of versions is
 bounded, however many updates come: beyond the first few in a day, updates *wait* in the records and share a version.
 """
@@ -13,8 +15,9 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from overfly.model.almanac import PUBLISHED_S, Almanac, FleetVersion, Manoeuvre
+from overfly.model.almanac import PUBLISHED_S, Almanac, FleetVersion, Manoeuvre, digest_of_orbit
 from overfly.model.fleet import Fleet
+from overfly.model.roster import restatement
 from overfly.model.timeline import Segment, Timeline, pack, since, spliced, tidied
 from overfly.orbits.ephemeris import part_by
 
@@ -39,6 +42,8 @@ class Update(NamedTuple):
     """The time that it speaks of, which may be earlier."""
     later: tuple[FleetVersion, ...] | None = None
     """For an ephemeris, a draft for each later segment."""
+    is_timed: bool = True
+    """Whether the operator has fixed its start."""
 
 
 class Outlook(NamedTuple):
@@ -48,6 +53,8 @@ class Outlook(NamedTuple):
     almanac: Almanac
     waiting: FleetVersion | None = None
     """Its `at_s` is when it is due."""
+    filed: Mapping[str, int] = {}
+    """The digest of each orbit in the latest fleet file that was handed in."""
 
     def timelines(self, from_s: float, names: set[str] | None = None) -> dict[str, Timeline]:
         """Return the timelines from a time on, of all satellites or of those with these `names`."""
@@ -77,13 +84,20 @@ class Outlook(NamedTuple):
 
         Raise `InputError` for an update that the fleet cannot follow.
         """
-        draft, notice_s = self._without_stale_orbits(update.draft), max(soonest_s - now_s, 0)
+        if not update.draft.nodes:
+            return self._updated(update, now_s, soonest_s)
+        filed = {name: digest_of_orbit(own[0].orbit) for name, own in update.draft.timelines().items()}
+        news = update if update.draft.number else update._replace(draft=self._without_repeats(update))
+        return self._replace(filed=filed)._updated(news, now_s, soonest_s)
+
+    def _updated(self, update: Update, now_s: float, soonest_s: float) -> tuple["Outlook", FleetVersion]:
+        draft, notice_s = update.draft, max(soonest_s - now_s, 0)
         soonest_s = min(soonest_s, draft.from_s)
-        said = self._revised(update._replace(draft=draft), min(update.asked_s, soonest_s))
+        said = self._revised(update, min(update.asked_s, soonest_s))
         wanted = self.timelines(soonest_s, {*said, *(self.waiting.satellites if self.waiting else ())})
         whole = self.almanac.next_version(self.fleet, draft.with_timelines(said), now_s)
         if draft.number or whole.nodes:
-            after = Outlook(self.fleet, Almanac((*self.almanac.versions, whole)))
+            after = self._with(whole)
             return after._awaiting(wanted | said, soonest_s, now_s, draft.by), whole
         said = {name: new for name, new in said.items() if since(new, soonest_s) != wanted[name]}
         if said and (due_s := self._slot_s(wanted, said, now_s)) > now_s:
@@ -114,21 +128,41 @@ class Outlook(NamedTuple):
             version = replace(version, adds_until_s=float(until_s if is_far else 0))
         elif is_behind and version.from_s > soonest_s + _FULL_WITHIN_S:
             version = self.almanac.next_version(self.fleet, replace(draft, number=version.number), now_s)
-        return Outlook(self.fleet, Almanac((*versions, version)))
+        return self._with(version)
+
+    def restated(self, now_s: float, soonest_s: float) -> "Outlook":
+        """Return the outlook with a version for the `roster.restatement`, if one is needed."""
+        earlier, latest = self.almanac.with_nodes, self.almanac.roster(self.fleet, math.inf)
+        if not (nodes := restatement((one.nodes for one in earlier if one.nodes), latest)):
+            return self
+        number, from_s = self.almanac.latest + 1, max(soonest_s, earlier[-1].from_s)
+        after = self._with(FleetVersion.of(number, now_s, from_s, (), "(fleet file)", nodes))
+        return after._replace(waiting=self.waiting and replace(self.waiting, number=number + 1))
+
+    def _with(self, version: FleetVersion) -> "Outlook":
+        return self._replace(almanac=Almanac((*self.almanac.versions, version)), waiting=None)
 
     @property
     def _pending(self) -> Almanac:
         """The almanac as it would be if nothing had to wait."""
         return Almanac((*self.almanac.versions, self.waiting)) if self.waiting else self.almanac
 
-    def _without_stale_orbits(self, draft: FleetVersion) -> FleetVersion:
-        """A copy of the first fleet file that changes some nodes does not mean to undo all refreshes."""
-        if draft.number or not (draft.nodes and self.almanac.next_version(self.fleet, draft, 0).nodes):
-            return draft
+    def _without_repeats(self, update: Update) -> FleetVersion:
+        """Return a fleet file's draft with only the orbits that its operator means to give."""
+        draft, timelines = update.draft, update.draft.timelines()
+        changes_nodes = self.almanac.next_version(self.fleet, draft, 0).nodes
         first = {one.name: pack(one) for one in self.almanac.roster(self.fleet).satellites}
-        return draft.with_timelines(
-            {name: own for name, own in draft.timelines().items() if own[0].orbit != first.get(name)}
-        )
+        for name, own in self.timelines(draft.from_s, set(timelines)).items():
+            orbit = timelines[name][0].orbit
+            if update.is_timed and orbit == own[-1].orbit:
+                continue  # It is still the latest word, and is being brought forward.
+            # The file may be an edited copy of the first. Earlier releases did not note which was the latest.
+            earlier = [first[name]] if changes_nodes or not self.filed else []
+            if not self.filed:
+                earlier += (one.orbit for v in self.almanac.with_nodes for one in v.timeline_of(name))
+            if digest_of_orbit(orbit) in (self.filed.get(name), *map(digest_of_orbit, earlier)):
+                del timelines[name]
+        return draft.with_timelines(timelines)
 
     def _revised(self, update: Update, from_s: float) -> dict[str, Timeline]:
         """Return the timelines of an update's satellites, as it leaves them."""

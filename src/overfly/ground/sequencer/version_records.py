@@ -6,6 +6,7 @@ They are deleted, so that they cannot come back with a file like the old one, bu
 
 import re
 from collections.abc import Mapping
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -20,7 +21,15 @@ from overfly.model.timeline import pack, spliced
 from overfly.model.trail import AnyEntry
 
 _VERSIONS_PER_READ = 10
-_KEY = re.compile(rf"({VERSION}[0-9a-f]+)(/\d{{8}}|\.planned|\.first)")
+_KEY = re.compile(rf"({VERSION}[0-9a-f]+)(/\d{{8}}|\.planned|\.first|\.filed)")
+
+
+class Recovered(NamedTuple):
+    outlook: Outlook
+    ended: list[str]
+    """The keys of the versions that were made for other fleet files than this one."""
+    first_orbits: dict[str, bytes]
+    """The `first_orbits_entry` that the records have, if any."""
 
 
 async def read_outlook(records: Records, fleet: Fleet) -> Outlook:
@@ -29,15 +38,19 @@ async def read_outlook(records: Records, fleet: Fleet) -> Outlook:
     )
 
 
-async def read_with_ended(records: Records, fleet: Fleet, now_s: float) -> tuple[Outlook, list[str]]:
-    """Return the outlook, and the keys of the versions that were made for other fleet files than this one."""
+async def read_with_ended(records: Records, fleet: Fleet, now_s: float) -> Recovered:
     entries = [one async for one in read_all(records, VERSION, _VERSIONS_PER_READ) if _KEY.fullmatch(one.key)]
     outlook = await _outlook(records, fleet, [one for one in entries if one.key.startswith(prefix_of(fleet))])
+    values = {one.key: one.value for one in entries}
+    if filed := values.get(_key_of(fleet, "filed")):
+        outlook = outlook._replace(filed=codec.decode(filed, dict[str, int]))
     ended = {one.key: one.value for one in entries if _KEY.sub(r"\1/", one.key) != prefix_of(fleet)}
     for key in ended if not (outlook.almanac.versions or outlook.waiting) else ():
         if key.endswith(".first"):
             outlook = outlook._replace(waiting=_carried_over(fleet, ended, key.removesuffix(".first"), now_s))
-    return outlook, list(ended)
+    return Recovered(
+        outlook, list(ended), {key: values[key] for key in values.keys() & {_key_of(fleet, "first")}}
+    )
 
 
 def _carried_over(fleet: Fleet, ended: Mapping[str, bytes], stem: str, now_s: float) -> FleetVersion | None:
@@ -63,7 +76,7 @@ def _carried_over(fleet: Fleet, ended: Mapping[str, bytes], stem: str, now_s: fl
 
 async def _outlook(records: Records, fleet: Fleet, versions: list[Entry]) -> Outlook:
     outlook = Outlook(fleet, Almanac([codec.decode(entry.value, FleetVersion) for entry in versions]))
-    entry = await records.get(_key_of_waiting(fleet))
+    entry = await records.get(_key_of(fleet, "planned"))
     drafts = codec.decode(entry.value, list[FleetVersion]) if entry else []
     if drafts and not drafts[0].number:
         return outlook._replace(waiting=_migrated(outlook, drafts))
@@ -88,7 +101,9 @@ def writes_for(before: Outlook, after: Outlook) -> tuple[dict[str, bytes], tuple
         if one != old.pop(one.number, None)
     }
     if after.waiting != before.waiting:
-        put[_key_of_waiting(fleet)] = codec.encode([after.waiting] if after.waiting else [])
+        put[_key_of(fleet, "planned")] = codec.encode([after.waiting] if after.waiting else [])
+    if after.filed != before.filed:
+        put[_key_of(fleet, "filed")] = codec.encode(after.filed)
     return put, tuple(_key(fleet, number) for number in old)
 
 
@@ -96,11 +111,11 @@ def first_orbits_entry(outlook: Outlook) -> dict[str, bytes]:
     """Return the record by which a later fleet file is seen to have left a satellite's elements as they were."""
     satellites = outlook.almanac.roster(outlook.fleet).satellites
     digests = {one.name: digest_of_orbit(pack(one)) for one in satellites}
-    return {f"{VERSION}{basis_of(outlook.fleet)}.first": codec.encode(digests)}
+    return {_key_of(outlook.fleet, "first"): codec.encode(digests)}
 
 
-def _key_of_waiting(fleet: Fleet) -> str:
-    return f"{VERSION}{basis_of(fleet)}.planned"
+def _key_of(fleet: Fleet, note: str) -> str:
+    return f"{VERSION}{basis_of(fleet)}.{note}"
 
 
 def prefix_of(fleet: Fleet) -> str:

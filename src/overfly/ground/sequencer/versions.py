@@ -9,6 +9,7 @@ term, and stands again at once. The next term is built for the new roster, from 
 
 import math
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from functools import partial
 
 from msgspec import json
@@ -66,6 +67,7 @@ class Versions:
         self._draining, self._is_settling = draining, False
         self._doubts: LruCache[tuple[float, int], tuple[float, int]] = LruCache(1)
         self._waiting: FleetVersion | None = None
+        self._filed: Mapping[str, int] = {}
         self._ended: list[str] = []
         self._ledger = ledger
         self._first_orbits: dict[str, bytes] = {}
@@ -76,7 +78,7 @@ class Versions:
 
     @property
     def _outlook(self) -> Outlook:
-        return Outlook(self._state.fleet, self._state.contacts.almanac, self._waiting)
+        return Outlook(self._state.fleet, self._state.contacts.almanac, self._waiting, self._filed)
 
     def with_doubts(self, vitals: Vitals) -> Vitals:
         """Add the figures on orbits to `vitals`. They are worked out once an hour, and for each new version."""
@@ -94,7 +96,7 @@ class Versions:
         return 86_400 * max(ages_days(fleet, now_s).values(), default=0), len(out_of_orbit(fleet, now_s))
 
     async def recover(self) -> None:
-        (_, almanac, self._waiting), self._ended = await read_with_ended(
+        (_, almanac, self._waiting, self._filed), self._ended, self._first_orbits = await read_with_ended(
             self._host.records, self._state.fleet, self._host.now()
         )
         versions = almanac.versions
@@ -119,6 +121,26 @@ class Versions:
         self._state.term.spawn(self._settle_all)
         if self._ended:
             self._state.term.spawn(self._delete_ended)
+        if self._tied_to_file():
+            self._state.term.spawn(self._tie_to_file)
+
+    def _tied_to_file(self) -> Outlook | None:
+        """Return what to commit, if the records lack something by which the next stop's file is compared with this."""
+        outlook, now_s = self._outlook, self._state.now_s
+        if not outlook.almanac.versions:
+            return None
+        restated = outlook.restated(now_s, math.ceil(now_s + self._host.publisher.notice_s))
+        return None if restated is outlook and self._first_orbits else restated
+
+    async def _tie_to_file(self) -> None:
+        state = self._state
+        while state.term.is_open:
+            with suppress(Unavailable):
+                async with self.mutex.held():
+                    if outlook := self._tied_to_file():
+                        await self._commit_when_mended(outlook)
+                    return
+            await sleep(self._host, state.wall(RECORDS_WALL_S))
 
     async def _delete_ended(self) -> None:
         """The orbits that are carried over are written before any of the versions that had them is deleted."""
@@ -200,7 +222,8 @@ class Versions:
         asked_s = now_s if asked.may_wait else max(draft.from_s, now_s)
         if asked.may_wait:
             draft = replace(draft, from_s=max(draft.from_s, manoeuvres.told_s(self._state, draft)))
-        return Update(replace(draft, from_s=float(self._preparation.start_of(draft))), asked_s, asked.later)
+        draft = replace(draft, from_s=float(self._preparation.start_of(draft)))
+        return Update(draft, asked_s, asked.later, is_timed=not asked.may_wait)
 
     def _answer_again(self, update: Update) -> Answer:
         almanac, draft = self._state.contacts.almanac, update.draft
@@ -241,11 +264,12 @@ class Versions:
         changed = [one for one in after.versions if one.number > known or one.number in settled]
         after = after.pruned()
         put, delete = writes_for(self._outlook, outlook._replace(almanac=after))
-        first = first_orbits_entry(outlook) if after.latest > known else self._first_orbits
+        is_first_due = after.latest > known or (after.versions and not self._first_orbits)
+        first = first_orbits_entry(outlook) if is_first_due else self._first_orbits
         put |= first if first != self._first_orbits else {}
         await self._writer.change_settings([*acts, *map(act_of, after.after(known))], also | put, delete)
         self._log(changed)
-        self._waiting, self._first_orbits = outlook.waiting, first
+        self._waiting, self._filed, self._first_orbits = outlook.waiting, outlook.filed, first
         self._publish_at(outlook.due_s)
         if self._needs_new_term(after):
             self._state.term.renew()
@@ -255,6 +279,11 @@ class Versions:
             self._state.term.spawn(self._settle_all)
         elif after.with_nodes != before.with_nodes:
             self._state.publish(FleetChanged(after.versions))
+
+    async def _commit_when_mended(self, outlook: Outlook) -> None:
+        while self._state.term.is_open and not await self._preparation.is_done_soon(outlook.almanac):
+            pass
+        await self._commit(outlook, {})
 
     def _publish_at(self, time_s: float) -> None:
         if time_s not in self._timers_s:
@@ -272,10 +301,8 @@ class Versions:
             start_s = self._preparation.start_of(self._waiting or FleetVersion.of(0, 0, 0, ()))
             now_s = max(timer_s, state.now_s)
             outlook = self._outlook.published(now_s, min(start_s, self._preparation.soonest_s))
-            while state.term.is_open and not await self._preparation.is_done_soon(outlook.almanac):
-                pass
             try:
-                await self._commit(outlook, {})
+                await self._commit_when_mended(outlook)
             except Unavailable:
                 self._publish_at(state.now_s + state.wall(RECORDS_WALL_S))
 

@@ -1,0 +1,16 @@
+# A stop after the upgrade lost fresh orbits
+
+**Found by** independent testing of the fleet's versions (model-run).
+
+**How it showed.** A fleet was upgraded and ran. After a stop whose file had other nodes, all satellites were back on their first orbits.
+
+**Cause.** Orbits are carried over by a record of the first file's orbits. That was written only together with a new version.
+
+**Fix.** A leader that finds versions without that record writes it at once.
+
+**Tests.** `test_the_orbits_of_an_earlier_release_are_carried_over_a_later_stop`.
+
+**Cost.** One write, after the upgrade.
+
+**Still open.** If one stop both upgrades the fleet and changes its nodes, no leader of this release sees the old file. Nothing then says whether the new file means to move a satellite,
+so its orbits hold. `tests/known_issues/test_stops.py` shows it.

@@ -1,0 +1,133 @@
+"""What a fleet file merely repeats undoes nothing that has been said since, and what a stop has ended stays ended."""
+
+from pathlib import Path
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from overfly.ground.sequencer.updates import Outlook
+from overfly.ground.sequencer.version_records import read_with_ended, writes_for
+from overfly.model.almanac import Almanac, FleetVersion, OrbitsChanged
+from overfly.model.fleet import Fleet
+from overfly.model.future import spawn
+from overfly.model.roster import RosterChange
+from tests.simulation.test_outages import answer, service
+from tests.simulation.test_refits import draft_of, with_stores
+from tests.simulation.test_timelines import Flight
+from tests.swarm.fleets import fleet_of
+
+
+def hand_in_file(
+    flight: Flight, degrees: float, antennas: int | None = None, from_s: float = 0
+) -> OrbitsChanged:
+    """The file is the first one, but for its first satellite and its first station."""
+    (satellite, *satellites), (station, *stations) = (
+        flight.world.fleet.first.satellites,
+        flight.world.fleet.first.stations,
+    )
+    file = replace(
+        flight.world.fleet.first,
+        satellites=(replace(satellite, mean_anomaly_deg=satellite.mean_anomaly_deg + degrees), *satellites),
+        stations=(replace(station, antennas=antennas or station.antennas), *stations),
+    )
+    draft = FleetVersion.of(0, 0, from_s, file.satellites, nodes=RosterChange.listing(file))
+    said = answer(flight, service(flight).change_orbits(draft, may_wait=not from_s))
+    flight.run(1000)
+    return msgspec.json.decode(said.body, type=OrbitsChanged)
+
+
+def inherit(flight: Flight, file: Fleet, *versions: FleetVersion) -> None:
+    """Restart on records that have nothing of the fleet but these versions, which were made for `file`."""
+    put, _ = writes_for(Outlook(file, Almanac()), Outlook(file, Almanac(versions)))
+    flight.world.cluster.commit({}, put, ())
+    flight.restart()
+
+
+def store_mb(almanac: Almanac, file: Fleet) -> float:
+    return almanac.roster(replace(file), 1e6).capabilities["s-000"].storage_mb
+
+
+@pytest.mark.parametrize(("degrees", "antennas"), [(0, 9), (0.02, 9), (0.02, None)])
+def test_a_file_that_is_handed_in_again_undoes_no_refresh(
+    tmp_path: Path, degrees: float, antennas: int | None
+) -> None:
+    flight = Flight(tmp_path)
+    hand_in_file(flight, degrees, antennas)
+    flight.hand_in(0, 0, 0.01)
+    flight.restart()
+    assert hand_in_file(flight, degrees, antennas).satellites == ()
+    assert hand_in_file(flight, degrees, 8).satellites == ()
+    assert (flight.almanac.latest, flight.degrees(0, 50_000)) == (4, [0.01])
+
+
+def test_a_copy_of_the_first_file_that_is_handed_in_twice_undoes_no_later_file(tmp_path: Path) -> None:
+    flight = Flight(tmp_path)
+    hand_in_file(flight, 0.02)
+    assert [hand_in_file(flight, 0, 9).version for _ in range(2)] == [3, 3]
+    assert flight.degrees(0, 50_000) == [0.02]
+
+
+def test_the_first_file_takes_back_the_orbits_of_a_wrong_one(tmp_path: Path) -> None:
+    flight = Flight(tmp_path)
+    hand_in_file(flight, 0.02)
+    hand_in_file(flight, 0)
+    assert flight.degrees(0, 50_000) == [0]
+
+
+def test_a_file_may_be_brought_forward(tmp_path: Path) -> None:
+    flight = Flight(tmp_path)
+    hand_in_file(flight, 0.02, from_s=50_000)
+    hand_in_file(flight, 0.02, from_s=5000)
+    assert flight.degrees(0, 4999, 5000) == [0, 0.02]
+
+
+def test_a_repeat_that_fixes_no_time_brings_no_orbit_forward(tmp_path: Path) -> None:
+    flight = Flight(tmp_path)
+    hand_in_file(flight, 0.02, from_s=50_000)
+    assert hand_in_file(flight, 0.02, 9).satellites == ()
+    assert flight.degrees(0, 49_999, 50_000) == [0, 0.02]
+
+
+def test_a_refit_does_not_return_when_a_later_one_is_ended_by_a_stop() -> None:
+    first, almanac = fleet_of("dense"), Almanac()
+    second = with_stores(first, 90_000)
+    for running, wanted in ((first, second), (second, first)):
+        almanac.hear([almanac.next_version(running, draft_of(wanted), 0)])
+    assert store_mb(almanac, first) == first.satellite.storage_mb
+
+
+def test_a_refit_that_a_stop_has_ended_does_not_return_with_the_old_file(tmp_path: Path) -> None:
+    flight = Flight(tmp_path)
+    old = with_stores(running := flight.world.fleet.first, 70_000)
+    inherit(flight, old, Almanac().next_version(old, draft_of(with_stores(old, 90_000)), 0))
+    latest = flight.almanac.latest
+    flight.restart()
+    assert flight.almanac.latest == latest
+    assert [store_mb(flight.almanac, file) for file in (running, old)] == [
+        running.satellite.storage_mb,
+        70_000,
+    ]
+
+
+def test_a_refit_of_an_earlier_release_holds_until_a_stop_changes_that_hardware(tmp_path: Path) -> None:
+    flight = Flight(tmp_path)
+    first = flight.world.fleet.first
+    refit = Almanac().next_version(first, draft_of(with_stores(first, 90_000)), 0)
+    inherit(flight, first, replace(refit, nodes=replace(refit.nodes, first_fittings=())))
+    assert [store_mb(flight.almanac, file) for file in (first, with_stores(first, 80_000))] == [
+        90_000,
+        80_000,
+    ]
+
+
+def test_the_orbits_of_an_earlier_release_are_carried_over_a_later_stop(tmp_path: Path) -> None:
+    flight = Flight(tmp_path)
+    first, fresh = flight.world.fleet.first, replace(flight.draft(0, 0, 0.01), number=2)
+    inherit(flight, first, fresh)
+    assert flight.almanac.latest == 2
+    records = flight.world.machines[flight.leader()].records
+    found = answer(
+        flight, spawn(read_with_ended(records, replace(first, satellites=first.satellites[:-1]), 0))
+    )
+    assert found[0].waiting and found[0].waiting.timelines() == fresh.timelines()

@@ -15,6 +15,13 @@ The first of them, and `test_a_replaced_site_never_founds_and_old_disks_bring_al
 
 **Cost.** If all sites restart while every plain station is down or empty, they wait for `overfly accept-loss`, which gives nothing up. A station writes two small files for each mark, and not one.
 
+## What the first fix got wrong
+
+Independent testing of the fix (model-run) found two faults in "once any site's disk has served". A fleet whose only plain station was replaced in a stop waited for a mark that no station could have.
+And sites that went back to the folders of a restore, with a new token, counted as never having served. The question is whether a station of today's fleet should have a mark.
+So a site notes with whom it leaves marks, and a mark that it cannot verify counts as a yes too: `test_only_a_station_that_was_in_the_fleet_is_expected_to_have_a_mark`
+and `test_a_mark_that_cannot_be_verified_shows_that_the_fleet_has_served`.
+
 ## What nothing can tell
 
 If no plain station was told of a change, the sites read the same bytes after a rollback as after a sound restart. That is so in a fleet without plain stations, for what was acknowledged

@@ -12,6 +12,9 @@
 
 **Cost.** An operator's change takes at least one more round trip, with its body.
 
+**What the fix broke.** Independent testing of it (model-run) found that an OEM of 2.9 MB never got through a line of 5 Mbit/s, since a confirmation had four seconds for its whole body.
+Its head is now the sign of life, and the body has the time of any request: `test_a_confirmation_is_in_time_though_its_body_is_slow`.
+
 ## What cannot be closed
 
 Take two runs. In one, a plain client sends a request through a proxy and waits. In the other it gives up, and the proxy keeps its own connection open.

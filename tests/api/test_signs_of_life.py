@@ -4,7 +4,7 @@ import asyncio
 import ctypes
 import socket
 import struct
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 from contextlib import suppress
 from functools import partial
 from unittest.mock import AsyncMock, Mock
@@ -14,7 +14,7 @@ import httpx
 import pytest
 
 from overfly.aio.bridge import awaited
-from overfly.api.limits import ALLOWANCES
+from overfly.api.limits import ALLOWANCES, whole_body
 from overfly.api.loss import ACCEPT_LOSS, with_acceptance
 from overfly.api.waiting import IS_WAITING, Line
 from overfly.client import Client
@@ -213,6 +213,36 @@ def test_a_question_is_confirmed_only_with_its_token_and_not_after_that_was_revo
             assert response.status in (401, 503)
         assert response.status == 401 or await said == [False]
         said.cancel()
+
+    with_api(scenario)
+
+
+def test_a_confirmation_is_in_time_though_its_body_is_slow(monkeypatch: pytest.MonkeyPatch) -> None:
+    """The time for a sign of life runs out between the confirmation's head and its body."""
+    ada, wait, is_over = b'{"name": "ada", "role": "analyst"}', asyncio.wait, asyncio.Event()
+
+    async def scenario(_: EchoService, session: aiohttp.ClientSession, url: str) -> None:
+        has_head = asyncio.Event()
+
+        async def read_body(*arguments: object) -> bytes | None:
+            has_head.set()
+            return await whole_body(*arguments)
+
+        async def run_out(futures: list[asyncio.Future], timeout: float | None = None) -> object:
+            await (has_head.wait() if timeout else wait(futures))
+            return is_over.set()
+
+        async def slowly() -> AsyncIterator[bytes]:
+            yield ada[:1]
+            await is_over.wait()
+            yield ada[1:]
+
+        monkeypatch.setattr("overfly.api.confirmations.whole_body", read_body)
+        monkeypatch.setattr("overfly.api.confirmations.asyncio", Mock(Future=asyncio.Future, wait=run_out))
+        async with session.post(f"{url}/v1/tokens", data=ada, headers=confirming()) as response:
+            confirmed = confirming([response.headers[HEADER]])
+        async with session.post(f"{url}/v1/tokens", data=slowly(), headers=confirmed) as response:
+            assert response.status == 201
 
     with_api(scenario)
 

@@ -23,6 +23,7 @@ from overfly.runtime.etcd.owner import OWNER, write_owner
 from overfly.runtime.migrations.records import read_copies
 from overfly.runtime.node.disk import SqliteDisk
 from tests.backup.test_backups import Api
+from tests.cluster.fleets import three_site_fleet
 from tests.fleets import SMALL, small
 
 ORIGINS, HOOK, WATCH = "desk/books/destinations/", "desk/books/webhook/ada/h", "desk/books/standing/watch"
@@ -64,9 +65,9 @@ def settings_in(records: dict[str, bytes]) -> dict[str, bytes]:
     return {key: it for key, it in records.items() if key.startswith(("desk/", "fleet/", EXPIRY, OWNERLESS))}
 
 
-def restored(folder: Path) -> dict[str, bytes]:
+def restored(folder: Path, fleet: Path = SMALL) -> dict[str, bytes]:
     left = find_leftovers(disks=list(folder.glob("lost*")))
-    restore_fleet(take_backup(WithDesk(), folder / "backup"), SMALL, folder / "data", (), left)
+    restore_fleet(take_backup(WithDesk(), folder / "backup"), fleet, folder / "data", (), left)
     ((_, snapshot, _),) = read_copies(folder / "data/disks/nodes" / small().sites[0])
     return settings_in({entry.key: entry.value for entry in snapshot.entries})
 
@@ -83,6 +84,11 @@ def test_most_sites_disks_bring_every_later_change_and_removal(tmp_path: Path) -
 def test_fewer_disks_bring_their_changes_but_no_permission(tmp_path: Path) -> None:
     lose(tmp_path / "lost", most() - 1, SAVED | {ORDER: b"new"})
     assert restored(tmp_path) == DOUBTED | {ORDER: b"new"}
+
+
+def test_most_sites_are_counted_by_the_lost_fleet_and_not_by_the_new(tmp_path: Path) -> None:
+    lose(tmp_path / "lost", most() - 1, SAVED)
+    assert restored(tmp_path, three_site_fleet(tmp_path)) == DOUBTED
 
 
 @pytest.mark.parametrize("has_older_disks", [False, True])

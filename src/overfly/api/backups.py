@@ -102,6 +102,7 @@ async def _snapshot(site: SiteCore, tokens: tuple[TokenHash, ...], fleet_id: str
         desk,
         versions,
         horizon=head.horizon,
+        sites=len(fleet.sites),
     )
 
 

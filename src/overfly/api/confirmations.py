@@ -58,12 +58,18 @@ def with_confirmations(site: ASGIApp) -> ASGIApp:
         for name in headers[HEADER].split():
             # A question is used up before the body is read, so that it lets only one body past the token's limits.
             if question := questions.pop((head, name), None):
-                if (body := await whole_body(scope, receive, send)) is None:
-                    return
-                if hashlib.sha256(body).digest() == question.body_sha256 and not question.confirmed.done():
-                    question.confirmed.set_result(request)
-                    await request.answered.wait()
-                    return
+                try:
+                    if (body := await whole_body(scope, receive, send)) is None:
+                        return
+                    if (
+                        hashlib.sha256(body).digest() == question.body_sha256
+                        and not question.confirmed.done()
+                    ):
+                        question.confirmed.set_result(request)
+                        await request.answered.wait()
+                        return
+                finally:
+                    question.confirmed.cancel()
                 receive = replaying(body, receive)
                 break
         this_try = _Try(questions, head, request, receive)
@@ -95,10 +101,12 @@ class _Try:
             await asking(asked.scope, self._receive, asked.send)
             self.close()
             await asyncio.wait([confirmed], timeout=WORD_WALL_S)
+            if (self._head, question) not in self._questions:  # A large body may still be arriving.
+                await asyncio.wait([confirmed])
         finally:
             self._questions.pop((self._head, question), None)
             self._request = confirmed.result() if confirmed.done() else None
-            confirmed.cancel()  # A confirmation whose body is still arriving becomes a new try.
+            confirmed.cancel()
         return not self.has_left()
 
     def has_left(self) -> bool:

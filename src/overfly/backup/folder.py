@@ -97,6 +97,8 @@ class Manifest(Extensible, frozen=True):
     """As in `Snapshot.fleet_id`."""
     horizon: Horizon = Horizon()
     after: Earlier | None = None
+    sites: int | None = None
+    """How many control sites the fleet had."""
 
 
 def segment_name(number: int) -> str:

@@ -13,6 +13,9 @@ from overfly.model import codec
 from overfly.model.identity import Era
 from overfly.model.trail import TOPICS, AnyEntry, count_key
 
+_MOST_SITES = 5
+"""A fleet is taken to have had so many control sites, unless a backup of its last era says otherwise."""
+
 
 class RecordsCopy(NamedTuple):
     folder: Path
@@ -60,7 +63,7 @@ class LaterRecords(NamedTuple):
         return list(entries.values())
 
 
-def later_records(backup: Backup, newest_first: Iterable[RecordsCopy], sites: int) -> LaterRecords:
+def later_records(backup: Backup, newest_first: Iterable[RecordsCopy]) -> LaterRecords:
     """A copy counts only if it shows that it is later than the backup, as it does once it has noted that backup."""
     manifest = backup.manifest
     taken = manifest.era, manifest.mission_s
@@ -70,4 +73,5 @@ def later_records(backup: Backup, newest_first: Iterable[RecordsCopy], sites: in
     witnesses = {copy.folder.name for copy in later if copy.is_whole and copy.era == max(by_era)}
     copies = [by_era[era] for era in sorted(by_era, reverse=True)]
     is_set_back = copies[0].era > manifest.era and copies[0].backed_up_s < manifest.mission_s
+    sites = manifest.sites if manifest.sites and copies[0].era == manifest.era else _MOST_SITES
     return LaterRecords(copies, 2 * len(witnesses) > sites, is_set_back)

@@ -64,7 +64,7 @@ class Since:
         self._note_removals(deleted, (*disks.horizons, *horizons))
         kin = disks.kinship.kin_of(backup, left.vouched)
         self._refuse_strangers(kin, {self._homes[log] for log, _ in names})
-        self.later = later_records(backup, (it for it in disks.records if it.folder in kin), len(fleet.sites))
+        self.later = later_records(backup, (it for it in disks.records if it.folder in kin))
         records = [mention.record for mentions in self._news.values() for mention in mentions]
         self._products: dict[JobId, list[Delivery]] = {}
         self._files: dict[str, str] = {}

@@ -165,6 +165,7 @@ class _Copier:
             snapshot.fleet_id,
             snapshot.horizon,
             self._after,
+            snapshot.sites,
         )
         files.write_manifest(self._folder, manifest)
 

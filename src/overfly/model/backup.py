@@ -46,6 +46,8 @@ class Snapshot(Struct, frozen=True):
     """The entries of the fleet's versions after the first."""
     horizon: Horizon = Horizon()
     """What has expired. The records here and in the segments do not show that: one with `removed` is a tombstone."""
+    sites: int | None = None
+    """How many control sites the fleet has."""
 
 
 class BackupTaken(Struct, frozen=True, forbid_unknown_fields=True):

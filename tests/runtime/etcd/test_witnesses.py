@@ -154,3 +154,20 @@ def test_a_mark_that_no_site_has_read_gives_way_only_to_a_higher_one_of_its_gene
 ) -> None:
     seal = Witnesses(b"key", [], [], None).seal
     assert _Swap(new=seal(Mark(*offered))).replaces(seal(Mark(5, 10))) == is_taken
+
+
+def test_a_mark_that_cannot_be_verified_shows_that_the_fleet_has_served(tmp_path: Path) -> None:
+    """Its sites are back on the folders that a restore wrote, and the first token is new."""
+    asyncio.run(leave(Mark(7, 60), station := Witness(tmp_path, ["site"])))
+    witnesses = Witnesses(
+        b"new key", ["s"], ["s"], calling(lambda streams: station.answer("site", streams, bool))
+    )
+
+    async def hear() -> None:
+        asking = asyncio.create_task(witnesses.run(lambda: None))
+        while witnesses.are_unheard:
+            await asyncio.sleep(0.01)
+        asking.cancel()
+
+    asyncio.run(hear())
+    assert witnesses.expect_a_mark and not witnesses.have_vouched

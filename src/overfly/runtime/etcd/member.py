@@ -252,7 +252,7 @@ class Member:
                 self._status,
                 unwitnessed=witnesses.are_unheard and not self._has_served,
                 vouched_for=witnesses.have_vouched or self._has_served,
-                has_left_marks=witnesses.last_key is not None,
+                expects_a_mark=witnesses.expect_a_mark,
             )
         if lacks:
             self.replica = None

@@ -131,8 +131,8 @@ class MemberStatus(Extensible, frozen=True):
     """Whether the site has neither served nor heard a plain station since it started, though the fleet has one."""
     vouched_for: bool = True
     """Whether it has served or seen a plain station's mark since it started, or the fleet has no plain station."""
-    has_left_marks: bool = False
-    """Whether its disk has ever served. That of a new or restored fleet has not, so no station has a mark to show."""
+    expects_a_mark: bool = False
+    """As in `Witnesses.expect_a_mark`."""
 
 
 Statuses = Mapping[str, MemberStatus]
@@ -207,7 +207,7 @@ def is_lost(statuses: Statuses, sites: int) -> bool:
 def is_unwitnessed(statuses: Statuses, sites: int) -> bool:
     """Return whether all sites are idle, and nothing but their disks tells how far the records had got (rule 10)."""
     every = statuses.values()
-    misses_a_mark = any(one.has_left_marks for one in every) and not any(one.vouched_for for one in every)
+    misses_a_mark = any(one.expects_a_mark for one in every) and not any(one.vouched_for for one in every)
     return _all_idle(statuses, sites) and (misses_a_mark or all(one.unwitnessed for one in every))
 
 

@@ -147,9 +147,11 @@ class Witnesses:
         call: Callable[[str], Awaitable[Streams]],
     ) -> None:
         """`awaited` are the stations that are worth waiting for, since they answer while the records are down."""
-        self._key, self._plain, self._call = key, frozenset[str](), call
+        self._key, self.plain, self._call = key, frozenset[str](), call
         self.last_key: bytes | None = None
         """The key under which this site's disk last served, if it has."""
+        self.marked = set[str]()
+        """The plain stations that have been left a mark, as far as this site knows."""
         self.before_sealing: Callable[[], None] = lambda: None
         self._unheard, self._has_seen_a_mark = set[str](), False
         self._waiting_since_s: float | None = None
@@ -165,7 +167,7 @@ class Witnesses:
     def follow(self, stations: Collection[str], awaited: Collection[str]) -> None:
         """Deal with these stations from now on, since some may have joined or retired."""
         plain = frozenset(awaited)
-        self._unheard, self._plain = (self._unheard & plain) | (plain - self._plain), plain
+        self._unheard, self.plain = (self._unheard & plain) | (plain - self.plain), plain
         self._due = {station: self._due.get(station) or asyncio.Event() for station in stations}
         for retired in self._asking.keys() - self._due.keys():
             self._asking.pop(retired).cancel()
@@ -181,12 +183,17 @@ class Witnesses:
     @property
     def are_unheard(self) -> bool:
         """Whether there are plain stations, and none has answered since this site started."""
-        return bool(self._unheard) and self._unheard == self._plain
+        return bool(self._unheard) and self._unheard == self.plain
+
+    @property
+    def expect_a_mark(self) -> bool:
+        """Whether any plain station of the fleet should have a mark. None has in a new or a restored fleet."""
+        return not self.marked.isdisjoint(self.plain)
 
     @property
     def have_vouched(self) -> bool:
         """Whether a plain station has shown a genuine mark since this site started, or the fleet has none."""
-        return self._has_seen_a_mark or not self._plain
+        return self._has_seen_a_mark or not self.plain
 
     @property
     def are_in_touch(self) -> bool:
@@ -206,7 +213,7 @@ class Witnesses:
     async def leave(self, mark: Mark) -> None:
         """Return once a plain station has `mark`, or none answers. One that lies can put that off for ever."""
         if self._is_untold(mark):
-            for station in self._plain:
+            for station in self.plain:
                 self._due[station].set()
         while self._is_untold(mark):
             await self._news.wait()
@@ -258,7 +265,9 @@ class Witnesses:
             offer = _Swap(new=self.seal(mark) if (mark := reached()) else b"")
             held = self.hear(sealed := await self._ask(channel, offer))
             self._unheard.discard(station)
-            self._has_seen_a_mark |= held is not None and station in self._plain
+            if sealed:
+                self.marked.add(station)
+            self._has_seen_a_mark |= held is not None and station in self.plain
             is_told = mark is not None and held is not None and held >= mark
             while (mark := reached()) and not is_told and (held is None or held < mark):
                 before, held = (
@@ -268,7 +277,7 @@ class Witnesses:
                 # Try again only if another site has come between, with a mark that is not yet enough.
                 if held is None or held >= mark or (before is not None and held <= before):
                     break
-            if station in self._plain:
+            if station in self.plain:
                 self._held[station] = held
                 self._spread_news()
             await self._due[station].wait()

@@ -6,10 +6,13 @@ Witnesses are needed while the job records are down, so the roster comes from th
 import asyncio
 import hmac
 from contextlib import suppress
+from pathlib import Path
 
 from msgspec.structs import replace
 
 from overfly.aio.rpc import Streams
+from overfly.model import codec
+from overfly.model.decoding import UNDECODABLE
 from overfly.model.timeouts import SILENT_WALL_S
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.durable import read_if_readable, write_durably
@@ -20,7 +23,20 @@ from overfly.runtime.node.terrestrial import Terrestrial
 from overfly.runtime.radio.link_faults import LinkFaults
 from overfly.security.identity import Identity
 
-_KEY_FILE = "witness.key"
+_NOTE_FILE = "witness.note"
+
+
+class _Note(codec.Extensible, frozen=True):
+    """Under which key a site last left marks, and with whom."""
+
+    key: bytes
+    plain_stations: frozenset[str]
+
+
+def _read_note(path: Path) -> _Note | None:
+    with suppress(*UNDECODABLE):
+        return codec.decode(read_if_readable(path) or b"", _Note)
+    return None
 
 
 class WitnessStations:
@@ -29,24 +45,27 @@ class WitnessStations:
         self._versions, self._clock = HostVersions(deployment), MissionClock.open(deployment.folders.clock)
         self._stations = set[str]()
         folder, self._key = deployment.folders.node(site), hmac.digest(deployment.secret, b"marks", "sha256")
-        self._key_path, own_mark = folder / _KEY_FILE, Witness(folder, deployment.fleet.sites).held
-        self._noted_key = read_if_readable(self._key_path)
-        self.witnesses = Witnesses(self._key, (), (), self._call)
-        self.witnesses.last_key = self._noted_key or (self._key if own_mark else None)
-        self.witnesses.before_sealing = self._note_key
-        self.witnesses.hear(own_mark)
+        self._note_path, own_mark = folder / _NOTE_FILE, Witness(folder, deployment.fleet.sites).held
+        self._note = _read_note(self._note_path)
+        self.witnesses = witnesses = Witnesses(self._key, (), (), self._call)
         self._read_roster()
+        if self._note:
+            witnesses.last_key, witnesses.marked = self._note.key, set(self._note.plain_stations)
+        elif own_mark:
+            witnesses.marked = set(witnesses.plain)
+        witnesses.before_sealing = self._write_note
+        witnesses.hear(own_mark)
 
     async def follow_roster(self) -> None:
         while True:
             await asyncio.sleep(SILENT_WALL_S)
             self._read_roster()
 
-    def _note_key(self) -> None:
-        if self._noted_key != self._key:
-            self._noted_key = self._key
+    def _write_note(self) -> None:
+        if (note := _Note(self._key, self.witnesses.plain)) != self._note:
+            self._note = note
             with suppress(OSError):
-                write_durably(self._key_path, self._key)
+                write_durably(self._note_path, codec.encode(note))
 
     def _read_roster(self) -> None:
         deployment, now_s = self._deployment, self._clock.now()

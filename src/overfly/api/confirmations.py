@@ -105,8 +105,8 @@ class _Try:
                 await asyncio.wait([confirmed])
         finally:
             self._questions.pop((self._head, question), None)
-            self._request = confirmed.result() if confirmed.done() else None
             confirmed.cancel()
+            self._request = None if confirmed.cancelled() else confirmed.result()
         return not self.has_left()
 
     def has_left(self) -> bool:

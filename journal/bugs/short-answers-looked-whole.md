@@ -7,6 +7,6 @@ when its work raised an exception, and when its client seemed to have left, as o
 
 **Fix.** Only an answer that is whole gets the end of a body. In every other case the site hangs up. Downloads state their length, so they always looked short.
 
-**Tests.** `tests/api/test_short_answers.py`. `test_a_batch_ends_with_its_token` now also requires the break.
+**Tests.** `tests/api/test_short_answers.py`. `test_a_batch_ends_with_its_token` and `test_a_revoked_tokens_stream_ends` now also require the break.
 
 **Cost.** None.

@@ -250,7 +250,8 @@ def test_a_revoked_tokens_stream_ends(fleet: Fleet) -> None:
         assert next(lines).startswith("id: ")
         fleet.operator.revoke_token("leaver")
         # A stream that goes on shows that it is alive every three seconds.
-        assert len(list(zip(range(4), lines, strict=False))) < 4
+        with pytest.raises(httpx.RemoteProtocolError):
+            list(zip(range(4), lines, strict=False))
 
 
 def test_an_analysts_cursor_tells_nothing_but_works_at_any_site(fleet: Fleet) -> None:

@@ -331,32 +331,41 @@ def test_a_slow_contact_is_not_named_for_a_piece_that_only_came_late(slot_s: flo
     assert [(f["kind"], f["about"], f["peer"]) for f in logged] == [("slow_contact", [A], B)] * is_named
 
 
-def marked(bundle: DataBundle, **marks: bool) -> DataBundle:
-    return replace(bundle, source_route=replace(bundle.source_route, **marks))
+def pressing(sequence: int) -> DataBundle:
+    """Return a spare of the job `lone`, whose other copy was on the node `lost`."""
+    spare = data_bundle(sequence, detours=1)
+    piece = replace(spare.piece, output=replace(spare.piece.output, job="lone"))
+    return replace(
+        spare, piece=piece, source_route=replace(spare.source_route, is_pressing=True, avoid=("lost",))
+    )
 
 
-@pytest.mark.parametrize(
-    ("set_back", "crossed"),
-    [((), [0, 1, 2, 3, 4]), ((1, 2), [0, 3, 4, 9, 1]), ((1, 2, 3, 4), [0, 1, 2, 9, 3])],
-    ids=["none", "early ones", "all"],
-)
-def test_a_pressing_spare_takes_only_the_time_that_it_needs_and_only_from_jobs_that_are_set_back(
-    set_back: tuple[int, ...], crossed: list[int]
+@pytest.mark.parametrize("booked", [4, 5])
+def test_a_pressing_spare_takes_only_the_time_that_it_needs_and_names_the_job_that_gave_way(
+    booked: int,
 ) -> None:
-    link = pacer(end_s=51)
-    for n in range(5):
-        link.offer_data_bundle(
-            marked(data_bundle(n, slot=(10 * n, 10 * n + 10)), is_set_back=n in set_back), 0
-        )
+    logged: list[dict[str, object]] = []
+    link = Pacer(FLEET, A, Contact(B, 0, 59, 80), 1, lambda _, **fields: logged.append(fields))
+    for n in range(booked):
+        link.offer_data_bundle(data_bundle(n, slot=(10 * n, 10 * n + 10)), 0)
     link.offer_data_bundle(data_bundle(8, detours=1), 0)
-    link.offer_data_bundle(marked(data_bundle(9, detours=1), is_pressing=True), 0)
-    assert [sequence for _, sequence in command(link)] == crossed
+    link.offer_data_bundle(pressing(9), 0)
+    assert [sequence for _, sequence in command(link)] == [0, 1, 2, 3, 9]
+    named = {"kind": "link_taken", "about": sorted([A, "lost"]), "by": "lone", "peer": B, "start": 0}
+    assert logged == [named | {"jobs": [data_bundle().piece.output.job]}] * (booked - 4)
 
 
-def test_a_piece_of_a_job_that_is_set_back_does_not_cut_off_a_pressing_spare_that_could_not_start_again() -> (
-    None
-):
+def test_a_pressing_spare_that_is_no_longer_wanted_takes_no_slot() -> None:
+    link, wanted = pacer(end_s=29), [True]
+    link.offer_data_bundle(data_bundle(0, slot=(0, 10)), 0)
+    link.offer_data_bundle(data_bundle(1, slot=(10, 20)), 0)
+    link.offer_data_bundle(replace(pressing(9), is_stored=lambda: bool(wanted)), 0)
+    wanted.clear()
+    assert command(link) == [(10, 0), (20, 1)]
+
+
+def test_a_booked_piece_does_not_cut_off_a_pressing_spare_that_could_not_start_again() -> None:
     link = pacer(end_s=21)
-    link.offer_data_bundle(marked(data_bundle(1, detours=1), is_pressing=True), 0)
-    link.offer_data_bundle(marked(data_bundle(2, slot=(5, 15)), is_set_back=True), 5)
+    link.offer_data_bundle(pressing(1), 0)
+    link.offer_data_bundle(data_bundle(2, slot=(5, 15)), 5)
     assert command(link) == [(10, 1), (20, 2)]

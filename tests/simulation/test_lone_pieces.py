@@ -1,4 +1,4 @@
-"""A piece that has one holder comes before new bookings, and takes nothing from the bookings that there are."""
+"""A piece that has one holder comes before new bookings, and before the others too if a fault has taken its copy."""
 
 from pathlib import Path
 from typing import Any
@@ -19,7 +19,7 @@ from overfly.resources import timelines as tl
 from overfly.resources.kinds import STORE
 from overfly.satellite.borrowing import UNANSWERED_S
 from tests.pieces import cut
-from tests.simulation.stage import Stage, chain, diamond, job
+from tests.simulation.stage import Stage, chain, diamond, early_and_late_capture, job
 from tests.swarm.fleets import text_of
 
 HOLDER, SIZE_MB = "s-000", 100
@@ -286,21 +286,20 @@ def test_a_holder_whose_contacts_are_full_gets_no_new_job_until_its_lone_piece_h
     assert not stage.ground_control.state.stores.crowded_out()
 
 
-def a_repairs_bundle(folder: Path, monkeypatch: pytest.MonkeyPatch) -> DataBundle:
-    """Return a booked piece of a job that has lost a holder, as it is handed to a radio."""
-    stage, offer, offered = Stage(folder, diamond("repaired")), Pacer.offer_data_bundle, list[DataBundle]()
-    stage.strike("dropout", stage.until("captured")["node"], for_s=12 * 3600)
+def a_booked_bundle(folder: Path, monkeypatch: pytest.MonkeyPatch, plan: str) -> DataBundle:
+    """Return a piece that a first plan or a repair has booked, as it is handed to a radio."""
+    stage, offer, offered = Stage(folder, diamond("other")), Pacer.offer_data_bundle, list[DataBundle]()
+    if plan == "repair":
+        stage.strike("dropout", stage.until("captured")["node"], for_s=12 * 3600)
     repaired_s = stage.now_s
     with monkeypatch.context() as patch:
         patch.setattr(Pacer, "offer_data_bundle", lambda *given: offered.append(given[1]) or offer(*given))
         stage.until("delivered")
-    return next(b for b in offered if b.source_route.issued_s > repaired_s and not b.source_route.detours)
+    return next(b for b in offered if b.source_route.issued_s >= repaired_s and not b.source_route.detours)
 
 
-def test_a_lone_piece_gets_its_second_copy_though_repairs_book_every_contact_of_its_holder(
-    tmp_path_factory: pytest.TempPathFactory, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    repair = a_repairs_bundle(tmp_path_factory.mktemp("repair"), monkeypatch)
+def book_every_contact(holder: str, booked: DataBundle, monkeypatch: pytest.MonkeyPatch) -> None:
+    """From now on, fill the contacts of `holder` with pieces like `booked`, which arrive nowhere."""
     begin, take, unsent = Pacer.__init__, Pacer.take, Pacer.unsent
 
     def fully_booked(
@@ -308,10 +307,10 @@ def test_a_lone_piece_gets_its_second_copy_though_repairs_book_every_contact_of_
     ) -> None:
         begin(pacer, fleet, node, contact, *more, **named)
         slot_mb = contact.out_mbps * (1 - fleet.settings.control_share) / 8 * 0.999
-        [(piece, _)] = cut(repair.piece.output, bytes(1), 1, slot_mb, {"cap": 1}, 2e5)
-        for start_s in range(int(contact.start_s), int(contact.end_s)) if node == HOLDER else ():
+        [(piece, _)] = cut(booked.piece.output, bytes(1), 1, slot_mb, {"cap": 1}, 2e5)
+        for start_s in range(int(contact.start_s), int(contact.end_s)) if node == holder else ():
             route = replace(
-                repair.source_route, route=(Hop(contact.peer, contact.start_s, start_s, start_s + 1),)
+                booked.source_route, route=(Hop(contact.peer, contact.start_s, start_s, start_s + 1),)
             )
             pacer.offer_data_bundle(DataBundle(piece, route, b"", -1 - start_s), contact.start_s)
 
@@ -321,8 +320,39 @@ def test_a_lone_piece_gets_its_second_copy_though_repairs_book_every_contact_of_
     monkeypatch.setattr(Pacer, "__init__", fully_booked)
     monkeypatch.setattr(Pacer, "take", lambda *given: real(take(*given)))
     monkeypatch.setattr(Pacer, "unsent", lambda pacer: real(unsent(pacer)))
+
+
+@pytest.mark.parametrize("plan", ["first", "repair"])
+def test_a_lost_copy_is_made_again_though_other_jobs_book_every_contact_of_its_holder(
+    tmp_path_factory: pytest.TempPathFactory, monkeypatch: pytest.MonkeyPatch, plan: str
+) -> None:
+    booked = a_booked_bundle(tmp_path_factory.mktemp("other"), monkeypatch, plan)
+    stage = Stage(tmp_path_factory.mktemp("jam"), early_and_late_capture("01:00"), shape="dense")
+    stage.until("saved", step="cap")
+    stage.run(3700 - stage.now_s)
+    holder, *lost = sorted(stage.holders("a", "cap"))
+    book_every_contact(holder, booked, monkeypatch)
+    offer = Pacer.offer_data_bundle
+
+    def without_slots_for_the_repair(pacer: Pacer, bundle: DataBundle, now_s: float) -> None:
+        if bundle.sequence < 0 or bundle.source_route.spare:
+            offer(pacer, bundle, now_s)
+
+    monkeypatch.setattr(Pacer, "offer_data_bundle", without_slots_for_the_repair)
+    stage.run(900)
+    stage.strike("dropout", *lost)
+    stage.run(3600)
+    assert stage.holders("a", "cap") - {holder, *lost}
+    taken = stage.all("failure", kind="link_taken", node=holder, by="a", jobs=["other"])
+    assert taken and all(set(lost) & set(event["about"]) for event in taken)
+
+
+def test_a_spare_takes_no_booked_time_without_a_sign_of_a_fault(
+    tmp_path_factory: pytest.TempPathFactory, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    book_every_contact(
+        HOLDER, a_booked_bundle(tmp_path_factory.mktemp("other"), monkeypatch, "first"), monkeypatch
+    )
     stage = with_a_lone_piece(tmp_path_factory.mktemp("jam"))
     stage.run(1800)
-    assert stage.holders("a", "cap") == {HOLDER}
-    stage.run(5400)
-    assert len(stage.holders("a", "cap")) > 1
+    assert stage.holders("a", "cap") == {HOLDER} and not stage.all("failure", kind="link_taken")

@@ -44,7 +44,8 @@ class Audit:
         self.setbacks: defaultdict[str, list[Failure]] = defaultdict(list)
         """The failure events that name each job."""
         for failure in record.failures:
-            for other in failure.about:
+            # A `link_taken` only repeats what its node had learned before.
+            for other in () if failure.kind == "link_taken" else failure.about:
                 self.noticed[failure.node, other].append(Notice(failure.t, failure.t))
             for key in failure.jobs:
                 self.setbacks[key].append(failure)

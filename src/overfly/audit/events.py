@@ -102,7 +102,7 @@ class Failure(Logged):
     """With `step`, these name the step, output or contact that was worse than its figure: see `variation.py`."""
     store: str | None = None
     by: str | None = None
-    """For `room_taken`, the satellite whose room was taken, and the job whose data was in it."""
+    """The satellite whose room was taken, and the job whose data took that room or a link's time."""
     revision: int | None = None
     commanded: str | None = None
     """If a slow contact has held up a command, these name its plan and the node that it was for."""

@@ -22,6 +22,9 @@ A new orbit or a denied pass excuses a job from which it took something: see `or
 A `room_taken` excuses a job that had booked its `store`, if the job `by` had data there, and a node that it names
 had set `by` back in any of these ways. Once `by` has ended, the node may have lost word of that: see `word_of_end.py`.
 
+A `link_taken` excuses a job that had data at its node during the contact that it names. The job `by` must have had data
+there too, and a node that it names must have had a fault while it held or was to carry data of `by`.
+
 In a run without faults, no failure event may name a job, unless an overrun, variation, cloud or the job's own
 plug-in is behind it. No run may have an `internal_error`.
 """
@@ -55,6 +58,7 @@ A node does not log every lag.
 
 _NEED_NO_FAULT = frozenset({"overrun", "cloudy"})
 _ROOM_TAKEN = "room_taken"
+_LINK_TAKEN = "link_taken"
 _NO_FAULT = "names no node that had had a fault"
 _CHANGES = {ORBIT_CHANGED: orbit_objection, PASS_DENIED: denial_objection}
 _TOO_LATE = "was logged only once the job was late"
@@ -75,13 +79,13 @@ def check_feasibility(audit: Audit, log: JobLog) -> None:
 
 
 def _had_another_cause(audit: Audit, log: JobLog, blaming: Failure | None = None) -> bool:
-    """Return whether variation, a new orbit or taken room has truly set the job back.
+    """Return whether variation, a new orbit, or taken room or link time has truly set the job back.
 
     With `blaming`, that must have been logged before that event, about a node which it names.
     """
-    failures = [f for f in audit.setbacks[log.key] if f.kind in KINDS | {*_CHANGES, _ROOM_TAKEN}]
+    failures = [f for f in audit.setbacks[log.key] if f.kind in KINDS | {*_CHANGES, *_TAKINGS}]
     if blaming:
-        narrowed = (replace(f, about=tuple(n for n in f.about if n in blaming.about)) for f in failures)
+        narrowed = (_narrowed(failure, blaming.about) for failure in failures)
         failures = [f for f in narrowed if f.t < blaming.t and f.about]
     if not failures:
         return False
@@ -90,9 +94,16 @@ def _had_another_cause(audit: Audit, log: JobLog, blaming: Failure | None = None
     def objection(failure: Failure) -> str | None:
         if failure.kind in KINDS:
             return variation_objection(audit, dependencies, failure)
-        return _CHANGES.get(failure.kind, _room_objection)(audit, log, failure)
+        return (_CHANGES | _TAKINGS)[failure.kind](audit, log, failure)
 
     return any(objection(failure) is None for failure in failures)
+
+
+def _narrowed(failure: Failure, nodes: tuple[str, ...]) -> Failure:
+    """Return `failure` as far as it is about `nodes`. Of a link that was taken, others know only where that was."""
+    if failure.kind == _LINK_TAKEN and failure.node in nodes:
+        return failure
+    return replace(failure, about=tuple(node for node in failure.about if node in nodes))
 
 
 def _check_never_set_back(audit: Audit, log: JobLog) -> None:
@@ -190,8 +201,9 @@ def _objection(audit: Audit, log: JobLog, dependencies: Dependencies, failure: F
     if failure.kind in _CHANGES:
         is_in_time = failure.t <= log.due_s + SKEW_S or _ground_was_recovering(audit, failure.t, [])
         return _CHANGES[failure.kind](audit, log, failure) if is_in_time else _TOO_LATE
-    if failure.kind == _ROOM_TAKEN:
-        return _room_objection(audit, log, failure) or (_TOO_LATE if failure.t > log.due_s + SKEW_S else None)
+    if failure.kind in _TAKINGS:
+        is_in_time = failure.t <= log.due_s + SKEW_S
+        return _TAKINGS[failure.kind](audit, log, failure) or (None if is_in_time else _TOO_LATE)
     if not (faults := list(_faults(audit, failure))):
         return _NO_FAULT
     nodes = relied_on(log) | set(audit.fleet.sites)
@@ -229,6 +241,26 @@ def _room_objection(audit: Audit, log: JobLog, failure: Failure) -> str | None:
     if _had_another_cause(audit, other, failure):
         return None
     return "names no fault that had set the other job back" if faults else _NO_FAULT
+
+
+def _link_objection(audit: Audit, log: JobLog, failure: Failure) -> str | None:
+    """Return why no fault that `failure` names has taken a copy whose spare took this job's link time, or None."""
+    node, at_s, other = failure.node, failure.t, audit.job_logs.get(failure.by or "")
+    if not Dependencies(audit, log).held(node, at_s):
+        return "names a contact over which the job had nothing to send just then"
+    contact = audit.contact_from.get((node, failure.peer, failure.start))
+    if contact is None or not contact.start_s - SKEW_S <= at_s <= contact.end_s + audit.tolerance.act_s:
+        return "names no contact that the node had just then"
+    if other is None or not (theirs := Dependencies(audit, other)).held(node, at_s):
+        return "names no job that had data to copy from that node"
+    if not (faults := list(_faults(audit, failure))):
+        return _NO_FAULT
+    if any(theirs.hit(faulty, outage, at_s) for faulty, outage in faults):
+        return None
+    return "names no fault that can have taken a copy of the other job's data"
+
+
+_TAKINGS = {_ROOM_TAKEN: _room_objection, _LINK_TAKEN: _link_objection}
 
 
 def _untimely(

@@ -6,8 +6,10 @@
 | `large_output` | an output | it leaves a job without room in a store, or without its slot in a contact |
 | `slow_contact` | the contact's `peer` and `start` | a piece or a command misses its slot in a contact below its rate |
 | `overrun` | `lag_s` | on real processes, jitter may cost a piece a contact |
+| `link_taken` | the contact, and the job `by` | a piece gives its slot to a spare that replaces a lost copy |
 
-Each is `about` only the node that logs it. Naming a peer would say that it has reason to doubt that peer's copies.
+The last is `about` the nodes that may have lost that copy. The others are about only the node that logs them, since
+naming a peer would say that it has reason to doubt that peer's copies.
 """
 
 from collections.abc import Callable, Iterable
@@ -34,12 +36,14 @@ def log_hold_up(
 
 
 class ContactWatch:
-    """Logs the jobs whose pieces miss their slots in one direction of a contact, for its rate or an oversize piece."""
+    """Logs the jobs whose pieces lose slots in one direction of a contact, to its rate, an oversize piece or a spare."""
 
     def __init__(self, log: Log, node: str, contact: Contact, *, is_slow: bool) -> None:
         self._log, self._node, self._contact, self._is_slow = log, node, contact, is_slow
         self._oversize: Output | None = None
         self._named: set[str] = set()
+        self._gave_way_to: dict[str, set[str]] = {}
+        """For each job that has given up a slot, the jobs whose spares have taken it."""
 
     @property
     def is_behind(self) -> bool:
@@ -47,7 +51,17 @@ class ContactWatch:
         return self._is_slow or self._oversize is not None
 
     def has_named(self, job: str) -> bool:
-        return job in self._named
+        return job in self._named or job in self._gave_way_to
+
+    def gave_way(self, bundle: DataBundle, spares: Iterable[DataBundle]) -> None:
+        """Note that `bundle` has given up its slot to these pressing spares."""
+        job, named = bundle.piece.output.job, {"peer": self._contact.peer, "start": self._contact.start_s}
+        takers = self._gave_way_to.setdefault(job, set())
+        for spare in spares:
+            if (by := spare.piece.output.job) not in takers:
+                takers.add(by)
+                about = sorted({self._node, *spare.source_route.avoid})
+                self._log("failure", kind="link_taken", about=about, jobs=[job], by=by, **named)
 
     def offered(self, bundle: DataBundle) -> None:
         if bundle.piece.is_oversize:

@@ -7,8 +7,8 @@ has had its airtime.
 - Data bundles go in the order of their reserved slots, and go early if the link is idle.
 - A data bundle that has no slot, or has missed it, gets only idle time. If it would delay one that has a slot, it is
   preempted and starts again later.
-- A *pressing* spare is the first of those. If the idle time is too short for it, the last pieces of jobs that a fault
-  has set back give up their slots. Other jobs keep theirs, since no failure has named them.
+- A *pressing* spare, which replaces a lost copy, is the first of those. If the idle time is too short for it, the
+  contact's last pieces give up their slots, and a `link_taken` names their jobs with the fault that took the copy.
 - One that is only a little late keeps its slot, unless it would make another job's piece miss a contact of its route.
   That absorbs jitter. A piece that something has *held up* may not even make another job's late, since that one could
   lose a contact for it later, and nothing would name its job.
@@ -85,6 +85,7 @@ class Pacer:
         self._on_air: _Queued | None = None
         self._ends_s = math.inf
         self._woke_s = -math.inf
+        self._has_had_pressing = False
         self._close_guard_s = fleet.settings.close_guard_s
 
     def offer_control(self, bundle: ControlBundle | CustodySignal, size_bytes: int, now_s: float) -> None:
@@ -114,8 +115,8 @@ class Pacer:
             return
         if self._slot_s(data_bundle, ends_s) < math.inf:
             self._withdraw_earlier_bookings(data_bundle)
-        if self._crowds_out_a_spare(data_bundle, now_s):
-            self._withdraw({data_bundle.sequence})
+        if data_bundle.source_route.is_pressing:
+            self._has_had_pressing = True
         slot_s = self._slot_s(data_bundle, ends_s)
         heapq.heappush(self._waiting, (slot_s, _turn(data_bundle), now_s, data_bundle))
         if self._on_air is None:
@@ -231,7 +232,12 @@ class Pacer:
         if self._on_air is None or slot_s >= self._on_air[0]:
             return
         grace_s = SLOT_GRACE_S if self._watch.is_behind and self._on_air[0] < math.inf else 0
-        if self._ends_s > max(slot_s, now_s) + grace_s:
+        if self._ends_s <= max(slot_s, now_s) + grace_s:
+            return
+        if self._on_air[-1].source_route.is_pressing and self._yields_to_spares(self._waiting[0], now_s):
+            heapq.heapreplace(self._waiting, (math.inf, *self._waiting[0][1:]))
+            self._preempt(self._waiting[0][0], now_s)
+        else:
             heapq.heappush(self._waiting, self._on_air)
             self._start_next(now_s)
 
@@ -245,8 +251,7 @@ class Pacer:
             ends_s = max(start_s, offered_s) + self._airtime_s(data_bundle)
             if ends_s > self._closes_s:
                 self._give_up(data_bundle, offered_s, ends_s)
-            elif queued[0] < math.inf and self._crowds_out_a_spare(data_bundle, start_s):
-                self._withdraw({data_bundle.sequence})
+            elif self._yields_to_spares(queued, start_s):
                 heapq.heappush(self._waiting, (math.inf, *queued[1:]))
             elif (ranked := self._giving_way(queued, ends_s)) is not queued:
                 heapq.heappush(self._waiting, ranked)
@@ -254,19 +259,21 @@ class Pacer:
                 self._on_air, self._ends_s = queued, ends_s
                 return
 
-    def _crowds_out_a_spare(self, data_bundle: DataBundle, now_s: float) -> bool:
-        """Return whether a piece must give up its slot, since a pressing spare would not fit beside it."""
-        if not data_bundle.source_route.is_set_back:
+    def _yields_to_spares(self, queued: _Queued, start_s: float) -> bool:
+        """Withdraw a piece's slot, and return True, if the pressing spares would not fit in the contact after it."""
+        slot_s, *_, booked = queued
+        if slot_s == math.inf or not self._has_had_pressing:
             return False
-        if not any(other.source_route.is_pressing for *_, other in self._queued()):
+        left_s = self._closes_s - self._close_guard_s - start_s
+        may_cross = (q[-1] for q in self._queued() if q is self._on_air or self._airtime_s(q[-1]) <= left_s)
+        spares = [other for other in may_cross if other.source_route.is_pressing and not other.is_deleted]
+        if not spares or sum(map(self._airtime_s, (booked, *spares))) <= left_s:
             return False
-        firm = (
-            other
-            for slot_s, *_, other in self._waiting
-            if other.source_route.is_pressing or (slot_s < math.inf and not other.source_route.is_set_back)
-        )
-        free_s = self._ends_s if self._on_air else now_s
-        return free_s + sum(map(self._airtime_s, (data_bundle, *firm))) > self._closes_s - self._close_guard_s
+        if any(spare.piece == booked.piece for spare in spares):
+            return False  # It makes the second copy itself.
+        self._withdraw({booked.sequence})
+        self._watch.gave_way(booked, spares)
+        return True
 
     def _giving_way(self, queued: _Queued, ends_s: float) -> _Queued:
         """Return `queued`, or the same without its slot if ending so late would harm another job's piece.

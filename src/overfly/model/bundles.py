@@ -95,7 +95,7 @@ class SourceRoute(Extensible, frozen=True, array_like=True):
     detours: int = 0
     """How often a holder has changed the route. Only a route that was never changed has reservations."""
     avoid: tuple[str, ...] = ()
-    """The nodes that have failed the piece. For a lone spare, they are those whose fault may have left it alone."""
+    """The nodes that have failed the piece. For a spare, they are those whose fault may have left it alone."""
     spare: bool = False
     """Whether the piece is a spare copy. Spares are not planned, so their destination has no storage reserved."""
     is_held_up: bool = False
@@ -104,10 +104,8 @@ class SourceRoute(Extensible, frozen=True, array_like=True):
     """Whether this is a spare that has long found no room, or a stray being gathered. Room is borrowed for it."""
     is_unanswered: bool = False
     """Whether the origin of a lone spare has waited in vain for word from ground control."""
-    is_set_back: bool = False
-    """Whether a fault has set the piece's job back, so that a failure has named it already."""
     is_pressing: bool = False
-    """Whether this is a lone spare that has long found no link time. It takes that from the jobs that are set back."""
+    """Whether this spare replaces a copy that a fault has taken, and so may take the link time of any job."""
 
 
 class DataBundle(Struct, frozen=True):
@@ -122,7 +120,7 @@ class DataBundle(Struct, frozen=True):
     All the pieces queued for a contact would not fit in memory together.
     """
     is_stored: Callable[[], bool] | None = None
-    """At the sender, a function that tells whether it still has the piece."""
+    """At the sender, a function that tells whether it still has the piece, or still wants a pressing spare of it."""
 
     @property
     def is_deleted(self) -> bool:

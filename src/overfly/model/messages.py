@@ -146,6 +146,8 @@ class SuspectCopies(Message, frozen=True, tag=7):
     """An order not to count on some nodes, which may have lost the copies that they took before the time given."""
 
     lost: dict[str, float]
+    job: str = ""
+    """The job of which they had data."""
 
 
 class CancelLinks(Message, frozen=True, tag=8):

@@ -22,6 +22,7 @@ _FAILURES = {
     "slow_contact": "a piece or a command missed its slot in a contact that was below its rate ({about})",
     "large_output": "an output that was larger than booked was in the way on {node}",
     "room_taken": "a fault had left another job's data in the room that was booked on {node} ({about})",
+    "link_taken": "{node} gave its time on a link to data whose second copy a fault had taken ({about})",
     "missed_contact": "{node} found that a contact carried nothing ({about})",
     "overrun": "{node} fell behind the clock, because its host was too slow",
     "missed_access_window": "{node} could not start a capture while its target was in view",

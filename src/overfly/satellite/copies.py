@@ -28,8 +28,12 @@ it unsure of that.
 A piece that has found no spare for `LONE_S` is *lone*, and comes before new bookings. A peer borrows room for it (see
 `borrowing.py`), so it is offered again to one that has refused it. If contacts end before they have had time for it,
 this satellite says that it is *crowded out*, and gets no new jobs until the piece has left: see
-`ground/sequencer/loans.py`. Repairs of the jobs whose data is here can still fill its contacts for hours. So after
-`PRESSING_S` a piece that was crowded out is *pressing*, and takes their time: see `dtn/pacing.py`.
+`ground/sequencer/loans.py`.
+
+A copy that a fault has taken comes before the bookings that there are, too. Its spare is *pressing* on any contact by
+whose end the piece would be lone, and takes the time that it needs there: see `dtn/pacing.py`. That takes a sign of the
+fault, which is ground control's word that the job has lost a holder, or a contact that the other holder has missed.
+Mere silence sets no job back.
 """
 
 import math
@@ -45,7 +49,7 @@ from overfly.dtn.store import Store
 from overfly.model.bundles import ControlBundle, DataBundle, SourceRoute
 from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND, Fleet
-from overfly.model.messages import BELIEVE_S, GatherStrays, Holding, Release
+from overfly.model.messages import BELIEVE_S, GatherStrays, Holding, Release, SuspectCopies
 from overfly.model.plan import Hop, Output
 from overfly.model.ports import Host
 from overfly.satellite.assignment import Assignment
@@ -58,8 +62,6 @@ LONE_S = 600
 """A piece that has wanted a spare for this long is lone. It is also the time between two offers on one contact."""
 CROWDED_CONTACTS = 2
 """A satellite is crowded out once so many contacts have ended without time for one of its lone pieces."""
-PRESSING_S = 3600
-"""For so long a lone piece waits for idle link time, since a repair that gives way to it may fail."""
 
 
 @dataclass(slots=True)
@@ -96,6 +98,8 @@ class CopyKeeper:
         """The pieces that wanted a spare at the last review."""
         self._never_copied: set[Held] = set()
         """Those of the pieces that are known to be alone which have had no other holder to lose."""
+        self._lost_s: dict[str, dict[str, float]] = {}
+        """The holders that each job has lost by ground control's word, and by when."""
         self._crosslinked_s = 0.0
         """When a crosslink last came up."""
 
@@ -133,6 +137,9 @@ class CopyKeeper:
             and source_route.detours > 0
             and source_route.route[0].opens_s > self._host.now() + LONG_WAIT_S
         )
+
+    def note_losses(self, word: SuspectCopies) -> None:
+        self._lost_s.setdefault(word.job, {}).update(word.lost)
 
     def note_alone(self, holdings: Iterable[Holding]) -> None:
         """Take in that no other holder of these pieces is known."""
@@ -173,6 +180,7 @@ class CopyKeeper:
     def review(self) -> None:
         """Offer a spare of each piece that wants one on the contacts that are up, the most in want first."""
         self._never_copied = {h for h in self._never_copied if not h.other_holder and self._store.holds(h)}
+        self._lost_s = {job: lost for job, lost in self._lost_s.items() if job in self._store.jobs}
         self._wants = {held: self._wants.get(held) or _Want(self._host.now()) for held in self._wanting()}
         wanting = self._in_order(list(self._wants))
         self._offered = {c: self._offered.get(c, {}) for c in self._links.up.values()} if wanting else {}
@@ -253,13 +261,29 @@ class CopyKeeper:
                 continue
             elif held.piece.size_mb <= room_mb and self._store.holds(held):
                 room_mb -= held.piece.size_mb
-                offered[held], is_lone = now_s, now_s >= self._wants[held].since_s + LONE_S
-                self._custody.send([(held, self._as_lone(spare, held) if is_lone else spare)])
+                offered[held] = now_s
+                self._custody.send([(held, self._marked(spare, held, contact))])
 
-    def _as_lone(self, spare: SourceRoute, held: Held) -> SourceRoute:
-        suspects = self._custody.copies.suspects(held)
-        want = self._wants[held]
-        is_pressing = want.crowded_contacts > 0 and self._host.now() >= want.since_s + PRESSING_S
+    def _marked(self, spare: SourceRoute, held: Held, contact: Contact) -> SourceRoute:
+        """Return the route of a spare with word of whether it is lone or pressing, and through whose fault."""
+        lone_s = self._wants[held].since_s + LONE_S
+        if contact.end_s < lone_s:
+            return spare
+        losers, is_lone = self._losers(held), self._host.now() >= lone_s
         return replace(
-            spare, avoid=suspects, is_lone=True, is_unanswered=self._is_unanswered(), is_pressing=is_pressing
+            spare,
+            avoid=tuple(sorted(losers.union(self._custody.copies.suspects(held)))),
+            is_lone=is_lone,
+            is_unanswered=is_lone and self._is_unanswered(),
+            is_pressing=bool(losers),
         )
+
+    def _losers(self, held: Held) -> set[str]:
+        """Return the nodes of which there is a sign that a fault has taken their copy of a piece."""
+        if held in self._never_copied or held.is_as_made:
+            return set()
+        copies, since_s = self._custody.copies, held.other_holder_s
+        losers = {node for node in copies.counts_on(held) if self._links.is_still_unreachable(node, since_s)}
+        if held.relayed_from:
+            since_s = min(since_s, held.relayed_from[1])
+        return losers.union(node for node, at_s in self._lost_s.get(held.job, {}).items() if at_s > since_s)

@@ -26,6 +26,7 @@ from overfly.model.messages import (
     Poll,
     Release,
     Run,
+    SuspectCopies,
     Telemetry,
 )
 from overfly.model.performance import LinkMeasurement
@@ -155,6 +156,8 @@ class SatelliteCore(Worker):
                     self._cancel_link(Contact(peer, link.start_s, link.end_s, 0))
             case GatherStrays():
                 self._copies.gather(telecommand)
+            case SuspectCopies():
+                self._copies.note_losses(telecommand)
             case NewVersions():
                 self.almanac_keeper.hear(telecommand)
                 self.custody.spare_storage.make_room(0)  # The store may have shrunk.

@@ -11,6 +11,7 @@ from itertools import product
 
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.telemetry import JobTelemetry
+from overfly.model.fleet import GROUND
 from overfly.model.messages import (
     BELIEVE_S,
     ON_TIME_S,
@@ -43,7 +44,8 @@ class Losses:
     def notices(self, plan: Plan, unneeded: Callable[[Plan], Container[Output]]) -> dict[str, Telecommand]:
         """Return, by node, the word of losses that is due.
 
-        It may be lost on its way, so it is repeated until the node would have sent a spare unasked.
+        It may be lost on its way, so it is repeated until the node would have sent a spare unasked. It is repeated
+        beyond that while a piece has one holder, whose spare is pressing only if it knows of the loss.
         """
         state, news = self._state, dict[str, dict[str, float]]()
         down = self._holders.down()
@@ -63,7 +65,7 @@ class Losses:
                         word[other] = max(at_s, word.get(other, at_s))
         due = {node: lost for node, lost in news.items() if self._is_due(node, lost)}
         self._told.update((node, (lost, state.now_s)) for node, lost in due.items())
-        return {node: SuspectCopies(lost) for node, lost in due.items()}
+        return {node: SuspectCopies(lost, plan.job) for node, lost in due.items()}
 
     def _follow(self, plan: Plan) -> None:
         """Index a new plan. Every report on the job asks for notices, which must not take a walk through all of it."""
@@ -84,16 +86,26 @@ class Losses:
         """Return the holders that each output has lately lost, and by when."""
         holders, now_s, losses = self._holders, self._state.now_s, dict[Output, dict[str, float]]()
         for node in self._planned_s | holders.last_listed_s:
-            if node in down or holders.may_have_emptied(node, now_s - BELIEVE_S):
+            if node in down or holders.may_have_emptied(node, self._first_s(node)):
                 begun_s = {output: s for output, s in self._planned_s.get(node, {}).items() if s <= now_s}
                 for output, since_s in (begun_s | holders.last_listed_s.get(node, {})).items():
                     if node in down:
                         lost_s = self._noticed_s.setdefault((node, down[node]), now_s)
                     else:
                         lost_s = holders.emptied_s(node, output, since_s)
-                    if now_s < lost_s + BELIEVE_S:
+                    if now_s < lost_s + BELIEVE_S or (lost_s > -math.inf and self._has_lone_piece(output)):
                         losses.setdefault(output, {})[node] = lost_s
         return losses
+
+    def _first_s(self, node: str) -> float:
+        """Return a time before which a restart of `node` has cost the job nothing that it has not reported since."""
+        times_s = self._planned_s.get(node, {}) | self._holders.last_listed_s.get(node, {})
+        return min(times_s.values())
+
+    def _has_lone_piece(self, output: Output) -> bool:
+        return any(
+            len(holders) == 1 and GROUND not in holders for holders in self._holders.who_has(output).values()
+        )
 
     def _relays(self, output: Output, transfers: list[Transfer]) -> Iterator[str]:
         """Yield the satellites that may be relaying a piece of `output`, now or later."""

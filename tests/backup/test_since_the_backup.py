@@ -17,7 +17,14 @@ from overfly.backup.restore import Restored, restore_fleet
 from overfly.backup.take import take_backup
 from overfly.dtn.index import Held
 from overfly.ground.products.parts import output_of, parts_of, place_of, put_product, read_part
-from overfly.ground.records.archive import ArchivedJob, Segment, append_segment, segment_in, summaries_in
+from overfly.ground.records.archive import (
+    ArchivedJob,
+    Segment,
+    Summary,
+    append_segment,
+    segment_in,
+    summaries_in,
+)
 from overfly.ground.records.carrying_over import entries_of
 from overfly.ground.records.schema import BACKED_UP, HEAD, Head, pack
 from overfly.model import codec
@@ -268,6 +275,25 @@ def test_a_job_that_was_submitted_before_the_clock_ran_does_not_show_whose_a_fol
     site(tmp_path / "lost", recent=[nameless().records["archived"], delivered("foreign")], owner="")
     with pytest.raises(InputError, match="lost: would add jobs"):
         NewFleet(tmp_path, find_leftovers(disks=[tmp_path / "lost"]), nameless())
+
+
+@pytest.mark.parametrize("second", ["filed", "foreign"])
+def test_archives_whose_labels_have_no_digests_are_kin_only_by_their_content(
+    tmp_path: Path, second: str
+) -> None:
+    api, lost = nameless(), tmp_path / "lost"
+    site(lost / "own", recent=[api.records["recent"]], archived=[delivered("filed")], owner="")
+    site(lost / "other", archived=[delivered(second)], products=[delivered("later")], owner="")
+    for folder in lost.iterdir():
+        with closing(SqliteDisk(folder)) as disk:
+            for name, label in list(disk.labels(SEGMENTS)):
+                disk.relabel(SEGMENTS, name, codec.encode(replace(codec.decode(label, Summary), digest=b"")))
+            disk.sync()
+    if second == "filed":
+        assert "later" in NewFleet(tmp_path, find_leftovers(disks=[lost]), api).jobs
+    else:
+        with pytest.raises(InputError, match="other: would add jobs"):
+            NewFleet(tmp_path, find_leftovers(disks=[lost]), api)
 
 
 @pytest.mark.parametrize("with_backup", ["recent job", "archived job", "token", "time of the backup"])

@@ -24,7 +24,8 @@ class Kinship:
         self._signs = defaultdict[Path, set[Sign]](set)
 
     def note(self, folder: Path, signs: Iterable[Sign]) -> None:
-        self._signs[folder].update(signs)
+        """A sign without a value, as a field that an earlier format lacks, is one that every fleet has."""
+        self._signs[folder].update((kind, value) for kind, value in signs if value)
 
     def kin_of(self, backup: Backup, vouched: Iterable[Path]) -> set[Path]:
         """Return the folders of the backup's fleet, given that all within the folders `vouched` are."""

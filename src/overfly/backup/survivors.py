@@ -71,15 +71,14 @@ class Survivors:
         seen: set[bytes] = set()
         for folder, disk in self._disks.items():
             for number, summary in summaries_in(partial(self._labels, folder)).items():
+                if (digest := summary.digest) not in seen:
+                    if (segment := segment_in(disk.get, number)) is None:
+                        self.damaged.add(folder)
+                    else:
+                        seen.add(digest := segment.digest())
+                        yield from _mentions_in(folder, segment)
                 if summary.keys:
-                    self.kinship.note(folder, [("segment", summary.digest)])
-                if summary.digest in seen:
-                    continue
-                if (segment := segment_in(disk.get, number)) is None:
-                    self.damaged.add(folder)
-                else:
-                    seen.add(segment.digest())
-                    yield from _mentions_in(folder, segment)
+                    self.kinship.note(folder, [("segment", digest)])
         for folder, entries, is_whole in self._copies_of_records():
             self.eras.add((head := head_of(entries.get(HEAD))).era)
             self.horizons.append((folder, head.era, head.horizon))

@@ -2,7 +2,7 @@
 
 A link carries a signed *grant*, so the sites store nothing for it. It ends at its time, which is wall time, or once the
 token that made it is revoked. It names the product's checksum, so it never opens another job that has
-been given the same key after a loss.
+been given the same key after a loss. Its signature follows from the token that made it, and so outlasts any other.
 """
 
 import base64
@@ -23,6 +23,7 @@ from overfly.ground.network.calls import UNSURE
 from overfly.ground.service.jobs import JobService
 from overfly.model.backup import TokenHash
 from overfly.model.codec import Extensible, decode_json
+from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import Unavailable
 from overfly.model.fields import convert
 from overfly.model.link import Link, LinkRequest
@@ -40,13 +41,15 @@ class Grant(Extensible, frozen=True):
     until_unix_s: int
 
 
-def _signature(tokens: Tokens, text: str) -> str:
-    return hmac.digest(tokens.derived_key("links"), text.encode(), "sha256")[:16].hex()
+def _signature(tokens: Tokens, text: str, maker: TokenHash | None) -> str:
+    """Sign for the token `maker`, or else for the first one."""
+    key = bytes.fromhex(maker.sha256) if maker else tokens.derived_key("links")
+    return hmac.digest(key, text.encode(), "sha256")[:16].hex()
 
 
-def path_of(grant: Grant, tokens: Tokens) -> str:
+def path_of(grant: Grant, tokens: Tokens, maker: TokenHash | None = None) -> str:
     text = base64.urlsafe_b64encode(msgspec.json.encode(grant)).decode().rstrip("=")
-    return f"{PREFIX}{text}/{_signature(tokens, text)}"
+    return f"{PREFIX}{text}/{_signature(tokens, text, maker)}"
 
 
 def _mark_of(token: TokenHash) -> str:
@@ -54,15 +57,18 @@ def _mark_of(token: TokenHash) -> str:
     return token.sha256[:16]
 
 
-async def _finder_of_maker(grant: Grant, tokens: Tokens) -> FindHolder:
-    token = next((token for token in await tokens.hashes() if _mark_of(token) == grant.by), None)
-
+def _finder_of_maker(grant: Grant, token: TokenHash | None, tokens: Tokens) -> FindHolder:
     async def find() -> Principal | None:
         if not grant.by:
             return FIRST_OPERATOR
         return await tokens.holder_by_hash(bytes.fromhex(token.sha256)) if token else None
 
     return find
+
+
+def _no_link() -> Response:
+    reason = "this is no link of this fleet's, or the first token that made it has been replaced"
+    return as_json(404, {"reason": f"{reason}; copy all of it, or ask for a new one"})
 
 
 def link_routes(service: JobService, tokens: Tokens) -> APIRouter:
@@ -73,10 +79,8 @@ def link_routes(service: JobService, tokens: Tokens) -> APIRouter:
         """Make a link that opens the product without a token, until it expires. Its path is valid at every site."""
         with as_http_errors():
             asked, who = convert(await json_body(request), LinkRequest, "link"), holder_of(request)
-            marks = {FIRST_OPERATOR.name: ""} | {
-                one.holder.name: _mark_of(one) for one in await tokens.hashes()
-            }
-        if who.name not in marks:
+            token = next((one for one in await tokens.hashes() if one.holder.name == who.name), None)
+        if token is None and who.name != FIRST_OPERATOR.name:
             raise Revoked
         answer = await awaited(service.product(key_in(key), who))
         if answer.code != 200 or answer.record is None or answer.record.delivery is None:
@@ -84,10 +88,10 @@ def link_routes(service: JobService, tokens: Tokens) -> APIRouter:
         grant = Grant(
             answer.record.key,
             answer.record.delivery.sha256,
-            marks[who.name],
+            _mark_of(token) if token else "",
             int(time.time() + asked.valid_s),
         )
-        url = f"{request.base_url}{path_of(grant, tokens)[1:]}"
+        url = f"{request.base_url}{path_of(grant, tokens, token)[1:]}"
         return as_json(200, Link(url, datetime.fromtimestamp(grant.until_unix_s, UTC)))
 
     return routes
@@ -100,13 +104,18 @@ def with_links(public: ASGIApp, site: ASGIApp, tokens: Tokens) -> ASGIApp:
         if not scope["path"].startswith(PREFIX) or scope["method"] not in ("GET", "HEAD"):
             return await public(scope, receive, send)
         text, _, signature = scope["path"].removeprefix(PREFIX).partition("/")
-        if not hmac.compare_digest(signature.encode(), _signature(tokens, text).encode()):
-            return await as_json(404, {"reason": "this is no link of this fleet's; copy all of it"})(
-                scope, receive, send
-            )
-        grant = decode_json(base64.urlsafe_b64decode(text + "=="), Grant)
         try:
-            find_maker = await _finder_of_maker(grant, tokens)
+            grant = decode_json(base64.urlsafe_b64decode(text + "=="), Grant)
+        except (ValueError, *UNDECODABLE):
+            return await _no_link()(scope, receive, send)
+        try:
+            hashes = await tokens.hashes() if grant.by else ()
+            token = next((one for one in hashes if _mark_of(one) == grant.by), None)
+            signatures = (_signature(tokens, text, signer).encode() for signer in (token, None))
+            is_revoked = grant.by and token is None
+            if not (is_revoked or any(hmac.compare_digest(signature.encode(), one) for one in signatures)):
+                return await _no_link()(scope, receive, send)
+            find_maker = _finder_of_maker(grant, token, tokens)
             maker, send_on = await find_maker(), while_held(find_maker, send)
         except Unavailable:
             return await respond(UNSURE)(scope, receive, send)

@@ -114,7 +114,7 @@ def _require_idle(folder: Path) -> None:
     from overfly.model.job import UNDER_WAY
     from overfly.model.listing import Query
 
-    rule = "the fleet can change only while no job is under way, so the bundles are as they were"
+    rule = "the fleet or its first token can change only while no job is under way, so the bundles are as they were"
     with Client.from_folder(folder, retry_for_s=0) as client:
         try:
             is_paused = client.admission().pause is not None

@@ -5,7 +5,7 @@ import json
 import re
 import shutil
 import time
-from contextlib import suppress
+from contextlib import ExitStack, closing, nullcontext, suppress
 from datetime import UTC, datetime
 from pathlib import Path
 from unittest.mock import Mock
@@ -14,8 +14,14 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.contacts.plan import ContactPlan
+from overfly.dtn.index import Held
+from overfly.dtn.proofs import Maker, Warrantor
+from overfly.model import codec
+from overfly.model.bundles import Piece
 from overfly.model.errors import InputError, Refused
 from overfly.model.fleet_file import load_fleet
+from overfly.model.plan import Output
+from overfly.model.ports import PIECES
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.cluster import credentials
 from overfly.runtime.cluster import host as hosting
@@ -29,6 +35,7 @@ from overfly.runtime.etcd.state import Snapshot
 from overfly.runtime.migrations.adoption import adopt
 from overfly.runtime.node import process
 from overfly.runtime.node.disk import SqliteDisk
+from overfly.security.trust import read_maker_keys, sealing_key
 from tests.fleets import SMALL
 
 FLEET = load_fleet(SMALL)
@@ -259,7 +266,58 @@ def test_the_first_token_is_replaced_through_its_file_but_not_by_a_weak_one(bund
     (bundle.folder / "token").write_text(new := "7f" * 24)
     credentials.update(bundle.folder, None)
     assert HostBundle.open(bundle.folder / "hosts/g0").token == new
+    shutil.rmtree(bundle.folder / "earlier")
     assert not any(old in path.read_bytes() for path in bundle.folder.rglob("*") if path.is_file())
+
+
+def test_the_first_token_of_a_busy_cluster_is_not_replaced(bundle: HostBundle) -> None:
+    old = bundle.token
+    (bundle.folder / "token").write_text("7f" * 24)
+    with pytest.raises(Refused):
+        credentials.update(bundle.folder, None, Mock(side_effect=Refused("a job is under way")))
+    assert HostBundle.open(bundle.folder / "hosts/g0").token == old
+
+
+@pytest.mark.parametrize(
+    ("name", "left"), [("g0", "a job"), ("o0", "a job"), ("o0", "a piece"), ("o0", "nothing")]
+)
+def test_a_host_with_job_data_takes_new_keys_but_no_new_first_token(
+    bundle: HostBundle, tmp_path: Path, name: str, left: str
+) -> None:
+    def open_with(bundles: Path) -> None:
+        with ExitStack() as held:
+            hosting.open_folder(
+                data, hosting.host_folders(data), HostBundle.open(bundles / "hosts" / name), held
+            )
+
+    (data := tmp_path / "data").mkdir()
+    hosting.prepare_restored_host(data, bundle, 0)
+    own = HostBundle.open(bundle.folder / "hosts" / name)
+    node = min(own.host.nodes, key=FLEET.is_station)
+    keys = read_maker_keys(own.credentials / f"{node}.key")
+    if left == "a job":
+        status = json.loads((data / "status.json").read_text()) | {
+            "busy": [node],
+            "ground_key": keys.ground_key.hex(),
+        }
+        write_with_spare(data / "status.json", json.dumps(status).encode())
+    elif left == "a piece":
+        outputs = (Output("a", "cap", 1),)
+        warrantor = Warrantor(sealing_key(bundle.token.encode()), None)
+        maker = Maker(warrantor.keys_for(node), outputs, warrantor.warrant(node, outputs))
+        [(piece, part)] = maker.cut(Piece(outputs[0], 0, 1, 1, {"cap": 1}, 0, 9e4), b"x")
+        with closing(SqliteDisk(hosting.host_folders(data).node(node))) as disk:
+            disk.put(
+                PIECES, "piece", codec.encode(Held("piece", piece, resting=True, source_routes=[])), part
+            )
+            disk.sync()
+    credentials.update(bundle.folder, None)
+    open_with(bundle.folder)
+    (bundle.folder / "token").write_text("7f" * 24)
+    credentials.update(bundle.folder, None)
+    with nullcontext() if left == "nothing" else pytest.raises(InputError, match="has a new first token"):
+        open_with(bundle.folder)
+    open_with(bundle.folder / "earlier/1")
 
 
 def test_nor_can_the_sites_be_changed_in_a_bundle_of_an_earlier_version(bundle: HostBundle) -> None:

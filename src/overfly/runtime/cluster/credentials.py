@@ -188,8 +188,9 @@ def update(
 ) -> HostBundle:
     """Reissue all host bundles in `folder` from its cluster file, and from the new fleet file, if one is given.
 
-    The world may change only while no job is under way. So `require_idle` is called before such a change, and may
-    raise. It can learn nothing of a cluster that is stopped, so the earlier bundles are kept, with which jobs can end.
+    The world and the first token may change only while no job is under way. So `require_idle` is called before such a
+    change, and may raise. It can learn nothing of a cluster that is stopped, so the earlier bundles are kept, with
+    which jobs can end.
     """
     fleet_path = fleet_path or folder / FLEET
     cluster, old, fleet = read_cluster(folder / CLUSTER), load_fleet(folder / FLEET), load_fleet(fleet_path)
@@ -212,11 +213,19 @@ def update(
         cluster = replace(cluster, hosts=(*cluster.hosts, *hosts), joined=())
     cluster = replace(cluster, hosts=place_again(fleet, cluster.hosts, old), id=bundle.id)
     token = bundle.token
-    if difference(upgraded_world(world, new := _world(fleet, cluster)) | clock, new):
+    if _is_new_token(folder, token) or difference(
+        upgraded_world(world, new := _world(fleet, cluster)) | clock, new
+    ):
         _require_issuable(folder, fleet, cluster)
         require_idle()
         _keep_earlier(folder)
     return _issue(folder, fleet_path, cluster, token, may_have_run=True, all_named=bundle.has_named_all)
+
+
+def _is_new_token(folder: Path, token: str) -> bool:
+    """Return whether the bundles in `folder` were last issued with another token."""
+    issued = [*folder.glob(ENDPOINTS), *folder.glob(f"{HOSTS}/*/{_TOKEN}")]
+    return any(token.encode() not in path.read_bytes() for path in issued)
 
 
 def add_planner(folder: Path, name: str) -> Path:

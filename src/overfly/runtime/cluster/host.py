@@ -34,6 +34,7 @@ from overfly.runs.events import EventLog
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.cluster.credentials import EARLIER, HostBundle
 from overfly.runtime.cluster.file import Cluster
+from overfly.runtime.cluster.same_token import ground_key, require_same_token
 from overfly.runtime.durable import mend_from_spare, write_with_spare
 from overfly.runtime.etcd.copies import RECORDS_FOLDER, mark_new, unmark_new
 from overfly.runtime.etcd.owner import (
@@ -93,6 +94,8 @@ class Status(Struct, frozen=True):
     """The cluster's `id`."""
     clock: tuple[float, datetime]
     """The cluster's `speed` and `starts`."""
+    ground_key: str = ""
+    """The public key by which the nodes verified pieces. It changes with the first token."""
 
 
 def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callable[[Status], None]) -> None:
@@ -164,7 +167,9 @@ def open_folder(data: Path, folders: Folders, bundle: HostBundle, held: ExitStac
     claim(data, folders, held)
     _refuse_foreign(data, folders)
     check_format(data, folders)
-    return _last_status(data / STATUS, bundle)
+    if left := _last_status(data / STATUS, bundle):
+        require_same_token(bundle, folders, data / STATUS, left.ground_key, was_busy=bool(left.busy))
+    return left
 
 
 def _refuse_foreign(data: Path, folders: Folders) -> None:
@@ -291,7 +296,7 @@ class _HostRun:
     def __init__(self, bundle: HostBundle, supervisor: Supervisor, data: Path, events: EventLog) -> None:
         self._bundle, self._supervisor, self._data, self._events = bundle, supervisor, data, events
         self._world = describe_world(bundle.fleet)
-        self._cluster = bundle.id
+        self._cluster, self._ground_key = bundle.id, ground_key(bundle)
         self._usage = Usage()
 
     async def run(self, injector: Injector, keep_mb: float, on_ready: Callable[[Status], None]) -> None:
@@ -324,7 +329,7 @@ class _HostRun:
         now_s = supervisor.clock.now()
         crashes, restored = supervisor.crashes, self._bundle.cluster.restored
         described = self._world, self._bundle.fleet.sites, self._cluster, self._bundle.cluster.clock
-        return Status(now_s, len(names), down, serving, busy, crashes, restored, *described)
+        return Status(now_s, len(names), down, serving, busy, crashes, restored, *described, self._ground_key)
 
     async def _log_usage(self) -> None:
         """Log a `usage` event at intervals, with the host's peak memory and its CPU time since the previous event.

@@ -23,3 +23,5 @@ booked before it was crowded out have ended. A piece from a host of release 0.2.
 The longer wait on seed 3619319 was not traced. Seed 1000306 had stopped showing the bug before the fix, since any change moves what a seed meets.
 
 **Tests.** `test_a_lone_piece_gets_its_second_copy_though_repairs_book_every_contact_of_its_holder`, and those of pressing spares in `tests/dtn/test_pacing.py`.
+
+This rule and its tests were replaced by [one for all jobs](bookings-crowded-out-a-lost-copy.md).

@@ -364,6 +364,36 @@ def test_room_that_is_taken_excuses_only_if_a_fault_has_kept_another_jobs_data_t
     assert [objection in message for message in late] == [True] if objection else not late
 
 
+@pytest.mark.parametrize(
+    ("flaw", "objection"),
+    [
+        ({}, None),
+        ({"t": 100}, "names a contact over which the job had nothing to send just then"),
+        ({"start": 300}, "names no contact that the node had just then"),
+        ({"peer": "beta"}, "names no contact that the node had just then"),
+        ({"by": "nobody"}, "names no job that had data to copy from that node"),
+        ({"about": ["e-005"]}, "names no fault that can have taken a copy of the other job's data"),
+        ({"about": [WORKER]}, "names no node that had had a fault"),
+        ({"t": 324, "start": 300}, "link_taken about"),
+    ],
+)
+def test_link_time_that_is_taken_excuses_only_if_a_fault_has_hit_the_data_that_took_it(
+    draft: Draft, flaw: dict[str, object], objection: str | None
+) -> None:
+    make_late(draft)
+    draft.workload.append({"at": 10, "job": draft.job | {"key": "k"}})
+    draft.log(11, "alpha", "booked", job="k", nodes=[SPARE, "alpha"])
+    draft.stored(30, WORKER, "cap", SPARE, job="k")
+    draft.fault(20, "blackout", SPARE, 20)
+    draft.fault(20, "blackout", "e-005", 20)
+    draft.log(
+        190, WORKER, "failure", kind="link_taken", about=[SPARE], jobs=["j"], by="k", peer="alpha", start=80
+    )
+    draft.events[-1] |= flaw
+    late = [str(v) for v in check(draft.write()).violations if v.rule == Rule.LATE and "job j" in str(v)]
+    assert [objection in message for message in late] == [True] if objection else not late
+
+
 @pytest.mark.parametrize(("was_displaced", "blamed"), [(True, "e-005"), (False, "e-005"), (True, "e-006")])
 def test_a_job_that_has_lost_its_room_to_a_fault_may_take_anothers_for_the_same(
     draft: Draft, was_displaced: bool, blamed: str

@@ -91,6 +91,30 @@ def test_scattered_fragments_are_gathered_once_no_node_has_their_piece_whole(tmp
     assert len(stage.all("captured", step="cap")) == 1
 
 
+@pytest.mark.parametrize("in_orbit", [0, 1, 2])
+def test_fragments_that_are_scattered_over_stations_are_gathered_at_one(
+    tmp_path: Path, in_orbit: int
+) -> None:
+    stage = Stage(tmp_path, early_and_late_capture("01:00"), shape="ground-slow-lines")
+    stage.until("saved", step="cap")
+    stage.run(3700 - stage.now_s)
+    fleet, machines, whole = stage.world.fleet, stage.world.machines, sorted(stage.holders("a", "cap"))
+    source = machines[whole[0]].core.store
+    fragments = [(held.piece, source.read(held)) for held in source.of_job("a")]
+    satellites = [one.name for one in fleet.satellites if one.name not in whole]
+    places = [*satellites[:in_orbit], *(one.name for one in fleet.stations)][:3]
+    for station in fleet.stations:
+        store = machines[station.name].core.store
+        store.release([held for held in store.of_job("a") if places[held.piece.index % 3] != station.name])
+    for piece, data in fragments:
+        core = machines[places[piece.index % 3]].core
+        core.arrived(held := core.store.take(piece, data, whole[0]))
+        core.kept(held)
+    stage.strike("dropout", *(name for name in whole if not fleet.is_station(name)))
+    stage.run(9 * 3600)
+    assert stage.all("delivered") and len(stage.all("captured", step="cap")) == 1
+
+
 def test_scattered_fragments_of_a_product_come_down_though_its_maker_is_lost(tmp_path: Path) -> None:
     stage = Stage(
         tmp_path, asking(job("a", ("cap", "capture"), size_mb=200), window=window(0, 0.1)), shape="dense"

@@ -356,3 +356,19 @@ def test_a_spare_takes_no_booked_time_without_a_sign_of_a_fault(
     stage = with_a_lone_piece(tmp_path_factory.mktemp("jam"))
     stage.run(1800)
     assert stage.holders("a", "cap") == {HOLDER} and not stage.all("failure", kind="link_taken")
+
+
+@pytest.mark.xfail(
+    strict=True, reason="a holder that hears nothing believes in the other copy for 75 minutes"
+)
+def test_while_no_site_leads_a_holder_that_gets_no_answer_sends_a_spare_within_the_hour(
+    tmp_path: Path,
+) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=86_400), shape="dense")
+    stage.until("booked")
+    fleet, output = stage.world.fleet, stage.plan("a").tasks[0].output
+    [(piece, data)] = cut(output, bytes(1), 1, SIZE_MB, {"cap": 1}, 2e5)
+    stage.world.machines[HOLDER].core.store.take(piece, data, fleet.sites[0])
+    stage.strike("dropout", *(station.name for station in fleet.stations), for_s=9 * 3600)
+    stage.run(3600)
+    assert len(stage.holders("a", "cap")) > 1

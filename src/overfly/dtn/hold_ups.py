@@ -36,7 +36,7 @@ def log_hold_up(
 
 
 class ContactWatch:
-    """Logs the jobs whose pieces lose slots in one direction of a contact, to its rate, an oversize piece or a spare."""
+    """Logs the jobs that lose slots in one direction of a contact, to its rate, an oversize piece or a spare."""
 
     def __init__(self, log: Log, node: str, contact: Contact, *, is_slow: bool) -> None:
         self._log, self._node, self._contact, self._is_slow = log, node, contact, is_slow

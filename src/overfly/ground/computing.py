@@ -24,7 +24,7 @@ from overfly.ground.station import StationCore
 from overfly.model.bundles import Bundle, CustodySignal, DataBundle, SourceRoute
 from overfly.model.fleet import Fleet
 from overfly.model.identity import JobId
-from overfly.model.messages import BELIEVE_S, REPORT_PIECES_S, SKEW_S, Holding, Telemetry
+from overfly.model.messages import BELIEVE_S, REPORT_PIECES_S, SKEW_S, GatherStrays, Holding, Telemetry
 from overfly.model.plan import Hop, Output, Task
 from overfly.model.ports import StationHost
 from overfly.satellite.assignment import Assignment
@@ -68,6 +68,8 @@ class ComputingStation(StationCore, Worker):
 
     def handle(self, message: msg.Message) -> None:
         match message:
+            case msg.Order(telecommand=GatherStrays() as order):
+                self._spread(self.store.resting_among(order.holdings), [order.destination])
             case msg.Order():
                 self.obey(message.telecommand)
             case msg.Heartbeat():

@@ -119,12 +119,13 @@ class CopyKeeper:
     def gather(self, order: GatherStrays) -> None:
         """Send stray fragments to where their pieces are to become whole, in idle time and room like any detour."""
         name, now_s, leave_s = self._host.name, self._host.now(), self._host.now()
+        goal = GROUND if self._fleet.is_on_ground(order.destination) else order.destination
         for held in self._store.resting_among(order.holdings):
             if any(
                 route.destination == order.destination and not route.spare for route in held.source_routes
             ):
                 continue
-            if route := self._links.find(order.destination, leave_s, held.piece.size_mb, ()):
+            if route := self._links.find(goal, leave_s, held.piece.size_mb, ()):
                 way = SourceRoute(name, order.destination, route, math.inf, now_s, detours=1, is_lone=True)
                 self._custody.send([(held, way)])
                 leave_s = route[0].end_s

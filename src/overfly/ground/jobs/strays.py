@@ -1,4 +1,4 @@
-"""Looks after a job's *stray fragments*: those at a satellite that does not keep the rest of their piece.
+"""Looks after a job's *stray fragments*: those at a node that does not keep the rest of their piece.
 
 Fragments travel one by one, so a contact that ends or a store that fills can part them. Plans go by whole pieces, and
 can neither read strays nor delete them.
@@ -8,6 +8,9 @@ can neither read strays nor delete them.
 | no node | they are gathered at the satellite that comes first by name, or on the ground if they are of the product |
 | one satellite | nothing: they are second copies, until its spares have made the piece whole at another |
 | two or more | they are deleted, except where the plan is bringing the rest |
+
+Nothing goes back to orbit. So if a station has a stray of a piece that is whole nowhere, all of them are also gathered
+at the first such station. A station deletes none before the job ends.
 
 A piece that is whole again is reported like any other, and `revival.py` takes its attempt up again if need be.
 """
@@ -37,14 +40,28 @@ class StrayFragments:
         reported_s, retry_s = self._working_satellites(), self._state.fleet.policy.repair.spare_retry_s
         due = [
             n
-            for n in reported_s
+            for n in sorted(self._telemetry.holders.working())
             if reports[n].strays and now_s >= self._ordered_s.get(n, -math.inf) + retry_s
         ]
         unneeded = dispensable(plan) if due else set()
         for node in due:
-            for order in self._orders_for(node, plan, unneeded, reported_s):
+            in_orbit = self._orders_for(node, plan, unneeded, reported_s) if node in reported_s else ()
+            for order in (*in_orbit, *self._gather_at_stations(node, unneeded)):
                 self._ordered_s[node] = now_s
                 yield node, order
+
+    def _gather_at_stations(self, node: str, unneeded: set[Output]) -> Iterator[Telecommand]:
+        reports, holders = self._telemetry.satellites, self._telemetry.holders
+        stations = sorted(filter(self._state.fleet.is_station, holders.working()))
+        gathered: dict[str, list[Holding]] = {}
+        for stray in sorted(reports[node].strays):
+            output, piece = stray
+            first = next((station for station in stations if stray in reports[station].strays), node)
+            is_needed = output not in unneeded and output.step != self._product
+            if first != node and is_needed and piece not in holders.who_has(output, as_input=True):
+                gathered.setdefault(first, []).append(Holding(output, (piece,)))
+        for station, holdings in gathered.items():
+            yield GatherStrays(tuple(holdings), station)
 
     def _working_satellites(self) -> dict[str, float]:
         working = sorted(self._telemetry.holders.working().items())

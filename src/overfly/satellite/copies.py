@@ -33,7 +33,7 @@ this satellite says that it is *crowded out*, and gets no new jobs until the pie
 A copy that a fault has taken comes before the bookings that there are, too. Its spare is *pressing* on any contact by
 whose end the piece would be lone, and takes the time that it needs there: see `dtn/pacing.py`. That takes a sign of the
 fault, which is ground control's word that the job has lost a holder, or a contact that the other holder has missed.
-Mere silence sets no job back.
+Such pieces are offered before all others. Mere silence sets no job back.
 """
 
 import math
@@ -194,6 +194,8 @@ class CopyKeeper:
         return sorted(wanting, key=lambda held: (held.piece.output in last, *self._rank(held)))
 
     def _rank(self, held: Held) -> tuple[int, float]:
+        if self._losers(held):
+            return -1, self._wants[held].since_s
         if held in self._never_copied:
             return 1, self._wants[held].since_s
         if held.other_holder_s == -math.inf or self._custody.copies.has_word_of_loss(held):

@@ -115,6 +115,15 @@ def test_a_wait_that_no_fault_explains_only_shortens_the_deadline(tmp_path: Path
     assert record.expected_s < record.due_s - 3000 and not naming(stage)
 
 
+def test_a_job_whose_wait_has_used_up_its_deadline_is_refused_for_that(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain("first"))
+    stage.run(10_000)
+    assert (
+        "its deadline has passed while it waited"
+        in submit(stage, chain(deadline_s=6000), waited_s=7000).reason
+    )
+
+
 def test_a_claim_to_have_waited_since_before_a_fault_is_not_put_down_to_it(tmp_path: Path) -> None:
     stage = after_a_short_reboot(tmp_path, 20_000, 100, waited_s=0)
     assert submit(stage, chain("liar", deadline_s=9000), waited_s=8900).is_refusal
@@ -247,9 +256,9 @@ def test_word_from_a_product_site_that_was_overtaken_does_not_hold_up_a_delivery
     leader, product = stage.world.machines[stage.leader()].core, stage.plan("a").tasks[-1].output
     whole = Arrival(product, (0, 1), 2, Delivery("ortho", {"ortho": 1}, "", 1))
     first, second = stage.world.fleet.sites[:2]
-    leader.handle(StationReport(first, "a", stage.now_s, (whole,)))
+    stage.report(StationReport(first, "a", stage.now_s, (whole,)))
     leader.handle(StationReport(first, "a", stage.now_s - 0.1, (Arrival(product, (0,), 2, None),)))
-    leader.handle(StationReport(second, "a", stage.now_s, (whole,)))
+    stage.report(StationReport(second, "a", stage.now_s, (whole,)))
     stage.run(5)
     assert stage.record("a").ended
 

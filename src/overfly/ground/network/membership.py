@@ -54,6 +54,10 @@ class Membership:
         """How many sites keep each product."""
         self._behind: set[str] = set()
         self._spare_bytes: dict[str, float] = {}
+        self.full: set[str] = set()
+        """The stations whose last heartbeats said that their disks have nothing to spare."""
+        self._site_beats: dict[str, Heartbeat] = {}
+        """The latest heartbeat of each control site."""
         self._cannot_keep: dict[str, tuple[str, ...] | str] = {}
         """The products for which each site has given up its place, if it has for any."""
         self.lagging: set[str] = set()
@@ -64,8 +68,7 @@ class Membership:
         """When each station's last heartbeat arrived, whether or not it counted."""
         self._deaf_since_s: dict[str, float] = {}
         """Since when each station's heartbeats have said that it does not hear this one."""
-        self._far_behind: set[str] = set()
-        """The stations whose last heartbeats bore a time far behind this one's."""
+        self._leads_s: dict[str, float] = {}
         self.ahead: set[str] = set()
         """The stations whose clocks are ahead of this one's, and that it has shut out."""
         self._started_s = host.now()
@@ -88,9 +91,7 @@ class Membership:
 
     def hear(self, beat: Heartbeat) -> None:
         now_s = self._host.now()
-        # A heartbeat that seems this old shows that two clocks differ, unless it has waited out a pause.
-        is_far_behind = now_s - beat.sent_s > PATIENCE_WALL_S * self._host.speed
-        (self._far_behind.add if is_far_behind else self._far_behind.discard)(beat.station)
+        self._leads_s[beat.station] = beat.sent_s - now_s
         if self._is_one_way(beat):
             return
         heard_s = self._heard_s.get(beat.station, -math.inf)
@@ -112,6 +113,9 @@ class Membership:
             self._busy_s.setdefault(beat.station, deque(maxlen=REPEATS_KEPT)).append(now_s)
         (self._behind.add if beat.is_repair_behind else self._behind.discard)(beat.station)
         self._spare_bytes[beat.station] = beat.spare_bytes
+        (self.full.add if beat.spare_bytes <= 0 else self.full.discard)(beat.station)
+        if beat.station in self._sites:
+            self._site_beats[beat.station] = beat
         self._cannot_keep.pop(beat.station, None)
         if beat.cannot_keep and beat.station in self._sites:
             self._cannot_keep[beat.station] = beat.cannot_keep
@@ -188,8 +192,14 @@ class Membership:
 
         So it is just after it has stood, until heartbeats have shown how it compares.
         """
-        differing = (self._far_behind | self.ahead).intersection(self._sites)
+        # A heartbeat that seems this old shows that two clocks differ, unless it has waited out a pause.
+        far_s = -PATIENCE_WALL_S * self._host.speed
+        differing = [s for s in self._sites if s in self.ahead or self._leads_s.get(s, 0) < far_s]
         return 2 * len(differing) >= len(self._sites) or self._is_within_silence(self.set_back_s())
+
+    def lead_s(self, station: str) -> float:
+        """Return by how much the clock of `station` is ahead of this one's, at least: see `clocks.py`."""
+        return 0 if station == self._host.name else self._leads_s.get(station, -math.inf)
 
     def missed(self, station: str, since_s: float = -math.inf) -> None:
         """Record lost or late messages as a fault at both `station` and this one, as either may have been cut off."""
@@ -211,6 +221,10 @@ class Membership:
     @property
     def has_just_woken(self) -> bool:
         return self._is_recent(self.woke_s) or not self._is_recent(self._ticked_s)
+
+    def is_awake_since(self, time_s: float) -> bool:
+        """Return whether this station has not been paused since then. It may have been busy."""
+        return self.woke_s <= time_s and self._is_recent(self._ticked_s)
 
     def hears(self, station: str) -> bool:
         return self._is_recent(self._heard_s.get(station, -math.inf))
@@ -273,10 +287,17 @@ class Membership:
     def product_sites(self, job: str, chosen: Sequence[str] = ()) -> list[str]:
         """Return the product sites that are up, in order of preference for `job`.
 
-        The first `copies` should hold its product. The sites that its plan has `chosen` for that come first, and those
-        that cannot keep it last.
+        The sites that its plan has `chosen` for its product come first, and those that cannot keep it last.
         """
         return self._in_order(job, self.live_product_sites(), chosen)
+
+    def keepers(self, job: str, chosen: Sequence[str] = ()) -> list[str]:
+        """Return the sites at which the product of `job` belongs now."""
+        return self.product_sites(job, chosen)[: self.copies]
+
+    def all_sites(self, job: str, chosen: Sequence[str] = ()) -> list[str]:
+        """Return every site in the order of preference for `job`. It depends on nothing that has been heard."""
+        return product_sites_in_order(job, self._sites, self._sites, chosen)
 
     def usual_sites(self, job: str, chosen: Sequence[str] = ()) -> list[str]:
         """Return the sites at which the product of `job` belongs while all are up."""
@@ -300,17 +321,31 @@ class Membership:
             self.unread(),
             troubles,
             self.is_founding,
+            full=frozenset(self.full),
         )
 
     def behind_with_repairs(self) -> list[str]:
         """Return the sites that are up, and need more of the lines for the products that they must fetch."""
         return [site for site in self._sites if site in self._behind and self.hears(site)]
 
-    def without_room_for(self, size_bytes: float) -> tuple[str, ...]:
-        """Return the control sites that are up, and whose disks cannot take products of that real size."""
-        return tuple(
-            s for s in self._sites if self._spare_bytes.get(s, math.inf) <= size_bytes and self.hears(s)
+    def spare_bytes(self) -> dict[str, float]:
+        """Return what the disk of each station that is up has to spare."""
+        return {station: spare for station, spare in self._spare_bytes.items() if self.hears(station)}
+
+    def are_placing(self) -> bool:
+        """Return whether any site may be about to ask others to keep products for which it has no room."""
+        return any(beat.is_placing and self.hears(site) for site, beat in self._site_beats.items())
+
+    def is_cut_from_a_site(self) -> bool:
+        """Return whether another site hears one that this one is not in touch with."""
+        silent = {site for site in self._sites if not self.hears(site)}
+        return any(
+            silent.difference(beat.unheard) for site, beat in self._site_beats.items() if site not in silent
         )
+
+    def sites_with_records(self) -> list[str]:
+        """As `sites_leader_last`, without the sites which say that they cannot read the job records."""
+        return [site for site in self.sites_leader_last() if not self._site_beats[site].lacks_records]
 
     def sites_leader_last(self) -> list[str]:
         """Return the control sites that are up. The leader comes last, since it is the busiest."""
@@ -328,7 +363,9 @@ class Membership:
 
     def _notice_lag(self) -> None:
         if self.stand_in.is_speaking:
-            self._busy_since_s = self._ticked_s
+            # The tick that ends a lag comes a moment before the stand-in stops speaking, and begins no new one.
+            if self._host.now() >= self._caught_up_s:
+                self._busy_since_s = self._ticked_s
             self._caught_up_s = self._host.now() + BEAT_WALL_S * self._host.speed
 
 

@@ -100,6 +100,8 @@ class CopyKeeper:
         """Those of the pieces that are known to be alone which have had no other holder to lose."""
         self._lost_s: dict[str, dict[str, float]] = {}
         """The holders that each job has lost by ground control's word, and by when."""
+        self._counted_on: dict[Held, tuple[set[str], float]] = {}
+        """Where each piece that is known to be alone was last believed to have a copy, and when."""
         self._crosslinked_s = 0.0
         """When a crosslink last came up."""
 
@@ -153,6 +155,8 @@ class CopyKeeper:
         }
         self._never_copied.update(held for held in alone if held.piece.output in uncopied)
         for held in alone:
+            if nodes := self._custody.copies.counts_on(held):
+                self._counted_on[held] = nodes, held.other_holder_s
             held.seen_alone()
         self.review()
 
@@ -181,6 +185,9 @@ class CopyKeeper:
     def review(self) -> None:
         """Offer a spare of each piece that wants one on the contacts that are up, the most in want first."""
         self._never_copied = {h for h in self._never_copied if not h.other_holder and self._store.holds(h)}
+        self._counted_on = {
+            h: at for h, at in self._counted_on.items() if not h.other_holder and self._store.holds(h)
+        }
         self._lost_s = {job: lost for job, lost in self._lost_s.items() if job in self._store.jobs}
         self._wants = {held: self._wants.get(held) or _Want(self._host.now()) for held in self._wanting()}
         wanting = self._in_order(list(self._wants))
@@ -286,7 +293,8 @@ class CopyKeeper:
         if held in self._never_copied or held.is_as_made:
             return set()
         copies, since_s = self._custody.copies, held.other_holder_s
-        losers = {node for node in copies.counts_on(held) if self._links.is_still_unreachable(node, since_s)}
+        nodes, believed_s = self._counted_on.get(held) or (copies.counts_on(held), since_s)
+        losers = {node for node in nodes if self._links.is_still_unreachable(node, believed_s)}
         if held.relayed_from:
             since_s = min(since_s, held.relayed_from[1])
         return losers.union(node for node, at_s in self._lost_s.get(held.job, {}).items() if at_s > since_s)

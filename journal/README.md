@@ -24,6 +24,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [shards in processes](shards-in-processes.md) | slots, epochs and replacing a shard; half the leader's loop, for a quarter more in all |
 | [shards at several sites](shards-at-several-sites.md), [hosts that only plan](hosts-that-only-plan.md) | shards that outlive the sequencer; planners on any number of machines |
 | [new orbits](new-orbits.md) | versions of the fleet, and a contact plan that is mended and not made again |
+| [satellites' timelines](satellite-timelines.md) | orbits by when they hold, and work that does not grow with the updates |
 | [joining and leaving](joining-and-leaving.md), [shipping the contact plan](shipping-the-contact-plan.md) | a roster that only grows; each block made once |
 | [codec](codec.md), [migrations](migrations.md), [eras](eras.md) | formats that can be added to; one door for old data; which history a job belongs to |
 | [one table of holders](one-table-of-holders.md) | who holds a piece, and blame that follows from typed breaks |

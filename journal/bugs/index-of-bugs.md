@@ -6,6 +6,22 @@
 
 | | |
 |---|---|
+| [a silent node retired with the only copy](a-silent-node-retired-with-the-only-copy.md) | |
+| [every site was ready while products had one copy](a-stand-in-was-ready-beside-a-cut.md) | |
+| [half of all products had no third copy](a-third-copy-that-nobody-asked-for.md) | |
+| [a delivery was written for a shard that had been replaced](an-ending-was-undone.md) | |
+| [an increment was called verified although it could not be restored](an-increment-on-nothing.md) | |
+| [bookings crowded out the replacement of a lost copy](bookings-crowded-out-a-lost-copy.md) | |
+| [fragments at stations were never gathered](fragments-scattered-over-stations.md) | |
+| [nothing noticed that the object store had lost a product](lost-objects-went-unnoticed.md) | |
+| [a new first token voided a cluster's saved pieces](new-token-voided-saved-pieces.md) | |
+| [no room was kept for a salvage](no-room-for-a-salvage.md) | |
+| [a restored copy deleted the live fleet's products](objects-had-no-owner.md) | |
+| [a restore and an accepted loss did not know what the store had](recovery-never-asked-the-store.md) | |
+| [a restore expired new products by an earlier era's horizon](restore-expired-a-later-era.md) | |
+| [a restore forgot orders, and revived what had been cancelled or forbidden](restore-undid-the-desk.md) | |
+| [a variable in the environment sent products to another server](the-environment-chose-the-store.md) | |
+| [failed reads and deletions raised no alert, and held up all the rest](the-stores-failures-had-no-owner.md) | |
 | [repairs crowded out a lone piece](repairs-crowded-out-a-lone-piece.md) | they filled its holder's links for hours |
 | [spoilt objects](spoilt-objects.md) | what a failed upload had left counted as a copy |
 | [restores and upgrades trusted too much](restores-and-upgrades-trusted-too-much.md) | what a second look at eras and migrations found |
@@ -79,6 +95,43 @@
 
 | | |
 |---|---|
+| [a job in a batch started later than it had asked](a-batch-counted-from-each-turn.md) | |
+| [a burn that was called off was flown](a-cancelled-burn-was-flown.md) | |
+| [a damaged index hid products](a-damaged-index-hid-products.md) | |
+| [the changes called a deleted product expired](a-deleted-product-was-called-expired.md) | |
+| [one failed read dropped a manoeuvre](a-failed-read-dropped-a-manoeuvre.md) | |
+| [a first submission was called a repeat](a-first-submission-was-called-a-repeat.md) | |
+| [a late repeat of a STAPI order was called invalid](a-late-stapi-repeat-was-invalid.md) | |
+| [a long wait was blamed on the processors](a-long-wait-was-blamed-on-processors.md) | |
+| [a part failed while its job was delivered](a-part-failed-while-its-job-was-delivered.md) | |
+| [a polygon lost its pole](a-polygon-lost-its-pole.md) | |
+| [a refresh erased a planned burn](a-refresh-erased-a-burn.md) | |
+| [a scene in Web Mercator ended at 180 degrees](a-scene-ended-at-the-maps-edge.md) | |
+| [a standing `change` forgot its last product](a-standing-change-forgot-its-last-product.md) | |
+| [a stop revived old versions, or dropped all orbits](a-stop-revived-or-dropped-versions.md) | |
+| [a store shrank under its jobs](a-store-shrank-under-its-jobs.md) | |
+| [a client's wait shortened an order's fixed dates](a-wait-shortened-fixed-dates.md) | |
+| [a wrong object was served as the product](a-wrong-object-was-served.md) | |
+| [an empty station vouched for old disks](an-empty-station-vouched-for-old-disks.md) | |
+| [an OEM was not followed to its end, or was falsely refused](an-oem-was-not-followed.md) | |
+| [an OEM's segments were swapped](an-oems-segments-were-swapped.md) | |
+| [`change` made its two sides in different ways](change-made-its-two-sides-differently.md) | |
+| [`change` marked a dark lake](change-marked-a-dark-lake.md) | |
+| [a change that was first under cloud was never shown](change-under-cloud-was-never-shown.md) | |
+| [a restore took another fleet's folder of format 1](empty-digest-made-strangers-kin.md) | |
+| [forecasts were misread, or refused for a false reason](forecasts-were-misread.md) | |
+| [a site of another release served deleted products](hosts-of-another-release-served.md) | |
+| [KML ordered the wrong ground](kml-ordered-the-wrong-ground.md) | |
+| [a few NaN pixels emptied much of a product](nan-emptied-a-product.md) | |
+| [old hardware overrode a later fleet file](old-hardware-overrode-a-later-file.md) | |
+| [an abandoned change was made behind a proxy](our-clients-abandoned-change-was-made.md) | |
+| [an order's parts overwrote each other](parts-overwrote-each-other.md) | |
+| [products were in no catalogue after an accepted loss](products-were-unlisted-after-an-accepted-loss.md) | |
+| [a scene's bands, offset and date were guessed](scenes-were-guessed-at.md) | |
+| [a search and an order meant different ground](searches-and-orders-meant-other-ground.md) | |
+| [an answer that was cut short looked whole](short-answers-looked-whole.md) | |
+| [the same OEM made another version](the-same-oem-made-another-version.md) | |
+| [the trail blamed an order's owner](the-trail-blamed-an-orders-owner.md) | |
 | [the check took any change as an excuse](the-check-took-any-change-as-an-excuse.md) | also one that had cost the job nothing |
 | [later segments of an ephemeris](later-segments-of-an-ephemeris.md) | a manoeuvre in an OEM was ignored |
 | [a cut-off leader gave a quote](a-cut-off-leader-gave-a-quote.md) | a dry run did not confirm the term |
@@ -172,6 +225,28 @@
 
 | | |
 |---|---|
+| [a damaged copy kept a site unready although the store had the product](a-damaged-copy-beside-the-store.md) | |
+| [a site with a full disk could not start, so nothing could be deleted](a-full-site-could-not-start.md) | |
+| [a station that had been busy took all others for silent](a-lag-looked-like-silence.md) | |
+| [a link's download outlived its token](a-link-outlived-its-token.md) | |
+| [a part's try outlived its token](a-parts-try-outlived-its-token.md) | |
+| [a restored cluster waited for a station that had retired](a-restored-cluster-waited-for-a-retired-station.md) | |
+| [satellites crashed after an accepted loss that forgot nodes which had joined](a-router-kept-forgotten-tables.md) | |
+| [a sequencer under load lost its term, and its successor stayed behind](a-starved-sequencer.md) | |
+| [a station named `ca` ended every start](a-station-named-ca.md) | |
+| [allowing one destination brought another back](allow-undid-forbid.md) | |
+| [an acknowledgement was counted twice](an-acknowledgement-counted-twice.md) | |
+| [an added host could not get another address](an-added-host-could-not-move.md) | |
+| [a start without a date in UTC got 500](an-odd-start-got-500.md) | |
+| [an old ETag crashed each leader in turn](an-old-etag-crashed-the-leader.md) | |
+| [an order took an outsider's job](an-order-took-an-outsiders-job.md) | |
+| [valid area files crashed the worker, or were refused](area-files-crashed-or-were-refused.md) | |
+| [freed heap hid a plug-in's memory](freed-heap-hid-a-plug-ins-memory.md) | |
+| [jobs and repairs filled the sites' disks](ground-disks-had-no-account.md) | |
+| [many versions stopped the fleet](many-versions-stopped-the-fleet.md) | |
+| [a restore counted the sites of the wrong fleet](most-sites-of-the-wrong-fleet.md) | |
+| [one job ended every order desk](one-job-ended-every-desk.md) | |
+| [slow disks stopped all admission and delivery](slow-disks-stopped-ground-control.md) | |
 | [a change of leader at ten times](change-of-leader-at-ten-times.md) | four leaders in a row were deposed by their backlog |
 | [a collected term](a-collected-term-crashed-its-site.md) | freeing it crashed its site |
 | [the first token went to strangers](first-token-sent-to-strangers.md) | anybody could take a down site's port |
@@ -252,6 +327,27 @@
 
 | | |
 |---|---|
+| [a doubt about one keeper kept every surplus piece](a-doubted-keeper-of-another-piece.md) | |
+| [a finer resolution failed every period](a-finer-resolution-failed-every-period.md) | |
+| [a first period was over before it was ordered](a-first-period-was-over-before-it-was-ordered.md) | |
+| [a large part kept out small ones](a-large-part-kept-out-small-ones.md) | |
+| [a leader whose clock was 6 s ahead admitted no other site's jobs](a-leader-whose-clock-was-ahead.md) | |
+| [a loan took room that one of two unsaved plans needed](a-loan-between-two-unsaved-plans.md) | |
+| [a shard whose clock was ahead repaired no job](a-shard-on-another-clock.md) | |
+| [after a step of its clock, a shard took no submissions](a-step-looked-like-a-backlog.md) | |
+| [any 404 from the store counted as a deletion or a loss](any-404-meant-absent.md) | |
+| [every version's blocks were kept](every-versions-blocks-were-kept.md) | |
+| [expiry was up to eight hours late](expiry-followed-the-archive.md) | |
+| [links were plain HTTP behind a proxy that ends TLS](links-behind-a-tls-proxy.md) | |
+| [a new first token ended every link](new-token-ended-every-link.md) | |
+| [a proxy held back the stream of changes](nginx-held-back-the-changes.md) | |
+| [one site without the records stopped expiry and archiving](one-site-without-records-stopped-expiry.md) | |
+| [ordinary elements and contact plans were refused](ordinary-elements-and-plans-were-refused.md) | |
+| [denials that were over counted against the limit](past-denials-counted.md) | |
+| [`--since` failed for a removed product](since-failed-for-a-removed-product.md) | |
+| [copies made during an outage stayed for ever](surplus-products-stayed.md) | |
+| [the fleet's load failed a part at once](the-load-failed-a-part-at-once.md) | |
+| [webhook messages overtook each other](webhook-messages-overtook-each-other.md) | |
 | [a restart that named no job](a-restart-that-named-no-job.md) | a product missed its pass while no site led |
 | [leftovers of a frozen leader](leftovers-of-a-frozen-leader.md) | the swarm laid them to its successor |
 | [confirmations were never fresh](confirmations-were-never-fresh.md) | ground control that was behind delivered nothing |

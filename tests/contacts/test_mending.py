@@ -17,6 +17,7 @@ from overfly.contacts.mending import NOTICE_S, BlockMender
 from overfly.contacts.plan import PUBLISHED_S, ContactPlan
 from overfly.ground.sequencer.updates import Outlook, Update
 from overfly.model.almanac import Almanac, FleetVersion
+from overfly.model.fleet import Variant
 from overfly.model.roster import RosterChange
 from overfly.model.timeline import Segment, pack
 from tests.swarm.fleets import ALL_SHAPES, contacts_of, fleet_of
@@ -116,6 +117,26 @@ def test_a_station_that_joins_beside_another_can_be_booked_too() -> None:
     openings = slice(table.first[len(index)], None)
     open_s = np.bincount(table.peer[openings], (table.end_s - table.start_s)[openings], len(index))
     assert open_s[index["twin"]] > open_s[index[fleet.stations[0].name]] / 3
+
+
+@pytest.mark.parametrize("joins_s", [SPAN_S / 2 + 100, 72_000])
+def test_lost_terminals_get_no_contacts_from_orbits_that_begin_before_a_later_change(joins_s: float) -> None:
+    fleet, almanac = fleet_of("dense"), Almanac()
+    cut_off = tuple(one.name for one in fleet.satellites[:12])
+    refitted = replace(fleet, variants=(Variant(cut_off, terminals=0),))
+    joined = replace(
+        refitted, stations=(*fleet.stations, replace(fleet.stations[0], name="twin", control=False))
+    )
+    moved = (replace(one, mean_anomaly_deg=one.mean_anomaly_deg + 1) for one in fleet.satellites)
+    for draft in (
+        FleetVersion.of(0, 0, 600, (), nodes=RosterChange.listing(refitted)),
+        FleetVersion.of(0, 0, joins_s, (), nodes=RosterChange.listing(joined)),
+        FleetVersion.of(0, 0, FROM_S, moved),
+    ):
+        almanac.hear([almanac.next_version(fleet, draft, 0)])
+    plan = ContactPlan(fleet).following(almanac)
+    links = [row for row in plan.rows(600, SPAN_S) if not plan.fleet.is_station(row[1])]
+    assert links and [row for row in links if row[0] in cut_off or row[1] in cut_off] == []
 
 
 def with_burns(shape: str, seed: int) -> Almanac:

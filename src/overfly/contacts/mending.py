@@ -20,6 +20,7 @@ one needs word at both ends. Each battery must be able to pay for it, and be ful
 import math
 from collections.abc import Mapping, Sequence
 from functools import cached_property
+from itertools import pairwise
 
 import numpy as np
 from numpy.typing import NDArray
@@ -149,14 +150,21 @@ class BlockMender(BlockPlanner):
 
     def _possible(self, contacts: Contacts) -> Contacts:
         """Leave out the contacts of nodes that have long left, and those on terminals or antennas that are gone."""
-        nodes = self._almanac.roster(self._roster, math.inf).capabilities.values()
-        fitted_s = max([self._version.from_s, *(version.from_s for version in self._almanac.with_nodes)])
+        for from_s, until_s in pairwise((*(one.from_s for one in self._almanac.with_nodes), math.inf)):
+            if self._start_s < until_s and from_s < self._end_s + self.longest_s:
+                contacts = self._possible_in(contacts, from_s, until_s)
+        return contacts
+
+    def _possible_in(self, contacts: Contacts, from_s: float, until_s: float) -> Contacts:
+        """As `_possible`, for the contacts that overlap a span in which no hardware changes."""
+        nodes = self._almanac.roster(self._roster, from_s).capabilities.values()
         terminals, antennas = (
             np.array([(node.terminals, node.antennas) for node in nodes]).T * ~self._has_left
         )
 
         def keep(rows: Ints, lanes: Ints) -> Ints:
-            is_kept = _fits(rows, lanes) | (rows[:, END] * self._tick_s <= fitted_s)
+            start_s, end_s = rows[:, [START, END]].T * self._tick_s
+            is_kept = _fits(rows, lanes) | (end_s <= from_s) | (until_s <= start_s)
             self._is_in_need[rows[~is_kept][:, [A, B]]] = True
             return np.asarray(rows[is_kept])
 

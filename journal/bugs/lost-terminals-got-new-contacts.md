@@ -1,0 +1,13 @@
+# Lost terminals got new contacts
+
+**Found by** independent testing of the fleet's versions (model-run).
+
+**How it showed.** Twelve satellites lost their terminals, a station was announced for the next day, and new orbits came. Then 16 pieces crossed links of those satellites.
+
+**Cause.** Mending held contacts only to the last hardware, from the last change of nodes on. Since a version may begin before an earlier one, it could add contacts before that time.
+
+**Fix.** Each contact is held to the hardware of its own time.
+
+**Tests.** `test_lost_terminals_get_no_contacts_from_orbits_that_begin_before_a_later_change`.
+
+**Cost.** None is known.

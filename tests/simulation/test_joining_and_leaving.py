@@ -14,8 +14,9 @@ from overfly.audit.service import was_given_up
 from overfly.audit.variation import check_variation
 from overfly.audit.verdict import Rule
 from overfly.ground.network import messages as msg
+from overfly.model import codec
 from overfly.model.almanac import FleetVersion, OrbitsChanged
-from overfly.model.trail import TrailQuery
+from overfly.model.trail import AnyEntry, TrailQuery
 from overfly.workloads.changes import read_changes
 from tests.new_orbits import Shift
 from tests.simulation.stage import Stage, chain, early_and_late_capture
@@ -86,6 +87,17 @@ def test_a_satellite_that_is_lost_for_good_can_be_retired(tmp_path: Path) -> Non
     stage.keeps_every_promise()
     assert stage.ground_control.state.fleet.retired.keys() == {"7"}
     assert stage.ground_control.state.down() == {}
+
+
+def test_the_trail_says_once_who_gave_a_satellite_up(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(), shape="dense", shifts=[Shift(AT_S, 1000, {}, leaving=["7"])])
+    stage.strike("dropout", "7")
+    stage.run(2000)
+    for by, is_dry_run in (("ann", True), ("bob", False), ("cy", False)):
+        nothing = FleetVersion.of(0, 0, 0, (), by)
+        answer(stage, service(stage).change_orbits(nothing, is_dry_run=is_dry_run, give_up=("7",)))
+    entries = (codec.decode(one.value, AnyEntry) for one in stage.world.cluster.changed("trail/settings/", 0))
+    assert [(one.by, one.subject, one.detail) for one in entries][1:] == [("bob", "version 2", "given up: 7")]
 
 
 def test_a_silent_satellite_does_not_retire_with_the_only_copy(tmp_path: Path) -> None:

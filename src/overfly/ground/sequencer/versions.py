@@ -187,8 +187,10 @@ class Versions:
             return Answer(
                 409, reason=f"over {MOST_PLANNED} manoeuvres would be planned; give shorter ephemerides"
             )
+        acts: list[AnyEntry] = []
         if asked.give_up:
-            outlook = outlook._replace(almanac=_given_up(outlook.almanac, asked.give_up))
+            given_up, acts = _given_up(outlook.almanac, asked.give_up, now_s, draft.by)
+            outlook = outlook._replace(almanac=given_up)
         is_new = bool(new.satellites or new.nodes or draft.number)
         plans = [job.live.plan for job in self._jobs.values() if is_new and not job.record.ended]
         after, new = outlook.almanac, replace(new, number=before.latest + 1)
@@ -199,7 +201,7 @@ class Versions:
             return STILL_MENDING
         self._require_possible(nodes)  # Jobs have been admitted meanwhile.
         if not asked.is_dry_run:
-            await self._commit(outlook, also, [act_of(new)] * waits)
+            await self._commit(outlook, also, acts + [act_of(new)] * waits)
         said = OrbitsChanged(
             new.number if is_new else before.latest,
             new.from_s if is_new else before.last_from_s,
@@ -333,14 +335,19 @@ class Versions:
         self._state.publish(FleetChanged(tuple(versions)))
 
 
-def _given_up(almanac: Almanac, nodes: Sequence[str]) -> Almanac:
-    """Return the almanac with an operator's word that these nodes need not be drained."""
-    versions, unknown = list(almanac.versions), set(nodes)
+def _given_up(
+    almanac: Almanac, nodes: Sequence[str], now_s: float, by: str
+) -> tuple[Almanac, list[AnyEntry]]:
+    """Return the almanac with an operator's word that these nodes need not be drained, and the trail's entries."""
+    versions, unknown, acts = list(almanac.versions), set(nodes), []
     for place, version in enumerate(versions):
         if meant := unknown.intersection(version.nodes.leaving if version.nodes else ()):
             unknown -= meant
-            if version.is_unsettled:
+            if version.is_unsettled and (new := ", ".join(sorted(meant.difference(version.given_up)))):
+                acts.append(
+                    AnyEntry(now_s, by, "fleet_changed", f"version {version.number}", f"given up: {new}")
+                )
                 versions[place] = replace(version, given_up=tuple(sorted(meant.union(version.given_up))))
     for node in sorted(unknown):
         raise InputError(f"give_up: {node!r} is not leaving; name only nodes that the fleet file leaves out")
-    return Almanac(versions)
+    return Almanac(versions), acts

@@ -131,3 +131,12 @@ def test_the_orbits_of_an_earlier_release_are_carried_over_a_later_stop(tmp_path
         flight, spawn(read_with_ended(records, replace(first, satellites=first.satellites[:-1]), 0))
     )
     assert found[0].waiting and found[0].waiting.timelines() == fresh.timelines()
+
+
+def test_the_orbits_of_an_earlier_release_are_carried_over_to_a_file_with_its_joiners(tmp_path: Path) -> None:
+    flight = Flight(tmp_path)
+    latest = flight.world.fleet.first
+    old = replace(latest, satellites=latest.satellites[:-1])
+    file = FleetVersion.of(0, 0, 0, latest.satellites, nodes=RosterChange.listing(latest))
+    inherit(flight, old, Almanac().next_version(old, file, 0), replace(flight.draft(0, 0, 0.01), number=3))
+    assert flight.degrees(0, 50_000) == [0.01]

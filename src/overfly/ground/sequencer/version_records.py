@@ -45,22 +45,53 @@ async def read_with_ended(records: Records, fleet: Fleet, now_s: float) -> Recov
     if filed := values.get(_key_of(fleet, "filed")):
         outlook = outlook._replace(filed=codec.decode(filed, dict[str, int]))
     ended = {one.key: one.value for one in entries if _KEY.sub(r"\1/", one.key) != prefix_of(fleet)}
-    for key in ended if not (outlook.almanac.versions or outlook.waiting) else ():
-        if key.endswith(".first"):
-            outlook = outlook._replace(waiting=_carried_over(fleet, ended, key.removesuffix(".first"), now_s))
+    # A stem with a record of its first orbits is of this release, and so later than any without.
+    stems = sorted({_KEY.sub(r"\1", key) for key in ended}, key=lambda stem: (f"{stem}.first" in ended, stem))
+    for stem in stems if not (outlook.almanac.versions or outlook.waiting) else ():
+        versions = _versions_under(ended, stem)
+        if first := _first_orbits(fleet, ended, stem, versions):
+            outlook = outlook._replace(waiting=_carried_over(fleet, versions, first, now_s))
     return Recovered(
         outlook, list(ended), {key: values[key] for key in values.keys() & {_key_of(fleet, "first")}}
     )
 
 
-def _carried_over(fleet: Fleet, ended: Mapping[str, bytes], stem: str, now_s: float) -> FleetVersion | None:
-    """Return the timelines of those satellites to which the new file gives an orbit that they have had before."""
+def _versions_under(ended: Mapping[str, bytes], stem: str) -> list[FleetVersion]:
     versions = [
         codec.decode(value, FleetVersion) for key, value in ended.items() if key.startswith(f"{stem}/")
     ]
     if waiting := ended.get(f"{stem}.planned"):
         versions += codec.decode(waiting, list[FleetVersion])
-    almanac, first = Almanac(versions), codec.decode(ended[f"{stem}.first"], dict[str, int])
+    return versions
+
+
+def _first_orbits(
+    fleet: Fleet, ended: Mapping[str, bytes], stem: str, versions: list[FleetVersion]
+) -> dict[str, int]:
+    """Return the digests of an ended first file's orbits, if they can be known.
+
+    Earlier releases kept no record of them. But the basis shows if the new file has only added the nodes that joined.
+    """
+    if record := ended.get(f"{stem}.first"):
+        return codec.decode(record, dict[str, int])
+    joined = {node for version in versions if version.nodes for node in version.nodes.joining}
+    old = replace(
+        fleet.first,
+        satellites=tuple(one for one in fleet.first.satellites if one.name not in joined),
+        stations=tuple(one for one in fleet.first.stations if one.name not in joined),
+    )
+    return _digests(old) if prefix_of(old) == f"{stem}/" else {}
+
+
+def _digests(fleet: Fleet) -> dict[str, int]:
+    return {one.name: digest_of_orbit(pack(one)) for one in fleet.satellites}
+
+
+def _carried_over(
+    fleet: Fleet, versions: list[FleetVersion], first: Mapping[str, int], now_s: float
+) -> FleetVersion | None:
+    """Return the timelines of those satellites to which the new file gives an orbit that they have had before."""
+    almanac = Almanac(versions)
     had = {
         (name, one.orbit) for version in versions for name, own in version.timelines().items() for one in own
     }
@@ -109,8 +140,7 @@ def writes_for(before: Outlook, after: Outlook) -> tuple[dict[str, bytes], tuple
 
 def first_orbits_entry(outlook: Outlook) -> dict[str, bytes]:
     """Return the record by which a later fleet file is seen to have left a satellite's elements as they were."""
-    satellites = outlook.almanac.roster(outlook.fleet).satellites
-    digests = {one.name: digest_of_orbit(pack(one)) for one in satellites}
+    digests = _digests(outlook.almanac.roster(outlook.fleet))
     return {_key_of(outlook.fleet, "first"): codec.encode(digests)}
 
 

@@ -6,9 +6,11 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from overfly.ground.records.schema import VERSION
 from overfly.ground.sequencer.updates import Outlook
 from overfly.ground.sequencer.version_records import read_with_ended, writes_for
-from overfly.model.almanac import Almanac, FleetVersion, OrbitsChanged
+from overfly.model import codec
+from overfly.model.almanac import Almanac, FleetVersion, OrbitsChanged, basis_of
 from overfly.model.fleet import Fleet
 from overfly.model.future import spawn
 from overfly.model.roster import RosterChange
@@ -138,5 +140,9 @@ def test_the_orbits_of_an_earlier_release_are_carried_over_to_a_file_with_its_jo
     latest = flight.world.fleet.first
     old = replace(latest, satellites=latest.satellites[:-1])
     file = FleetVersion.of(0, 0, 0, latest.satellites, nodes=RosterChange.listing(latest))
+    planned = codec.encode([flight.draft(1, 30_000, 5)])
+    flight.world.cluster.commit({}, {f"{VERSION}{basis_of(old)}.planned": planned}, ())
     inherit(flight, old, Almanac().next_version(old, file, 0), replace(flight.draft(0, 0, 0.01), number=3))
     assert flight.degrees(0, 50_000) == [0.01]
+    flight.hand_in(1, 20_000, 0.02)
+    assert flight.degrees(1, 29_999, 30_000) == [0.02, 5]

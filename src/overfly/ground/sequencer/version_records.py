@@ -61,7 +61,7 @@ def _versions_under(ended: Mapping[str, bytes], stem: str) -> list[FleetVersion]
         codec.decode(value, FleetVersion) for key, value in ended.items() if key.startswith(f"{stem}/")
     ]
     if waiting := ended.get(f"{stem}.planned"):
-        versions += codec.decode(waiting, list[FleetVersion])
+        versions += _waiting_in(waiting)
     return versions
 
 
@@ -108,18 +108,28 @@ def _carried_over(
 async def _outlook(records: Records, fleet: Fleet, versions: list[Entry]) -> Outlook:
     outlook = Outlook(fleet, Almanac([codec.decode(entry.value, FleetVersion) for entry in versions]))
     entry = await records.get(_key_of(fleet, "planned"))
-    drafts = codec.decode(entry.value, list[FleetVersion]) if entry else []
+    drafts = _waiting_in(entry.value) if entry else []
     if drafts and not drafts[0].number:
         return outlook._replace(waiting=_migrated(outlook, drafts))
     return outlook._replace(waiting=drafts[0] if drafts else None)
 
 
+def _waiting_in(record: bytes) -> list[FleetVersion]:
+    """Earlier releases kept a draft without a number for each planned manoeuvre."""
+    return [one if one.number else _as_manoeuvre(one) for one in codec.decode(record, list[FleetVersion])]
+
+
+def _as_manoeuvre(draft: FleetVersion) -> FleetVersion:
+    timelines = draft.timelines().items()
+    return draft.with_timelines({name: (replace(one, is_manoeuvre=True),) for name, (one,) in timelines})
+
+
 def _migrated(outlook: Outlook, drafts: list[FleetVersion]) -> FleetVersion:
-    """Earlier releases kept a draft without a number for each planned manoeuvre. Those are all due at once."""
+    """Return one version with all of an earlier release's planned manoeuvres. It is due at once."""
     timelines = outlook.timelines(drafts[0].from_s, {name for draft in drafts for name in draft.satellites})
     for draft in drafts:
-        for name, (segment,) in draft.timelines().items():
-            timelines[name] = spliced(timelines[name], (replace(segment, is_manoeuvre=True),))
+        for name, new in draft.timelines().items():
+            timelines[name] = spliced(timelines[name], new)
     return replace(drafts[0], number=outlook.almanac.latest + 1, at_s=0.0).with_timelines(timelines)
 
 

@@ -9,6 +9,7 @@ In CI, a file with two new orbits also brought forward 38 others, which had been
 and a repeat changes none.
 
 **Fix.** The records note the orbits of the latest fleet file. An orbit that the next file repeats says nothing, unless it is still the latest word and the operator fixes an earlier start.
+The file of a stop is compared with that note too.
 Ignoring every orbit that a satellite has ever had was not chosen, since the right file could then not take back a wrong one.
 
 **Tests.** `test_a_file_that_is_handed_in_again_undoes_no_refresh` and its neighbours, and `test_an_operator_hands_in_orbits_and_they_outlast_a_restart_and_a_restore`, which is unchanged.

@@ -139,6 +139,20 @@ def test_lost_terminals_get_no_contacts_from_orbits_that_begin_before_a_later_ch
     assert links and [row for row in links if row[0] in cut_off or row[1] in cut_off] == []
 
 
+def test_a_station_that_joins_tomorrow_keeps_no_terminal_idle_today() -> None:
+    fleet, counts = fleet_of("dense"), []
+    joined = replace(
+        fleet, stations=(*fleet.stations, replace(fleet.stations[0], name="twin", control=False))
+    )
+    joining = Almanac().next_version(
+        fleet, FleetVersion.of(0, 0, 72_000, (), nodes=RosterChange.listing(joined)), 0
+    )
+    (moves,) = mended("dense", all_by_up_to("dense", 3000)).almanac.versions
+    for versions in ([moves], [joining, replace(moves, number=3)]):
+        counts.append(len(list(ContactPlan(fleet).following(Almanac(versions)).rows(7200, SPAN_S))))
+    assert counts[1] > 0.95 * counts[0]
+
+
 def with_burns(shape: str, seed: int) -> Almanac:
     """Return versions that begin in no order, each with several orbits for some satellites. Not all add contacts."""
     fleet, rng, almanac = fleet_of(shape), Random(seed), Almanac()

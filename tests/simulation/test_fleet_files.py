@@ -7,8 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.ground.records.schema import VERSION
-from overfly.ground.sequencer.updates import Outlook
-from overfly.ground.sequencer.version_records import read_with_ended, writes_for
+from overfly.ground.sequencer.updates import Outlook, Update
+from overfly.ground.sequencer.version_records import first_orbits_entry, read_with_ended, writes_for
 from overfly.model import codec
 from overfly.model.almanac import Almanac, FleetVersion, OrbitsChanged, basis_of
 from overfly.model.fleet import Fleet
@@ -146,3 +146,15 @@ def test_the_orbits_of_an_earlier_release_are_carried_over_to_a_file_with_its_jo
     assert flight.degrees(0, 50_000) == [0.01]
     flight.hand_in(1, 20_000, 0.02)
     assert flight.degrees(1, 29_999, 30_000) == [0.02, 5]
+
+
+def test_a_stop_with_the_latest_file_keeps_fresh_orbits_after_its_version_is_squashed(tmp_path: Path) -> None:
+    flight = Flight(tmp_path)
+    satellite, *others = (latest := flight.world.fleet.first).satellites
+    old = Outlook(replace(latest, satellites=(replace(satellite, raan_deg=77), *others)), Almanac())
+    file = FleetVersion.of(0, 0, 0, latest.satellites, nodes=RosterChange.listing(latest))
+    filed, _ = old.updated(Update(file, 0), 0, 0)
+    squashed = filed._replace(almanac=Almanac([replace(flight.draft(0, 0, 0.01), number=3, squashed=(1, 7))]))
+    flight.world.cluster.commit({}, writes_for(old, squashed)[0] | first_orbits_entry(squashed), ())
+    flight.restart()
+    assert flight.degrees(0, 50_000) == [0.01]

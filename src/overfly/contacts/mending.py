@@ -128,7 +128,8 @@ class BlockMender(BlockPlanner):
         for version in self._almanac.with_nodes:
             if version.nodes and version.from_s > self._version.from_s:
                 old = self._almanac.roster(self._roster, math.nextafter(version.from_s, 0)).capabilities
-                lanes = np.array([node.antennas or math.inf for node in old.values()])
+                lanes = np.array([node.antennas for node in old.values()], np.float64)
+                lanes[: len(self._terminals)] = math.inf  # A satellite never gains terminals.
                 lanes[[self._roster.index[node] for node in version.nodes.joining]] = 0
                 first = (version.from_s + NOTICE_S) / self._tick_s
                 added = Contacts(*(rows[_fits(rows, lanes) | (rows[:, START] >= first)] for rows in added))
@@ -258,6 +259,6 @@ def adds_from(version: FleetVersion, start_s: float) -> bool:
     return version.adds_until_s is None or start_s < version.adds_until_s
 
 
-def _fits(rows: Ints, lanes: Ints) -> NDArray[np.bool_]:
+def _fits(rows: Ints, lanes: Ints | Floats) -> NDArray[np.bool_]:
     """Return for each row whether both ends have its terminal or antenna, given how many each node has."""
     return np.asarray((rows[:, [LANE_A, LANE_B]] < lanes[rows[:, [A, B]]]).all(axis=1))

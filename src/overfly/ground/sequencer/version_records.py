@@ -42,15 +42,15 @@ async def read_with_ended(records: Records, fleet: Fleet, now_s: float) -> Recov
     entries = [one async for one in read_all(records, VERSION, _VERSIONS_PER_READ) if _KEY.fullmatch(one.key)]
     outlook = await _outlook(records, fleet, [one for one in entries if one.key.startswith(prefix_of(fleet))])
     values = {one.key: one.value for one in entries}
-    if filed := values.get(_key_of(fleet, "filed")):
-        outlook = outlook._replace(filed=codec.decode(filed, dict[str, int]))
+    outlook = outlook._replace(filed=_digests_in(values.get(_key_of(fleet, "filed"))))
     ended = {one.key: one.value for one in entries if _KEY.sub(r"\1/", one.key) != prefix_of(fleet)}
     # A stem with a record of its first orbits is of this release, and so later than any without.
     stems = sorted({_KEY.sub(r"\1", key) for key in ended}, key=lambda stem: (f"{stem}.first" in ended, stem))
     for stem in stems if not (outlook.almanac.versions or outlook.waiting) else ():
         versions = _versions_under(ended, stem)
         if first := _first_orbits(fleet, ended, stem, versions):
-            outlook = outlook._replace(waiting=_carried_over(fleet, versions, first, now_s))
+            in_files = {*first.items(), *_digests_in(ended.get(f"{stem}.filed")).items()}
+            outlook = outlook._replace(waiting=_carried_over(fleet, versions, in_files, now_s))
     return Recovered(
         outlook, list(ended), {key: values[key] for key in values.keys() & {_key_of(fleet, "first")}}
     )
@@ -73,7 +73,7 @@ def _first_orbits(
     Earlier releases kept no record of them. But the basis shows if the new file has only added the nodes that joined.
     """
     if record := ended.get(f"{stem}.first"):
-        return codec.decode(record, dict[str, int])
+        return _digests_in(record)
     joined = {node for version in versions if version.nodes for node in version.nodes.joining}
     old = replace(
         fleet.first,
@@ -83,12 +83,16 @@ def _first_orbits(
     return _digests(old) if prefix_of(old) == f"{stem}/" else {}
 
 
+def _digests_in(record: bytes | None) -> dict[str, int]:
+    return codec.decode(record, dict[str, int]) if record else {}
+
+
 def _digests(fleet: Fleet) -> dict[str, int]:
     return {one.name: digest_of_orbit(pack(one)) for one in fleet.satellites}
 
 
 def _carried_over(
-    fleet: Fleet, versions: list[FleetVersion], first: Mapping[str, int], now_s: float
+    fleet: Fleet, versions: list[FleetVersion], in_files: set[tuple[str, int]], now_s: float
 ) -> FleetVersion | None:
     """Return the timelines of those satellites to which the new file gives an orbit that they have had before."""
     almanac = Almanac(versions)
@@ -98,7 +102,7 @@ def _carried_over(
     timelines = {
         one.name: almanac.timeline(one, now_s)
         for one in fleet.first.satellites
-        if (one.name, pack(one)) in had or first.get(one.name) == digest_of_orbit(pack(one))
+        if (one.name, pack(one)) in had or (one.name, digest_of_orbit(pack(one))) in in_files
     }
     draft = FleetVersion.of(0, 0, now_s, (), versions[-1].by if versions else "").with_timelines(timelines)
     carried = Almanac().next_version(fleet, draft, now_s)

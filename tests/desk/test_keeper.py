@@ -60,4 +60,4 @@ async def test_one_odd_product_stops_no_search(
     tasks = [asyncio.create_task(work) for work in (keeper.search(Search(), 10), keeper.follow())]
     [first], _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
     assert {it["id"] for it in first.result()} == found
-    assert len(bugs) == (flaw != "outline")
+    assert len(bugs) == (flaw in ("item", "history"))

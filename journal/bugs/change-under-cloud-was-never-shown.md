@@ -13,6 +13,10 @@ job the looks of the one before it, for `--since` and for standing orders alike.
 **Failed attempts.** With one margin round cloud for all resolutions, and with only next neighbours kept apart, 8 of 30 seeds marked a few pixels
 twice or never. Both distances now follow from the size of the inputs' pixels.
 
+A scene's own cloud had no margin at first, and 2 to 6% of felled pixels were then marked twice or never. It now has one in a standing order and with
+`--since KEY`, which costs those data among bright roofs. A lone product has none, so `--since` that product can mark a change beside its cloud again.
+An expected failure shows that.
+
 **Test.** `test_a_lasting_change_is_marked_once_by_the_first_period_that_sees_it` in `tests/imaging/test_change.py`. It keeps 6 seeds. In a trial with
 30, 29 had no wrong pixel, and one saw no pixel twice and so was not judged.
 

@@ -144,6 +144,7 @@ async def test_a_standing_change_keeps_its_looks_through_an_edit_of_its_area() -
     await ask(world, "PATCH", WATCH, area=[-0.05, -0.05, 0.04, 0.05])
     await world.play(10 * HOUR_S)
     first, second, third = world.admitted.values()
+    assert first.steps[0].earlier.looks == ()
     times_s = [world.latest[job.key].job.start_s for job in (first, second)]
     assert [job.steps[0].baseline_s for job in (second, third)] == times_s
     assert [time_s for *_, time_s in third.steps[0].earlier.looks] == times_s

@@ -59,10 +59,10 @@ def box(west: float, south: float, east: float, north: float) -> list[Tile]:
 
 
 def ordered(
-    fleet: Fleet, tiles: list[Tile], terms: Terms, time_s: float, draw: random.Random
+    fleet: Fleet, tiles: list[Tile], terms: Terms, time_s: float, draw: random.Random, **more: bool
 ) -> tuple[Raster, list[Look]]:
     """Return the result of the recipe, with each tile seen from its own angle, and the looks that it took."""
-    job = parse_job(job_to_json(job_over(tiles, "change", terms)), fleet)
+    job = parse_job(job_to_json(job_over(tiles, "change", terms, **more)), fleet)
     imager, sizes_mb, outputs, looks = Imager(fleet), output_sizes_mb(job, fleet), {}, []
     for step in job.steps[:-1]:
         if step.op == CAPTURE:
@@ -141,6 +141,32 @@ def test_a_lasting_change_is_marked_once_by_the_first_period_that_sees_it(tmp_pa
     is_first = has_data & (has_data.cumsum(axis=0) == 1)
     assert is_first[1:].sum() > 50 and (has_data & ~is_first).any(), "the weather has put nothing to the test"
     assert ((is_marked & ~is_first).sum(), (is_first & ~is_marked).sum()) == (0, 0)
+
+
+@pytest.mark.parametrize(
+    ("tile_mb", "in_series"),
+    [
+        (3000, True),
+        (30_000, True),
+        pytest.param(
+            3000, False, marks=pytest.mark.xfail(strict=True, reason="a lone product has no margin there")
+        ),
+    ],
+)
+def test_a_change_beside_a_scenes_own_cloud_is_marked_once(
+    tmp_path: Path, tile_mb: float, in_series: bool
+) -> None:
+    draw, is_felled = random.Random(0), patches(0, 40, 0.5)
+    forest, felled = coloured(is_felled, FOREST), coloured(is_felled, FELLED)
+    cloudy = coloured(patches(9, 20, 0.3), CLOUD, felled)
+    fleet = fleet_with(tmp_path, on_2026_06_01=forest, on_2027_01_03=cloudy, on_2027_01_06=felled)
+    tiles, looks, results = box(10, 1, 10.25, 1.15), list[Look](), []
+    for day in range(4):
+        terms = Terms(tile_mb=tile_mb, earlier=tuple(looks))
+        result, new = ordered(fleet, tiles, terms, NOON_S + day * DAY_S, draw, in_series=in_series)
+        looks += new
+        results.append(result)
+    assert set(sum(map(marks, results))[within(is_felled, results[0], 2)]) == {1}
 
 
 def test_what_no_look_has_seen_has_no_data_once_older_looks_may_be_missing(tmp_path: Path) -> None:

@@ -153,7 +153,7 @@ class Submitter:
         await notes.write(lambda order, now: progress.with_tries(order, [number], now))
         if (part := self._wanted(order.key, number)) is None:
             return None
-        job = job_over(cut.tiles, order.recipe, replace(terms, key=part.job))
+        job = job_over(cut.tiles, order.recipe, replace(terms, key=part.job), in_series=bool(order.standing))
         return await self._ground.submit(job, who, is_wanted)
 
     async def _terms_of(self, order: Order, part: Part) -> Terms | None:

@@ -62,6 +62,7 @@ class Past:
         self._moments: list[Moment | None] = [None, None]
         self._labels = np.zeros(left_out.shape, np.uint16)
         """Indexes into `_moments`. A pixel without a past has 0, and one with its capture's own baseline has 1."""
+        self._clouded = cache(earth.clouded)
         self._in_a_tile = np.zeros(left_out.shape, np.bool_)
         for shot in shots:
             for box in boxes_of(tile_bounds(shot.lat, shot.lon), grid):
@@ -76,11 +77,18 @@ class Past:
         for shot in shots:
             for box, is_in in self._in_sight(shot.lat, shot.lon):
                 if layer[box].any() and not self._left_out[box].all():
-                    is_seen[box] |= is_in & _is_clear(
-                        part_of(grid, *box), shot.time_s, self._earth, self._margin
-                    )
+                    is_seen[box] |= is_in & self._saw(box, shot.time_s)
         for box in (box for shot in shots for box in covered_by(shot, grid)):
             layer[box] *= is_seen[box] | self._left_out[box]
+
+    def _saw(self, box: Box, time_s: float) -> NDArray[np.bool_]:
+        """Return what a look saw. Only in a series does a scene's cloud, which may be roofs, get a margin."""
+        part, margin = part_of(self._grid, *box), self._margin
+        wider = part.window(-margin, -margin, part.height + 2 * margin, part.width + 2 * margin)
+        hidden = _hidden(wider, time_s, self._earth)
+        if any(shot.earlier for shot in self._shots) and not hidden.all():
+            hidden |= self._clouded(wider, self._earth.as_of_s(time_s))
+        return np.asarray(summed(hidden, (margin, margin))[margin:-margin, margin:-margin] == 0)
 
     def _in_sight(self, lat: float, lon: float) -> Iterator[tuple[Box, NDArray[np.bool_]]]:
         """Yield the pixels of a tile, with those beside it that lie in no other, into which its outline may reach."""
@@ -94,13 +102,11 @@ class Past:
     def _find_last_looks(self) -> None:
         grid, earth, labels = self._grid, self._earth, self._labels
         looks = {look for shot in self._shots if shot.earlier for look in shot.earlier.looks}
-        clouded, was_looked_at = cache(earth.clouded), np.zeros(labels.shape, np.bool_)
+        was_looked_at = np.zeros(labels.shape, np.bool_)
         for lat, lon, time_s in sorted(looks, key=lambda look: (-look[2], look)):
             for box, is_in in self._in_sight(lat, lon):
                 if (is_open := is_in & (labels[box] == 1)).any():
-                    part, as_of_s = part_of(grid, *box), earth.as_of_s(time_s)
-                    if (is_seen := is_open & _is_clear(part, time_s, earth, self._margin)).any():
-                        labels[box][is_seen & ~clouded(part, as_of_s)] = self._label(Moment(as_of_s))
+                    labels[box][is_open & self._saw(box, time_s)] = self._label(Moment(earth.as_of_s(time_s)))
                     was_looked_at[box] |= is_in
         for shot in sorted(self._shots, key=lambda shot: _before_looks(shot) is None) if looks else ():
             first = _before_looks(shot)
@@ -186,19 +192,18 @@ class Past:
         return pictures
 
 
-def _is_clear(grid: Grid, time_s: float, earth: Earth, margin: int) -> NDArray[np.bool_]:
-    """Return the pixels of a north-up grid that had daylight at that time, and none of the sky's cloud near them."""
+def _hidden(grid: Grid, time_s: float, earth: Earth) -> NDArray[np.bool_]:
+    """Return the pixels of a north-up grid that were dark at that time, or had any of the sky's cloud in them."""
     each = min(math.ceil(-grid.lat_per_row / _SAMPLE_DEG), _MOST_SAMPLES)
-    wider = grid.window(-margin, -margin, grid.height + 2 * margin, grid.width + 2 * margin)
     finer = replace(
-        wider,
-        width=wider.width * each,
-        height=wider.height * each,
-        lon_per_column=wider.lon_per_column / each,
-        lat_per_row=wider.lat_per_row / each,
+        grid,
+        width=grid.width * each,
+        height=grid.height * each,
+        lon_per_column=grid.lon_per_column / each,
+        lat_per_row=grid.lat_per_row / each,
     )
-    hidden = earth.hidden(finer, time_s).reshape(wider.height, each, wider.width, each).any(axis=(1, 3))
-    return np.asarray(summed(np.asarray(hidden), (margin, margin))[margin:-margin, margin:-margin] == 0)
+    hidden = earth.hidden(finer, time_s).reshape(grid.height, each, grid.width, each)
+    return np.asarray(hidden.any(axis=(1, 3)))
 
 
 def _before_looks(shot: Shot) -> Moment | None:

@@ -55,9 +55,7 @@ _BASELINES = Meta(
     max_length=MAX_BASELINES, description=f"a list of at most {MAX_BASELINES} tiles: [lat, lon, mission time]"
 )
 _LOOKS = Meta(
-    min_length=1,
-    max_length=MAX_LOOKS,
-    description=f"a list of 1 to {MAX_LOOKS} tiles: [lat, lon, mission time]",
+    max_length=MAX_LOOKS, description=f"a list of at most {MAX_LOOKS} tiles: [lat, lon, mission time]"
 )
 _NAME = f"printable text of 1 to {MAX_NAME_CHARS} characters"
 _Name = Annotated[str, Meta(description=_NAME)]
@@ -105,7 +103,7 @@ class _StepJson(Struct, frozen=True):
 
 class _EarlierJson(Table, frozen=True):
     looks: Annotated[tuple[tuple[Latitude, Longitude, _PastTime], ...], _LOOKS]
-    """Up to 64 earlier captures of tiles, each as `[lat, lon, time]`."""
+    """Up to 64 earlier captures of tiles, each as `[lat, lon, time]`. The first of a series has none."""
     first_s: _PastTime | None = None
     """The baseline of what none of them saw. By default that is the past imagery before them."""
 

@@ -140,6 +140,25 @@ def test_a_site_that_stands_in_for_a_full_one_is_not_ready_without_the_product(
     stage.keeps_every_promise()
 
 
+@pytest.mark.parametrize("spare_bytes", [0, 100])
+def test_a_bad_copy_is_mended_that_is_kept_for_a_site_with_too_little_room(
+    tmp_path: Path, disks: Disks, spare_bytes: int
+) -> None:
+    stage, (small, second, third, *_) = delivered(tmp_path)
+    until_archived(stage)
+    stage.strike("dropout", small, for_s=10)
+    stage.run(1)
+    disks.leave(stage, spare_bytes, small)
+    stage.run(SETTLING_S)
+    assert set(holders(stage)) == {second, third}
+    disk = stage.world.machines[third].disk
+    product = disk.get(PRODUCTS, "a")
+    disk.put(PRODUCTS, "a", disk.label(PRODUCTS, "a"), b"bad")
+    assert stage.ask(third, "product", "a").body == product
+    stage.run(600)
+    assert disk.get(PRODUCTS, "a") == product and is_ready(stage, third)
+
+
 def test_a_job_goes_elsewhere_if_the_disk_of_its_station_fills_up(tmp_path: Path, disks: Disks) -> None:
     stage, join = merging_on_the_ground(tmp_path)
     disks.leave(stage, NOT_A_BYTE, join.node)

@@ -1,11 +1,13 @@
 """Products on more than two disks, and in an object store."""
 
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import pytest
 
 from overfly.ground.network.membership import Membership
 from overfly.ground.products.fetcher import Fetcher
+from overfly.ground.products.store import NO_ROOM, ProductStore
 from overfly.ground.records.writer import FencedWriter
 from overfly.model.errors import InputError
 from overfly.model.future import Future
@@ -165,10 +167,13 @@ def test_no_site_gives_up_a_product_before_its_delivery_is_logged(
     stage.keeps_every_promise()
 
 
-def test_a_stand_in_is_not_ready_while_it_is_cut_from_the_last_holder(tmp_path: Path) -> None:
+def test_a_stand_in_is_not_ready_while_it_is_cut_from_the_last_holder(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
     stage = Stage(tmp_path, chain())
     until_archived(stage)
     stage.run(5000)
+    monkeypatch.setattr(ProductStore, "replicate", AsyncMock(return_value=NO_ROOM))  # No third site can help.
     lost, holder, stand_in, *_ = core(stage).membership.product_sites("a")
     stage.strike("dropout", lost)
     drop(stage, lambda *ends: set(ends) == {holder, stand_in})
@@ -178,3 +183,21 @@ def test_a_stand_in_is_not_ready_while_it_is_cut_from_the_last_holder(tmp_path: 
     stage.strike("reboot", holder)
     stage.run(3000)
     assert scrubber.has_share
+
+
+@pytest.mark.parametrize("is_holder_away_at_first", [False, True])
+def test_a_second_copy_is_made_round_a_cut(tmp_path: Path, is_holder_away_at_first: bool) -> None:
+    stage = Stage(tmp_path, chain())
+    until_archived(stage)
+    stage.run(5000)
+    lost, holder, stand_in, *_ = core(stage).membership.product_sites("a")
+    stage.strike("dropout", lost)
+    drop(stage, lambda *ends: set(ends) == {holder, stand_in})
+    if is_holder_away_at_first:
+        stage.strike("reboot", holder, for_s=3000)
+        stage.until("started", node=holder)
+    stage.run(1000)
+    assert {holder, stand_in} <= set(holders(stage))
+    stage.run(5000)
+    assert set(holders(stage)) == {holder, stand_in}
+    assert stage.world.machines[stand_in].core.scrubber.has_share

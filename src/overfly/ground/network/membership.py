@@ -338,10 +338,12 @@ class Membership:
 
     def is_cut_from_a_site(self) -> bool:
         """Return whether another site hears one that this one is not in touch with."""
-        silent = {site for site in self._sites if not self.hears(site)}
-        return any(
-            silent.difference(beat.unheard) for site, beat in self._site_beats.items() if site not in silent
-        )
+        return bool(self.sites_hearing(site for site in self._sites if not self.hears(site)))
+
+    def sites_hearing(self, others: Iterable[str]) -> list[str]:
+        """Return the sites that are up, and hear any of `others`."""
+        wanted, beats = set(others), self._site_beats.items()
+        return [site for site, beat in beats if wanted.difference(beat.unheard) and self.hears(site)]
 
     def sites_with_records(self) -> list[str]:
         """As `sites_leader_last`, without the sites which say that they cannot read the job records."""

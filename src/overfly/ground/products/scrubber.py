@@ -37,7 +37,7 @@ from overfly.ground.network.messages import Alarm
 from overfly.ground.products.census import Absence
 from overfly.ground.products.checked import CheckedSegments
 from overfly.ground.products.crowded_out import CrowdedOut
-from overfly.ground.products.parts import parts_of
+from overfly.ground.products.parts import is_same, parts_of
 from overfly.ground.products.store import ProductStore
 from overfly.ground.records.registry import Registry
 from overfly.ground.records.schema import HEAD, JOB, decode_record, head_of, read_all
@@ -128,8 +128,11 @@ class Scrubber:
     @property
     def is_placing(self) -> bool:
         """Whether this site may be about to ask others to keep products for which it has no room."""
-        is_full = bool(self._products.wanted_bytes) or self._host.name in self._membership.full
-        return is_full and not self._is_settled
+        return self._is_short_of_room and not self._is_settled
+
+    @property
+    def _is_short_of_room(self) -> bool:
+        return bool(self._products.wanted_bytes) or self._host.name in self._membership.full
 
     @property
     def _is_settled(self) -> bool:
@@ -148,13 +151,16 @@ class Scrubber:
 
     async def work(self) -> None:
         host = self._host
-        due_s, report_s, changed = 0.0, 0.0, False
+        due_s, report_s, changed, is_cut = 0.0, 0.0, False, False
         follows = self._membership.copies > 2
         spawn(self._crowded_out.watch(self._mend_soon))
         while True:
             await sleep(host, SILENT_WALL_S * host.speed)
             changed |= self._sites_have_changed()
             self._places = self._membership.places()
+            was_cut, is_cut = is_cut, self._membership.is_cut_from_a_site()
+            if is_cut and not was_cut:
+                self._mend_those_out_of_reach()
             self._start_mending()
             if changed or self._products.has_lost_one:
                 self._counted, self._products.has_lost_one, due_s = 0, False, -math.inf
@@ -166,7 +172,7 @@ class Scrubber:
                 settled, changed = is_complete and not changed, False
                 gap_s = FROZEN_WALL_S * host.speed
                 due_s = host.now() + (max(gap_s, ROUND_S) if settled else gap_s)
-            follows |= host.name in self._membership.full
+            follows |= self._is_short_of_room
             if follows and self._is_complete and not await self._follow():
                 due_s, self._is_complete = -math.inf, False
             self._has_had_share |= self.has_share
@@ -280,6 +286,11 @@ class Scrubber:
                 return self._mend_soon(key, delivery)
         self._note(key, delivery, None)
 
+    def _mend_those_out_of_reach(self) -> None:
+        for key, delivery in list(self._given_up.items()):
+            if key in self._out_of_reach or key in self._standing_in:
+                self._mend_soon(key, delivery)
+
     def _mend_soon(self, key: str, delivery: Delivery) -> None:
         if key not in self._lacking:
             self._lacking[key] = codec.encode(delivery)
@@ -318,6 +329,8 @@ class Scrubber:
                 return places == self._membership.places()
             elif not is_removed:
                 absence = await self._products.absence(key, delivery)
+                if absence and await self._products.bring_within_reach(key, delivery, absence):
+                    return False
                 # Stop trying only if no site has come or gone meanwhile. One that comes later starts a new round.
                 if absence is None or self._sites_have_changed() or places != self._places:
                     return False
@@ -360,8 +373,8 @@ class Scrubber:
                 self._standing_in.add(key)
 
     def _belongs_here(self, key: str, delivery: Delivery) -> bool:
-        """A copy that may be here in place of a full site's is mended too."""
-        keepers = self._membership.keepers(key, delivery.sites)
+        """Another site may count on any copy that is here, so it belongs here until `surplus.py` has deleted it."""
+        keepers, shelf = self._membership.keepers(key, delivery.sites), self._products.shelf
         if self._host.name in keepers or self._products.cannot_keep(key):
             return True
-        return not self._membership.full.isdisjoint(keepers) and self._products.shelf.entry(key) is not None
+        return (entry := shelf.entry(key)) is not None and is_same(entry, delivery)

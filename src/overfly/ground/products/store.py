@@ -13,7 +13,7 @@ from itertools import islice
 from typing import Literal, NamedTuple
 
 from overfly.dtn.store import Store
-from overfly.ground.network.calls import Calls
+from overfly.ground.network.calls import UNSURE, Calls
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Fetch, ReplicateProduct
 from overfly.ground.products.census import Absence, Census
@@ -216,6 +216,15 @@ class ProductStore:
                 answer = await self._calls.ask(site, CALL_WALL_S, ReplicateProduct, key, delivery)
             {200: placed.kept, NO_ROOM.code: placed.full}.get(answer.code, placed.failed).append(site)
         return placed
+
+    async def bring_within_reach(self, key: str, delivery: Delivery, absence: Absence) -> bool:
+        """Have a third site copy a product from beyond a cut link. Return whether one has, or may still be at it."""
+        sites = self._membership.sites_hearing(absence.unreachable)
+        for site in (site for site in sites if site != self._host.name):
+            answer = await self._calls.ask(site, CALL_WALL_S, ReplicateProduct, key, delivery)
+            if answer.code in (200, UNSURE.code):
+                return True
+        return False
 
     async def is_kept_twice(self, key: str, delivery: Delivery) -> bool:
         """Place a product, and return whether two sites now have an intact copy."""

@@ -91,6 +91,25 @@ def test_a_copy_that_has_room_nowhere_is_made_once_there_is_some(tmp_path: Path,
     assert set(holders(stage)) == {first, second}
 
 
+@pytest.mark.parametrize("remedy", ["return", "room", "deletion"])
+def test_a_stand_in_is_not_ready_while_a_second_copy_has_room_nowhere(
+    tmp_path: Path, disks: Disks, remedy: str
+) -> None:
+    stage, (away, holder, stand_in, *others) = delivered(tmp_path)
+    until_archived(stage)
+    stage.run(SETTLING_S)
+    disks.leave(stage, 100, stand_in, *others)
+    stage.strike("pause", away, for_s=2000 if remedy == "return" else 10_000)
+    stage.run(1500)
+    assert set(holders(stage)) == {away, holder} and not is_ready(stage, stand_in)
+    if remedy == "room":
+        disks.leave(stage, math.inf, others[-1])
+    elif remedy == "deletion":
+        remove(stage, "deleted")
+    stage.run(2000)
+    assert is_ready(stage, stand_in)
+
+
 def test_a_site_that_fills_up_keeps_its_products_and_deletes_them(tmp_path: Path, disks: Disks) -> None:
     stage, sites = delivered(tmp_path)
     disks.leave(stage, NOT_A_BYTE, sites[0])

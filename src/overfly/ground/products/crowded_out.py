@@ -25,7 +25,10 @@ class CrowdedOut:
     waiting: dict[str, tuple[bytes, list[str]]] = field(default_factory=dict)
     """Each product, encoded, with the sites that have had no room for it."""
     short: dict[str, bool] = field(default_factory=dict)
-    """Those for which no other site has room either, and whether each belongs here even while all sites are up."""
+    """Those for which no other site has room either, and whether each keeps this site from being ready.
+
+    It does if it is on a single disk, or belongs here even while all sites are up.
+    """
 
     async def pass_on(self, key: str, delivery: Delivery) -> bool:
         """Have other sites keep a product, if it has found no room here. Return whether all that have room now do."""
@@ -37,7 +40,8 @@ class CrowdedOut:
         self.waiting[key] = codec.encode(delivery), placed.full
         self.short.pop(key, None)
         if len(placed.kept) < membership.copies:
-            self.short[key] = self._host.name in membership.usual_sites(key, delivery.sites)
+            is_usual_site = self._host.name in membership.usual_sites(key, delivery.sites)
+            self.short[key] = is_usual_site or len(placed.kept) < 2
         return True
 
     def forget(self, key: str) -> None:

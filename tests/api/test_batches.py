@@ -62,6 +62,18 @@ async def answers_in(response: aiohttp.ClientResponse) -> list[dict[str, Any]]:
     return [json.loads(line) async for line in response.content if line.strip()]
 
 
+def test_a_wait_in_a_batch_is_read_from_the_mission_clock(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
+        site = Admitting(service, j0=[BUSY, UNSURE])
+        async with session.post(url + BATCHES, data=lines(jobs(1))) as response:
+            await response.read()
+        assert [this_try.queued_s for _, this_try in site.tries] == [0, 0, 600]
+
+    now = iter([100, 100, 100, 700]).__next__  # It stands at first.
+    monkeypatch.setattr(test_api, "make_front", lambda *parts: make_front(*parts, now=now))
+    with_api(scenario)
+
+
 def test_each_job_gets_one_answer_and_a_503_is_tried_again() -> None:
     async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
         site = Admitting(service, j1=[REFUSED], j2=[BUSY, UNSURE])
@@ -76,7 +88,7 @@ def test_each_job_gets_one_answer_and_a_503_is_tried_again() -> None:
             "k",
         )
         again = [this_try for key, this_try in site.tries if key == "j2"]
-        assert len(site.tries) == 42 and again[-1].queued_wall_s >= 1 and again[-1].waited_wall_s == 7
+        assert len(site.tries) == 42 and again[-1].queued_s >= 1 and again[-1].waited_wall_s == 7
 
     with_api(scenario)
 

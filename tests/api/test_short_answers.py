@@ -63,7 +63,7 @@ def ends_properly(site: ASGIApp, has_left: list[bool]) -> bool:
     scope |= {"holder": FIRST_OPERATOR, HAS_LEFT: lambda: any(has_left)}
     receive = AsyncMock(return_value={"type": "http.request", "body": b"{}\n" * 100, "more_body": False})
     with suppress(ExceptionGroup):
-        asyncio.run(Batches(AsyncMock(), site)(scope, receive, send := AsyncMock()))
+        asyncio.run(Batches(AsyncMock(), site, float)(scope, receive, send := AsyncMock()))
     return any(call.args[0].get("more_body") is False for call in send.call_args_list)
 
 

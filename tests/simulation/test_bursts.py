@@ -108,7 +108,7 @@ def test_a_job_must_make_up_for_its_wait_in_a_batch(tmp_path: Path, waited_wall_
     [quote] = stage.hear([service.quote(chain(), FIRST_OPERATOR)])
     job = chain(deadline_s=quote.earliest_deadline_s + 600)
     for queued_s, code in ((2000, 409), (10, 201)):
-        this_try = ThisTry(waited_wall_s, queued_wall_s=queued_s / stage.world.timeline.speed)
+        this_try = ThisTry(waited_wall_s, queued_s=queued_s)
         assert outcomes(stage.hear([service.submit(job, FIRST_OPERATOR, this_try=this_try)])) == {code: 1}
 
 
@@ -119,7 +119,7 @@ def test_a_jobs_times_count_from_when_its_batch_came(tmp_path: Path, not_before_
     service, came_s = stage.world.machines[stage.world.fleet.sites[-1]].core.service, stage.now_s - 600
     job, this_try = (
         chain(not_before_s=not_before_s, deadline_s=20_000),
-        ThisTry(queued_wall_s=600 / stage.world.timeline.speed),
+        ThisTry(queued_s=600),
     )
     [answer] = stage.hear([service.submit(job, FIRST_OPERATOR, this_try=this_try)])
     times_s = answer.record.submitted_s, answer.record.start_s, answer.record.due_s

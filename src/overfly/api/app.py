@@ -7,6 +7,7 @@ Authentication, rate limits and status reads run in a site's API process. The ro
 - Routes match the path as it was sent, before percent-decoding, so a key may hold any character.
 """
 
+import time
 from collections.abc import Awaitable, Callable
 
 from fastapi import APIRouter, FastAPI, Request, Response
@@ -46,11 +47,12 @@ def make_front(
     tokens: Tokens,
     reject: Rejections,
     tell_witness: Callable[[], Awaitable[None]] | None = None,
+    now: Callable[[], float] = time.monotonic,
 ) -> ASGIApp:
     """Return the application that the API process serves. `site` relays a request to the application of `make_api`."""
     changes = witnessed(site, tell_witness) if tell_witness else site
     paced = with_pacing(guard_again(_without_stray_input(changes), tokens, reject))
-    limited = Batches(with_confirmations(with_limits(paced)), paced)
+    limited = Batches(with_confirmations(with_limits(paced)), paced, now)
     public = with_links(public_pages(site), with_limits(site), tokens)
     return guard(with_statuses(limited, records, archived), public, tokens, reject)
 

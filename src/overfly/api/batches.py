@@ -6,9 +6,9 @@ that are left get 503, and their client sends them to another.
 """
 
 import asyncio
-import time
 from codecs import BOM_UTF8
 from collections import Counter, defaultdict
+from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
@@ -53,8 +53,9 @@ class _Line(NamedTuple):
 class Batches:
     """The ASGI app that takes batches, and passes each of their jobs to `site`. Other requests go to `rest`."""
 
-    def __init__(self, rest: ASGIApp, site: ASGIApp) -> None:
-        self._rest, self._site = rest, site
+    def __init__(self, rest: ASGIApp, site: ASGIApp, now: Callable[[], float]) -> None:
+        """`now` reads the mission clock, whose speed may change while a job waits."""
+        self._rest, self._site, self._now = rest, site, now
         self._questions: Questions = {}
         self._windows = defaultdict[str, asyncio.Semaphore](partial(asyncio.Semaphore, WINDOW))
         self._open, self._owner_bytes, self._site_bytes = Counter[str](), Counter[str](), 0
@@ -87,9 +88,9 @@ class Batches:
             if scope["query_string"]:
                 raise HTTPException(422, "query: a batch takes none; send it without one")
             try_of(Request(scope))
-            came_wall_s = time.monotonic()
+            came_s = self._now()
             if (body := await whole_body(scope, receive, send, BATCH_BYTES)) is not None:
-                await self._answer(scope, await _lines_of(body, scope), came_wall_s, send)
+                await self._answer(scope, await _lines_of(body, scope), came_s, send)
         except HTTPException as error:
             await as_json(error.status_code, {"reason": error.detail})(scope, receive, send)
         finally:
@@ -100,7 +101,7 @@ class Batches:
         self._owner_bytes[owner] += size_bytes
         self._site_bytes += size_bytes
 
-    async def _answer(self, scope: Scope, lines: list[_Line], came_wall_s: float, send: Send) -> None:
+    async def _answer(self, scope: Scope, lines: list[_Line], came_s: float, send: Send) -> None:
         if scope[HAS_LEFT]():
             raise HTTPException(UNSURE.code, UNSURE.reason)
         stream, persistence = BatchStream(scope, self._questions), Persistence()
@@ -115,9 +116,7 @@ class Batches:
 
         async def submit(line: _Line) -> None:
             reply = await persistence.reply_to(
-                lambda: call(
-                    self._site, single | {QUEUED_KEY: time.monotonic() - came_wall_s}, line.job, FROZEN_WALL_S
-                )
+                lambda: call(self._site, single | {QUEUED_KEY: self._now() - came_s}, line.job, FROZEN_WALL_S)
             )
             record = None if reply.error else decode_json(reply.body, JobRecord)
             stream.write(BatchAnswer(line.number, reply.code, line.head.key, record, reply.error))

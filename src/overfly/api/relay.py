@@ -59,7 +59,7 @@ class _Relayed(TypedDict, total=False):
     is_waiting: bool
     relayed_wall_s: float
     crowded_wall_s: float
-    queued_wall_s: float
+    queued_s: float
 
 
 def relay_to(path: Path) -> ASGIApp:

@@ -9,8 +9,8 @@ from overfly.model.confirming import WAITED
 
 CROWDED_KEY = "crowded_wall_s"
 """The ASGI scope key of how long this site has been turning orders away, if it has lately."""
-QUEUED_KEY = "queued_wall_s"
-"""The ASGI scope key of how long a job has waited in its batch."""
+QUEUED_KEY = "queued_s"
+"""The ASGI scope key of the mission time that a job has waited in its batch."""
 LEFT = "left"
 """The ASGI scope key of a future that is resolved once the client has hung up."""
 

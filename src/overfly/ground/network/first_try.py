@@ -40,7 +40,7 @@ class ThisTry(NamedTuple):
     """For how long this site has been turning tries away without telling the leader of them."""
     left: Future[None] | None = None
     """It is resolved if the client hangs up."""
-    queued_wall_s: float = 0
+    queued_s: float = 0
     """For how long the job has waited at this site, in a batch."""
 
 
@@ -118,10 +118,10 @@ class FirstTries:
 
     def tried_s(self, this_try: ThisTry, received_s: float) -> float | None:
         """Return when a try's client first tried, or None if the leader can tell that as well as this site."""
-        came_s = max(0.0, received_s - this_try.queued_wall_s * self._host.speed)
+        came_s = max(0.0, received_s - this_try.queued_s)
         if this_try.waited_wall_s is not None:
             return max(0.0, came_s - this_try.waited_wall_s * self._host.speed)
-        return came_s - self.unseen(came_s)[0] if this_try.queued_wall_s else None
+        return came_s - self.unseen(came_s)[0] if this_try.queued_s else None
 
     def _first_lost_s(self, site: str, earliest_s: float) -> float:
         """Return the earliest time, from `earliest_s` on, of a try that the faults of `site` can have lost."""

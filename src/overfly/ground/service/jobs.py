@@ -103,7 +103,7 @@ class JobService:
                 left=this_try.left,
                 until_s=received_s + wall_s * speed,
                 tried_s=self._gate.tried_s(who.name, job) if tried_s is None else tried_s,
-                queued_s=min(received_s, this_try.queued_wall_s * speed),
+                queued_s=min(received_s, this_try.queued_s),
                 crowded_since_s=received_s - crowded_wall_s * speed if crowded_wall_s else None,
             )
             self._gate.note(who.name, job, answer)

@@ -98,9 +98,8 @@ async def run_api_process(
         behind, Deliveries(records, partial(read_data, folder)), partial(_now_s, deployment)
     )
     behind = with_acceptance(behind, member.loss, member.accept_loss, member.refusal)
-    front = make_front(
-        behind, records, archived, Tokens(records, deployment.token), reject, member.tell_witness
-    )
+    tokens, now = Tokens(records, deployment.token), partial(_now_s, deployment)
+    front = make_front(behind, records, archived, tokens, reject, member.tell_witness, now)
     front = naming_awaited(front, member.awaited_sites)
     api = serve(
         explaining_loss(front, member.why_lost), listener, crash, identity if deployment.tls else None

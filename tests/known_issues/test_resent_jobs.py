@@ -1,0 +1,39 @@
+"""A job for later whose client has had to send it again, and says for how long it has tried."""
+
+from pathlib import Path
+
+import pytest
+
+from overfly.ground.network.first_try import ThisTry
+from overfly.model.job import Answer
+from overfly.model.principal import FIRST_OPERATOR
+from tests.known_issues.marks import known_issue_with_control, promised
+from tests.simulation.stage import chain
+from tests.simulation.test_bursts import Services
+
+NOT_BEFORE_S = 21_600
+
+
+def resent(folder: Path, waited_s: float, deadline_s: float) -> tuple[float, Answer]:
+    """Return the time of the first try, and the answer to the last."""
+    stage = Services(folder)
+    stage.run(5000)
+    service, first_s = stage.world.machines[stage.leader()].core.service, stage.now_s - waited_s
+    job = chain(not_before_s=NOT_BEFORE_S, deadline_s=deadline_s)
+    this_try = ThisTry(waited_s / stage.world.timeline.speed)
+    return first_s, stage.hear([service.submit(job, FIRST_OPERATOR, this_try=this_try)])[0]
+
+
+@known_issue_with_control("not_before_s counts from the try that is admitted")
+def test_a_jobs_start_counts_from_its_first_try(tmp_path: Path, is_triggered: bool) -> None:
+    first_s, answer = resent(tmp_path, 4000 * is_triggered, deadline_s=10_800)
+    assert answer.code == 201
+    with promised():
+        assert answer.record.start_s == pytest.approx(first_s + NOT_BEFORE_S, abs=60)
+
+
+@known_issue_with_control("the wait is taken off the deadline, though the start is not brought forward")
+def test_a_job_that_has_yet_to_start_is_not_refused_for_its_wait(tmp_path: Path, is_triggered: bool) -> None:
+    _, answer = resent(tmp_path, 4000 * is_triggered, deadline_s=3600)
+    with promised():
+        assert answer.code == 201

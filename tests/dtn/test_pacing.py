@@ -369,3 +369,34 @@ def test_a_booked_piece_does_not_cut_off_a_pressing_spare_that_could_not_start_a
     link.offer_data_bundle(pressing(1), 0)
     link.offer_data_bundle(data_bundle(2, slot=(5, 15)), 5)
     assert command(link) == [(10, 1), (20, 2)]
+
+
+def marked(bundle: DataBundle, **marks: bool) -> DataBundle:
+    return replace(bundle, source_route=replace(bundle.source_route, **marks))
+
+
+@pytest.mark.parametrize(
+    ("set_back", "crossed"),
+    [((), [0, 1, 2, 3, 4]), ((1, 2), [0, 3, 4, 9, 1]), ((1, 2, 3, 4), [0, 1, 2, 9, 3])],
+    ids=["none", "early ones", "all"],
+)
+def test_a_starved_spare_takes_only_the_time_that_it_needs_and_only_from_jobs_that_are_set_back(
+    set_back: tuple[int, ...], crossed: list[int]
+) -> None:
+    link = pacer(end_s=51)
+    for n in range(5):
+        link.offer_data_bundle(
+            marked(data_bundle(n, slot=(10 * n, 10 * n + 10)), is_set_back=n in set_back), 0
+        )
+    link.offer_data_bundle(data_bundle(8, detours=1), 0)
+    link.offer_data_bundle(marked(pressing(9), is_pressing=False, is_starved=True), 0)
+    assert [sequence for _, sequence in command(link)] == crossed
+
+
+def test_a_piece_of_a_job_that_is_set_back_does_not_cut_off_a_starved_spare_that_could_not_start_again() -> (
+    None
+):
+    link = pacer(end_s=21)
+    link.offer_data_bundle(marked(pressing(1), is_pressing=False, is_starved=True), 0)
+    link.offer_data_bundle(marked(data_bundle(2, slot=(5, 15)), is_set_back=True), 5)
+    assert command(link) == [(10, 1), (20, 2)]

@@ -14,6 +14,7 @@ from overfly.model.bundles import DataBundle, SourceRoute
 from overfly.model.contact import Contact
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future, spawn
+from overfly.model.messages import BELIEVE_S, SuspectCopies
 from overfly.model.plan import Hop, Reservations
 from overfly.resources import timelines as tl
 from overfly.resources.kinds import STORE
@@ -322,6 +323,18 @@ def book_every_contact(holder: str, booked: DataBundle, monkeypatch: pytest.Monk
     monkeypatch.setattr(Pacer, "unsent", lambda pacer: real(unsent(pacer)))
 
 
+def test_a_lone_piece_gets_its_second_copy_though_repairs_book_every_contact_of_its_holder(
+    tmp_path_factory: pytest.TempPathFactory, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    repair = a_booked_bundle(tmp_path_factory.mktemp("repair"), monkeypatch, "repair")
+    book_every_contact(HOLDER, repair, monkeypatch)
+    stage = with_a_lone_piece(tmp_path_factory.mktemp("jam"))
+    stage.run(1800)
+    assert stage.holders("a", "cap") == {HOLDER}
+    stage.run(5400)
+    assert len(stage.holders("a", "cap")) > 1
+
+
 @pytest.mark.parametrize("plan", ["first", "repair"])
 def test_a_lost_copy_is_made_again_though_other_jobs_book_every_contact_of_its_holder(
     tmp_path_factory: pytest.TempPathFactory, monkeypatch: pytest.MonkeyPatch, plan: str
@@ -354,7 +367,7 @@ def test_a_spare_takes_no_booked_time_without_a_sign_of_a_fault(
         HOLDER, a_booked_bundle(tmp_path_factory.mktemp("other"), monkeypatch, "first"), monkeypatch
     )
     stage = with_a_lone_piece(tmp_path_factory.mktemp("jam"))
-    stage.run(1800)
+    stage.run(7200)
     assert stage.holders("a", "cap") == {HOLDER} and not stage.all("failure", kind="link_taken")
 
 
@@ -372,3 +385,32 @@ def test_while_no_site_leads_a_holder_that_gets_no_answer_sends_a_spare_within_t
     stage.strike("dropout", *(station.name for station in fleet.stations), for_s=9 * 3600)
     stage.run(3600)
     assert len(stage.holders("a", "cap")) > 1
+
+
+@pytest.mark.parametrize("doubt", ["silence", "stale word"])
+def test_a_lost_copy_is_made_again_before_those_that_are_only_doubted_in_a_job_that_has_lost_a_holder(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, doubt: str
+) -> None:
+    stage, lost, working = Stage(tmp_path, chain(not_before_s=86_400), shape="tight"), "s-001", "s-002"
+    stage.until("booked")
+    stage.strike("blackout", HOLDER, for_s=BELIEVE_S + 600)
+    stage.run(BELIEVE_S + 599)
+    core, output = stage.world.machines[HOLDER].core, stage.plan("a").tasks[0].output
+    core.links.missed_s.clear()
+    pieces = cut(output, bytes(3), 3, 3 * SIZE_MB, {"cap": 1}, 2e5)
+    *doubted, alone = (core.store.take(piece, data, lost) for piece, data in pieces)
+    alone.other_holder, alone.other_holder_s = lost, 1
+    for held in doubted:
+        held.other_holder, held.other_holder_s = working, 1 if doubt == "silence" else stage.now_s
+    core._copies.note_losses(SuspectCopies({lost: 100}, "a"))
+    if doubt == "stale word":
+        core.send_spares(core.store.holdings("a"))
+    offer, pressing = Pacer.offer_data_bundle, set[int]()
+
+    def note(pacer: Pacer, bundle: DataBundle, now_s: float) -> None:
+        pressing.update([bundle.piece.index] * bundle.source_route.is_pressing)
+        offer(pacer, bundle, now_s)
+
+    monkeypatch.setattr(Pacer, "offer_data_bundle", note)
+    assert stage.until("stored", **{"from": HOLDER})["offset_mb"] == alone.piece.index * SIZE_MB
+    assert pressing <= {alone.piece.index}

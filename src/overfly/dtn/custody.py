@@ -416,7 +416,7 @@ class Custody:
             self.sequence += 1
             self._unconfirmed[self.sequence] = transit
             is_stored = partial(self._store.holds, held)
-            if transit.source_route.is_pressing:  # It takes nobody's time once another peer has the piece.
+            if transit.source_route.takes_time:  # It takes nobody's time once another peer has the piece.
                 is_stored = partial(self._is_current, transit)
             data_bundle = DataBundle(held.piece, transit.source_route, data, self.sequence, read, is_stored)
             self._links.transmit(transit.hop.to, data_bundle)

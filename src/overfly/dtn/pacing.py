@@ -9,6 +9,7 @@ has had its airtime.
   preempted and starts again later.
 - A *pressing* spare, which replaces a lost copy, is the first of those. If the idle time is too short for it, the
   contact's last pieces give up their slots, and a `link_taken` names their jobs with the fault that took the copy.
+- A *starved* spare comes next. It can name no fault, so it takes only the slots of jobs that one has set back already.
 - One that is only a little late keeps its slot, unless it would make another job's piece miss a contact of its route.
   That absorbs jitter. A piece that something has *held up* may not even make another job's late, since that one could
   lose a contact for it later, and nothing would name its job.
@@ -45,7 +46,8 @@ _AHEAD = 2**62
 
 
 def _turn(data_bundle: DataBundle) -> int:
-    return data_bundle.sequence - _AHEAD * data_bundle.source_route.is_pressing
+    route = data_bundle.source_route
+    return data_bundle.sequence - _AHEAD * (route.takes_time + route.is_pressing)
 
 
 class Pacer:
@@ -85,7 +87,7 @@ class Pacer:
         self._on_air: _Queued | None = None
         self._ends_s = math.inf
         self._woke_s = -math.inf
-        self._has_had_pressing = False
+        self._has_had_taker = False
         self._close_guard_s = fleet.settings.close_guard_s
 
     def offer_control(self, bundle: ControlBundle | CustodySignal, size_bytes: int, now_s: float) -> None:
@@ -115,8 +117,8 @@ class Pacer:
             return
         if self._slot_s(data_bundle, ends_s) < math.inf:
             self._withdraw_earlier_bookings(data_bundle)
-        if data_bundle.source_route.is_pressing:
-            self._has_had_pressing = True
+        if data_bundle.source_route.takes_time:
+            self._has_had_taker = True
         slot_s = self._slot_s(data_bundle, ends_s)
         heapq.heappush(self._waiting, (slot_s, _turn(data_bundle), now_s, data_bundle))
         if self._on_air is None:
@@ -234,7 +236,7 @@ class Pacer:
         grace_s = SLOT_GRACE_S if self._watch.is_behind and self._on_air[0] < math.inf else 0
         if self._ends_s <= max(slot_s, now_s) + grace_s:
             return
-        if self._on_air[-1].source_route.is_pressing and self._yields_to_spares(self._waiting[0], now_s):
+        if self._on_air[-1].source_route.takes_time and self._yields_to_spares(self._waiting[0], now_s):
             heapq.heapreplace(self._waiting, (math.inf, *self._waiting[0][1:]))
             self._preempt(self._waiting[0][0], now_s)
         else:
@@ -260,19 +262,25 @@ class Pacer:
                 return
 
     def _yields_to_spares(self, queued: _Queued, start_s: float) -> bool:
-        """Withdraw a piece's slot, and return True, if the pressing spares would not fit in the contact after it."""
+        """Withdraw a piece's slot, and return True, if the spares that may take it would not fit after it."""
         slot_s, *_, booked = queued
-        if slot_s == math.inf or not self._has_had_pressing:
+        if slot_s == math.inf or not self._has_had_taker:
             return False
         left_s = self._closes_s - self._close_guard_s - start_s
         may_cross = (q[-1] for q in self._queued() if q is self._on_air or self._airtime_s(q[-1]) <= left_s)
-        spares = [other for other in may_cross if other.source_route.is_pressing and not other.is_deleted]
-        if not spares or sum(map(self._airtime_s, (booked, *spares))) <= left_s:
+        spares = [
+            b for b in may_cross if b.source_route.takes_time_of(booked.source_route) and not b.is_deleted
+        ]
+        if not spares:
+            return False
+        later = (q[-1] for q in self._waiting if q[0] < math.inf and not q[-1].is_deleted)
+        firm = (b for b in later if not any(s.source_route.takes_time_of(b.source_route) for s in spares))
+        if sum(map(self._airtime_s, (booked, *spares, *firm))) <= left_s:
             return False
         if any(spare.piece == booked.piece for spare in spares):
             return False  # It makes the second copy itself.
         self._withdraw({booked.sequence})
-        self._watch.gave_way(booked, spares)
+        self._watch.gave_way(booked, (spare for spare in spares if spare.source_route.is_pressing))
         return True
 
     def _giving_way(self, queued: _Queued, ends_s: float) -> _Queued:

@@ -106,6 +106,17 @@ class SourceRoute(Extensible, frozen=True, array_like=True):
     """Whether the origin of a lone spare has waited in vain for word from ground control."""
     is_pressing: bool = False
     """Whether this spare replaces a copy that a fault has taken, and so may take the link time of any job."""
+    is_set_back: bool = False
+    """Whether a fault has set the piece's job back, so that a failure has named it already."""
+    is_starved: bool = False
+    """Whether this is a lone spare that has long found no link time. It takes that from the jobs that are set back."""
+
+    @property
+    def takes_time(self) -> bool:
+        return self.is_pressing or self.is_starved
+
+    def takes_time_of(self, booked: "SourceRoute") -> bool:
+        return self.is_pressing or (self.is_starved and booked.is_set_back)
 
 
 class DataBundle(Struct, frozen=True):

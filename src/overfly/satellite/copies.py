@@ -28,12 +28,14 @@ it unsure of that.
 A piece that has found no spare for `LONE_S` is *lone*, and comes before new bookings. A peer borrows room for it (see
 `borrowing.py`), so it is offered again to one that has refused it. If contacts end before they have had time for it,
 this satellite says that it is *crowded out*, and gets no new jobs until the piece has left: see
-`ground/sequencer/loans.py`.
+`ground/sequencer/loans.py`. Repairs of the jobs whose data is here can still fill its contacts for hours. So after
+`STARVED_S` a piece that was crowded out is *starved*, and takes their time: see `dtn/pacing.py`.
 
 A copy that a fault has taken comes before the bookings that there are, too. Its spare is *pressing* on any contact by
 whose end the piece would be lone, and takes the time that it needs there: see `dtn/pacing.py`. That takes a sign of the
-fault, which is ground control's word that the job has lost a holder, or a contact that the other holder has missed.
-Such pieces are offered before all others. Mere silence sets no job back.
+fault. The surest is that the piece's other holder has missed a contact, or is lost by ground control's word, and such
+pieces are offered before all others. Next come those that are said to be alone, if their job has lost any holder since
+the last word of their copy. Mere silence sets no job back, and neither does a loss that a spare has since made good.
 """
 
 import math
@@ -62,6 +64,8 @@ LONE_S = 600
 """A piece that has wanted a spare for this long is lone. It is also the time between two offers on one contact."""
 CROWDED_CONTACTS = 2
 """A satellite is crowded out once so many contacts have ended without time for one of its lone pieces."""
+STARVED_S = 3600
+"""For so long a lone piece waits for idle link time, since a repair that gives way to it may fail."""
 
 
 @dataclass(slots=True)
@@ -155,8 +159,7 @@ class CopyKeeper:
         }
         self._never_copied.update(held for held in alone if held.piece.output in uncopied)
         for held in alone:
-            if nodes := self._custody.copies.counts_on(held):
-                self._counted_on[held] = nodes, held.other_holder_s
+            self._counted_on[held] = self._last_belief(held)
             held.seen_alone()
         self.review()
 
@@ -202,10 +205,10 @@ class CopyKeeper:
 
     def _rank(self, held: Held) -> tuple[int, float]:
         if self._losers(held):
-            return -1, self._wants[held].since_s
+            return -2 if self._failed_holders(held) else -1, self._wants[held].since_s
         if held in self._never_copied:
             return 1, self._wants[held].since_s
-        if held.other_holder_s == -math.inf or self._custody.copies.has_word_of_loss(held):
+        if self._is_said_to_be_alone(held):
             return 0, self._wants[held].since_s
         return 2, held.other_holder_s
 
@@ -276,7 +279,8 @@ class CopyKeeper:
 
     def _marked(self, spare: SourceRoute, held: Held, contact: Contact) -> SourceRoute:
         """Return the route of a spare with word of whether it is lone or pressing, and through whose fault."""
-        lone_s = self._wants[held].since_s + LONE_S
+        want = self._wants[held]
+        lone_s = want.since_s + LONE_S
         if contact.end_s < lone_s:
             return spare
         losers, is_lone = self._losers(held), self._host.now() >= lone_s
@@ -286,15 +290,38 @@ class CopyKeeper:
             is_lone=is_lone,
             is_unanswered=is_lone and self._is_unanswered(),
             is_pressing=bool(losers),
+            is_starved=want.crowded_contacts > 0 and self._host.now() >= want.since_s + STARVED_S,
         )
 
     def _losers(self, held: Held) -> set[str]:
-        """Return the nodes of which there is a sign that a fault has taken their copy of a piece."""
-        if held in self._never_copied or held.is_as_made:
+        """Return the nodes of which there is a sign that a fault has taken their copy of a piece.
+
+        A copy may have moved on, so any of its job's later losses will do for a piece that is said to be alone.
+        """
+        if held in self._never_copied:
             return set()
-        copies, since_s = self._custody.copies, held.other_holder_s
-        nodes, believed_s = self._counted_on.get(held) or (copies.counts_on(held), since_s)
-        losers = {node for node in nodes if self._links.is_still_unreachable(node, believed_s)}
+        if (failed := self._failed_holders(held)) or not self._is_said_to_be_alone(held):
+            return failed
+        return self._lost_since(held.job, self._last_belief(held)[1])
+
+    def _failed_holders(self, held: Held) -> set[str]:
+        """Return the nodes on which this one counted for a copy of a piece, and that have failed since."""
+        nodes, since_s = self._last_belief(held)
+        lost = self._lost_since(held.job, since_s)
+        return {node for node in nodes if node in lost or self._links.is_still_unreachable(node, since_s)}
+
+    def _is_said_to_be_alone(self, held: Held) -> bool:
+        return held.other_holder_s == -math.inf or self._custody.copies.has_word_of_loss(held)
+
+    def _last_belief(self, held: Held) -> tuple[set[str], float]:
+        """Return where a piece was last believed to have a copy, and when."""
+        if not held.other_holder and held in self._counted_on:
+            return self._counted_on[held]
+        nodes = self._custody.copies.counts_on(held)
         if held.relayed_from:
-            since_s = min(since_s, held.relayed_from[1])
-        return losers.union(node for node, at_s in self._lost_s.get(held.job, {}).items() if at_s > since_s)
+            origin, planned_s = held.relayed_from
+            return nodes | {origin}, planned_s
+        return nodes, held.other_holder_s
+
+    def _lost_since(self, job: str, since_s: float) -> set[str]:
+        return {node for node, at_s in self._lost_s.get(job, {}).items() if at_s > since_s}

@@ -413,7 +413,9 @@ class Worker(Agent):
         destination = self.fleet.address(transfer.destination)
         times_s = transfer.needed_s, transfer.issued_s
         is_held_up = self.is_held_up(transfer.output.job, transfer.route[0].start_s)
-        return SourceRoute(self.host.name, destination, transfer.route, *times_s, is_held_up=is_held_up)
+        command = self._assignment(transfer.output.job).command
+        route = SourceRoute(self.host.name, destination, transfer.route, *times_s, is_held_up=is_held_up)
+        return replace(route, is_set_back=True) if command and command.blamed else route
 
     def held_up(self, job: str) -> None:
         self._assignment(job).held_up_s = self.host.now()

@@ -12,6 +12,7 @@ So a new token needs no operator, and the old key is forgotten at the start afte
 
 **Tests.** `test_a_station_that_is_heard_only_after_the_recovery_stops_the_sites` and `test_a_new_first_token_hides_no_old_disks_and_keeps_no_sound_ones_waiting`.
 The first of them, and `test_a_replaced_site_never_founds_and_old_disks_bring_all_back`, had relied on the bug to start. An operator now lets them go on.
+So does one in the damage campaign, in just those rounds that erase its only plain station and restart all sites.
 
 **Cost.** If all sites restart while every plain station is down or empty, they wait for `overfly accept-loss`, which gives nothing up. A station writes two small files for each mark, and not one.
 

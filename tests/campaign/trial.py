@@ -8,6 +8,8 @@ then restarts them in one of several ways. The promise is for the damage *betwee
   again, so a round without a restart is followed by one on the same two sites.
 - Products survive one damaged store. A few rounds damage two, which the records must survive. A product that had
   no copy elsewhere may then be lost, and must get 503.
+- If all sites restart and the only plain station has lost its whole folder, nothing vouches for their disks. Only then
+  may they wait for an operator, who tells them to go on. They must then have lost nothing.
 """
 
 import asyncio
@@ -23,6 +25,7 @@ from typing import Any
 
 import aiohttp
 
+from overfly.client import Client
 from tests.campaign.clients import Clients
 from tests.campaign.damage import Damage, File, Vandal, files_in
 from tests.campaign.fleet import NODES, PLAIN_STATIONS, SATELLITES, SITES, NotHealed, RunningFleet
@@ -41,6 +44,7 @@ PLAYS = (
     ("down", "whole fleet"),
 )
 """The state of the nodes when they are damaged, and what is restarted afterwards."""
+NO_WITNESS = "no plain station answers"
 TWO_STORES_SHARE = 0.15
 IN_PARTS_MB = 28_000
 """A capture whose product is kept in parts. Their files outnumber the rest, so only every other fleet has one."""
@@ -70,6 +74,7 @@ class Trial:
         """The nodes that had a good copy of each product, when the fleet was last whole."""
         self._may_be_lost: set[str] = set()
         self._ever_at_risk: set[str] = set()
+        self._answered_alarms: list[dict[str, Any]] = []
 
     async def run(self, rounds: int) -> Outcome:
         shutil.rmtree(self._folder, ignore_errors=True)
@@ -130,6 +135,7 @@ class Trial:
         if state == "down":
             await (fleet.stop() if restart == "whole fleet" else fleet.freeze(nodes))
         parts = [(site, True) for site in sites] + [(node, False) for node in (*stores, *nodes[2:])]
+        before = len(self._outcome.damages)
         for node, of_etcd in parts:
             files = [file for file in self._files(node) if file.name.startswith("etcd/") == of_etcd]
             if damage := await asyncio.to_thread(self._vandal.damage_one_of, files):
@@ -138,6 +144,9 @@ class Trial:
         if state == "running":  # Clients meet the damage before a restart can clear it.
             await self._clients.sweep(sites)
         await self._restart(restart, nodes, frozen=state == "down")
+        erased = {damage.node for damage in self._outcome.damages[before:] if damage.kind == "delete folder"}
+        if erased.issuperset(PLAIN_STATIONS) and restart in ("sites together", "whole fleet"):
+            await self._end_wait_for_a_witness()
         await self._heal(nodes, sites, both_stores=stores == sites)
         self._judge_crashes([node for node, _ in parts])
         self._outcome.healing_s.append(time.monotonic() - began_s)
@@ -171,6 +180,22 @@ class Trial:
                 if site not in first:
                     await self._await_answers()
                     fleet.kill([site])
+
+    async def _end_wait_for_a_witness(self) -> None:
+        give_up_s, key = time.monotonic() + self._patience_s, max(self._clients.statuses)
+        while (call := await self._clients.ask("status", key, SITES[0])).code in UNSURE:
+            if time.monotonic() > give_up_s:
+                raise NotHealed(f"after {self._patience_s:.0f} s, a site does not answer: {call}")
+            if NO_WITNESS in (call.reason or ""):
+                with Client(
+                    list(self._fleet.urls.values()), self._fleet.token, retry_for_s=self._patience_s
+                ) as operator:
+                    await asyncio.to_thread(operator.accept_loss)
+            await asyncio.sleep(0.2)
+        await self._await_answers()
+        self._answered_alarms = [
+            it for it in self._fleet.events("failure") if NO_WITNESS in it.get("reason", "")
+        ]
 
     async def _await_answers(self, kind: str = "status", key: str = "") -> None:
         """Wait until every site has answered for a job, by default the newest."""
@@ -279,7 +304,7 @@ class Trial:
     def _is_loss(self, alarm: dict[str, Any]) -> bool:
         if alarm["kind"] == "product_lost":
             return not self._ever_at_risk.issuperset(alarm["jobs"])
-        return alarm["kind"] in ("archive_lost", "records_lost")
+        return alarm["kind"] in ("archive_lost", "records_lost") and alarm not in self._answered_alarms
 
     def _log(self, name: str, **fields: object) -> None:
         line = {"round": self._clients.round, "at_s": time.monotonic(), "unix_s": time.time(), **fields}

@@ -10,12 +10,14 @@ import rasterio
 from rasterio.transform import Affine
 
 from overfly.audit.products import shot_of
+from overfly.desk.last_looks import job_in_series
 from overfly.imaging.encoding import decode
 from overfly.imaging.imager import Imager
 from overfly.imaging.raster import Raster, Shot
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
-from overfly.model.job import CAPTURE
+from overfly.model.history import JobHistory, PlacedStep
+from overfly.model.job import CAPTURE, Delivery, JobRecord
 from overfly.model.job_format import job_to_json, output_sizes_mb, parse_job
 from overfly.orders.areas import Tile, tiles_of
 from overfly.orders.recipes import Look, Terms, job_over
@@ -59,10 +61,16 @@ def box(west: float, south: float, east: float, north: float) -> list[Tile]:
 
 
 def ordered(
-    fleet: Fleet, tiles: list[Tile], terms: Terms, time_s: float, draw: random.Random, **more: bool
+    fleet: Fleet,
+    tiles: list[Tile],
+    terms: Terms,
+    time_s: float,
+    draw: random.Random,
+    series: list[JobHistory] | None = None,
 ) -> tuple[Raster, list[Look]]:
     """Return the result of the recipe, with each tile seen from its own angle, and the looks that it took."""
-    job = parse_job(job_to_json(job_over(tiles, "change", terms, **more)), fleet)
+    job = job_over(tiles, "change", terms) if series is None else job_in_series(tiles, terms, series[-1:])
+    job = parse_job(job_to_json(job), fleet)
     imager, sizes_mb, outputs, looks = Imager(fleet), output_sizes_mb(job, fleet), {}, []
     for step in job.steps[:-1]:
         if step.op == CAPTURE:
@@ -73,6 +81,10 @@ def ordered(
         else:
             inputs = [outputs[name] for name in step.inputs]
             outputs[step.id] = imager.compute(step.op, inputs, sizes_mb[step.id], product=False)
+    if series is not None:
+        record = JobRecord("k", "delivered", "", "routine", 0, 0, 0, delivery=Delivery("change", {}, "", 1))
+        tasks = (PlacedStep(f"cap{n}", 0, CAPTURE, "a", it.time_s, 0, 1, None) for n, it in enumerate(looks))
+        series.append(JobHistory(record, job, (), tuple(tasks), ()).thinned())
     return decode(outputs["change"]), looks
 
 
@@ -161,12 +173,31 @@ def test_a_change_beside_a_scenes_own_cloud_is_marked_once(
     cloudy = coloured(patches(9, 20, 0.3), CLOUD, felled)
     fleet = fleet_with(tmp_path, on_2026_06_01=forest, on_2027_01_03=cloudy, on_2027_01_06=felled)
     tiles, looks, results = box(10, 1, 10.25, 1.15), list[Look](), []
+    series = list[JobHistory]() if in_series else None
     for day in range(4):
         terms = Terms(tile_mb=tile_mb, earlier=tuple(looks))
-        result, new = ordered(fleet, tiles, terms, NOON_S + day * DAY_S, draw, in_series=in_series)
+        result, new = ordered(fleet, tiles, terms, NOON_S + day * DAY_S, draw, series)
         looks += new
         results.append(result)
     assert set(sum(map(marks, results))[within(is_felled, results[0], 2)]) == {1}
+
+
+def test_ground_that_a_standing_order_gains_is_compared_with_its_first_baseline(tmp_path: Path) -> None:
+    everywhere, old = np.ones((SIDE, SIDE), bool), np.zeros((SIDE, SIDE), bool)
+    old[200:250, 120:160] = True
+    forest, felled = coloured(everywhere, FOREST), coloured(everywhere, FELLED)
+    fleet, draw, series = (
+        fleet_with(tmp_path, on_2026_05_01=forest, on_2026_06_01=felled),
+        random.Random(0),
+        [],
+    )
+    ordered(fleet, box(10.05, 1.05, 10.1, 1.1), Terms(), NOON_S, draw, series)
+    grown, again = (
+        ordered(fleet, box(9.97, 1, 10.36, 1.15), Terms(), NOON_S + day * DAY_S, draw, series)[0]
+        for day in (1, 2)
+    )
+    assert marks(grown)[within(~old, grown, 2)].all() and not marks(again).any()
+    assert set(marks(grown)[within(old, grown, 2)]) == {False}
 
 
 def test_what_no_look_has_seen_has_no_data_once_older_looks_may_be_missing(tmp_path: Path) -> None:

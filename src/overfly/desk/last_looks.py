@@ -7,10 +7,16 @@ made it is kept for as long as its standing order may need it, and its job's cap
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
-from overfly.imaging.camera import TILE_DEG
+from msgspec.structs import replace
+
+from overfly.imaging.camera import TILE_DEG, tile_bounds, window_of
 from overfly.imaging.grid import lon_stretch, wrap_lon
+from overfly.model.history import JobHistory
+from overfly.model.job import CAPTURE, Earlier, Job, Step
+from overfly.orders.areas import Tile
 from overfly.orders.order import Box, Order, Part, StandingOrder
 from overfly.orders.parts import MAX_PARTS
+from overfly.orders.recipes import Terms, job_over
 
 _MOST_KEPT = 2 * MAX_PARTS
 """Edits of its area can give a standing order any number of parts. It keeps the latest products of so many."""
@@ -28,6 +34,27 @@ def parts_before(order: Order, part: Part, orders: Iterable[Order]) -> list[Part
         if part.bbox in found:
             break
     return list(found.values())
+
+
+def job_in_series(tiles: Sequence[Tile], terms: Terms, histories: Sequence[JobHistory]) -> Job:
+    """Return a part's job, given those of its `parts_before`. New ground has the order's first baseline."""
+    terms = terms.since(histories) if histories else terms
+    boxes: dict[tuple[float, float, float], Box] = {}
+    for history in histories:
+        for task in (task for task in history.tasks if task.op == CAPTURE):
+            old = history.job.step[task.step]
+            boxes[old.lat, old.lon, round(task.start_s, 3)] = window_of(old).bbox
+            boxes.update(zip(old.earlier.looks, old.earlier.boxes, strict=False) if old.earlier else ())
+
+    def in_series(step: Step) -> Step:
+        if step.earlier is None:
+            first_s = terms.baseline_s if histories else step.baseline_s
+            return replace(step, baseline_s=first_s, earlier=Earlier((), first_s))
+        covered = (boxes.get(look) or tile_bounds(look[0], look[1]).bbox for look in step.earlier.looks)
+        return replace(step, earlier=replace(step.earlier, boxes=tuple(covered))) if histories else step
+
+    job = job_over(tiles, "change", terms)
+    return replace(job, steps=tuple(in_series(step) if step.op == CAPTURE else step for step in job.steps))
 
 
 def still_needed(orders: Sequence[Order], standing_orders: Iterable[StandingOrder]) -> set[str]:

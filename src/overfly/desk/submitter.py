@@ -13,12 +13,13 @@ from msgspec.structs import replace
 from overfly.api.on_behalf import WINDOW, side_by_side
 from overfly.desk import progress
 from overfly.desk.desk import Desk
-from overfly.desk.last_looks import parts_before
+from overfly.desk.last_looks import job_in_series, parts_before
 from overfly.model.errors import Unavailable
+from overfly.model.history import JobHistory
 from overfly.model.job import ErrorBody, JobRecord
 from overfly.orders.order import Order, Part
 from overfly.orders.parts import Cut
-from overfly.orders.recipes import Terms, job_over
+from overfly.orders.recipes import job_over
 
 RETRY = timedelta(minutes=5)
 """How long an order rests after a refusal, unless that says when to come back."""
@@ -148,21 +149,22 @@ class Submitter:
             return None
         if (who := await self._desk.acting_for(order.owner)) is None:
             return f"{order.owner} has no token that may order; ask an operator for one"
-        if (terms := await self._terms_of(order, order.parts[number])) is None:
+        if (histories := await self._histories_before(order, order.parts[number])) is None:
             return "the product of the period before, to compare with, is still under way"
         await notes.write(lambda order, now: progress.with_tries(order, [number], now))
         if (part := self._wanted(order.key, number)) is None:
             return None
-        job = job_over(cut.tiles, order.recipe, replace(terms, key=part.job), in_series=bool(order.standing))
+        terms, is_series = replace(order.terms, key=part.job), order.standing and order.recipe == "change"
+        job = (
+            job_in_series(cut.tiles, terms, histories)
+            if is_series
+            else job_over(cut.tiles, order.recipe, terms)
+        )
         return await self._ground.submit(job, who, is_wanted)
 
-    async def _terms_of(self, order: Order, part: Part) -> Terms | None:
-        """Return the terms of a part's job, or None if they are not known yet.
-
-        In a standing order, a change looks back to the earlier products of the same ground.
-        """
+    async def _histories_before(self, order: Order, part: Part) -> list[JobHistory] | None:
+        """Return the jobs that a part of a standing `change` looks back to, or None while one is under way."""
         before = parts_before(order, part, self._books.all(Order))
         if not all(it.ended for it in before):
             return None
-        histories = list(filter(None, [await self._ground.history(it.job) for it in before]))
-        return order.terms.since(histories) if histories else order.terms
+        return list(filter(None, [await self._ground.history(it.job) for it in before]))

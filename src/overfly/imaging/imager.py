@@ -297,7 +297,11 @@ def _in_floats(shot: Shot) -> Shot:
     numbers = shot.lat, shot.lon, shot.time_s, shot.off_nadir_deg, shot.azimuth_deg
     lat, lon, time_s, off_nadir_deg, azimuth_deg = (number + 0.0 for number in numbers)
     outline = tuple(tuple((x + 0.0, y + 0.0) for x, y in ring) for ring in shot.outline)
-    earlier = shot.earlier and Earlier(_looks(shot.earlier.looks), _time(shot.earlier.first_s))
+    earlier = shot.earlier and Earlier(
+        _looks(shot.earlier.looks),
+        _time(shot.earlier.first_s),
+        tuple((w + 0.0, s + 0.0, e + 0.0, n + 0.0) for w, s, e, n in shot.earlier.boxes),
+    )
     framing = outline, _time(shot.baseline_s), _looks(shot.baselines)
     return Shot(shot.satellite, lat, lon, time_s, off_nadir_deg, azimuth_deg, *framing, earlier=earlier)
 

@@ -21,7 +21,7 @@ from overfly.imaging.raster import Raster, Shot, Words, blank
 from overfly.imaging.rims import Borrowed
 from overfly.imaging.vegetation import summed
 from overfly.imaging.warp import windows
-from overfly.model.job import beside
+from overfly.model.job import Earlier, beside
 from overfly.model.job_format import MAX_LOOKS, OUTLINE_REACH_DEG
 
 Box = tuple[slice, slice]
@@ -65,7 +65,7 @@ class Past:
         self._clouded = cache(earth.clouded)
         self._in_a_tile = np.zeros(left_out.shape, np.bool_)
         for shot in shots:
-            for box in boxes_of(tile_bounds(shot.lat, shot.lon), grid):
+            for box in boxes_of(window_of(shot), grid):
                 self._in_a_tile[box] = True
             for box in covered_by(shot, grid):
                 self._labels[box] = ~left_out[box]
@@ -75,7 +75,7 @@ class Past:
         """Leave in a picture of the present only what one of its shots will have seen, once that is an earlier look."""
         grid, is_seen = self._grid, np.zeros(layer.shape, np.bool_)
         for shot in shots:
-            for box, is_in in self._in_sight(shot.lat, shot.lon):
+            for box, is_in in self._in_sight(window_of(shot)):
                 if layer[box].any() and not self._left_out[box].all():
                     is_seen[box] |= is_in & self._saw(box, shot.time_s)
         for box in (box for shot in shots for box in covered_by(shot, grid)):
@@ -90,9 +90,9 @@ class Past:
             hidden |= self._clouded(wider, self._earth.as_of_s(time_s))
         return np.asarray(summed(hidden, (margin, margin))[margin:-margin, margin:-margin] == 0)
 
-    def _in_sight(self, lat: float, lon: float) -> Iterator[tuple[Box, NDArray[np.bool_]]]:
+    def _in_sight(self, tile: Bounds) -> Iterator[tuple[Box, NDArray[np.bool_]]]:
         """Yield the pixels of a tile, with those beside it that lie in no other, into which its outline may reach."""
-        grid, tile = self._grid, tile_bounds(lat, lon)
+        grid = self._grid
         more = 1 + math.ceil(_BEYOND_TILE_DEG / -grid.lat_per_row)
         for (rows, columns), box in zip(boxes_of(tile, grid), boxes_of(tile, grid, more), strict=True):
             is_in, top, left = ~self._in_a_tile[box], box[0].start, box[1].start
@@ -101,10 +101,13 @@ class Past:
 
     def _find_last_looks(self) -> None:
         grid, earth, labels = self._grid, self._earth, self._labels
-        looks = {look for shot in self._shots if shot.earlier for look in shot.earlier.looks}
+        looks = {look for shot in self._shots if shot.earlier for look in _looks_of(shot.earlier)}
         was_looked_at = np.zeros(labels.shape, np.bool_)
-        for lat, lon, time_s in sorted(looks, key=lambda look: (-look[2], look)):
-            for box, is_in in self._in_sight(lat, lon):
+        for shot in self._shots:
+            for box in covered_by(shot, grid) if shot.earlier and shot.earlier.boxes else ():
+                was_looked_at[box] = True
+        for time_s, area in sorted(looks, key=lambda look: -look[0]):
+            for box, is_in in self._in_sight(area):
                 if (is_open := is_in & (labels[box] == 1)).any():
                     labels[box][is_open & self._saw(box, time_s)] = self._label(Moment(earth.as_of_s(time_s)))
                     was_looked_at[box] |= is_in
@@ -204,6 +207,15 @@ def _hidden(grid: Grid, time_s: float, earth: Earth) -> NDArray[np.bool_]:
     )
     hidden = earth.hidden(finer, time_s).reshape(grid.height, each, grid.width, each)
     return np.asarray(hidden.any(axis=(1, 3)))
+
+
+def _looks_of(earlier: Earlier) -> list[tuple[float, Bounds]]:
+    """Return the time of each look, and the ground that it covered."""
+    areas = [
+        Bounds(west, south, east + 360 * (east < west), north) for west, south, east, north in earlier.boxes
+    ]
+    areas = areas or [tile_bounds(lat, lon) for lat, lon, _ in earlier.looks]
+    return [(time_s, area) for (*_, time_s), area in zip(earlier.looks, areas, strict=True)]
 
 
 def _before_looks(shot: Shot) -> Moment | None:

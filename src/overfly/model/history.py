@@ -4,7 +4,7 @@ from typing import Literal, get_args
 
 from overfly.model.codec import Extensible, known_fields
 from overfly.model.fleet import Fleet
-from overfly.model.job import CAPTURE, Job, JobRecord, Step
+from overfly.model.job import CAPTURE, Job, JobRecord, Outline, Step, beside
 from overfly.model.messages import Run
 from overfly.model.plan import FlightNote, Plan, Point
 
@@ -97,7 +97,13 @@ class JobHistory(Extensible, frozen=True):
         targets = (self.job.step[task.step] for task in captures)
         steps = tuple(
             Step(
-                step.id, CAPTURE, lat=step.lat, lon=step.lon, baseline_s=step.baseline_s, earlier=step.earlier
+                step.id,
+                CAPTURE,
+                lat=step.lat,
+                lon=step.lon,
+                baseline_s=step.baseline_s,
+                earlier=step.earlier,
+                outline=_corners(step),
             )
             for step in targets
         )
@@ -105,6 +111,16 @@ class JobHistory(Extensible, frozen=True):
             PlacedStep(t.step, t.attempt, CAPTURE, t.node, t.start_s, t.end_s, 0, None) for t in captures
         )
         return JobHistory(self.record, Job(self.job.key, steps), (), tasks, ())
+
+
+def _corners(step: Step) -> Outline:
+    """Return the outermost positions of a capture's outline, which have the same box around them."""
+    positions = [position for ring in step.outline for position in ring]
+    by_lon, by_lat = (
+        sorted(positions, key=lambda it: beside(it[0], step.lon)),
+        sorted(positions, key=lambda it: it[1]),
+    )
+    return ((by_lon[0], by_lat[0], by_lon[-1], by_lat[-1]),) if positions else ()
 
 
 def placed_steps(plan: Plan, runs: tuple[Run, ...], fleet: Fleet) -> tuple[PlacedStep, ...]:

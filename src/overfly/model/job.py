@@ -45,6 +45,8 @@ class Earlier(Extensible, frozen=True, omit_defaults=True):
     looks: Baselines
     first_s: float | None = None
     """The baseline of what none of them saw, if that is not the past imagery before them."""
+    boxes: tuple[tuple[float, float, float, float], ...] = ()
+    """What each look read out of its tile. If these are given, all other ground counts as unseen too."""
 
 
 class Step(Extensible, frozen=True, omit_defaults=True, gc=False):

@@ -106,6 +106,14 @@ class _EarlierJson(Table, frozen=True):
     """Up to 64 earlier captures of tiles, each as `[lat, lon, time]`. The first of a series has none."""
     first_s: _PastTime | None = None
     """The baseline of what none of them saw. By default that is the past imagery before them."""
+    boxes: tuple[tuple[Longitude, Latitude, Longitude, Latitude], ...] = ()
+    """For each look, the `[west, south, east, north]` that it covered. With these, `first_s` holds outside them too."""
+
+    def __post_init__(self) -> None:
+        if len(self.boxes) not in (0, len(self.looks)) or any(box[1] >= box[3] for box in self.boxes):
+            raise ValueError(
+                "`boxes` must have one [west, south, east, north] for each of `looks`, or be left out"
+            )
 
 
 class _CaptureJson(Table, frozen=True):
@@ -313,7 +321,7 @@ def _parse_step(raw: object, place: str, fleet: Fleet | None) -> Step:
     if window := fields.get("window"):
         fields["window"] = _parse_window(window, place)
     if earlier := fields.get("earlier"):
-        fields["earlier"] = Earlier(earlier.looks, earlier.first_s)
+        fields["earlier"] = Earlier(earlier.looks, earlier.first_s, earlier.boxes)
     return Step(**fields)
 
 
@@ -419,7 +427,8 @@ def _step_to_json(step: Step) -> dict[str, object]:
 
 def _earlier_to_json(earlier: Earlier) -> dict[str, object]:
     first = {} if earlier.first_s is None else {"first_s": earlier.first_s + 0.0}
-    return {"looks": [[number + 0.0 for number in look] for look in earlier.looks], **first}
+    boxes = {"boxes": [[edge + 0.0 for edge in box] for box in earlier.boxes]} if earlier.boxes else {}
+    return {"looks": [[number + 0.0 for number in look] for look in earlier.looks], **first, **boxes}
 
 
 def planned_type(job: Job, fleet: Fleet) -> str | None:

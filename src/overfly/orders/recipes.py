@@ -154,8 +154,8 @@ def write_job(recipe: str, area: object, terms: Terms = DEFAULT_TERMS) -> Job:
     return job_over(tiles_of(area), recipe, terms)
 
 
-def job_over(tiles: Iterable["Tile"], recipe: str, terms: Terms, *, in_series: bool = False) -> Job:
-    """Return the job for a recipe and a list of tiles. With `in_series`, later jobs will look back to it."""
+def job_over(tiles: Iterable["Tile"], recipe: str, terms: Terms) -> Job:
+    """Return the job for a recipe and a list of tiles."""
     steps, ends = [], []
     capture = Step(
         "",
@@ -166,12 +166,11 @@ def job_over(tiles: Iterable["Tile"], recipe: str, terms: Terms, *, in_series: b
         max_cloud_percent=terms.max_cloud_percent,
     )
     tiles = list(tiles)
-    first = Earlier((), terms.baseline_s) if in_series and recipe == "change" else None
     for number, (tile, earlier) in enumerate(zip(tiles, terms.earlier_of(tiles), strict=True)):
         placed = replace(
             capture, id=f"cap{number}", size_mb=terms.tile_mb * round(tile.share, 12), **tile._asdict()
         )
-        steps.append(replace(placed, baseline_s=terms.baseline_of(tile), earlier=earlier or first))
+        steps.append(replace(placed, baseline_s=terms.baseline_of(tile), earlier=earlier))
         for name, op in _FOR_EACH_TILE.items():
             steps.append(Step(f"{name}{number}", op, (steps[-1].id,)))
         ends.append(steps[-1].id)

@@ -247,3 +247,14 @@ def test_a_felling_of_one_or_two_pixels_is_no_hole_between_two_captures_of_one_j
     shots = Shot("a-000", 1.1, 10.1, 0, 10, 0), Shot("a-000", 1.1, 10.1, 2 * DAY_S, 35, 130)
     captures = [imager.capture(shot, 3000, product=False) for shot in shots]
     assert decode(imager.compute("change", captures, 300, product=False)).has_data.all()
+
+
+@pytest.mark.xfail(strict=True, reason="a look is kept with the box around its outline, and not the outline")
+def test_ground_that_is_gained_within_the_box_of_the_old_area_is_new_too(tmp_path: Path) -> None:
+    forest, felled = (coloured(np.ones((SIDE, SIDE), bool), colour) for colour in (FOREST, FELLED))
+    fleet = fleet_with(tmp_path, on_2026_05_01=forest, on_2026_06_01=felled)
+    draw, series = random.Random(0), list[JobHistory]()
+    half = tiles_of({"type": "Polygon", "coordinates": [[[10, 1], [10.1, 1], [10, 1.1], [10, 1]]]})
+    ordered(fleet, half, Terms(), NOON_S, draw, series)
+    whole, _ = ordered(fleet, box(10, 1, 10.1, 1.1), Terms(), NOON_S + DAY_S, draw, series)
+    assert marks(whole).mean() > 0.4

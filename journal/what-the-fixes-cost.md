@@ -64,6 +64,23 @@ Only the batteries' cost was measured in runs. The rest follows from the fixes.
 - **Products.** Those of the user's scenes, of [narrow areas](bugs/a-narrow-area-was-smeared.md) and of large captures with `[weather]` have other checksums. `change` leaves out [faint changes](bugs/a-fine-product-showed-change.md) of a pixel or two.
 - **Formats.** Captures have the new field `baselines`, cursors have a mark of their key, and the records' copies have two new files. A STAPI order's `id` is no longer percent-encoded.
 
+## Since `b34e4619`
+
+`python -m benchmarks main_job --from-hour 13.5 --hours 1.5 --lead-in-hours 0.5` played the reference day's peak with its churn on 32 quiet cores, old and new in turn.
+No job was refused, failed or late, and every promise held. The first pair also made the contact tables.
+
+| code | p95, min | processor time, s |
+|---|---|---|
+| `b34e4619` | 65.4, 66.5, 65.4 | 1,668, 1,328, 1,350 |
+| `f5af7489` | 67.9, 64.0, 65.8 | 1,695, 1,323, 1,366 |
+
+Those runs show no cost in latency, though the sites that do not lead took 10 to 15% more processor time. [The whole day](results.md) was played only on a loaded host.
+Its p95 was seven minutes longer than before, and how much of that is the host's was not told apart.
+
+- **Availability.** Sites that all restart beside [empty or absent stations](../docs/recovery.md#recover-from-lost-disks) wait for the operator. Admission stops sooner as disks fill.
+- **Jobs in a jam.** A lost second copy takes booked link time, so more jobs fail where links are full.
+- **Time.** A delivery takes one more round trip between sites. `change` takes 3 to 20 times as long, which came to between 3 and 41 ms.
+
 ## The leader's loop
 
 `python -m benchmarks main_job` plays three busy hours of the reference day on real processes, and asks for speed 120. The simulator gives the same p95

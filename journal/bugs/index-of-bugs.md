@@ -6,6 +6,7 @@
 
 | | |
 |---|---|
+| [a stand-in's bad copy was not mended](a-stand-ins-bad-copy-was-not-mended.md) | |
 | [a silent node retired with the only copy](a-silent-node-retired-with-the-only-copy.md) | |
 | [every site was ready while products had one copy](a-stand-in-was-ready-beside-a-cut.md) | |
 | [half of all products had no third copy](a-third-copy-that-nobody-asked-for.md) | |
@@ -95,6 +96,12 @@
 
 | | |
 |---|---|
+| [a repeated fleet file undid fresh orbits](a-repeated-fleet-file-undid-fresh-orbits.md) | |
+| [a stop after the upgrade lost fresh orbits](a-stop-after-the-upgrade-lost-fresh-orbits.md) | |
+| [a change of hardware that a stop had ended came back](an-ended-refit-came-back.md) | |
+| [giving a node up left no trail](giving-a-node-up-left-no-trail.md) | |
+| [lost terminals got new contacts](lost-terminals-got-new-contacts.md) | |
+| [every site was ready while a second copy had room nowhere](ready-with-no-room-for-a-second-copy.md) | |
 | [a job in a batch started later than it had asked](a-batch-counted-from-each-turn.md) | |
 | [a burn that was called off was flown](a-cancelled-burn-was-flown.md) | |
 | [a damaged index hid products](a-damaged-index-hid-products.md) | |

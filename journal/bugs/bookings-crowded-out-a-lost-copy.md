@@ -10,7 +10,7 @@
 A `link_taken` names that job with the fault, and `overfly check` holds it against the record. Silence is no such sign, since without a fault no job may be set back.
 
 The first attempt did not offer such spares first, and the second forgot the other holder once ground control called a piece alone. Seed 3619319 broke promise 2 with each.
-**It still does**: one piece has a single holder for 3.4 hours, which was not traced. Before the fix, that seed kept every promise.
+It did so with the third too, until [doubted pieces no longer came first](doubted-pieces-starved-a-lost-copy.md). That page has later figures.
 
 **Cost.** More jobs fail in a jam. Each figure is of one run, before the fix and with the second attempt.
 

@@ -6,6 +6,7 @@ They are deleted, so that they cannot come back with a file like the old one, bu
 
 import re
 from collections.abc import Mapping
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -20,7 +21,15 @@ from overfly.model.timeline import pack, spliced
 from overfly.model.trail import AnyEntry
 
 _VERSIONS_PER_READ = 10
-_KEY = re.compile(rf"({VERSION}[0-9a-f]+)(/\d{{8}}|\.planned|\.first)")
+_KEY = re.compile(rf"({VERSION}[0-9a-f]+)(/\d{{8}}|\.planned|\.first|\.filed)")
+
+
+class Recovered(NamedTuple):
+    outlook: Outlook
+    ended: list[str]
+    """The keys of the versions that were made for other fleet files than this one."""
+    first_orbits: dict[str, bytes]
+    """The `first_orbits_entry` that the records have, if any."""
 
 
 async def read_outlook(records: Records, fleet: Fleet) -> Outlook:
@@ -29,32 +38,71 @@ async def read_outlook(records: Records, fleet: Fleet) -> Outlook:
     )
 
 
-async def read_with_ended(records: Records, fleet: Fleet, now_s: float) -> tuple[Outlook, list[str]]:
-    """Return the outlook, and the keys of the versions that were made for other fleet files than this one."""
+async def read_with_ended(records: Records, fleet: Fleet, now_s: float) -> Recovered:
     entries = [one async for one in read_all(records, VERSION, _VERSIONS_PER_READ) if _KEY.fullmatch(one.key)]
     outlook = await _outlook(records, fleet, [one for one in entries if one.key.startswith(prefix_of(fleet))])
+    values = {one.key: one.value for one in entries}
+    outlook = outlook._replace(filed=_digests_in(values.get(_key_of(fleet, "filed"))))
     ended = {one.key: one.value for one in entries if _KEY.sub(r"\1/", one.key) != prefix_of(fleet)}
-    for key in ended if not (outlook.almanac.versions or outlook.waiting) else ():
-        if key.endswith(".first"):
-            outlook = outlook._replace(waiting=_carried_over(fleet, ended, key.removesuffix(".first"), now_s))
-    return outlook, list(ended)
+    # A stem with a record of its first orbits is of this release, and so later than any without.
+    stems = sorted({_KEY.sub(r"\1", key) for key in ended}, key=lambda stem: (f"{stem}.first" in ended, stem))
+    for stem in stems if not (outlook.almanac.versions or outlook.waiting) else ():
+        versions = _versions_under(ended, stem)
+        if first := _first_orbits(fleet, ended, stem, versions):
+            in_files = {*first.items(), *_digests_in(ended.get(f"{stem}.filed")).items()}
+            outlook = outlook._replace(waiting=_carried_over(fleet, versions, in_files, now_s))
+    return Recovered(
+        outlook, list(ended), {key: values[key] for key in values.keys() & {_key_of(fleet, "first")}}
+    )
 
 
-def _carried_over(fleet: Fleet, ended: Mapping[str, bytes], stem: str, now_s: float) -> FleetVersion | None:
-    """Return the timelines of those satellites to which the new file gives an orbit that they have had before."""
+def _versions_under(ended: Mapping[str, bytes], stem: str) -> list[FleetVersion]:
     versions = [
         codec.decode(value, FleetVersion) for key, value in ended.items() if key.startswith(f"{stem}/")
     ]
     if waiting := ended.get(f"{stem}.planned"):
-        versions += codec.decode(waiting, list[FleetVersion])
-    almanac, first = Almanac(versions), codec.decode(ended[f"{stem}.first"], dict[str, int])
+        versions += _waiting_in(waiting)
+    return versions
+
+
+def _first_orbits(
+    fleet: Fleet, ended: Mapping[str, bytes], stem: str, versions: list[FleetVersion]
+) -> dict[str, int]:
+    """Return the digests of an ended first file's orbits, if they can be known.
+
+    Earlier releases kept no record of them. But the basis shows if the new file has only added the nodes that joined.
+    """
+    if record := ended.get(f"{stem}.first"):
+        return _digests_in(record)
+    joined = {node for version in versions if version.nodes for node in version.nodes.joining}
+    old = replace(
+        fleet.first,
+        satellites=tuple(one for one in fleet.first.satellites if one.name not in joined),
+        stations=tuple(one for one in fleet.first.stations if one.name not in joined),
+    )
+    return _digests(old) if prefix_of(old) == f"{stem}/" else {}
+
+
+def _digests_in(record: bytes | None) -> dict[str, int]:
+    return codec.decode(record, dict[str, int]) if record else {}
+
+
+def _digests(fleet: Fleet) -> dict[str, int]:
+    return {one.name: digest_of_orbit(pack(one)) for one in fleet.satellites}
+
+
+def _carried_over(
+    fleet: Fleet, versions: list[FleetVersion], in_files: set[tuple[str, int]], now_s: float
+) -> FleetVersion | None:
+    """Return the timelines of those satellites to which the new file gives an orbit that they have had before."""
+    almanac = Almanac(versions)
     had = {
         (name, one.orbit) for version in versions for name, own in version.timelines().items() for one in own
     }
     timelines = {
         one.name: almanac.timeline(one, now_s)
         for one in fleet.first.satellites
-        if (one.name, pack(one)) in had or first.get(one.name) == digest_of_orbit(pack(one))
+        if (one.name, pack(one)) in had or (one.name, digest_of_orbit(pack(one))) in in_files
     }
     draft = FleetVersion.of(0, 0, now_s, (), versions[-1].by if versions else "").with_timelines(timelines)
     carried = Almanac().next_version(fleet, draft, now_s)
@@ -63,19 +111,29 @@ def _carried_over(fleet: Fleet, ended: Mapping[str, bytes], stem: str, now_s: fl
 
 async def _outlook(records: Records, fleet: Fleet, versions: list[Entry]) -> Outlook:
     outlook = Outlook(fleet, Almanac([codec.decode(entry.value, FleetVersion) for entry in versions]))
-    entry = await records.get(_key_of_waiting(fleet))
-    drafts = codec.decode(entry.value, list[FleetVersion]) if entry else []
+    entry = await records.get(_key_of(fleet, "planned"))
+    drafts = _waiting_in(entry.value) if entry else []
     if drafts and not drafts[0].number:
         return outlook._replace(waiting=_migrated(outlook, drafts))
     return outlook._replace(waiting=drafts[0] if drafts else None)
 
 
+def _waiting_in(record: bytes) -> list[FleetVersion]:
+    """Earlier releases kept a draft without a number for each planned manoeuvre."""
+    return [one if one.number else _as_manoeuvre(one) for one in codec.decode(record, list[FleetVersion])]
+
+
+def _as_manoeuvre(draft: FleetVersion) -> FleetVersion:
+    timelines = draft.timelines().items()
+    return draft.with_timelines({name: (replace(one, is_manoeuvre=True),) for name, (one,) in timelines})
+
+
 def _migrated(outlook: Outlook, drafts: list[FleetVersion]) -> FleetVersion:
-    """Earlier releases kept a draft without a number for each planned manoeuvre. Those are all due at once."""
+    """Return one version with all of an earlier release's planned manoeuvres. It is due at once."""
     timelines = outlook.timelines(drafts[0].from_s, {name for draft in drafts for name in draft.satellites})
     for draft in drafts:
-        for name, (segment,) in draft.timelines().items():
-            timelines[name] = spliced(timelines[name], (replace(segment, is_manoeuvre=True),))
+        for name, new in draft.timelines().items():
+            timelines[name] = spliced(timelines[name], new)
     return replace(drafts[0], number=outlook.almanac.latest + 1, at_s=0.0).with_timelines(timelines)
 
 
@@ -88,19 +146,20 @@ def writes_for(before: Outlook, after: Outlook) -> tuple[dict[str, bytes], tuple
         if one != old.pop(one.number, None)
     }
     if after.waiting != before.waiting:
-        put[_key_of_waiting(fleet)] = codec.encode([after.waiting] if after.waiting else [])
+        put[_key_of(fleet, "planned")] = codec.encode([after.waiting] if after.waiting else [])
+    if after.filed != before.filed:
+        put[_key_of(fleet, "filed")] = codec.encode(after.filed)
     return put, tuple(_key(fleet, number) for number in old)
 
 
 def first_orbits_entry(outlook: Outlook) -> dict[str, bytes]:
     """Return the record by which a later fleet file is seen to have left a satellite's elements as they were."""
-    satellites = outlook.almanac.roster(outlook.fleet).satellites
-    digests = {one.name: digest_of_orbit(pack(one)) for one in satellites}
-    return {f"{VERSION}{basis_of(outlook.fleet)}.first": codec.encode(digests)}
+    digests = _digests(outlook.almanac.roster(outlook.fleet))
+    return {_key_of(outlook.fleet, "first"): codec.encode(digests)}
 
 
-def _key_of_waiting(fleet: Fleet) -> str:
-    return f"{VERSION}{basis_of(fleet)}.planned"
+def _key_of(fleet: Fleet, note: str) -> str:
+    return f"{VERSION}{basis_of(fleet)}.{note}"
 
 
 def prefix_of(fleet: Fleet) -> str:

@@ -53,6 +53,20 @@ def test_every_shape_of_a_kml_file_is_ordered_and_no_other(ask, file, corners):
     assert sorted(part.bbox[:2] for part in cut(ask, area_file=file)) == corners
 
 
+@pytest.mark.parametrize("holder", ["ExtendedData", "Metadata"])
+@pytest.mark.parametrize(
+    "field",
+    [
+        "<farm:Location>North field</farm:Location>",
+        "<farm:Location><farm:longitude>10</farm:longitude><farm:latitude>40</farm:latitude></farm:Location>",
+        "<farm:Track>Gravel</farm:Track><farm:coordinates>B4</farm:coordinates>",
+    ],
+)
+def test_the_data_fields_of_a_kml_file_are_no_shapes(ask, holder, field):
+    file = kml(f'<{holder} xmlns:farm="urn:farm">{field}</{holder}>{point("4,52")}')
+    assert [part.bbox[:2] for part in cut(ask, area_file=file)] == [(4, 52)]
+
+
 def test_several_holes_may_share_one_boundary(ask):
     holes = f"<innerBoundaryIs>{ring(10.01, 0.01, 0.08)}{ring(10.11, 0.11, 0.08)}</innerBoundaryIs>"
     [part] = cut(

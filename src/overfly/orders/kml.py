@@ -16,10 +16,12 @@ from overfly.model.fields import shown
 
 _Position = tuple[float, float]
 _PICTURES = "GroundOverlay", "PhotoOverlay", "ScreenOverlay"
+_DATA_FIELDS = "ExtendedData", "Metadata"
+"""These hold the author's own elements, which may have any name."""
 
 
 def shapes_in_kml(data: bytes) -> Iterator[BaseGeometry]:
-    """Yield the shapes, in degrees. Pictures are no shapes, and a placemark that is only a note has none."""
+    """Yield the shapes, in degrees. Pictures and data fields are no shapes, and a mere note has none."""
     unread = [root := _tree(data)]
     if root.tag not in ("kml", "Document", "Folder", "Placemark"):
         raise _refusal(root, "does not begin a KML file; export it as KML")
@@ -45,7 +47,7 @@ def shapes_in_kml(data: bytes) -> Iterator[BaseGeometry]:
                 )
             case "coordinates" | "coord":
                 raise _refusal(element, "is in no Point, LineString, LinearRing or Track; put it in one")
-            case tag if tag not in _PICTURES:
+            case tag if tag not in (*_PICTURES, *_DATA_FIELDS):
                 unread += reversed(element)
 
 

@@ -126,7 +126,7 @@ def test_green_stands_in_for_a_missing_infrared(tmp_path):
 
 def test_change_compares_with_the_scene_before_the_one_that_is_captured(tmp_path):
     write_scene(tmp_path / "scenes" / "z-2025-06-01.tif", FOREST, FOREST)
-    write_scene(tmp_path / "scenes" / "S2A_20260601T103021_x.tif", FELLED, FOREST, descriptions=COLOURS)
+    write_scene(tmp_path / "scenes" / "m_20260601T103021_x.tif", FELLED, FOREST, descriptions=COLOURS)
     write_scene(tmp_path / "scenes" / "a-2027-01-10.tif", FELLED, FELLED)
     fleet = fleet_of(tmp_path)
     assert ndvi_change(fleet) == pytest.approx([LOSS, 0], abs=0.02)

@@ -12,7 +12,7 @@ from overfly.imaging.imager import check_ops
 from overfly.imaging.scenes.bands import COLOURS
 from overfly.imaging.scenes.scene import Scene
 from overfly.model.errors import InputError
-from overfly.model.fleet import Fleet
+from overfly.model.fleet import Fleet, SceneKeys
 from overfly.model.fleet_file import copy_fleet, load_fleet
 from tests.fleets import EXAMPLES
 from tests.imaging.test_imagery import (
@@ -75,7 +75,8 @@ def shown(folder: Path, *keys: str):
 )
 def test_bands_are_found_by_their_names(tmp_path, names, values):
     write(tmp_path, "own.tif", values, descriptions=names.split("|"))
-    assert shown(tmp_path, "offset = 0") == TRUTH
+    keys = ["offset = 0"] if "B4" in names.upper() or "B04" in names.upper() else []
+    assert shown(tmp_path, *keys) == TRUTH
 
 
 def test_bands_are_found_by_their_colours(tmp_path):
@@ -140,9 +141,8 @@ def test_landsats_counts_are_not_taken_for_ten_thousandths(tmp_path, spacecraft,
 )
 def test_values_that_would_give_a_blank_product_need_a_scale(tmp_path, dtype, factor):
     write(tmp_path, "own.tif", np.multiply(FELLED, factor), dtype, scales=None)
-    with pytest.raises(
-        InputError, match=r"(?s)(would have reflectances from|does not give the scale).*\nscale = "
-    ):
+    trouble = "does not give the scale" if dtype == "uint16" else "would have reflectances from"
+    with pytest.raises(InputError, match=rf"(?s){trouble}.*\nscale = "):
         started(tmp_path)
     assert shown(tmp_path, f"scale = {1e-4 / factor}") == TRUTH
 
@@ -165,8 +165,8 @@ def test_an_offset_in_a_tag_is_no_loss(tmp_path, stated):
 @pytest.mark.parametrize(
     ("name", "stated"),
     [
-        (SENTINEL, {"scales": None, "tags": {"SENSING_TIME": "2026-06-01"}}),
-        ("T35VLG_20260601T095029.tif", {"scales": None}),
+        (SENTINEL, {"descriptions": COLOURS, "tags": {"SENSING_TIME": "2026-06-01"}}),
+        ("T35VLG_20260601T095029.tif", {"descriptions": COLOURS}),
         ("2026-06-01.tif", {"tags": {"PROCESSING_BASELINE": "05.11"}}),
         ("2026-06-01.tif", {"descriptions": ["B4", "B3", "B2", "B8"]}),
         ("2021-08-01_made_2026.tif", {"descriptions": ["B4", "B3", "B2", "B8"], "scales": [1e-4] * 4}),
@@ -175,11 +175,17 @@ def test_an_offset_in_a_tag_is_no_loss(tmp_path, stated):
 def test_an_offset_that_sentinel_2_may_have_needs_its_key(tmp_path, name, stated):
     write(tmp_path, "2021-07-01.tif", FOREST)
     write(tmp_path, name, np.add(FOREST, 1000), **stated)
-    with pytest.raises(InputError, match=r"offset = .*-0\.1"):
+    with pytest.raises(InputError, match=r"(?s)provider's offset.*\noffset = .*-0\.1"):
         started(tmp_path)
-    assert ndvi_change(
-        started(tmp_path, "scale = 0.0001\noffset = 0", 'files = "*2026*"\noffset = -0.1')
-    ) == [0, 0]
+    assert ndvi_change(started(tmp_path, "offset = 0", 'files = "*2026*"\noffset = -0.1')) == [0, 0]
+
+
+def test_a_scale_does_not_settle_the_offset_of_a_file_with_landsats_name(tmp_path):
+    counts = (np.divide(FELLED, 10_000) + 0.2) / 2.75e-5
+    write(tmp_path, LANDSAT, counts, tags={"DATE_ACQUIRED": "2026-06-01"}, scales=[2.75e-5] * 4)
+    with pytest.raises(InputError, match=r"(?s)provider's offset.*\noffset = .*-0\.2"):
+        started(tmp_path)
+    assert shown(tmp_path, "offset = -0.2") == TRUTH
 
 
 def test_dark_ground_does_not_settle_the_offset_of_sentinel_2(tmp_path):
@@ -320,7 +326,8 @@ def test_false_colours_are_not_taken_for_true_ones(tmp_path):
 def test_a_scene_has_the_date_of_its_overflight(tmp_path, name, tags):
     tags = {"TIFFTAG_DATETIME": "2026:12:20 10:00:00"} | tags
     stated = {"scales": [1e-4] * 4, "descriptions": COLOURS}
-    assert str(Scene(write(tmp_path, name, tags=tags, **stated)).date.date()) == "2026-06-01"
+    scene = Scene(write(tmp_path, name, tags=tags, **stated), [SceneKeys(files="LC*", offset=0)])
+    assert str(scene.date.date()) == "2026-06-01"
 
 
 @pytest.mark.parametrize(
@@ -341,8 +348,8 @@ def test_the_time_of_an_export_never_turns_a_loss_into_a_gain(tmp_path, name, ta
     write(tmp_path, name, FOREST, tags={"TIFFTAG_DATETIME": "2026:12:20 10:00:00"} | tags)
     write(tmp_path, "2026-12-01.tif", FELLED)
     with pytest.raises(InputError, match="\ndate = "):
-        started(tmp_path)
-    assert max(ndvi_change(started(tmp_path, f'files = "{name}"\ndate = 2026-06-01'))) < -0.6
+        started(tmp_path, "offset = 0")
+    assert max(ndvi_change(started(tmp_path, "offset = 0", f'files = "{name}"\ndate = 2026-06-01'))) < -0.6
 
 
 def test_hidden_files_and_masks_are_no_scenes(tmp_path):

@@ -21,6 +21,14 @@ _SCALE_KEY = (
     f"scale = 0.0001  # reflectance = value * scale + offset; 0.0000275 for Landsat's Level 2\n{_OFFSET_KEY}"
 )
 _PICTURE_KEY = f"scale = {1 / FULL_REFLECTANCE}  # this keeps a picture's colours as they are\noffset = 0"
+_NAME_WITH_OFFSET = re.compile(
+    r"(?i)(?<![a-z0-9])"
+    r"(S2[A-D]|SENTINEL.?2[A-D]?|MSIL[12][AC]|T\d\d[A-Z]{3}_\d{8}T\d{6}"
+    r"|L([CO]0?[89]|[ET]0?[457])(\d{13}\w{5})?|LANDSAT.?[45789])"
+    r"(?![a-z0-9])"
+)
+"""The names of products whose counts have an offset. A name settles no value, and only makes an offset of 0 doubtful:
+GDAL writes that 0 beside any scale, whether or not somebody gave it."""
 _MASK_VALUES = 0, 1, 255, 65_535
 _SAMPLE_SIDE = 128
 _DARKEST, _BRIGHTEST = 0.03, 255 / FULL_REFLECTANCE
@@ -51,7 +59,10 @@ def coding_of(file: rasterio.DatasetReader, header: Header, band: int, keys: Sce
             "does not give the scale of its counts", _PICTURE_KEY if dtype == "uint8" else _SCALE_KEY
         )
     # Providers add an offset. Some who pass their scenes on take that off again, and the pixels cannot tell.
-    if offset is None and has_sensors_bands(header) and not _is_before_esas_offset(header):
+    may_have_offset = has_sensors_bands(header) or (
+        dtype != "uint8" and _NAME_WITH_OFFSET.search(header.stem)
+    )
+    if offset is None and may_have_offset and not _is_before_esas_offset(header):
         raise Unsettled("does not say whether its values still have their provider's offset", _OFFSET_KEY)
     return Coding(scale or 1.0, offset or 0.0, scale is not None)
 

@@ -51,12 +51,42 @@ def test_a_shard_repairs_its_jobs_though_its_clock_differs_from_the_sequencers(
     assert stage.all("replanned", job=key)
 
 
-def test_a_shards_time_follows_its_sequencers_and_never_goes_back(stage: Skewed) -> None:
+@pytest.mark.parametrize(
+    "steps_s",
+    [
+        pytest.param((1.5, 1, 2), id="0.5 s back"),
+        pytest.param(
+            (1.5, -1.5, 0),
+            id="3 s back",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AttributeError,
+                reason="a host sends no heartbeat while its clock stands, so its shard is replaced",
+            ),
+        ),
+    ],
+)
+def test_a_shards_time_follows_its_sequencers_and_never_goes_back(
+    stage: Skewed, steps_s: tuple[float, ...]
+) -> None:
     shard, times_s = owner(stage, "first"), list[float]()
-    for ahead_s in (1.5, 1, 2):  # A host whose clock stood for over a second would count as silent.
+    for ahead_s in steps_s:
         stage.clocks.ahead_s[shard.name] = ahead_s
         for _ in range(50):
             stage.run(0.1)
             times_s.append(shard.core.state.now_s)
         assert times_s[-1] == pytest.approx(stage.now_s, abs=0.25)
     assert times_s == sorted(times_s)
+
+
+def test_a_clock_that_is_set_back_on_a_shards_host_costs_only_that_host(stage: Skewed) -> None:
+    host, leader = owner(stage, "first").name, stage.leader()
+    for ahead_s in (1.5, -1.5, 0):
+        stage.clocks.ahead_s[host] = ahead_s
+        stage.run(5)
+        times_s = [shard.core.state.now_s for shard in stage.shards()]
+        assert times_s == pytest.approx([stage.now_s] * 2, abs=0.25)
+    assert {event["site"] for event in stage.all("shard_lost")} <= {host}
+    assert [event["node"] for event in stage.all("elected")] == [leader]
+    assert not stage.all("replanned") and not stage.record("first").ended
+    assert outcomes(stage.submit(FIRST_OPERATOR, later("j", 10))) == {201: 10}

@@ -77,6 +77,23 @@ def test_an_answer_stops_counting_if_its_site_may_have_lost_the_product_before_t
     stage.until("delivered")
 
 
+def test_a_run_of_blames_has_only_the_confirming_sites_asked_and_only_a_few_times(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage = Stage(tmp_path, chain())
+    answers = until_asked(stage, monkeypatch)
+    sites, state = list(answers), stage.ground_control.state
+    # Each answer is in doubt by the time that it is weighed.
+    monkeypatch.setattr(state.notes, "blamed_s", lambda _: state.now_s + STEP_S)
+    for question in range(10):
+        for site in sites:
+            for answer in answers[site][question : question + 1]:
+                answer()
+            stage.run(1)
+    assert {site: len(asked) for site, asked in answers.items()} == dict.fromkeys(sites, 2)
+    assert len(sites) == 2 and stage.record("a").status == "delivered"
+
+
 def test_a_site_that_has_lost_its_copy_since_it_reported_does_not_count(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -14,6 +14,7 @@ from overfly.ground.leader import Leader
 from overfly.ground.network import messages as msg
 from overfly.ground.records.schema import LEADER, LIVE
 from overfly.ground.sequencer import sequencer as leading
+from overfly.ground.site import SiteCore
 from overfly.ground.station import StationCore
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
@@ -176,20 +177,26 @@ def test_a_deposed_leader_does_not_pass_an_earlier_refusal_on_to_a_later_try(tmp
     assert sorted(codes_of(stage, *tries)) == [409, 503]
 
 
-def test_a_backlog_of_products_is_forwarded_and_confirmed_a_few_jobs_at_a_time(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    """On real processes, a site that did it all in one go would miss its heartbeats, and be taken for lost."""
+def watch_collection(monkeypatch: pytest.MonkeyPatch) -> dict[tuple[str, float, type], set[str]]:
+    """Return the jobs whose products are forwarded, reported or asked for, by station, time and kind of message."""
     told: defaultdict[tuple[str, float, type], set[str]] = defaultdict(set)
     tell = StationCore.tell
 
     def note(station: StationCore, to: str, message: msg.Message) -> None:
         if isinstance(message, msg.Forward | msg.StationReport | msg.Resend):
             key = message.piece.output.job if isinstance(message, msg.Forward) else message.job
-            told[station.host.name, stage.now_s, type(message)].add(key)
+            told[station.host.name, station.host.now(), type(message)].add(key)
         tell(station, to, message)
 
     monkeypatch.setattr(StationCore, "tell", note)
+    return told
+
+
+def test_a_backlog_of_products_is_forwarded_and_confirmed_a_few_jobs_at_a_time(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """On real processes, a site that did it all in one go would miss its heartbeats, and be taken for lost."""
+    told = watch_collection(monkeypatch)
     monkeypatch.setattr(job_notes, "RESEND_GAP_WALL_S", 0.1)
     stage = Stage(tmp_path, *(chain(f"j{i}", size_mb=100) for i in range(30)), shape="dense")
     with monkeypatch.context() as patch:
@@ -204,6 +211,53 @@ def test_a_backlog_of_products_is_forwarded_and_confirmed_a_few_jobs_at_a_time(
         keys for (_, at_s, kind), keys in told.items() if kind is msg.Resend and at_s > stage.now_s - 400
     ]
     assert 0 < sum(map(len, asked)) <= 400 / (0.1 * WALL_S) + 1
+    stage.run(600)
+    assert len({event["job"] for event in stage.all("delivered")}) == 30
+
+
+@pytest.mark.parametrize(
+    "held_wall_s",
+    [
+        10,
+        pytest.param(
+            30,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="once the questions time out, a `Resend` forwards even what two sites have reported",
+            ),
+        ),
+    ],
+)
+def test_a_backlog_that_is_at_its_sites_is_not_forwarded_again_while_their_answers_are_awaited(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, held_wall_s: float
+) -> None:
+    told, held, handle = (
+        watch_collection(monkeypatch),
+        list[tuple[SiteCore, msg.AskReport]](),
+        SiteCore.handle,
+    )
+
+    def hold(site: SiteCore, message: msg.Message) -> None:
+        if isinstance(message, msg.AskReport):
+            held.append((site, message))
+        else:
+            handle(site, message)
+
+    monkeypatch.setattr(job_notes, "RESEND_GAP_WALL_S", 0.1)
+    stage = Stage(tmp_path, *(chain(f"j{i}", size_mb=100) for i in range(30)), shape="dense")
+    with monkeypatch.context() as patch:
+        patch.setattr(SiteCore, "handle", hold)
+        stage.run(2 * 3600)
+        held.clear()
+        stage.strike("reboot", stage.leader(), for_s=600)
+        stage.run(900)
+        told.clear()
+        stage.run(held_wall_s * WALL_S - 900)
+    assert len({question.job for _, question in held}) == 30 and not stage.all("delivered")
+    assert not any(kind is msg.Forward for _, _, kind in told)
+    for site, question in held:
+        site.handle(question)
     stage.run(600)
     assert len({event["job"] for event in stage.all("delivered")}) == 30
 

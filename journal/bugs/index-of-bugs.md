@@ -96,6 +96,8 @@
 
 | | |
 |---|---|
+| [a stated scale hid Sentinel-2's offset](a-scale-hid-the-offset.md) | |
+| [KML's data fields were read as shapes](kml-data-fields-were-shapes.md) | |
 | [a repeated fleet file undid fresh orbits](a-repeated-fleet-file-undid-fresh-orbits.md) | |
 | [a stop after the upgrade lost fresh orbits](a-stop-after-the-upgrade-lost-fresh-orbits.md) | |
 | [a change of hardware that a stop had ended came back](an-ended-refit-came-back.md) | |
@@ -232,6 +234,7 @@
 
 | | |
 |---|---|
+| [doubted pieces took the passes that a lost copy needed](doubted-pieces-starved-a-lost-copy.md) | |
 | [a damaged copy kept a site unready although the store had the product](a-damaged-copy-beside-the-store.md) | |
 | [a site with a full disk could not start, so nothing could be deleted](a-full-site-could-not-start.md) | |
 | [a station that had been busy took all others for silent](a-lag-looked-like-silence.md) | |

@@ -143,10 +143,11 @@ class Trial:
                 self._log("damages", state=state, restart=restart, **asdict(damage))
         if state == "running":  # Clients meet the damage before a restart can clear it.
             await self._clients.sweep(sites)
+        alarms = self._fleet.events("failure")
         await self._restart(restart, nodes, frozen=state == "down")
         erased = {damage.node for damage in self._outcome.damages[before:] if damage.kind == "delete folder"}
         if erased.issuperset(PLAIN_STATIONS) and restart in ("sites together", "whole fleet"):
-            await self._end_wait_for_a_witness()
+            await self._end_wait_for_a_witness(alarms)
         await self._heal(nodes, sites, both_stores=stores == sites)
         self._judge_crashes([node for node, _ in parts])
         self._outcome.healing_s.append(time.monotonic() - began_s)
@@ -181,7 +182,7 @@ class Trial:
                     await self._await_answers()
                     fleet.kill([site])
 
-    async def _end_wait_for_a_witness(self) -> None:
+    async def _end_wait_for_a_witness(self, earlier_alarms: list[dict[str, Any]]) -> None:
         give_up_s, key = time.monotonic() + self._patience_s, max(self._clients.statuses)
         while (call := await self._clients.ask("status", key, SITES[0])).code in UNSURE:
             if time.monotonic() > give_up_s:
@@ -193,9 +194,8 @@ class Trial:
                     await asyncio.to_thread(operator.accept_loss)
             await asyncio.sleep(0.2)
         await self._await_answers()
-        self._answered_alarms = [
-            it for it in self._fleet.events("failure") if NO_WITNESS in it.get("reason", "")
-        ]
+        alarms = (it for it in self._fleet.events("failure") if it not in earlier_alarms)
+        self._answered_alarms += [it for it in alarms if NO_WITNESS in it.get("reason", "")]
 
     async def _await_answers(self, kind: str = "status", key: str = "") -> None:
         """Wait until every site has answered for a job, by default the newest."""

@@ -110,16 +110,16 @@ def test_a_new_first_token_hides_no_old_disks_and_keeps_no_sound_ones_waiting(
         command("cluster", "update", hosts.bundles)
         hosts.start(*NAMES)
         if key:
-            admit_and_stop(key)
+            deliver_and_stop(key)
 
-    def admit_and_stop(key: str) -> None:
-        with hosts.client() as client:
-            client.submit(JOB | {"key": key, "not_before_s": 2_000_000, "deadline_s": 30_000})
+    def deliver_and_stop(key: str) -> None:
+        deliver(hosts, key)
+        eventually(lambda: not any(hosts.status(name)["busy"] for name in NAMES))
         hosts.await_ready()
         hosts.stop(*NAMES)
 
     hosts.start(*NAMES)
-    admit_and_stop("early")
+    deliver_and_stop("early")
     run_with_a_new_token("after a new token")
     sites = [
         path
@@ -129,7 +129,7 @@ def test_a_new_first_token_hides_no_old_disks_and_keeps_no_sound_ones_waiting(
     for site in sites:
         shutil.copytree(site, tmp_path / "old" / site.name)
     hosts.start(*NAMES)
-    admit_and_stop("late")
+    deliver_and_stop("late")
     for site in sites:
         shutil.rmtree(site)
         shutil.copytree(tmp_path / "old" / site.name, site)

@@ -234,6 +234,7 @@
 
 | | |
 |---|---|
+| [another fleet's contact plan crashed a test](a-wrong-fleets-plan-crashed-a-test.md) | |
 | [doubted pieces took the passes that a lost copy needed](doubted-pieces-starved-a-lost-copy.md) | |
 | [a damaged copy kept a site unready although the store had the product](a-damaged-copy-beside-the-store.md) | |
 | [a site with a full disk could not start, so nothing could be deleted](a-full-site-could-not-start.md) | |

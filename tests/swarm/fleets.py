@@ -200,11 +200,20 @@ def text_of(shape: str) -> str:
     return (ALL_SHAPES | BARE_SHAPES)[shape].text()
 
 
-@cache
 def fleet_of(shape: str) -> Fleet:
-    return parse_fleet(text_of(shape), Path())
+    return _fleet(text_of(shape))
+
+
+def contacts_of(shape: str) -> ContactPlan:
+    return _contacts(text_of(shape))
+
+
+# These are kept by a fleet's text, since a test may lend a shape's name to a fleet of its own.
+@cache
+def _fleet(text: str) -> Fleet:
+    return parse_fleet(text, Path())
 
 
 @cache
-def contacts_of(shape: str) -> ContactPlan:
-    return ContactPlan(fleet_of(shape))
+def _contacts(text: str) -> ContactPlan:
+    return ContactPlan(_fleet(text))

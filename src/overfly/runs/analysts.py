@@ -39,7 +39,11 @@ class Analysts:
         record: Record,
         seed: int,
         products: Path | None = None,
+        *,
+        has_object_store: bool = False,
     ) -> None:
+        """If the fleet `has_object_store`, the last round fetches every product again, to show that it is there."""
+        self._has_object_store = has_object_store
         self._clock = clock
         self._caller = Caller(clock, call, sites, record, seed)
         self._workload = workload
@@ -166,7 +170,8 @@ class Analysts:
             if answer is None:
                 continue
             self._last_answer_s = self._clock.now()
-            if answer.record and answer.record.status == "delivered" and key not in self._fetched:
+            is_wanted = self._has_object_store or key not in self._fetched
+            if answer.record and answer.record.status == "delivered" and is_wanted:
                 answer = await self._caller.ask_until_final(
                     client, Call("product", key), self._ground_timed_out
                 )

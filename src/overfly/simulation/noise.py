@@ -1,5 +1,6 @@
 """Simulated network noise, which randomly loses, duplicates or delays messages on top of the scheduled faults."""
 
+from collections.abc import Callable, Sequence
 from random import Random
 
 from msgspec import Struct
@@ -26,7 +27,11 @@ class Noise(Struct, frozen=True):
 class Randomness:
     """The source of all random choices in one simulated world."""
 
-    def __init__(self, timeline: Timeline, seed: int, noise: Noise | None) -> None:
+    def __init__(
+        self, timeline: Timeline, seed: int, noise: Noise | None, note: Callable[[Sequence[str], float], None]
+    ) -> None:
+        """`note` is told the nodes of each message that is lost or late, and its delay."""
+        self._note = note
         self._timeline = timeline
         self._noise = noise
         self._seed = seed
@@ -44,8 +49,8 @@ class Randomness:
         """
         return Random(f"{self._seed} {purpose}")
 
-    def delays_s(self) -> list[float] | None:
-        """Draw the noise for one message, and return the extra delay of each copy of it that arrives.
+    def delays_s(self, *nodes: str) -> list[float] | None:
+        """Draw the noise for a message between `nodes`, and return the extra delay of each copy of it that arrives.
 
         An empty list means that the message is lost, and two delays mean that it is duplicated. None means that noise
         is off.
@@ -54,9 +59,15 @@ class Randomness:
         if noise is None or self._timeline.now_s > noise.until_s:
             return None
         if rng.random() < noise.lose:
+            self._note(nodes, 0)
             return []
         copies = 2 if rng.random() < noise.repeat else 1
-        return [rng.uniform(0, noise.longest_delay_s) * (rng.random() < noise.delay) for _ in range(copies)]
+        delays_s = [
+            rng.uniform(0, noise.longest_delay_s) * (rng.random() < noise.delay) for _ in range(copies)
+        ]
+        if any(delays_s):
+            self._note(nodes, max(delays_s))
+        return delays_s
 
-    def records_delays_s(self) -> list[float] | None:
-        return self.delays_s() if self._noise and self.rng.random() < _RECORDS_SHARE else None
+    def records_delays_s(self, site: str) -> list[float] | None:
+        return self.delays_s(site) if self._noise and self.rng.random() < _RECORDS_SHARE else None

@@ -330,7 +330,7 @@ class Radios:
             self._apply_miss(end)
         elif bundle is None:
             self._sever(end, 0)
-        elif (delays_s := self._randomness.delays_s()) is None:
+        elif (delays_s := self._randomness.delays_s(frame.sender, frame.receiver)) is None:
             end.machine.core.receive(frame.sender, bundle)
         elif isinstance(bundle, DataBundle):
             # Noise can lose a data bundle but never duplicates or delays one, because that would exceed the contact's

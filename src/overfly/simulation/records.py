@@ -120,7 +120,7 @@ class SiteRecords:
         machine = self._machine
         future: Future[T] = Future()
         reaches = self._cluster.answers(machine.name)
-        delays_s = self._randomness.records_delays_s()
+        delays_s = self._randomness.records_delays_s(machine.name)
 
         def apply() -> None:
             result = operation()

@@ -168,7 +168,14 @@ class Simulation:
         self._operator = Operator(world.timeline, world.hand_in, fleet.sites, changes)
         self.injector = Injector(world, faults)
         self.analysts = Analysts(
-            world.timeline, world.call, fleet.sites, workload, record, seed, scenario.products
+            world.timeline,
+            world.call,
+            fleet.sites,
+            workload,
+            record,
+            seed,
+            scenario.products,
+            has_object_store=fleet.settings.product_store is not None,
         )
         self._partitions: Partitions | None = None
         self._others_are_empty = True

@@ -45,7 +45,7 @@ class Terrestrial:
             return
         machine = self._machines[station]
         hear = partial(machine.hear, sender, message)
-        delays_s = self._randomness.delays_s()
+        delays_s = self._randomness.delays_s(sender, station)
         for delay_s in (0.0,) if delays_s is None else delays_s:
             arrival_s = (
                 self._timeline.now_s + self._randomness.rng.uniform(MIN_DELAY_S, MAX_DELAY_S) + delay_s

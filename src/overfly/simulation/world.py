@@ -58,7 +58,7 @@ class World:
         self.events = events
         self.variation = variation
         self.timeline = Timeline(speed)
-        self.randomness = Randomness(self.timeline, seed, noise)
+        self.randomness = Randomness(self.timeline, seed, noise, partial(self.note_disturbance, "noise"))
         self.nodes: Sequence[str] = fleet.names
         """The nodes that this process runs. The stations must all be in one process."""
         self.bucket, self.store_owner = Bucket(), "simulated"
@@ -96,6 +96,11 @@ class World:
         if name in self.fleet.sites:
             self.cluster.restarted(name)
         machine.core.start()
+
+    def note_disturbance(self, kind: str, nodes: Sequence[str], for_s: float = 0) -> None:
+        """Write into the record that a fault begins which no file of faults can give."""
+        fields = {"kind": kind, "nodes": nodes, "for_s": round(for_s, 3)}
+        self.events.write(self.timeline.now_s, nodes[0], "disturbance", fields)
 
     def end_shards(self) -> None:
         for site in self.machines.keys() & self.fleet.sites:

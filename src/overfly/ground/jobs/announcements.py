@@ -39,6 +39,8 @@ class Announcements:
             "expected_s": plan.delivery_s,
             "likely_by_s": record.likely_by_s,
             "spans": plan.spans(live.revisions[-1].at_s),
+            "passes": plan.passes(fleet),
+            "room_mb": plan.room_mb(fleet),
             **({"uplink_s": plan.uplink_s} if plan.uplink_s else {}),
             **_chosen_start(record, live),
         }

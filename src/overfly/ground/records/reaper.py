@@ -2,6 +2,8 @@
 
 The reaper walks the archive behind the tombstones and the horizon, and keeps its place on the disk that it clears. So
 an old disk has an old place, and is cleared again from there. After a salvage, or in a new era, it begins anew.
+
+It logs each removal that it finds, since the site that wrote one may have died before it could log its success.
 """
 
 from collections.abc import Awaitable, Callable, Iterable
@@ -79,6 +81,8 @@ class Reaper:
     async def _catch_up(self, head: Head, revision: int) -> None:
         if head.era != self._head.era:
             self._tombstones, self._revision = {}, 0
+        if head.horizon.products_s > self._head.horizon.products_s:
+            self._host.log("removal_found", before_s=head.horizon.products_s)
         self._is_working, self._head = True, head
         if head.count:
             place = self._place if self._place.era == head.era else _Place(head.era)
@@ -95,6 +99,7 @@ class Reaper:
     async def _read_tombstones(self, revision: int) -> None:
         for entry in await self._host.records.changed(TOMBSTONE, self._revision):
             record = decode_record(entry.value)
+            self._host.log("removal_found", jobs=[record.key])
             if await self._host.records.get(UNLOGGED + record.key):
                 raise Unavailable("two sites must still have a product when its delivery is logged")
             self._tombstones[record.key] = record
@@ -112,8 +117,9 @@ class Reaper:
 
     async def _discard_deleted(self, number: int) -> bool:
         for key in self._archive.summary(number).deleted:
+            if self._tombstones.pop(key, None) is None:
+                self._host.log("removal_found", jobs=[key])
             self._discard(self._archive.record(key))
-            self._tombstones.pop(key, None)
         return True
 
     async def _discard_expired(self, number: int) -> bool:

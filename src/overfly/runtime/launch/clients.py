@@ -171,7 +171,16 @@ class Clients:
                 clock = MissionClock.open(deployment.folders.clock)
                 transport = HttpTransport(session, deployment.urls(), tasks)
                 sites = deployment.fleet.sites
-                analysts = Analysts(clock, transport, sites, self._workload, self._record, 0, self._products)
+                analysts = Analysts(
+                    clock,
+                    transport,
+                    sites,
+                    self._workload,
+                    self._record,
+                    0,
+                    self._products,
+                    has_object_store=deployment.fleet.settings.product_store is not None,
+                )
                 analysts.start()
                 operator = Operator(clock, transport.hand_in, sites, self._record.changes())
                 operating = spawn(operator.work())

@@ -12,8 +12,9 @@ from msgspec.structs import replace
 
 from overfly.audit.context import Audit
 from overfly.audit.events import Replanned
-from overfly.audit.feasibility import explained, overran
+from overfly.audit.feasibility import explained
 from overfly.audit.job_log import JobLog, gather_job_logs
+from overfly.audit.overruns import overran
 from overfly.audit.record import read_record
 
 LATE_BY_S = 60

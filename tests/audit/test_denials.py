@@ -23,7 +23,7 @@ def test_the_pass_must_have_been_booked_and_denied(
     draft: Draft, denial: Line, needed_until_s: float, is_cause: bool
 ) -> None:
     make_late(draft)
-    draft.event("booked")["spans"] = {node: [10, needed_until_s] for node in draft.event("booked")["nodes"]}
+    draft.event("booked")["passes"] = [[WORKER, "alpha", s] for s in (80, 300) if s < needed_until_s]
     draft.log(50, "alpha", "passes_denied", station="alpha", from_s=490, until_s=600)
     draft.event("passes_denied").update(denial)
     blame(draft, 60, "alpha", "pass_denied")
@@ -47,7 +47,7 @@ def test_a_denial_that_was_withdrawn_excuses_nothing(
     draft: Draft, withdrawal: Line, is_denied_again: bool, is_cause: bool
 ) -> None:
     make_late(draft)
-    draft.event("booked")["spans"] = {node: [10, 330] for node in draft.event("booked")["nodes"]}
+    draft.event("booked")["passes"] = [[WORKER, "alpha", 300]]
     denial = {"station": "alpha", "from_s": 490, "until_s": 600}
     for time_s in (50, 150) if is_denied_again else (50,):
         draft.log(time_s, "alpha", "passes_denied", **denial)
@@ -59,3 +59,16 @@ def test_a_denial_that_was_withdrawn_excuses_nothing(
         draft.passes()
     else:
         draft.breaks(Rule.LATE, "names no pass that the job had booked")
+
+
+@pytest.mark.parametrize("flaw", [None, "a repair had given it up", "it was over"])
+def test_a_denial_takes_only_a_pass_that_the_job_still_needs(draft: Draft, flaw: str | None) -> None:
+    make_late(draft)
+    booked, denied_s = draft.event("booked"), 250 if flaw == "it was over" else 50
+    booked["passes"] = [[WORKER, "alpha", 80]]
+    if flaw == "a repair had given it up":
+        draft.log(20, "alpha", "booked", job="j", nodes=booked["nodes"])
+    draft.log(denied_s, "alpha", "passes_denied", station="alpha", from_s=190, until_s=260)
+    blame(draft, denied_s + 1, "alpha", "pass_denied")
+    draft.event("failure")["lost"] = [{"nodes": [WORKER, "alpha"], "start_s": 80, "end_s": 200}]
+    assert draft.verdict().ok == (flaw is None)

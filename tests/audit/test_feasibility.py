@@ -18,6 +18,11 @@ def blame(draft: Draft, at_s: float, node: str, kind: str = "silent") -> None:
     draft.log(at_s, "alpha", "failure", kind=kind, about=[node], jobs=["j"])
 
 
+def book_nearly_all_of(draft: Draft, store: str, job: str = "j") -> None:
+    """Have the job's plan leave too little room in a store for another capture."""
+    draft.event("booked", job=job)["room_mb"] = {store: 7500}
+
+
 def test_late_with_no_failure(draft: Draft) -> None:
     make_late(draft)
     draft.fault(20, "blackout", CAMERA, 20)
@@ -204,7 +209,7 @@ def test_a_fault_that_struck_after_the_deadline_is_no_excuse(draft: Draft) -> No
 def test_without_a_fault_or_an_overrun_no_job_is_set_back(draft: Draft) -> None:
     blame(draft, 100, CAMERA, "missed_access_window")
     draft.breaks(Rule.SET_BACK, f"missed_access_window about {CAMERA} at 100.0 s, in a run without faults")
-    draft.log(90, "alpha", "failure", kind="overrun", about=["alpha"], jobs=[])
+    draft.log(90, "alpha", "failure", kind="overrun", about=["alpha"], jobs=[], lag_s=5)
     draft.passes()
 
 
@@ -270,7 +275,7 @@ def test_an_overrun_may_cost_time_to_a_job_that_it_touched(
 ) -> None:
     make_late(draft)
     draft.summary["simulated"] = True
-    draft.log(at_s, node, "failure", kind="overrun", about=[node], jobs=jobs)
+    draft.log(at_s, node, "failure", kind="overrun", about=[node], jobs=jobs, lag_s=2)
     if touched:
         assert draft.passes().figures["late_through_overrun"] == 1
     else:
@@ -283,7 +288,7 @@ def test_an_overrun_may_cost_nothing_else(draft: Draft) -> None:
     draft.log(325, "alpha", "failed", job="j", reason="too slow")
     draft.call(400, "status", 200, status="failed", reason="too slow")
     draft.summary |= {"delivered": 0, "failed": 1, "wait_p50_s": None, "wait_p95_s": None, "wait_p99_s": None}
-    draft.log(100, "alpha", "failure", kind="overrun", about=[CAMERA], jobs=["j"])
+    draft.log(100, "alpha", "failure", kind="overrun", about=[CAMERA], jobs=["j"], lag_s=5)
     draft.breaks(Rule.FAILED, "overrun about e-001")
 
 
@@ -358,6 +363,7 @@ def test_room_that_is_taken_excuses_only_if_a_fault_has_kept_another_jobs_data_t
     draft.stored(30, WORKER, "cap", SPARE, job="k")
     draft.fault(20, "blackout", SPARE, 20)
     draft.fault(20, "blackout", "e-005", 20)
+    book_nearly_all_of(draft, WORKER)
     draft.log(60, WORKER, "failure", kind="room_taken", about=[SPARE], jobs=["j"], store=WORKER, by="k")
     draft.events[-1] |= flaw
     late = [str(v) for v in check(draft.write()).violations if v.rule == Rule.LATE and "job j" in str(v)]
@@ -372,6 +378,7 @@ def test_room_that_is_taken_excuses_only_if_a_fault_has_kept_another_jobs_data_t
         ({"start": 300}, "names no contact that the node had just then"),
         ({"peer": "beta"}, "names no contact that the node had just then"),
         ({"by": "nobody"}, "names no job that had data to copy from that node"),
+        ({"t": 305, "start": 300}, "names a job of which no spare was sent in that time"),
         ({"about": ["e-005"]}, "names no fault that can have taken a copy of the other job's data"),
         ({"about": [WORKER]}, "names no node that had had a fault"),
         ({"t": 324, "start": 300}, "link_taken about"),
@@ -386,6 +393,7 @@ def test_link_time_that_is_taken_excuses_only_if_a_fault_has_hit_the_data_that_t
     draft.stored(30, WORKER, "cap", SPARE, job="k")
     draft.fault(20, "blackout", SPARE, 20)
     draft.fault(20, "blackout", "e-005", 20)
+    draft.stored(199, "alpha", "cap", WORKER, job="k")
     draft.log(
         190, WORKER, "failure", kind="link_taken", about=[SPARE], jobs=["j"], by="k", peer="alpha", start=80
     )
@@ -404,6 +412,8 @@ def test_a_job_that_has_lost_its_room_to_a_fault_may_take_anothers_for_the_same(
         draft.log(11, "alpha", "booked", job=key, nodes=nodes)
         draft.stored(30, nodes[1], "cap", nodes[0], job=key)
     draft.fault(20, "blackout", "e-005", 20)
+    book_nearly_all_of(draft, WORKER)
+    book_nearly_all_of(draft, SPARE, "k")
     taken = {"kind": "room_taken", "about": ["e-005", "e-006"]}
     if was_displaced:
         draft.log(50, SPARE, "failure", jobs=["k"], store=SPARE, by="first", **taken)
@@ -432,6 +442,7 @@ def test_only_a_node_on_the_way_of_the_word_of_a_jobs_end_can_have_lost_it(
     draft.log(40, "beta", "failed", job="k", reason="given up")
     draft.piece(340, CAMERA, "released", "cap", job="k")
     draft.fault(from_s, "blackout", node, for_s)
+    book_nearly_all_of(draft, CAMERA)
     draft.log(140, CAMERA, "failure", kind="room_taken", about=[node], jobs=["j"], store=CAMERA, by="k")
     late = [v for v in check(draft.write()).violations if v.rule == Rule.LATE and "job j" in str(v)]
     assert bool(late) != is_cause

@@ -68,6 +68,8 @@ def test_a_product_goes_only_once_its_owner_or_a_policy_has_removed_it(
     draft.piece(500, "beta", "released", "mask")
     draft.breaks(Rule.GROUND_COPIES, "released by beta")
     asked |= {"jobs": [delivered["job"]]} if is_deleted else {"before_s": delivered["t"] + 60}
+    draft.breaks(Rule.GROUND_COPIES, "released by beta")
+    draft.events.append(asked | {"t": 530, "node": "gamma", "event": "removal_found"})
     draft.passes()
     asked["t"] = 520
     draft.breaks(Rule.GROUND_COPIES, "released by beta")
@@ -77,6 +79,8 @@ def test_a_product_answers_410_only_once_it_is_removed_and_never_comes_back(draf
     draft.call(500, "product", 410)
     draft.breaks(Rule.ANSWER, "neither its owner nor a policy")
     draft.events.append({"t": 490, "node": "alpha", "event": "removal_asked", "before_s": 480})
+    draft.breaks(Rule.ANSWER, "neither its owner nor a policy")
+    draft.log(491, "alpha", "expired", products_s=480)
     draft.passes()
     draft.call(600, "product", 200, sha256=draft.event("delivered")["sha256"])
     draft.breaks(Rule.ANSWER, "came back")

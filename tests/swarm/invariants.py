@@ -45,6 +45,8 @@ CHECKS_TO_CATCH_UP = 4
 CHECKS_TO_REPLACE = 24
 """This many outlast the replacement of as many frozen shards in a row as a trial has."""
 PLANS_PER_FAULT = 3
+UNDELIVERED_S = 3600
+"""How long a leader that works may take to deliver a product that two sites have."""
 
 
 class Invariants:
@@ -61,6 +63,10 @@ class Invariants:
         self._changes = 0
         self._at_two_sites: set[str] = set()
         """The jobs that could have been delivered at the last check."""
+        self._waits_since_s: dict[str, float] = {}
+        """Since when each of those has waited, while a leader ran and could write to the records."""
+        self.held_up_until_s = 0.0
+        """Until when the trial itself holds up the leader's loop."""
         self._agreed: object = None
         self._mismatches: Counter[object] = Counter()
         self._unfollowed: Counter[str] = Counter()
@@ -71,7 +77,7 @@ class Invariants:
 
     def watch(self) -> None:
         self._note_holders()
-        self._at_two_sites = self._deliverable()
+        self._watch_deliveries()
         for breach in self._copies.breaches():
             self._flag("copies", breach)
         for machine in self._world.machines.values():
@@ -90,6 +96,19 @@ class Invariants:
 
     def _flag(self, invariant: str, what: str) -> None:
         self.broken.setdefault(invariant, f"{invariant}: at {self._world.timeline.now_s:.1f} s, {what}")
+
+    def _watch_deliveries(self) -> None:
+        world, now_s, self._at_two_sites = self._world, self._world.timeline.now_s, self._deliverable()
+        leader = (entry := world.cluster.get(LEADER)) and world.machines[entry.value.decode()]
+        can_write = leader and leader.running and leader.core.leader and world.cluster.answers(leader.name)
+        self._waits_since_s = {
+            key: self._waits_since_s.get(key, now_s)
+            for key in sorted(self._at_two_sites)
+            if can_write and key in self.records and not self.records[key].ended
+        }
+        for key, since_s in self._waits_since_s.items():
+            if now_s - max(since_s, self.held_up_until_s) > UNDELIVERED_S:
+                self._flag("undelivered", f"two sites have had the product of {key} since {since_s:.1f} s")
 
     def _deliverable(self) -> set[str]:
         """Return the jobs of which two sites that run, and are in touch with the leader, have the same product."""
@@ -297,11 +316,7 @@ def unheard_orbits(world: World) -> Iterator[str]:
         (world.machines[site].core.almanac for site in world.fleet.sites), key=lambda a: len(a.settled_s)
     )
     yield from (
-        f"version {version.number} is unsettled"
-        for version in latest.versions
-        if version.is_unsettled
-        # A removal has to wait for a node that is silent, until an operator gives it up.
-        and world.radios.off_air.isdisjoint(set(version.nodes.leaving) - set(version.given_up))
+        f"version {version.number} is unsettled" for version in latest.versions if version.is_unsettled
     )
     away, stamp = world.radios.off_air.union(world.fleet.leaving), plan.almanac.digest + len(latest.settled_s)
     for name, machine in world.machines.items():

@@ -1,4 +1,4 @@
-"""Noise excuses a late job from naming a faulty node, but not from being named."""
+"""A trial waives no rule of the check, and its own invariants bite."""
 
 from itertools import permutations
 from pathlib import Path
@@ -24,7 +24,9 @@ def test_a_late_job_must_be_named_in_spite_of_noise(
     trial = Trial(tmp_path, "five-sites", workload, noise=Noise(0, 0, 0, 0, until_s=0))
     for site in trial.world.fleet.sites:
         trial.inject(Fault(SUBMITTED_S - 1, "reboot", site, for_s=4000))
-    assert [problem.split(":")[0] for problem in trial.judge().problems] == ["unnamed"] * (not is_logged)
+    assert [problem.split(":")[0] for problem in trial.judge().problems] == ["promise-5.late"] * (
+        not is_logged
+    )
 
 
 @pytest.mark.parametrize("is_cut", [True, False])

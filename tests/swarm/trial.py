@@ -9,6 +9,7 @@ import re
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import nullcontext
 from dataclasses import dataclass
+from operator import methodcaller
 from pathlib import Path
 from typing import Any
 from unittest.mock import patch
@@ -16,11 +17,9 @@ from unittest.mock import patch
 from msgspec.structs import replace
 
 from overfly.audit.check import check
-from overfly.audit.job_log import gather_job_logs
-from overfly.audit.record import read_record
-from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Rule
 from overfly.ground.records.schema import LEADER, LIVE, decode_live
+from overfly.model.almanac import FleetVersion
 from overfly.model.job import JobRecord
 from overfly.model.plan import Plan, PlanRequest
 from overfly.model.variation import EXACT, Variation
@@ -95,15 +94,6 @@ def without_new_orbits(events: Sequence[Event], shifts: Sequence[Shift]) -> Iter
     )
 
 
-def unnamed(folder: Path) -> Iterator[str]:
-    """Describe each job in the record that was late or failed, and that no `failure` had named by its end."""
-    record = read_record(folder)
-    for log in gather_job_logs(record):
-        is_named = any(log.key in f.jobs and f.t <= log.ended_s + SKEW_S for f in record.failures)
-        if not is_named and (log.ending == "failed" or log.late(by_s=SKEW_S)):
-            yield f"job {log.key} was due at {log.due_s:.1f} s, and {log.ending} at {log.ended_s:.1f} s"
-
-
 @dataclass
 class Outcome:
     problems: list[str]
@@ -139,9 +129,6 @@ class Trial:
         self._shifts = shifts
         write_workload(scenario.workload_path, workload)
         self._simulation = Simulation(scenario, seed, noise, None if shifts else contacts_of(shape), speed)
-        self._noise = noise
-        self._delays_s: list[float] = []
-        """When each lag began, and each shard was struck. Like noise, these are no faults of the contract's."""
         self.world = self._simulation.world
         self.world.planning_delay_s = planning_delay_s
         self.faults: list[Fault] = []
@@ -170,9 +157,13 @@ class Trial:
         self.busy_until_s = max(self.busy_until_s, fault.at + (fault.for_s or 0))
         self._simulation.injector.add(fault)
 
+    def disturb(self, kind: str, nodes: Sequence[str], for_s: float = 0) -> None:
+        """Record a fault that the test causes by itself: `noise`, a `lag` or a struck `shard`."""
+        self.world.note_disturbance(kind, nodes, for_s)
+
     def strike_shard(self, shard: SimulatedShard, for_s: float | None = None) -> None:
         """Freeze a shard for so long, or else kill it."""
-        self._delays_s.append(self.now_s)
+        self.disturb("shard", [shard.name], for_s or 0)
         self.busy_until_s = max(self.busy_until_s, self.now_s + (for_s or 0))
         if for_s is None:
             shard.kill()
@@ -181,9 +172,11 @@ class Trial:
 
     def lag(self, station: str, for_s: float) -> None:
         """Hold up a station's loop, as too much work would."""
-        self._delays_s.append(self.now_s)
         self.busy_until_s = max(self.busy_until_s, self.now_s) + for_s
-        self.world.machines[station].stay_busy(for_s)
+        (machine := self.world.machines[station]).stay_busy(for_s)
+        self.disturb("lag", [station], machine._busy_until_s - self.now_s)
+        if station == self.leader():
+            self._invariants.held_up_until_s = machine._busy_until_s
 
     def cut(self, side: Sequence[str], cut: Cut, for_s: float) -> None:
         """Cut some of the links between the stations of `side` and the others.
@@ -221,6 +214,7 @@ class Trial:
         """Play to the end, and return the broken invariants and promises."""
         while self.now_s < self.busy_until_s + SETTLING_S and not self._is_quiet():
             self.run(STRIDE_S)
+            self._give_up_lost_nodes()
         problems = [
             *self._invariants.broken.values(),
             *(f"settling: {left}" for left in leftovers(self.world)),
@@ -230,16 +224,11 @@ class Trial:
         self._simulation.finish()
         folder = self._simulation.record.folder
         write_faults(folder / FAULTS, sorted(self.faults, key=lambda fault: fault.at), self.world.variation)
-        # What is waived below must not crowd the rest out of the verdict.
+        # What crosses the open links of a cut must not crowd the rest out of the verdict.
         with patch("overfly.audit.verdict.SHOWN_PER_RULE", math.inf) if self._cuts else nullcontext():
             verdict = check(folder)
-        # Nothing that is delayed by a fault outside the contract can name a faulty node. It is still named.
-        excused = [Rule.LATE, Rule.SET_BACK] if self._noise or self._delays_s else []
-        excused += [Rule.FAILED] if self._noise else []  # A lag or a lost shard may cost only time.
-        broken = (str(violation) for violation in verdict.violations if violation.rule not in excused)
+        broken = map(str, verdict.violations)
         problems += [problem for problem in broken if not self._blames_a_cut_for_its_open_links(problem)]
-        if excused and (verdict.counts[Rule.LATE] or verdict.counts[Rule.FAILED]):
-            problems += [f"unnamed: {problem}" for problem in unnamed(folder)]
         alarms = (e for e in self.events if e.get("kind") in ("product_lost", "archive_lost"))
         problems += [f"alarm: within the promises, {event}" for event in alarms]
         problems += [
@@ -248,11 +237,10 @@ class Trial:
         denied_s = [event["t"] for event in self.events if event["event"] == "passes_denied"]
         # Variation counts as one fault, which holds from the start.
         begun_s = [fault.at for fault in self.faults] + [0.0] * (self.world.variation != EXACT)
-        if (
-            causes_s := begun_s + [shift.at_s for shift in self._shifts] + self._delays_s + denied_s
-        ) and not self._noise:
+        begun_s += [event["t"] for event in self.events if event["event"] == "disturbance"]
+        if causes_s := begun_s + [shift.at_s for shift in self._shifts] + denied_s:
             problems += [f"repairs: {excess}" for excess in excess_repairs(self.events, causes_s)]
-        if not begun_s and not excused:
+        if not begun_s:
             failures = (e for e in self.events if e["event"] in ("failure", "replanned", "failed"))
             failures = without_denials(list(failures), denied_s[0]) if denied_s else failures
             failures = without_new_orbits(list(failures), self._shifts) if self._shifts else failures
@@ -265,6 +253,18 @@ class Trial:
             | {"moved": sum(map(is_move, self.events)), "cloudy": sum(map(is_cloudy, self.events))}
             | {"shared": sum("aim" in event for event in self.events)},
         )
+
+    def _give_up_lost_nodes(self) -> None:
+        """Give up each leaving node that is gone for good, as its operator must, once the last fault has come."""
+        if not self._shifts or self.now_s <= self.busy_until_s:
+            return
+        gone = {it.node for it in self.faults if it.for_s is None and it.kind not in STRIKES}
+        for version in self.world.machines[site := self.leader()].core.almanac.versions:
+            if version.is_unsettled and (
+                lost := gone.intersection(version.nodes.leaving) - {*version.given_up}
+            ):
+                ask = methodcaller("change_orbits", FleetVersion.of(0, 0, 0, ()), give_up=tuple(sorted(lost)))
+                self.world._ask(site, lambda core, *_, ask=ask: ask(core.operators))
 
     def _blames_a_cut_for_its_open_links(self, problem: str) -> bool:
         """Tell whether the check says only that a piece crossed a `cut`, by a link that this had left open."""

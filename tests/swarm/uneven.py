@@ -124,7 +124,7 @@ def uneven(seed: int, base: type[Trial]) -> type[Trial]:
                 slow = rng.sample(world.fleet.sites, rng.choice((1, len(world.fleet.sites))))
                 from_s = rng.uniform(0, SPAN_S / 2)
                 slow_down_disks(world, lambda site: sync_s * (site in slow and from_s < self.now_s < SPAN_S))
-                self._delays_s.append(from_s)
+                world.timeline.at(from_s, partial(self.disturb, "lag", slow, SPAN_S - from_s + 2 * sync_s))
                 self.busy_until_s = max(self.busy_until_s, SPAN_S)
 
     return UnevenTrial

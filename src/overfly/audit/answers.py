@@ -6,7 +6,7 @@ A 503 and a timeout are always allowed. After either, a submission may or may no
 from overfly.audit.context import Audit
 from overfly.audit.events import Call, Delivered, Failed
 from overfly.audit.job_log import ANSWERED, ENDINGS, JobLog, status_shown
-from overfly.audit.products import removable_s
+from overfly.audit.removals import removable_s
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Rule
 from overfly.model.job_format import fingerprint

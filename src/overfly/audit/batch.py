@@ -12,7 +12,7 @@ from overfly.audit.context import Audit
 from overfly.audit.crossings import Arrival, LinkGroups, arrivals_in
 from overfly.audit.custody import Custody
 from overfly.audit.dependencies import Span
-from overfly.audit.events import OutputEvent, PieceEvent, Replanned
+from overfly.audit.events import OutputEvent, PieceEvent, Relayed, Replanned
 from overfly.audit.executions import Executions, Run
 from overfly.audit.feasibility import check_feasibility
 from overfly.audit.figures import Outcome, Repairs, admission_waits, outcome_of
@@ -61,6 +61,7 @@ class Findings(NamedTuple):
     runs: list[Packed[Run]]
     arrivals: list[Packed[Arrival]]
     """These two are divided into groups that can be checked apart."""
+    downloads: Packed[Relayed]
     held: Held
     left_mb: float
     exposures_s: list[float]
@@ -96,6 +97,7 @@ def check_batch(audit: Audit, groups: LinkGroups, repairs: Repairs, batch: Itera
         flight=Packed(work for log in logs for work in flight_work(audit, log)),
         runs=_divided(executions.runs, count, lambda run: index[run.event.node] % count),
         arrivals=_divided(arrivals, count, lambda came: groups.of(str(came.event.source), came.event.node)),
+        downloads=Packed(part for log in logs for part in log.all(Relayed)),
         held=Packed(stores.held.items()),
         left_mb=stores.left_mb,
         exposures_s=custody.exposures_s,

@@ -120,7 +120,8 @@ def _custody_figures(found: list[Findings]) -> Figures:
 def _check_group(audit: Audit, groups: LinkGroups, group: int, found: list[Findings]) -> Figures:
     check_runs(audit, (run for batch in found for run in batch.runs[group]))
     crossings = Crossings(audit, groups, group)
-    crossings.check(arrival for batch in found for arrival in batch.arrivals[group])
+    arrivals = (arrival for batch in found for arrival in batch.arrivals[group])
+    crossings.check(arrivals, (part for batch in found for part in batch.downloads))
     return {
         "moved_tb": (crossings.moved_mb["crosslinks"] + crossings.moved_mb["passes"]) / 1e6,
         **{f"moved_{way}_tb": size_mb / 1e6 for way, size_mb in crossings.moved_mb.items()},

@@ -13,6 +13,7 @@ from overfly.audit.geometry import Orbits
 from overfly.audit.job_log import JobLogs
 from overfly.audit.outages import Outages
 from overfly.audit.record import Contact, Record
+from overfly.audit.room import Room
 from overfly.audit.tolerance import Tolerance
 from overfly.audit.verdict import Rule, Verdict
 from overfly.model.almanac import Almanac
@@ -52,10 +53,11 @@ class Audit:
         for events in record.job_events.naming("replanned"):
             self._follow_repairs(events)
         self.job_logs = JobLogs(record)
+        self.room = Room(record, self.job_logs, self.outages)
         self._jobs: dict[str, Job | None] = {}
         self.overruns_s: list[float] = []
         self.overruns_of: defaultdict[str, list[Failure]] = defaultdict(list)
-        for overrun in (failure for failure in record.failures if failure.kind == "overrun"):
+        for overrun in (f for f in record.failures if f.kind == "overrun" and f.lag_s > 0):
             self.overruns_s.append(overrun.t)
             for node in overrun.about or (overrun.node,):
                 self.overruns_of[node].append(overrun)

@@ -11,7 +11,7 @@ from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from overfly.audit.context import Audit
-from overfly.audit.events import Stored
+from overfly.audit.events import Relayed, Stored
 from overfly.audit.holdings import Traces, piece_named
 from overfly.audit.lines import Lines
 from overfly.audit.outages import NO_CONTACT, Outage
@@ -84,8 +84,10 @@ class Crossings:
         self.lines = Lines(audit)
         self.moved_mb = {"crosslinks": 0.0, "passes": 0.0, "ground": 0.0}
 
-    def check(self, all_arrivals: Iterable[Arrival]) -> None:
+    def check(self, all_arrivals: Iterable[Arrival], downloads: Iterable[Relayed]) -> None:
         audit = self._audit
+        for part in downloads if self._is_first else ():
+            self.lines.add(part, part.start)
         by_ends: defaultdict[tuple[str, str], list[Arrival]] = defaultdict(list)
         for arrival in all_arrivals:
             by_ends[str(arrival.event.source), arrival.event.node].append(arrival)

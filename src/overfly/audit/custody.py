@@ -25,12 +25,13 @@ SINGLE_LIMITS = ((3 * 3600, 3), (2 * 3600, 24))
 
 The contract sets no limit, so the check treats a longer wait as a copy that is never made. A satellite needs one chance
 to learn of the loss and one to send the copy, and the third is a margin. One that has many chances must be quicker.
-"""
-BUSY_LIMIT = (6 * 3600, 3)
-"""The same for a holder whose contacts were full, or too short for its pieces, with the number of those contacts.
 
-That is time enough to reserve room for the copy, so neither traffic nor the size of a piece is an excuse for ever.
+A contact that other jobs have filled counts toward the first limit, since the copy may take their time.
 """
+SHORT_LIMIT = (6 * 3600, 3)
+"""The same for a holder whose contacts were too short for its pieces, with the number of those contacts."""
+ON_GROUND_S = 1800
+"""The same for a station, besides the time for ground control to recover, unless the lines are limited."""
 _USABLE_SHARE = 0.8
 """The share of a contact that job data can fill. The rest goes to control bundles, and to gaps between booked slots."""
 
@@ -156,7 +157,7 @@ def overdue(audit: Audit, gap: Gap) -> bool:
     For a station, it does not count while ground control is down either. A satellite must then act unasked.
     """
     start_s, end_s, outages = gap.lost.until_s, gap.until_s, audit.outages
-    if end_s - start_s <= min(SINGLE_LIMITS)[0] or end_s > outages.records_lost_s:
+    if end_s - start_s <= ON_GROUND_S or end_s > outages.records_lost_s:
         return False
     excused_s = outages.seconds(gap.survivor, start_s, end_s, NO_CONTACT | {"isolate"})
     excused_s += outages.seconds(gap.lost.node, start_s, end_s, ("rollback", "damage"))
@@ -166,14 +167,20 @@ def overdue(audit: Audit, gap: Gap) -> bool:
         )
     single_s = end_s - start_s - excused_s
     if gap.survivor in audit.stations:
-        return single_s - _other_repairs_s(audit, gap) > min(SINGLE_LIMITS)[0]
+        limit_s = math.inf if audit.fleet.ground else ON_GROUND_S + audit.tolerance.recovery_s
+        return single_s - _other_repairs_s(audit, gap) > min(limit_s, min(SINGLE_LIMITS)[0])
 
     def exceeds(limit: tuple[float, int], contacts: list[Contact]) -> bool:
         return single_s > limit[0] and len(contacts) >= limit[1]
 
     working = _working_contacts(audit, gap)
-    chances = _with_room(audit, gap, working)
-    return exceeds(BUSY_LIMIT, working) or any(exceeds(limit, chances) for limit in SINGLE_LIMITS)
+    long_enough = [contact for contact in working if gap.size_mb <= _usable_mb(audit, contact)]
+    few, many = SINGLE_LIMITS
+    return (
+        exceeds(SHORT_LIMIT, working)
+        or exceeds(few, long_enough)
+        or (single_s > many[0] and exceeds(many, _with_room(audit, gap, long_enough)))
+    )
 
 
 def _other_repairs_s(audit: Audit, gap: Gap) -> float:
@@ -215,11 +222,15 @@ def _with_room(audit: Audit, gap: Gap, contacts: list[Contact]) -> list[Contact]
     chances = []
     for contact in contacts:
         ends, from_s, until_s = (contact.a, contact.b), contact.start_s, contact.end_s
-        mbps = contact.mbps * audit.record.variation.rate_factor(*ends, from_s)
         sent_mb = sum(e.size_mb for e in sent if e.node in ends and from_s <= e.t <= until_s + SKEW_S)
-        if sent_mb + gap.size_mb <= mbps / 8 * (until_s - from_s) * _USABLE_SHARE:
+        if sent_mb + gap.size_mb <= _usable_mb(audit, contact):
             chances.append(contact)
     return chances
+
+
+def _usable_mb(audit: Audit, contact: Contact) -> float:
+    mbps = contact.mbps * audit.record.variation.rate_factor(contact.a, contact.b, contact.start_s)
+    return mbps / 8 * (contact.end_s - contact.start_s) * _USABLE_SHARE
 
 
 def gap_named(gap: Gap) -> str:

@@ -15,7 +15,7 @@ _passes = attrgetter("station", "satellite", "from_s", "until_s")
 
 def denial_objection(audit: Audit, log: JobLog, failure: Failure) -> str | None:
     """Return why a `pass_denied` is no cause for a job's setback, or None if it is."""
-    plans = [plan for plan in log.all(Booked) if plan.t <= failure.t + SKEW_S]
+    plans = log.plans_during(failure.t, failure.t)
     booked = [lost for lost in failure.lost if any(_had_booked(plan, lost) for plan in plans)]
     denials = (
         one for one in audit.record.denials if one.t <= failure.t + SKEW_S and one.station in failure.about
@@ -33,10 +33,13 @@ def _withdrawn_s(audit: Audit, denial: PassesDenied) -> float:
 
 
 def _had_booked(plan: Booked, lost: Lost) -> bool:
-    spans = [(plan.spans or {}).get(node) for node in lost.nodes]
-    return len(spans) == 2 and all(span and span[0] <= lost.start_s <= span[1] for span in spans)
+    return any(({*nodes}, start_s) == ({*lost.nodes}, lost.start_s) for *nodes, start_s in plan.passes)
 
 
 def _covers(denial: PassesDenied, lost: Lost) -> bool:
     is_named = {denial.station, denial.satellite or denial.station} <= set(lost.nodes)
-    return is_named and max(denial.from_s, lost.start_s) < min(denial.until_s, lost.end_s)
+    return (
+        is_named
+        and denial.t < lost.end_s + SKEW_S
+        and max(denial.from_s, lost.start_s) < min(denial.until_s, lost.end_s)
+    )

@@ -9,13 +9,27 @@ from overfly.audit.context import Audit
 from overfly.audit.events import Booked, Ordered, Replanned, Stored
 from overfly.audit.holdings import usable_changes
 from overfly.audit.job_log import ANSWERED, JobLog
-from overfly.audit.outages import KILLS, NO_CONTACT, ONE_SHOT, STOPS, Outage
+from overfly.audit.outages import DISTURBANCES, KILLS, NO_CONTACT, STOPS, Outage
 from overfly.audit.tolerance import SIZE_MB, SKEW_S
 
 
 class Span(NamedTuple):
     from_s: float
     until_s: float
+
+
+def relied_on(log: JobLog, by_s: float = math.inf) -> set[str]:
+    """Return the nodes in the job's plans, and those that handled its commands or data."""
+    nodes = set()
+    for event in log.events:
+        if event.t > by_s:
+            break
+        nodes.add(event.node)
+        if isinstance(event, Booked):
+            nodes.update(event.nodes)
+        elif isinstance(event, Stored) and event.source:
+            nodes.add(event.source)
+    return nodes
 
 
 class Dependencies:
@@ -39,7 +53,7 @@ class Dependencies:
     def hit(self, node: str, outage: Outage, by_s: float) -> bool:
         """Return whether `outage` overlapped, before `by_s`, a time in which the job depended on `node`."""
         by_s += self._audit.tolerance.act_s
-        from_s, until_s = outage.end_s if outage.kind in ONE_SHOT else outage.begin_s, outage.end_s
+        from_s, until_s = outage.struck_s, outage.end_s
         if not self._audit.record.summary.simulated:
             # On real processes, a fault is logged only once it holds, and a restart takes time.
             from_s -= self._audit.tolerance.store_s
@@ -47,11 +61,12 @@ class Dependencies:
         if from_s > by_s:
             return False
         spans = self._held[node] if outage.kind == "corrupt" else self._booked[node] + self._held[node]
-        if outage.kind == "isolate":
-            # A partition harms the stations on both of its sides.
+        upsets_ground = outage.kind in DISTURBANCES and self._audit.stations.issuperset(outage.nodes)
+        if outage.kind == "isolate" or upsets_ground:
+            # A partition harms the stations on both of its sides, and so does a station that is slow to answer.
             kinds = self._booked, self._held, self._served
             spans = [span for kind in kinds for station in self._audit.stations for span in kind[station]]
-        elif outage.kind in STOPS and self._overlap(
+        if (outage.kind in STOPS or upsets_ground) and self._overlap(
             self._served[node], from_s, min(self._back_s(outage), by_s)
         ):
             return True
@@ -69,10 +84,19 @@ class Dependencies:
         from_s, _ = (plans[-1].spans or {}).get(node, (math.inf, -math.inf))
         return max(made_s, outage.begin_s) <= at_s <= from_s < min(outage.end_s, log.due_s, log.ended_s)
 
-    @property
-    def nodes(self) -> set[str]:
-        """All that the job may have `touched`."""
-        return {*self._booked, *self._held, *self._served}
+    def was_struck(self, node: str, outage: Outage, by_s: float) -> bool:
+        """Return whether `outage` had `hit` the job by `by_s`, or held while a plan was still to use `node`."""
+        plans = (plan for plan in self._log.all(Booked) if plan.t <= by_s + SKEW_S and node in plan.nodes)
+        spans = [Span(plan.t, (plan.spans or {}).get(node, (0, plan.t))[1]) for plan in plans]
+        return self.hit(node, outage, by_s) or self._overlap(spans, outage.struck_s, outage.end_s)
+
+    def may_have_made_late(self, node: str) -> bool:
+        """Return False for a satellite if the product was on the ground in good time for its deadline."""
+        audit, log = self._audit, self._log
+        if node in audit.stations or log.ending != "delivered" or not log.job:
+            return True
+        # On limited lines, a product that has lost its slots may wait long for others.
+        return audit.fleet.ground is not None or self.left_orbit_s + audit.tolerance.act_s > log.due_s
 
     def touched(self, node: str, from_s: float, until_s: float) -> bool:
         """Return whether the job depended on the node at some time in this span."""

@@ -92,7 +92,8 @@ class Failure(Logged):
     step: object = None
     detail: object = None
     lag_s: float = 0.0
-    """For an overrun, how far the node had fallen behind the clock."""
+    work: str = "timer"
+    """For an overrun, how far the node had fallen behind the clock, and with what."""
     attempt: int = 0
     cloud_percent: float = 0.0
     """With `step`, these name a capture that was too cloudy, and say how cloudy."""
@@ -131,6 +132,31 @@ class RemovalAsked(Logged, tag="removal_asked"):
     """The products of the jobs that ended before this expire."""
 
 
+class RemovalFound(RemovalAsked, tag="removal_found"):
+    """A site has read in the job records that these products are removed."""
+
+
+class ProductDeleted(Logged, tag="product_deleted"):
+    """A site has written an owner's deletion to the job records."""
+
+    job: str
+
+
+class Expired(Logged):
+    """A site has written to the job records that the products of the jobs which ended before `products_s` expire."""
+
+    products_s: float
+
+
+class Disturbance(Logged):
+    """A simulation or a test has caused a fault that no file of faults can give."""
+
+    kind: Literal["noise", "lag", "shard"]
+    """A message between `nodes` is lost or late, their loops or disks are slow, or a shard there freezes or dies."""
+    nodes: tuple[str, ...]
+    for_s: float = 0.0
+
+
 class Fault(Logged):
     """An injected fault has begun, or is about to end."""
 
@@ -156,6 +182,10 @@ class Booked(JobEvent):
     """
     spans: dict[str, tuple[float, float]] | None = None
     """The interval in which the plan uses each node. The field is optional in a record."""
+    passes: tuple[tuple[str, str, float], ...] = ()
+    """The satellite, the station and the start of each pass that the plan uses."""
+    room_mb: dict[str, float] = {}
+    """How much data the plan makes on each satellite or sends there."""
     about: tuple[str, ...] = ()
     """If a new leader has taken over a repaired plan, the nodes that the repair was made to avoid."""
     uplink_s: float | None = None
@@ -199,6 +229,28 @@ class Uploaded(JobEvent):
     """A site has found the job's product whole in the fleet's object store."""
 
     sha256: str | None = None
+
+
+class SpareDeclined(JobEvent, tag="spare_declined"):
+    """A spare that replaces a lost copy has crossed, but this node has the piece already, or cannot take it."""
+
+    sender: str
+
+
+class Abandoned(JobEvent):
+    """A satellite with a battery has stopped a capture or a step of the job, for which it had paid since `start`."""
+
+    start: float
+    end: float
+    is_capture: bool
+
+
+class Relayed(JobEvent):
+    """A part of the job's product has come over a limited line, for a client. It was asked for at `start`."""
+
+    start: float
+    size_mb: float
+    source: str = field(name="from")
 
 
 class Failed(JobEvent):
@@ -247,6 +299,11 @@ class PieceEvent(OutputEvent):
     offset_mb: float
     size_mb: float
 
+    def covers(self, other: "PieceEvent") -> bool:
+        """Return whether this is about the copy that `other` is about, and perhaps about more of that output."""
+        is_within = 0 <= other.offset_mb + other.size_mb / 2 - self.offset_mb <= self.size_mb
+        return is_within and (other.node, other.output) == (self.node, self.output)
+
 
 class Stored(PieceEvent):
     """The piece is durable at this node."""
@@ -275,7 +332,8 @@ class ReadAgain(PieceEvent, tag="read_again"):
 Event = (
     Started | FleetChanged | Failure | Incident | Fault | Booked | Ordered | Replanned | Delivered | Failed
     | Captured | Computed | Saved | Superseded | Stored | Kept | Released | SetAside | ReadAgain
-    | PassesDenied | DenialWithdrawn | RemovalAsked | Uploaded
+    | PassesDenied | DenialWithdrawn | RemovalAsked | RemovalFound | ProductDeleted | Expired | Uploaded
+    | Disturbance | SpareDeclined | Abandoned | Relayed
 )  # fmt: skip
 
 

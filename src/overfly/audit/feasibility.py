@@ -1,6 +1,7 @@
 """Checks promise 5: a job is late, or fails, only after a failure event that names the fault which set it back.
 
-An event excuses a job if all of this holds for one node that it names:
+An event that names bystanders is a mere list, and excuses nothing. Any other excuses a job if all of this
+holds for one node that it names:
 - The node really had a fault, which had begun by the time of the event.
 - Before the deadline, the fault overlapped something that the job had at that node: a reservation, data, or a wait for
   ground control. The overlap began by the time of the event, unless the fault then lasted into a reservation of a
@@ -9,132 +10,74 @@ An event excuses a job if all of this holds for one node that it names:
   something is missing. Only if it was itself out may it log the event later, as soon as it has recovered or has
   admitted the job. So no node can excuse a late job by listing faults afterwards.
 
-An overrun of a host may delay a job but must not break it, so it excuses a late job that it affected, but never a
-failed one. A plug-in is the user's own code, so its failure excuses a failed job, but never a late one.
+An overrun, a lag or a lost shard may delay a job but must not break it, so it excuses a late job that it affected, but
+never a failed one. A plug-in is the user's own code, so its failure excuses a failed job, but never a late one.
+Nothing in orbit excuses a job whose product was on the ground in good time.
 
-Cloud over a capture that asked for a limit excuses both: see `cloud.py`.
+Cloud over a capture that asked for a limit excuses both: see `cloud.py`. So do the other true causes of `causes.py`.
 
-A step, output or contact that is worse than its figure is a fault too, but only for the jobs that an event which names
-it says it has held up: see `variation.py`.
-
-A new orbit or a denied pass excuses a job from which it took something: see `orbit_changes.py` and `denials.py`.
-
-A `room_taken` excuses a job that had booked its `store`, if the job `by` had data there, and a node that it names
-had set `by` back in any of these ways. Once `by` has ended, the node may have lost word of that: see `word_of_end.py`.
-
-A `link_taken` excuses a job that had data at its node during the contact that it names. The job `by` must have had data
-there too, and a node that it names must have had a fault while it held or was to carry data of `by`.
-
-In a run without faults, no failure event may name a job, unless an overrun, variation, cloud or the job's own
-plug-in is behind it. No run may have an `internal_error`.
+No failure event may name a job that nothing has set back, however punctual it is. No run may have an `internal_error`.
 """
 
-import math
-from collections.abc import Iterator
 from functools import partial
 
-from msgspec.structs import replace
-
+from overfly.audit.causes import CHANGES, NO_FAULT, SPECIFIC, Causes, named_faults, plug_in_failed
 from overfly.audit.cloud import cloudy_looks, is_excused_by_cloud
 from overfly.audit.context import Audit
-from overfly.audit.denials import PASS_DENIED, denial_objection
-from overfly.audit.dependencies import Dependencies
-from overfly.audit.events import Booked, Failure, Ordered, Stored
+from overfly.audit.dependencies import Dependencies, relied_on
+from overfly.audit.events import Booked, Failure
 from overfly.audit.job_log import JobLog
-from overfly.audit.orbit_changes import ORBIT_CHANGED, orbit_objection
-from overfly.audit.outages import ONE_SHOT, STOPS, Outage
+from overfly.audit.outages import DELAYS, DISTURBANCES, STOPS, Outage
+from overfly.audit.overruns import overran
 from overfly.audit.tolerance import SKEW_S
-from overfly.audit.variation import KINDS, variation_objection
+from overfly.audit.variation import KINDS
 from overfly.audit.verdict import Rule
-from overfly.audit.word_of_end import WordOfEnd
-from overfly.imaging.registry import BUILT_IN
-from overfly.model.job import CAPTURE, DOWNLINK
 
-OVERRUN_REACH_S = 600
-"""How far before and after an `overrun` event its node is assumed to have lagged, if a job's failure blames it.
-
-A node does not log every lag.
-"""
-
-_NEED_NO_FAULT = frozenset({"overrun", "cloudy"})
-_ROOM_TAKEN = "room_taken"
-_LINK_TAKEN = "link_taken"
-_NO_FAULT = "names no node that had had a fault"
-_CHANGES = {ORBIT_CHANGED: orbit_objection, PASS_DENIED: denial_objection}
 _TOO_LATE = "was logged only once the job was late"
+_WAS_DOWN = "names nothing that can have held up a product which was on the ground in time"
 
 
 def check_feasibility(audit: Audit, log: JobLog) -> None:
     if error := next((f for f in audit.setbacks[log.key] if f.kind == "internal_error"), None):
         audit.flag(Rule.SET_BACK, f"job {log.key}: {_named(error)}, which is a bug in Overfly")
-    if log.ending == "failed" or log.late(by_s=SKEW_S):
-        _check_excuse(audit, log)
-    elif not (
-        audit.outages.all
-        or plug_in_failed(audit, log)
-        or cloudy_looks(audit, log)
-        or _had_another_cause(audit, log)
-    ):
-        _check_never_set_back(audit, log)
+    if (log.ending == "failed" or log.late(by_s=SKEW_S)) and not _is_excused(audit, log):
+        _flag_unexcused(audit, log)
+    else:
+        _check_first_setback(audit, log)
 
 
-def _had_another_cause(audit: Audit, log: JobLog, blaming: Failure | None = None) -> bool:
-    """Return whether variation, a new orbit, or taken room or link time has truly set the job back.
-
-    With `blaming`, that must have been logged before that event, about a node which it names.
-    """
-    failures = [f for f in audit.setbacks[log.key] if f.kind in KINDS | {*_CHANGES, *_TAKINGS}]
-    if blaming:
-        narrowed = (_narrowed(failure, blaming.about) for failure in failures)
-        failures = [f for f in narrowed if f.t < blaming.t and f.about]
-    if not failures:
-        return False
-    dependencies = Dependencies(audit, log)
-
-    def objection(failure: Failure) -> str | None:
-        if failure.kind in KINDS:
-            return variation_objection(audit, dependencies, failure)
-        return (_CHANGES | _TAKINGS)[failure.kind](audit, log, failure)
-
-    return any(objection(failure) is None for failure in failures)
+def _check_first_setback(audit: Audit, log: JobLog) -> None:
+    """Flag the first failure event that names the job, unless something had set the job back by then."""
+    setbacks = (failure for failure in audit.setbacks[log.key] if _claims_a_setback(audit, log, failure))
+    if (first := next(setbacks, None)) and not Causes(audit, log).had_one_for(first):
+        why = "though no fault had touched it" if audit.outages.all else "in a run without faults"
+        audit.flag(Rule.SET_BACK, f"job {log.key}: {_named(first)}, {why}")
 
 
-def _narrowed(failure: Failure, nodes: tuple[str, ...]) -> Failure:
-    """Return `failure` as far as it is about `nodes`. Of a link that was taken, others know only where that was."""
-    if failure.kind == _LINK_TAKEN and failure.node in nodes:
-        return failure
-    return replace(failure, about=tuple(node for node in failure.about if node in nodes))
-
-
-def _check_never_set_back(audit: Audit, log: JobLog) -> None:
-    """Flag the first failure event that names the job, in a run without faults, unless a host had fallen behind.
-
-    The nodes of a host share its processors, so an overrun of any node counts here.
-    """
-    lagged_s = audit.next_overrun_s(log.submitted_s - OVERRUN_REACH_S)
-    for failure in audit.setbacks[log.key]:
-        if failure.kind in KINDS and failure.t > log.ended_s:
-            continue  # A satellite passes a job's pieces on until it hears that the job has ended.
-        if failure.kind not in _NEED_NO_FAULT and failure.t < lagged_s - OVERRUN_REACH_S:
-            return audit.flag(Rule.SET_BACK, f"job {log.key}: {_named(failure)}, in a run without faults")
+def _claims_a_setback(audit: Audit, log: JobLog, failure: Failure) -> bool:
+    if failure.kind == "admission_in_doubt":
+        return not named_faults(audit, failure)  # A try that a faulty site has lost leaves no trace there.
+    # A satellite passes a job's pieces on until it hears that the job has ended.
+    return failure.kind not in KINDS or failure.t <= log.ended_s
 
 
 def _named(failure: Failure) -> str:
     return f"{failure.kind} about {', '.join(failure.about) or 'nobody'} at {failure.t:.1f} s"
 
 
-def _check_excuse(audit: Audit, log: JobLog) -> None:
-    failed = log.ending == "failed"
-    if (
+def _is_excused(audit: Audit, log: JobLog) -> bool:
+    return (
         explained(audit, log)
         or is_excused_by_cloud(audit, log)
-        or (plug_in_failed(audit, log) if failed else overran(audit, log))
-    ):
-        return
-    dependencies = Dependencies(audit, log)
-    named = [f"{_named(f)} {_objection(audit, log, dependencies, f)}" for f in audit.setbacks[log.key]]
-    why = f"no failure event excuses it: {'; '.join(named[:4])}" if named else "no failure event names it"
-    if failed:
+        or (plug_in_failed(audit, log, log.ended_s) if log.ending == "failed" else overran(audit, log))
+    )
+
+
+def _flag_unexcused(audit: Audit, log: JobLog) -> None:
+    causes = Causes(audit, log)
+    named = [f"{_named(f)} {_objection(audit, log, causes, f)}" for f in audit.setbacks[log.key][:4]]
+    why = f"no failure event excuses it: {'; '.join(named)}" if named else "no failure event names it"
+    if log.ending == "failed":
         audit.flag(Rule.FAILED, f"job {log.key}: failed at {log.ended_s:.1f} s, and {why}")
     else:
         audit.flag(
@@ -145,122 +88,62 @@ def _check_excuse(audit: Audit, log: JobLog) -> None:
 
 def explained(audit: Audit, log: JobLog) -> bool:
     """Return whether a logged failure names a real fault that excuses the job for being late or for failing."""
-    dependencies = Dependencies(audit, log)
-    return any(_objection(audit, log, dependencies, failure) is None for failure in audit.setbacks[log.key])
+    causes = Causes(audit, log)
+    return any(_objection(audit, log, causes, failure) is None for failure in audit.setbacks[log.key])
 
 
-def plug_in_failed(audit: Audit, log: JobLog) -> bool:
-    """Return whether a satellite with a command for the job reported that one of the job's plug-ins failed."""
-    ours = (CAPTURE, DOWNLINK, *BUILT_IN, *audit.record.summary.stand_ins)
-    steps = [step.id for step in log.job.steps if step.op not in ours] if log.job else []
-    commanded = {command.node for command in log.all(Ordered)}
-    return any(
-        failure.kind == "operation_failed"
-        and failure.step in steps
-        and failure.node in commanded
-        and failure.t <= log.ended_s + SKEW_S
-        for failure in audit.setbacks[log.key]
-    )
-
-
-def overran(audit: Audit, log: JobLog) -> bool:
-    """Return whether a node fell behind the clock while the job depended on it."""
-    dependencies = Dependencies(audit, log)
-    blamed = {node for failure in audit.setbacks[log.key] for node in failure.about}
-    for node in dependencies.nodes:
-        reach_s = OVERRUN_REACH_S if node in blamed else 0
-        for overrun in audit.overruns_of[node]:
-            if overrun.t > log.ended_s + audit.tolerance.act_s:
-                break
-            if dependencies.touched(node, overrun.t - overrun.lag_s - reach_s, overrun.t + reach_s):
-                return True
-    return False
-
-
-def relied_on(log: JobLog, by_s: float = math.inf) -> set[str]:
-    """Return the nodes in the job's plans, and those that handled its commands or data."""
-    nodes = set()
-    for event in log.events:
-        if event.t > by_s:
-            break
-        nodes.add(event.node)
-        if isinstance(event, Booked):
-            nodes.update(event.nodes)
-        elif isinstance(event, Stored) and event.source:
-            nodes.add(event.source)
-    return nodes
-
-
-def _objection(audit: Audit, log: JobLog, dependencies: Dependencies, failure: Failure) -> str | None:
+def _objection(audit: Audit, log: JobLog, causes: Causes, failure: Failure) -> str | None:
     """Return the reason why `failure` does not excuse the job for being late or failing, or None if it does."""
     if failure.t > log.ended_s + SKEW_S:
         return "came after the end"
-    if failure.kind in KINDS:
-        is_in_time = failure.t <= log.due_s + SKEW_S
-        return variation_objection(audit, dependencies, failure) if is_in_time else _TOO_LATE
-    if failure.kind in _CHANGES:
-        is_in_time = failure.t <= log.due_s + SKEW_S or _ground_was_recovering(audit, failure.t, [])
-        return _CHANGES[failure.kind](audit, log, failure) if is_in_time else _TOO_LATE
-    if failure.kind in _TAKINGS:
-        is_in_time = failure.t <= log.due_s + SKEW_S
-        return _TAKINGS[failure.kind](audit, log, failure) or (None if is_in_time else _TOO_LATE)
-    if not (faults := list(_faults(audit, failure))):
-        return _NO_FAULT
-    nodes = relied_on(log) | set(audit.fleet.sites)
+    if failure.kind not in SPECIFIC:
+        return _fault_objection(audit, log, causes, failure) or _bystanders(audit, causes, failure)
+    if failure.t > log.due_s + SKEW_S and not (
+        failure.kind in CHANGES and _ground_was_recovering(audit, failure.t, [])
+    ):
+        return _TOO_LATE
+    if not any(map(causes.dependencies.may_have_made_late, (failure.node, *failure.about))):
+        return _WAS_DOWN
+    return causes.objection(failure) or _bystanders(audit, causes, failure)
+
+
+def _fault_objection(audit: Audit, log: JobLog, causes: Causes, failure: Failure) -> str | None:
+    if not (faults := named_faults(audit, failure)):
+        return NO_FAULT
+    nodes = causes.relied_on.union(audit.fleet.sites)
     if not (faults := [(node, outage) for node, outage in faults if node in nodes]):
         return "names no faulty node that the job relied on"
+    if not (faults := [fault for fault in faults if causes.dependencies.may_have_made_late(fault[0])]):
+        return _WAS_DOWN
+    objection = partial(_untimely, audit, log, causes.dependencies, failure)
+    if log.ending != "failed":
+        return objection(faults, log.due_s)
+    if not (faults := [(node, outage) for node, outage in faults if outage.kind not in DELAYS]):
+        return "names only faults that may cost time and nothing else"
     # A job that a slow host or cloud has made late may still be broken by a fault afterwards.
     end_s = max(log.due_s, log.ended_s - 2 * audit.tolerance.act_s)
-    objection = partial(_untimely, audit, log, dependencies, failure)
-    if log.ending == "failed" and overran(audit, log):
+    if overran(audit, log):
         return objection(faults, end_s)
-    if log.ending != "failed" or not _was_held_up_by_cloud(audit, log):
+    if not _was_held_up_by_cloud(audit, log):
         return objection(faults, log.due_s)
     # Cloud blinds nobody. A fault from before the deadline has shown by the time that the plans were to deliver.
     planned_s = max([log.due_s, *(plan.expected_s or 0 for plan in log.all(Booked) if plan.t < failure.t)])
-    later = [(node, outage) for node, outage in faults if _struck_s(outage) > log.due_s]
+    later = [(node, outage) for node, outage in faults if outage.struck_s > log.due_s]
     return objection(later, end_s) and objection(faults, min(planned_s, end_s))
 
 
-def _room_objection(audit: Audit, log: JobLog, failure: Failure) -> str | None:
-    """Return why nothing that `failure` names has kept another job's data in room that this job had booked, or None."""
-    store, other = failure.store or "", audit.job_logs.get(failure.by or "")
-    plans = [plan for plan in log.all(Booked) if plan.t <= failure.t]
-    if not plans or store not in plans[-1].nodes:
-        return "names no store that the job had booked"
-    if (
-        other is None
-        or other.key == log.key
-        or not (theirs := Dependencies(audit, other)).held(store, failure.t)
-    ):
-        return "names no other job that had data in that store"
-    faults, word = list(_faults(audit, failure)), WordOfEnd(audit, store, other.ended_s, failure.t)
-    for node, outage in faults:
-        if theirs.hit(node, outage, failure.t) or word.was_lost_by(node, outage):
-            return None
-    if _had_another_cause(audit, other, failure):
-        return None
-    return "names no fault that had set the other job back" if faults else _NO_FAULT
+def _bystanders(audit: Audit, causes: Causes, failure: Failure) -> str | None:
+    """Return an objection if the event names a healthy node that had no part in the job.
 
-
-def _link_objection(audit: Audit, log: JobLog, failure: Failure) -> str | None:
-    """Return why no fault that `failure` names has taken a copy whose spare took this job's link time, or None."""
-    node, at_s, other = failure.node, failure.t, audit.job_logs.get(failure.by or "")
-    if not Dependencies(audit, log).held(node, at_s):
-        return "names a contact over which the job had nothing to send just then"
-    contact = audit.contact_from.get((node, failure.peer, failure.start))
-    if contact is None or not contact.start_s - SKEW_S <= at_s <= contact.end_s + audit.tolerance.act_s:
-        return "names no contact that the node had just then"
-    if other is None or not (theirs := Dependencies(audit, other)).held(node, at_s):
-        return "names no job that had data to copy from that node"
-    if not (faults := list(_faults(audit, failure))):
-        return _NO_FAULT
-    if any(theirs.hit(faulty, outage, at_s) for faulty, outage in faults):
-        return None
-    return "names no fault that can have taken a copy of the other job's data"
-
-
-_TAKINGS = {_ROOM_TAKEN: _room_objection, _LINK_TAKEN: _link_objection}
+    A silent link has two ends, so it may name one that had a contact with a faulty node, or with the node that logs it.
+    """
+    faults, other = named_faults(audit, failure), audit.job_logs.get(failure.by or "")
+    involved = {failure.node, *(node for node, _ in faults)}
+    parties = causes.relied_on | involved | {*audit.fleet.sites} | (relied_on(other) if other else set())
+    for node in sorted(set(failure.about) - parties):
+        if not any(c.start_s <= failure.t and involved & {c.a, c.b} for c in audit.contacts_of[node]):
+            return f"names {node}, which had no fault and no part in the job"
+    return None
 
 
 def _untimely(
@@ -294,30 +177,17 @@ def _was_held_up_by_cloud(audit: Audit, log: JobLog) -> bool:
     return any(failure.t <= log.due_s for failure, _ in cloudy_looks(audit, log))
 
 
-def _faults(audit: Audit, failure: Failure) -> Iterator[tuple[str, Outage]]:
-    # The injector logs a fault only after it has taken effect, so a node may log the failure first.
-    for node in failure.about:
-        for outage in audit.outages.of(node):
-            if _struck_s(outage) <= failure.t + audit.tolerance.act_s:
-                yield node, outage
-
-
-def _struck_s(outage: Outage) -> float:
-    return outage.end_s if outage.kind in ONE_SHOT else outage.begin_s
-
-
 def _ground_was_recovering(audit: Audit, time_s: float, named: list[Outage]) -> bool:
     """Return whether a control site, or a station with one of the `named` faults, was out shortly before `time_s`."""
     recovery_s = audit.tolerance.recovery_s
     # If a site is lost for good, the others recover without it.
     spells = [
         (o, o.begin_s if o.for_good else o.end_s)
-        for site in audit.fleet.sites
-        for o in audit.outages.of(site)
+        for _, o in audit.outages.causes(audit.fleet.sites, time_s + audit.tolerance.act_s)
     ]
     spells += [(outage, outage.end_s) for outage in named if outage.nodes[0] in audit.stations]
     return audit.outages.control_is_out(time_s, recovery_s) or any(
-        outage.kind in STOPS | {"isolate"}
+        outage.kind in STOPS | DISTURBANCES | {"isolate"}
         and outage.begin_s - audit.tolerance.act_s <= time_s <= end_s + recovery_s
         for outage, end_s in spells
     )

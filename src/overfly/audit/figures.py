@@ -6,11 +6,12 @@ from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from overfly.audit.context import Audit
-from overfly.audit.dependencies import Span
+from overfly.audit.dependencies import Span, relied_on
 from overfly.audit.events import Booked, Delivered, Replanned
-from overfly.audit.feasibility import explained, overran, relied_on
+from overfly.audit.feasibility import explained
 from overfly.audit.job_log import ANSWERED, JobLog
 from overfly.audit.outages import Outage
+from overfly.audit.overruns import overran
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Figure, Rule
 from overfly.model.job import CAPTURE, Job

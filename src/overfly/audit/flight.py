@@ -1,6 +1,6 @@
 """Checks the flight limits, where a fleet has them: the time to turn between captures, and the batteries' reserves.
 
-A capture or a step that was cut short is not in the record, and so it is not counted. A step that was suspended by a
+A capture or a step that was abandoned counts for as long as it ran. A step that was suspended by a
 pause is counted from its start to its end, which is the stricter reading of the contract. The captures of one exposure
 count once, by its aim.
 """
@@ -13,7 +13,7 @@ from typing import NamedTuple
 import numpy as np
 
 from overfly.audit.context import Audit
-from overfly.audit.events import Captured, Computed
+from overfly.audit.events import Abandoned, Captured, Computed
 from overfly.audit.figures import Figures
 from overfly.audit.geometry import SPHERE_KM, Floats, Orbits, angle_deg, ground_points
 from overfly.audit.job_log import JobLog
@@ -39,7 +39,7 @@ class _Load(NamedTuple):
     watts: float
 
 
-FlightWork = _Capture | Computed
+FlightWork = _Capture | Computed | Abandoned
 
 
 def flight_work(audit: Audit, log: JobLog) -> list[FlightWork]:
@@ -47,16 +47,17 @@ def flight_work(audit: Audit, log: JobLog) -> list[FlightWork]:
     if not (_ever_turns(audit) or audit.fleet.power):
         return []
     steps = log.job.step if log.job else {}
-    return [*(_Capture(e, steps[e.step]) for e in log.all(Captured) if e.step in steps), *log.all(Computed)]
+    captures = (_Capture(e, steps[e.step]) for e in log.all(Captured) if e.step in steps)
+    return [*captures, *log.all(Computed), *log.all(Abandoned)]
 
 
 def check_flight(audit: Audit, work: Sequence[FlightWork]) -> Figures:
     fleet, orbits, figures = audit.fleet, audit.orbits, Figures()
     captures: defaultdict[str, list[_Capture]] = defaultdict(list)
-    steps: defaultdict[str, list[Computed]] = defaultdict(list)
+    steps: defaultdict[str, list[Computed | Abandoned]] = defaultdict(list)
     shared: set[tuple[str, float]] = set()
     for done in work:
-        if isinstance(done, Computed):
+        if isinstance(done, Computed | Abandoned):
             steps[done.node].append(done)
         elif (event := done.event).aim is None or (event.node, event.start) not in shared:
             shared.update([(event.node, event.start)] if event.aim else ())
@@ -115,7 +116,7 @@ def _check_turns(audit: Audit, orbits: Orbits, satellite: str, captures: list[_C
 
 
 def _loads(
-    audit: Audit, captures: dict[str, list[_Capture]], steps: dict[str, list[Computed]]
+    audit: Audit, captures: dict[str, list[_Capture]], steps: dict[str, list[Computed | Abandoned]]
 ) -> defaultdict[str, list[_Load]]:
     """Return all that each satellite's battery pays for, besides the bus."""
     nodes, loads = audit.fleet.capabilities, defaultdict[str, list[_Load]](list)
@@ -130,8 +131,14 @@ def _loads(
                 _Load(e.start, e.start + _camera(audit, e).capture_s, power.capture_w)
                 for e, _ in captures.get(name, ())
             )
-            loads[name] += (_Load(step.start, step.t, power.compute_w) for step in steps.get(name, ()))
+            loads[name] += (_load_of(step, power) for step in steps.get(name, ()))
     return loads
+
+
+def _load_of(work: Computed | Abandoned, power: Power) -> _Load:
+    if isinstance(work, Computed):
+        return _Load(work.start, work.t, power.compute_w)
+    return _Load(work.start, work.end, power.capture_w if work.is_capture else power.compute_w)
 
 
 def _check_battery(audit: Audit, orbits: Orbits, satellite: str, loads: list[_Load], end_s: float) -> float:

@@ -37,6 +37,9 @@ class HardwareLosses:
 
     def _lacks_for_contact(self, lost: Lost) -> bool:
         has = self._audit.hardware(self._node, self._from_s)
+        contact = self._audit.contact_from.get((lost.nodes[0], lost.nodes[-1], lost.start_s))
+        if contact and contact.end_s >= lost.end_s and contact.mbps >= lost.mbps:
+            return False  # It has taken place all the same.
         if self._audit.stations.isdisjoint(lost.nodes):
             return has.terminals < self._had.terminals
         return has.antennas < self._had.antennas

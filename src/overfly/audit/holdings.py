@@ -224,12 +224,7 @@ def usable_changes(events: Iterable[object]) -> Iterator[tuple[PieceEvent, float
     """
     aside: list[SetAside] = []
     for event in (event for event in events if isinstance(event, PieceEvent)):
-        named = [
-            old
-            for old in aside
-            if (old.node, old.output) == (event.node, event.output)
-            and 0 <= old.offset_mb + old.size_mb / 2 - event.offset_mb <= event.size_mb
-        ]
+        named = [old for old in aside if event.covers(old)]
         aside = [old for old in aside if old not in named] + ([event] if type(event) is SetAside else [])
         aside_mb = sum(old.size_mb for old in named)
         if isinstance(event, Released | SetAside):

@@ -161,6 +161,11 @@ class JobLog:
     def refused(self) -> bool:
         return not self.admission and any(call.code == 409 for call in self.submits)
 
+    def plans_during(self, from_s: float, until_s: float) -> list[Booked]:
+        """Return the plans that were in force at some time in this span."""
+        plans = [plan for plan in self.all(Booked) if plan.t <= until_s + SKEW_S]
+        return plans[max(0, sum(plan.t < from_s - SKEW_S for plan in plans) - 1) :]
+
     def late(self, by_s: float = 0.0) -> bool:
         return self.ending == "delivered" and self.ended_s > self.due_s + by_s
 

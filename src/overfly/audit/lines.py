@@ -3,6 +3,7 @@
 The record does not say when a piece's bytes crossed. They cannot have left before the sender had them, nor come after
 the receiver logged them as stored. So a line has kept to its rate only if all its pieces can be fitted between those
 two times. Earliest deadline first fits them whenever any order does (Horn, 1974), so the check plays that.
+The parts of a product that a site fetches for a client count too, from when it asked for them.
 """
 
 import heapq
@@ -11,7 +12,7 @@ from collections import defaultdict
 from typing import NamedTuple
 
 from overfly.audit.context import Audit
-from overfly.audit.events import Stored
+from overfly.audit.events import Relayed, Stored
 from overfly.audit.holdings import piece_named
 from overfly.audit.outages import Outage
 from overfly.audit.tolerance import SIZE_MB, SKEW_S
@@ -20,7 +21,7 @@ from overfly.audit.verdict import Rule
 
 class _Piece(NamedTuple):
     from_s: float
-    event: Stored
+    event: Stored | Relayed
 
 
 class Lines:
@@ -31,8 +32,8 @@ class Lines:
         self._pieces: defaultdict[tuple[str, str], list[_Piece]] = defaultdict(list)
         """The pieces on each line, keyed by its direction and its station."""
 
-    def add(self, event: Stored, since_s: float) -> None:
-        """Note the piece that `event` logs, which its sender had logged as stored at `since_s`."""
+    def add(self, event: Stored | Relayed, since_s: float) -> None:
+        """Note the piece that `event` logs, which cannot have left before `since_s`."""
         if self._audit.fleet.ground is not None:
             piece = _Piece(since_s - self._audit.tolerance.store_s, event)
             self._pieces["out of", str(event.source)].append(piece)
@@ -48,9 +49,11 @@ class Lines:
             spans = [(_awake_s(s, pauses), _awake_s(event.t, pauses) + SKEW_S, event) for s, event in pieces]
             if late := _first_late(spans, ground.backhaul_mbps / 8):
                 event, short_mb = late
+                download = f"job {event.job}: a part of a download, on {event.node} at {event.t:.1f} s,"
+                named = piece_named(event) if isinstance(event, Stored) else download
                 self._audit.flag(
                     Rule.LINE,
-                    f"{piece_named(event)} came from {event.source}, making {short_mb:.1f} MB more than the line "
+                    f"{named} came from {event.source}, making {short_mb:.1f} MB more than the line "
                     f"{direction} {station} can have carried by then at {ground.backhaul_mbps:g} Mbps",
                 )
 
@@ -60,7 +63,9 @@ def _awake_s(time_s: float, pauses: list[Outage]) -> float:
     return time_s - sum(min(max(time_s, pause.begin_s), pause.end_s) - pause.begin_s for pause in pauses)
 
 
-def _first_late(spans: list[tuple[float, float, Stored]], mb_per_s: float) -> tuple[Stored, float] | None:
+def _first_late(
+    spans: list[tuple[float, float, Stored | Relayed]], mb_per_s: float
+) -> tuple[Stored | Relayed, float] | None:
     """Fit each piece into its span on one line. Return the first that does not fit, and by how many MB, or None."""
     spans.sort(key=lambda span: span[0])
     waiting: list[tuple[float, int, float]] = []

@@ -1,9 +1,7 @@
 """Checks what a record says of new orbits: when each version began, and which jobs it has set back."""
 
-from itertools import product
-
 from overfly.audit.context import Audit
-from overfly.audit.events import Booked, Failure, FleetChanged
+from overfly.audit.events import Failure, FleetChanged
 from overfly.audit.hardware_losses import HardwareLosses
 from overfly.audit.job_log import JobLog
 from overfly.audit.orbit_losses import OrbitLosses
@@ -48,9 +46,9 @@ def orbit_objection(audit: Audit, log: JobLog, failure: Failure) -> str | None:
     Or it names a node that has lost hardware which such a plan needed.
     """
     objection = "names no satellite that the job had booked while it had a new orbit"
-    plans = [plan for plan in log.all(Booked) if plan.t <= failure.t + SKEW_S]
     versions = [version for version in audit.record.versions if version.at_s <= failure.t + SKEW_S]
-    for version, plan in product(reversed(versions), reversed(plans)):
+    plans = [(version, plan) for version in versions for plan in log.plans_during(version.at_s, failure.t)]
+    for version, plan in reversed(plans):
         for node in version.touched.intersection(failure.about, plan.nodes):
             if HardwareLosses(audit, log, plan, node, version).confirm_any(failure):
                 return None

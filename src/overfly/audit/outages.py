@@ -7,7 +7,7 @@ certainly active between the two events, and may extend a little beyond them.
 import math
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 
 from overfly.audit.record import Record
@@ -17,6 +17,9 @@ KILLS = frozenset({"reboot", "dropout", "rollback", "damage"})
 STOPS = KILLS | {"pause"}
 NO_CONTACT = STOPS | {"blackout"}
 ONE_SHOT = frozenset({"miss", "corrupt"})
+DELAYS = frozenset({"lag", "shard"})
+"""These may cost a job time, and nothing else."""
+DISTURBANCES = DELAYS | {"noise"}
 
 
 @dataclass
@@ -31,6 +34,10 @@ class Outage:
     @property
     def for_good(self) -> bool:
         return self.for_s is None and self.kind not in ONE_SHOT
+
+    @property
+    def struck_s(self) -> float:
+        return self.end_s if self.kind in ONE_SHOT else self.begin_s
 
     def __str__(self) -> str:
         return f"the {self.kind} of {', '.join(self.nodes)} ({self.begin_s:.1f} to {self.end_s:.1f} s)"
@@ -54,6 +61,11 @@ class Outages:
             else:
                 for outage in begun.get(name, ()):  # Partitions can be just alike.
                     outage.end_s = event.t
+        self._disturbed: defaultdict[str, list[Outage]] = defaultdict(list)
+        for it in record.disturbances:
+            outage = Outage(it.kind, it.nodes, it.t, it.for_s, it.t, it.t + it.for_s)
+            for node in outage.nodes:
+                self._disturbed[node].append(outage)
         for start in record.starts:
             self._starts[start.node].append(start.t)
         self.records_lost_s = math.inf
@@ -67,6 +79,15 @@ class Outages:
 
     def of(self, node: str) -> list[Outage]:
         return self._of.get(node, [])
+
+    def causes(self, nodes: Iterable[str], by_s: float) -> list[tuple[str, Outage]]:
+        """Return each fault or disturbance that had struck one of `nodes` by `by_s`, with that node."""
+        return [
+            (node, outage)
+            for node in nodes
+            for outage in (*self.of(node), *reversed(self._disturbed.get(node, ())))
+            if outage.struck_s <= by_s
+        ]
 
     def during(self, node: str, start_s: float, end_s: float, kinds: Collection[str]) -> list[Outage]:
         """Return the faults of `node` of the given `kinds` that overlap the interval from `start_s` to `end_s`."""
@@ -87,6 +108,9 @@ class Outages:
     def life(self, node: str, time_s: float) -> int:
         """Return how many times `node` has started by `time_s`. Each start begins a new *life* of the node."""
         return bisect_right(self._starts[node], time_s)
+
+    def next_start_s(self, node: str, time_s: float) -> float:
+        return min(self._starts[node][self.life(node, time_s) :], default=math.inf)
 
     def death(self, node: str, life: int) -> tuple[float, str] | None:
         """Return the time and the kind of the fault that killed `node` after its start number `life`.

@@ -9,9 +9,10 @@ from typing import NamedTuple
 
 from overfly.audit.context import Audit
 from overfly.audit.custody import gap_after, gap_named, overdue
-from overfly.audit.events import Captured, Computed, Delivered, Output, Uploaded
+from overfly.audit.events import Call, Captured, Computed, Delivered, Output, Uploaded
 from overfly.audit.holdings import Part, Traces, assumed_holders
 from overfly.audit.job_log import JobLog
+from overfly.audit.removals import removable_s
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Rule
 from overfly.imaging.imager import Imager
@@ -75,7 +76,9 @@ class Products:
         decided_s = min(max(decided_s, delivered_s - SKEW_S), delivered_s)
         gone_s = removable_s(audit, log)
         uploads = log.all(Uploaded) if audit.fleet.settings.product_store else []
-        uploads_s = [event.t for event in uploads if event.sha256 in (None, accepted.sha256)]
+        uploads_s = [event.t for event in uploads if event.sha256 == accepted.sha256]
+        if uploads_s and gone_s == math.inf and not audit.ends_without_control:
+            self._check_upload(log, on_ground, fetches)
         needed_s = min([gone_s, *uploads_s])
         if wrong := self._wrong_copies(on_ground, decided_s, delivered_s, accepted.node, needed_s):
             audit.flag(Rule.GROUND_COPIES, f"job {log.key}: the product {wrong}")
@@ -92,6 +95,17 @@ class Products:
                     Rule.PRODUCT_BYTES,
                     f"job {recipe.job.key}: delivered {recipe.sha256}, but its captures give {sha256}",
                 )
+
+    def _check_upload(self, log: JobLog, parts: list[Part], fetches: list[Call]) -> None:
+        """Check that a client got the product after the sites had left it to the store."""
+        asked_s = max((call.sent for call in log.calls if call.call == "status"), default=math.inf)
+        holdings = (holding for part in parts for holding in part.holdings)
+        left_s = max((h.until_s for h in holdings if h.end == "released" and h.until_s < asked_s), default=0)
+        if not any(call.returned + SKEW_S > left_s for call in fetches):
+            self._audit.flag(
+                Rule.GROUND_COPIES,
+                f"job {log.key}: the product is left to the object store at {left_s:.1f} s, and never fetched from it",
+            )
 
     def _wrong_copies(
         self, parts: list[Part], decided_s: float, delivered_s: float, acceptor: str, gone_s: float
@@ -123,17 +137,6 @@ class Products:
                         remade_s[node, time_s] = max(remade_s.get((node, time_s), 0), gap.until_s - time_s)
         self.remakes_s += remade_s.values()
         return None
-
-
-def removable_s(audit: Audit, log: JobLog) -> float:
-    """Return from when on a job's product may be gone, because its owner or a policy has removed it."""
-    if not (deliveries := log.all(Delivered)):
-        return math.inf
-    wait_s = deliveries[0].wait_s
-    ended_s = (
-        log.endings["delivered"] if wait_s is None else min(log.endings["delivered"], log.start_s + wait_s)
-    )
-    return audit.record.removable_s(log.key, ended_s - SKEW_S)
 
 
 def shot_of(event: Captured, step: Step) -> Shot:

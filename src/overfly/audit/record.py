@@ -19,14 +19,18 @@ from msgspec import Struct
 from overfly.audit.events import (
     Call,
     Computed,
+    Disturbance,
     Event,
+    Expired,
     Failure,
     Fault,
     FleetChanged,
     Incident,
     JobEvent,
     PassesDenied,
+    ProductDeleted,
     RemovalAsked,
+    RemovalFound,
     Started,
     read_calls,
     read_events,
@@ -96,17 +100,16 @@ class Events:
     failures: list[Failure] = field(default_factory=list)
     incidents: list[Incident] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
+    disturbances: list[Disturbance] = field(default_factory=list)
     commits: list[FleetChanged] = field(default_factory=list)
     denials: list[PassesDenied] = field(default_factory=list)
     removals: list[RemovalAsked] = field(default_factory=list)
+    removals_found: list[RemovalFound] = field(default_factory=list)
+    """The removals that have reached the job records, whether a site has written or read them."""
     steps_at: dict[str, list[tuple[float, float]]] = field(default_factory=dict)
     """The start and end of each processing step that each node has run."""
     end_s: float = 0.0
     """The time of the last event or call."""
-
-    def removable_s(self, key: str, ended_s: float) -> float:
-        """Return from when on the product of a job that ended at `ended_s` may be gone, which is mostly never."""
-        return next((it.t for it in self.removals if ended_s < it.before_s or key in it.jobs), math.inf)
 
     def add(self, events: Sequence[Event]) -> None:
         of_jobs = []
@@ -119,6 +122,14 @@ class Events:
                 self.starts.append(event)
             elif isinstance(event, FleetChanged):
                 self.commits.append(event)
+            elif isinstance(event, ProductDeleted):
+                self.removals_found.append(RemovalFound(event.t, event.node, jobs=(event.job,)))
+            elif isinstance(event, Expired):
+                self.removals_found.append(RemovalFound(event.t, event.node, before_s=event.products_s))
+            elif isinstance(event, RemovalFound):
+                self.removals_found.append(event)
+            elif isinstance(event, Disturbance):
+                self.disturbances.append(event)
             elif isinstance(event, RemovalAsked):
                 self.removals.append(event)
             elif isinstance(event, PassesDenied):
@@ -153,7 +164,9 @@ class Events:
             self.incidents,
             self.faults,
             self.commits,
+            self.disturbances,
             self.removals,
+            self.removals_found,
             self.denials,
         ]
 

@@ -2,6 +2,7 @@
 
 from overfly.audit.context import Audit
 from overfly.audit.holdings import Holding
+from overfly.audit.outages import NO_CONTACT
 from overfly.audit.verdict import Rule
 
 
@@ -28,5 +29,11 @@ def check_holding_in_service(audit: Audit, job: str, holding: Holding) -> None:
 
 
 def was_given_up(audit: Audit, node: str) -> bool:
-    """Return whether a node was retired on an operator's word that its data may be lost."""
-    return any(node in commit.given_up for commit in audit.record.commits)
+    """Return whether an operator gave up a node's data while a fault kept it silent.
+
+    A node that can be reached must be drained.
+    """
+    words_s = [commit.t for commit in audit.record.commits if node in commit.given_up]
+    return any(
+        audit.outages.during(node, t - audit.tolerance.act_s, t, NO_CONTACT | {"isolate"}) for t in words_s
+    )

@@ -127,6 +127,8 @@ class Custody:
         self._first_opens_s = math.inf
         """The earliest start of any contact that a queued piece is waiting for. `review` does nothing before then."""
         self._unconfirmed: dict[int, Transit] = {}
+        self._refusing: set[str] = set()
+        """The peers that have refused the last spare, in this contact, that could take other jobs' time."""
         self.copies = SecondCopies(host, fleet, links, store, owner.saved, owner.send_spares)
         self.spare_storage = SpareStorage(host, fleet, store, self.copies.doubts)
         self._missed: dict[str, set[tuple[str, float]]] = {}
@@ -215,6 +217,7 @@ class Custody:
 
         Return the jobs whose pieces missed the contact, except those for which that miss was already reported.
         """
+        self._refusing.discard(peer)
         cut_off = [n for n, transit in self._unconfirmed.items() if transit.hop.to == peer]
         for transit in self._drop_spares(self._unconfirmed.pop(sequence) for sequence in cut_off):
             self._wait(transit)
@@ -252,6 +255,8 @@ class Custody:
             origin = source_route.origin
             relayed_from = None if origin in (peer, self._host.name) else (origin, source_route.issued_s)
             held = self._store.take(piece, data, peer, onward, self._links.closes_s(peer), relayed_from)
+        if source_route.is_pressing and not (held and is_new):
+            self._host.log("spare_declined", job=piece.output.job, sender=peer)
         if held is None:
             self._links.transmit(peer, CustodySignal(refused=(data_bundle.sequence,)))
             return
@@ -289,11 +294,13 @@ class Custody:
     def signal(self, peer: str, signal: CustodySignal) -> None:
         """Handle a custody signal from `peer`: complete the hops that it accepted, and reroute the refused pieces."""
         for transit in self._answered(peer, signal.accepted):
+            self._refusing -= {peer} if transit.source_route.spare else set()
             self._confirm(transit, peer)
         if signal.refused:
             intact = [t for t in self._answered(peer, signal.refused) if self._is_intact(t)]
             if any(transit.source_route.spare for transit in intact):
                 self._owner.spare_refused()
+            self._refusing.update(peer for transit in intact if transit.source_route.takes_time)
             self._detour(self._drop_spares(filter(self._is_current, intact)), refused=True)
 
     def _drop_spares(self, failed: Iterable[Transit]) -> list[Transit]:
@@ -418,7 +425,10 @@ class Custody:
             is_stored = partial(self._store.holds, held)
             if transit.source_route.takes_time:  # It takes nobody's time once another peer has the piece.
                 is_stored = partial(self._is_current, transit)
-            data_bundle = DataBundle(held.piece, transit.source_route, data, self.sequence, read, is_stored)
+            is_refused = partial(self._refusing.__contains__, transit.hop.to)
+            data_bundle = DataBundle(
+                held.piece, transit.source_route, data, self.sequence, read, is_stored, is_refused
+            )
             self._links.transmit(transit.hop.to, data_bundle)
         elif self._store.holds(held):
             self._wait(transit)  # The piece cannot be read just now.

@@ -53,15 +53,13 @@ class ContactWatch:
     def has_named(self, job: str) -> bool:
         return job in self._named or job in self._gave_way_to
 
-    def gave_way(self, bundle: DataBundle, spares: Iterable[DataBundle]) -> None:
-        """Note that `bundle` has given up its slot to these pressing spares."""
+    def gave_way(self, bundle: DataBundle, spare: DataBundle) -> None:
+        """Note that `bundle` has given up its slot, and that this pressing spare is the next to cross."""
         job, named = bundle.piece.output.job, {"peer": self._contact.peer, "start": self._contact.start_s}
-        takers = self._gave_way_to.setdefault(job, set())
-        for spare in spares:
-            if (by := spare.piece.output.job) not in takers:
-                takers.add(by)
-                about = sorted({self._node, *spare.source_route.avoid})
-                self._log("failure", kind="link_taken", about=about, jobs=[job], by=by, **named)
+        if (by := spare.piece.output.job) not in (takers := self._gave_way_to.setdefault(job, set())):
+            takers.add(by)
+            about = sorted({self._node, *spare.source_route.avoid})
+            self._log("failure", kind="link_taken", about=about, jobs=[job], by=by, **named)
 
     def offered(self, bundle: DataBundle) -> None:
         if bundle.piece.is_oversize:

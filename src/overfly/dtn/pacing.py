@@ -9,6 +9,7 @@ has had its airtime.
   preempted and starts again later.
 - A *pressing* spare, which replaces a lost copy, is the first of those. If the idle time is too short for it, the
   contact's last pieces give up their slots, and a `link_taken` names their jobs with the fault that took the copy.
+  No slot is given up for a spare that could not cross even so, or while the peer refuses such spares.
 - A *starved* spare comes next. It can name no fault, so it takes only the slots of jobs that one has set back already.
 - One that is only a little late keeps its slot, unless it would make another job's piece miss a contact of its route.
   That absorbs jitter. A piece that something has *held up* may not even make another job's late, since that one could
@@ -262,25 +263,27 @@ class Pacer:
                 return
 
     def _yields_to_spares(self, queued: _Queued, start_s: float) -> bool:
-        """Withdraw a piece's slot, and return True, if the spares that may take it would not fit after it."""
+        """Withdraw a piece's slot, and return True, if that lets a spare cross which may take it."""
         slot_s, *_, booked = queued
         if slot_s == math.inf or not self._has_had_taker:
             return False
         left_s = self._closes_s - self._close_guard_s - start_s
-        may_cross = (q[-1] for q in self._queued() if q is self._on_air or self._airtime_s(q[-1]) <= left_s)
-        spares = [
-            b for b in may_cross if b.source_route.takes_time_of(booked.source_route) and not b.is_deleted
-        ]
-        if not spares:
-            return False
+        ranked = sorted(self._queued(), key=lambda q: (q is not self._on_air, q[1]))
+        takers = [q for q in ranked if q[-1].takes_time_of(booked)]
+        if not takers or any(q[-1].piece == booked.piece for q in takers):
+            return False  # A piece that has a spare makes the second copy itself.
         later = (q[-1] for q in self._waiting if q[0] < math.inf and not q[-1].is_deleted)
-        firm = (b for b in later if not any(s.source_route.takes_time_of(b.source_route) for s in spares))
-        if sum(map(self._airtime_s, (booked, *spares, *firm))) <= left_s:
+        left_s -= sum(self._airtime_s(b) for b in later if not any(q[-1].takes_time_of(b) for q in takers))
+        spares = []
+        for taker in takers:
+            if (airtime_s := self._airtime_s(taker[-1])) <= left_s or taker is self._on_air:
+                spares.append(taker[-1])
+                left_s -= airtime_s
+        if not spares or self._airtime_s(booked) <= left_s:
             return False
-        if any(spare.piece == booked.piece for spare in spares):
-            return False  # It makes the second copy itself.
         self._withdraw({booked.sequence})
-        self._watch.gave_way(booked, (spare for spare in spares if spare.source_route.is_pressing))
+        if pressing := next((spare for spare in spares if spare.source_route.is_pressing), None):
+            self._watch.gave_way(booked, pressing)
         return True
 
     def _giving_way(self, queued: _Queued, ends_s: float) -> _Queued:

@@ -115,9 +115,6 @@ class SourceRoute(Extensible, frozen=True, array_like=True):
     def takes_time(self) -> bool:
         return self.is_pressing or self.is_starved
 
-    def takes_time_of(self, booked: "SourceRoute") -> bool:
-        return self.is_pressing or (self.is_starved and booked.is_set_back)
-
 
 class DataBundle(Struct, frozen=True):
     piece: Piece
@@ -132,6 +129,14 @@ class DataBundle(Struct, frozen=True):
     """
     is_stored: Callable[[], bool] | None = None
     """At the sender, a function that tells whether it still has the piece, or still wants a pressing spare of it."""
+    is_refused: Callable[[], bool] = bool
+    """At the sender, a function that tells whether the peer has refused the last spare that could take a slot."""
+
+    def takes_time_of(self, booked: "DataBundle") -> bool:
+        """Return whether this is a spare that may take the slot of `booked`, and that is likely to be stored."""
+        route = self.source_route
+        may_take = route.is_pressing or (route.is_starved and booked.source_route.is_set_back)
+        return may_take and not (self.is_deleted or self.is_refused())
 
     @property
     def is_deleted(self) -> bool:

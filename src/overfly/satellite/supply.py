@@ -115,7 +115,7 @@ class Supply:
 
         def finish_if_borne() -> None:
             is_borne = extend(self._host.now())
-            self.stop(execution)
+            self._close(execution)
             if is_borne:
                 finish()
             else:
@@ -146,6 +146,13 @@ class Supply:
         self._consumer.give_up(execution, "battery_low", self._battery.doubt() if self._battery else "")
 
     def stop(self, execution: Execution) -> None:
+        """Stop paying for a task that will not end, and log it, since no other event shows its energy."""
+        if load := self._loads.get(execution):
+            task, paid = execution.task, {"start": load.start_s, "end": min(load.end_s, self._host.now())}
+            self._host.log("abandoned", job=task.output.job, is_capture=bool(task.target), **paid)
+        self._close(execution)
+
+    def _close(self, execution: Execution) -> None:
         if self._battery and (load := self._loads.pop(execution, None)):
             self._battery.close(load, min(load.end_s, self._host.now()))
 

@@ -129,10 +129,13 @@ class Fetcher:
         by_s = host.now() + wait_s + fleet.line_s(delivery.part_mb) + still_wall_s * host.speed
         sites = self._membership.product_sites(key, delivery.sites)
         for site in sorted((site for site in sites if site != host.name), key=lambda site: site != first):
+            asked_s = host.now()
             answer = await self._calls.ask_for_data(
                 site, still_wall_s, by_s, Fetch, key, delivery, part, purpose
             )
             if answer.body is not None and may_be_part(answer.body, delivery):
+                if purpose == "client" and fleet.line_s(delivery.part_mb):
+                    host.log("relayed", job=key, start=asked_s, size_mb=delivery.part_mb, **{"from": site})
                 return Fetched(site, answer.body)
             if answer.code == UNSURE.code and self._membership.hears(site):
                 stalled.append(site)

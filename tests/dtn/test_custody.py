@@ -35,6 +35,7 @@ class Node:
     speed = 300.0
     maker_keys = KEYS
     store_deadline_s = store_deadline_s
+    frozen_s = 0.0
 
     def __init__(self, disk: MemoryDisk | None = None, boot_s: float = 0) -> None:
         self.disk, self.now_s = disk or MemoryDisk(), boot_s

@@ -215,8 +215,8 @@ def jittery_pacer(end_s: float, *, has_jitter: bool = True) -> tuple[Pacer, list
     """Return a link, and the jobs that it names in overruns."""
     named: list[str] = []
 
-    def log(_: str, kind: str, about: list[str], jobs: list[str], lag_s: float) -> None:
-        assert (kind, about, lag_s > 0) == ("overrun", [A], True)
+    def log(_: str, kind: str, about: list[str], jobs: list[str], lag_s: float, work: str) -> None:
+        assert (kind, about, lag_s > 0, work) == ("overrun", [A], True, "piece")
         named.extend(jobs)
 
     return Pacer(FLEET, A, Contact(B, 0, end_s, 80), log=log, has_jitter=has_jitter), named

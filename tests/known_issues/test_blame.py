@@ -10,7 +10,6 @@ from overfly.ground.network.first_try import ThisTry
 from overfly.model.bundles import ControlBundle
 from overfly.model.principal import Principal
 from overfly.model.variation import Variation
-from overfly.simulation.machine import Machine
 from overfly.simulation.radios import Radios
 from tests.known_issues.marks import known_issue, known_issue_with_control, promised
 from tests.simulation.stage import Stage, chain
@@ -23,40 +22,6 @@ def test_a_job_that_is_admitted_at_its_first_try_is_not_named_as_held_up(tmp_pat
     stage = after_a_short_reboot(tmp_path, deadline_s=2500, after_s=1500)
     with promised():
         assert [event["kind"] for event in naming(stage)] == []
-
-
-@known_issue("delivery_held_up names every control site")
-def test_a_delivery_that_is_held_up_names_no_healthy_site_that_had_no_part_in_it(tmp_path: Path) -> None:
-    stage = Stage(tmp_path, chain(deadline_s=3000))
-    stage.until("computed", step="ortho")
-    leader, sites = stage.leader(), set(stage.world.fleet.sites)
-    landings = {transfer.destination for transfer in stage.plan("a").transfers}
-    assert leader not in landings
-    stopped = [leader, *sorted(sites - landings - {leader})[:2]]
-    stage.strike("pause", *stopped, for_s=7200)
-    stage.keeps_every_promise()
-    named = [set(event["about"]) for event in stage.all("failure", kind="delivery_held_up")]
-    assert named
-    with promised():
-        assert not any(sites <= about for about in named)
-
-
-@known_issue("a store logs an overrun without asking whether its host was behind the clock")
-def test_a_host_that_keeps_up_logs_no_overrun(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    """A simulated host is never behind. A mistake in pacing is planted, which brings a piece after its deadline."""
-    stage = Stage(tmp_path, chain())
-    stage.until("computed", step="ortho")
-    late = list[str]()
-
-    def just_missed(machine: Machine, _: float) -> float:
-        late.append(machine.name)
-        return machine.now() - 1
-
-    monkeypatch.setattr(Machine, "store_deadline_s", just_missed)
-    stage.run(stage.plan("a").delivery_s - stage.now_s)
-    assert late
-    with promised():
-        assert not stage.all("failure", kind="overrun")
 
 
 @known_issue_with_control(

@@ -123,7 +123,7 @@ def test_a_stall_names_each_job_once_and_a_pause_is_not_one() -> None:
         await stall()
         jobs.append("b")
         await stall()
-        assert (len(lags), named) == (3, [["a"], ["b"]])
+        assert (len(lags), named) == (3, [["a"], [], ["b"]])
 
     mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCONT])
     try:

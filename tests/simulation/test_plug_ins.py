@@ -137,9 +137,10 @@ def test_a_plug_in_that_overruns_runs_once_and_holds_up_no_other_job(
     stage, plug_ins = beside_a_slow_plug_in(tmp_path / "slow", monkeypatch, operation, overrun_s)
     assert [problem for problem in stage.judge().problems if not problem.startswith("calm:")] == []
     assert (stage.record("a").status, plug_ins.runs) == (ending, 1)
-    (overrun,) = stage.all("failure", kind="overrun", jobs=["a"])
+    noticed, overrun = stage.all("failure", kind="overrun", jobs=["a"])
+    assert (noticed["lag_s"], overrun["lag_s"]) == pytest.approx((ON_TIME_S, overrun_s), abs=1)
     steps, planned = ([e for e in s.all("computed") if e["job"] != "a"] for s in (stage, calm))
-    assert any(e["node"] == overrun["node"] and 0 <= e["start"] - overrun["t"] < overrun_s for e in steps)
+    assert any(e["node"] == overrun["node"] and 0 < overrun["t"] - e["start"] <= overrun_s for e in steps)
     assert steps == planned
     assert {event["job"] for event in stage.all("replanned")} <= {"a"}
 

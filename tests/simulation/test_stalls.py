@@ -58,7 +58,21 @@ def test_a_product_site_gives_up_a_piece_that_is_durable_too_late(tmp_path: Path
     machine.core.handle(Forward("punta-arenas", *cut(Output("x", "cap", 1), b"1", 1, 10, {}, 9000)[0]))
     assert not stage.all("stored")
     assert not machine.disk.after_crash().holds_pieces()
-    assert stage.all("failure", kind="overrun", jobs=["x"])
+    assert stage.all("failure", kind="overrun", jobs=["x"], work="store")[0]["lag_s"] >= STALL_S
+
+
+def test_a_pause_during_the_write_of_a_piece_is_no_overrun(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain())
+    stage.run(100)
+    machine = stage.world.machines[stage.leader()]
+
+    def paused_sync() -> None:
+        stage.world.timeline.now_s += STALL_S
+        machine.frozen_s += STALL_S
+
+    machine.disk.sync, machine.store_deadline_s = paused_sync, partial(store_deadline_s, machine)
+    machine.core.handle(Forward("punta-arenas", *cut(Output("x", "cap", 1), b"1", 1, 10, {}, 9000)[0]))
+    assert [(e["kind"], e["about"]) for e in stage.all("failure")] == [("store_suspended", [machine.name])]
 
 
 def test_a_site_whose_syncs_are_slow_keeps_a_piece_from_another_station(tmp_path: Path) -> None:

@@ -17,6 +17,7 @@ from collections.abc import Callable, Iterable
 from overfly.dtn.signatures import command_in
 from overfly.model.bundles import ControlBundle, DataBundle
 from overfly.model.contact import Contact
+from overfly.model.overruns import log_overrun
 from overfly.model.plan import Output
 
 Log = Callable[..., None]
@@ -133,4 +134,4 @@ class JitterWatch:
             return
         if ends_s > self._last_safe_s or (lag_s > self._guard_s and ends_s > soonest_s + _PUSH_S):
             self._named.add(job)
-            self._log("failure", kind="overrun", about=[self._node], jobs=[job], lag_s=round(lag_s, 1))
+            log_overrun(self._log, self._node, lag_s, [job], "piece")

@@ -32,8 +32,9 @@ from overfly.model.bundles import Piece, SourceRoute
 from overfly.model.errors import Unreadable
 from overfly.model.fleet import Settings
 from overfly.model.identity import JobId
+from overfly.model.overruns import log_overrun
 from overfly.model.plan import Output
-from overfly.model.ports import PIECES, SPOOLS, UNCLAIMED, Host, call_next_turn
+from overfly.model.ports import PIECES, SPOOLS, UNCLAIMED, Countdown, Host, call_next_turn
 from overfly.model.real_sizes import WHOLE_BYTES
 from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S
 
@@ -152,7 +153,7 @@ class Store(Index):
             return None
         if self._on_ground and not self.account.take(charge.disk_bytes):
             return None
-        by_s = host.store_deadline_s(closes_s)
+        by_s, write = host.store_deadline_s(closes_s), Countdown(host, 0, min(host.now(), closes_s))
         is_new = (
             piece.index not in self.pieces(piece.output) and (piece.output, piece.index) not in self._aside
         )
@@ -163,7 +164,10 @@ class Store(Index):
         elif is_new:
             self.remove([held])
             self._disk.sync()  # Otherwise a restart would find a piece that was never logged as stored.
-            host.log("failure", kind="overrun", about=[host.name], jobs=[piece.output.job])
+            if write.stalled:
+                host.log("failure", kind="store_suspended", about=[host.name], jobs=[piece.output.job])
+            else:
+                log_overrun(host.log, host.name, host.now() - write.start_s, [piece.output.job], "store")
             return None
         return held
 

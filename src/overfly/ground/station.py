@@ -388,9 +388,8 @@ class StationCore(Agent):
             whole = {job for job in self.store.jobs if any(map(self.store.label, self._products_of(job)))}
             if jobs := sorted(whole - self._held_up):
                 self._held_up.update(jobs)
-                unreachable = {site for site in self.fleet.sites if not membership.hears(site)}
-                about = (unreachable or set(self.fleet.sites)) | {self.host.name}
-                self.host.log("failure", kind="delivery_held_up", about=sorted(about), jobs=jobs)
+                about = sorted(membership.awaited_sites())
+                self.host.log("failure", kind="delivery_held_up", about=about, jobs=jobs)
 
     def send_heartbeat(self) -> None:
         """A plain station turns to the next leader early, so as to be connected and heard when its term begins."""

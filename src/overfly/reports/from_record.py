@@ -25,6 +25,8 @@ _FAILURES = {
     "link_taken": "{node} gave its time on a link to data whose second copy a fault had taken ({about})",
     "missed_contact": "{node} found that a contact carried nothing ({about})",
     "overrun": "{node} fell behind the clock, because its host was too slow",
+    "store_suspended": "{node} stood still while it stored a piece, and so could not accept it",
+    "commands_held_up": "{node} sent its commands late, since saving their plan waited for sites ({about})",
     "missed_access_window": "{node} could not start a capture while its target was in view",
     "spoiled_capture": "{node} could not finish a capture while its target was in view",
     "battery_low": "{node} could not count on enough charge in its battery for a step",

@@ -28,8 +28,8 @@ from msgspec.structs import replace
 
 from overfly.model.fleet import Fleet, Settings
 from overfly.model.messages import ON_TIME_S
+from overfly.model.overruns import OverrunReports, tolerance_s
 from overfly.model.timeouts import ROUND_WALL_S, SILENT_WALL_S
-from overfly.runs.overruns import OverrunReports, tolerance_s
 from overfly.runtime.clock import MissionClock
 
 GUARDED_SPEED = 120

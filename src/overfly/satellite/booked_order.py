@@ -21,6 +21,7 @@ later has the slot, in whatever order their commands came, and the other is trea
 import math
 
 from overfly.model.messages import ON_TIME_S, Command
+from overfly.model.overruns import Overdue
 from overfly.model.plan import Output, Task
 from overfly.model.ports import Countdown, Host, StepRun
 
@@ -35,6 +36,8 @@ class Execution(Countdown):
         """The other jobs' captures that the same exposure yields."""
         self.step: StepRun | None = None
         """The computer's side of a processing step, which may end before or after `end_s`. A capture has none."""
+        self.overdue: Overdue | None = None
+        """Measures for how long its plug-in works on after the step's time is up."""
         self.is_in_turn = False
         self.is_held_up = False
         """Whether it began late for a cause that has named no other job here, such as an input that came late."""

@@ -29,6 +29,7 @@ from overfly.model.messages import (
     SuspectCopies,
     Telemetry,
 )
+from overfly.model.overruns import Overdue
 from overfly.model.performance import LinkMeasurement
 from overfly.model.plan import Output, Task
 from overfly.model.ports import SatelliteHost
@@ -285,8 +286,11 @@ class SatelliteCore(Worker):
     def _await_spool(self, task: Task, spool: Spool, label: Piece, maker: Maker) -> None:
         """Store a large capture once it is on the disk. Until then, reports show it as still running."""
         output, assignment = task.output, self._assignments[task.output.job]
+        overdue = None if spool.done else Overdue(self.host, "spool", output)
 
         def written() -> None:
+            if overdue:
+                overdue.end()
             self._spooling.discard(output)
             if self._assignments.get(output.job) is not assignment:
                 spool.discard()
@@ -301,8 +305,6 @@ class SatelliteCore(Worker):
             assignment.made[output] = self.host.now()
             self._stored(task, assignment)
 
-        if not spool.done:
-            self.host.log("failure", kind="overrun", about=[self.host.name], jobs=[output.job])
         self._spooling.add(output)
         spool.keep(written)
 

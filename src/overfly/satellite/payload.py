@@ -20,6 +20,7 @@ from overfly.model.errors import OverflyError
 from overfly.model.fleet import Fleet
 from overfly.model.job_format import limited_mb
 from overfly.model.messages import ON_TIME_S
+from overfly.model.overruns import log_overrun
 from overfly.model.performance import StepMeasurement
 from overfly.model.plan import Output, Target, Task
 from overfly.model.ports import SatelliteHost, StepCall, WorkerHost, start_early
@@ -241,8 +242,10 @@ class Camera:
         for task in execution.tasks:
             assert task.target is not None
             if execution.stalled or now_s > task.target.until_s:
-                # The capture began in time, so unless the satellite was frozen, the host has fallen behind.
-                self._owner.drop(task, "spoiled_capture" if execution.stalled else "overrun")
+                if not execution.stalled and execution.end_s <= task.target.until_s:
+                    host, output, lag_s = self._host, task.output, now_s - execution.end_s
+                    log_overrun(host.log, host.name, lag_s, [output.job], "capture", step=output.step)
+                self._owner.drop(task, "spoiled_capture")
             else:
                 is_plain = len(execution.tasks) == 1 and target.aim == (target.lat, target.lon)
                 aim = {} if is_plain else {"aim": list(target.aim)}

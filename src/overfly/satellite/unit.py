@@ -17,6 +17,7 @@ from typing import Protocol
 from overfly.dtn.hold_ups import log_hold_up
 from overfly.model.future import Future
 from overfly.model.messages import ON_TIME_S, Command, Run
+from overfly.model.overruns import Overdue
 from overfly.model.plan import Output, Task
 from overfly.model.ports import Host
 from overfly.satellite.booked_order import BookedOrder, Execution
@@ -205,6 +206,8 @@ class Unit:
             self._order.running = None
         else:
             del self.overrunning[execution.task.output]
+        if execution.overdue:
+            execution.overdue.end()
         self._work.abandon(execution)
 
     def _schedule(self, task: Task) -> None:
@@ -332,17 +335,16 @@ class Unit:
         self, execution: Execution, plug_in: Future[bytes], finish: Callable[[], None]
     ) -> None:
         output = execution.task.output
+        overdue = execution.overdue = Overdue(self._host, "plug_in", output)
 
         def ended() -> None:
             if self.overrunning.get(output) is execution:
+                overdue.end()
                 del self.overrunning[output]
                 if self._host.now() > execution.end_s + ON_TIME_S:
                     self._work.overdue(execution.task)
                 finish()
                 self.advance()
 
-        self._host.log(
-            "failure", kind="overrun", about=[self._host.name], jobs=[output.job], step=output.step
-        )
         self.overrunning[output] = execution
         plug_in.when_done(ended)

@@ -15,6 +15,7 @@ from overfly.ground.station import StationCore
 from overfly.model.almanac import Almanac
 from overfly.model.bundles import Bundle
 from overfly.model.contact import Contact
+from overfly.model.overruns import OverrunReports, log_overrun, tolerance_s
 from overfly.model.ports import (
     STALE_S,
     Computer,
@@ -28,7 +29,6 @@ from overfly.model.ports import (
     ShardProcesses,
 )
 from overfly.model.timeouts import BEAT_WALL_S, ROUND_WALL_S
-from overfly.runs.overruns import OverrunReports, log_overrun, tolerance_s
 from overfly.simulation.costs import Costs
 from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.publisher import SimulatedPublisher

@@ -21,6 +21,7 @@ from overfly.ground.workers import shards_wanted
 from overfly.model.job import JobRecord
 from overfly.model.messages import SKEW_S
 from overfly.model.plan import Output
+from overfly.model.timeouts import SILENT_WALL_S
 
 SLIP_S = 40
 """A delay up to this long is not logged, since it fits in the margin that every first plan keeps before its deadline.
@@ -120,8 +121,12 @@ class Setbacks:
             SLIP_S, state.wall(SLIP_WALL_S)
         ):
             sites = *live.plan.sites, *sites_for_pieces(state.membership, self._key, live.plan.sites)[:2]
-            stations = frozenset((*self._telemetry.holders.stations, *sites, *state.sites))
-            self.log("delivery_held_up", stations | state.troubled_since(stations, planned_s), live)
+            holders = self._telemetry.holders
+            about = state.troubled_since(frozenset(holders.stations), planned_s) | state.sites
+            # A leader that is only just back has not waited for the stations. They have waited for it.
+            if now_s > max(self._woke_s, state.term.since_s) + state.wall(SILENT_WALL_S):
+                about.update(holders.product_keepers(), sites)
+            self.log("delivery_held_up", about, live)
 
     def notice_wait_for_log(self, record: JobRecord, live: LiveJob) -> None:
         """Log a setback if a delivery is logged long after it was saved, since clients may have had to wait."""

@@ -19,7 +19,7 @@ at admission.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import NamedTuple
 
 from overfly.model.fleet import Fleet
@@ -56,10 +56,11 @@ class Troubles(NamedTuple):
 class FirstTries:
     """Tracks recent faults on the ground, as one station sees them, to estimate when a client first tried to submit."""
 
-    def __init__(self, host: NamedClock, fleet: Fleet, hears: Callable[[str], bool]) -> None:
+    def __init__(self, host: NamedClock, fleet: Fleet, unheard: Callable[[], Collection[str]]) -> None:
+        """`unheard` is as `Membership.out_of_touch`."""
         self._host = host
         self._sites = fleet.sites
-        self._hears = hears
+        self._unheard = unheard
         self._troubled_s: dict[str, float] = {host.name: host.now()} if host.now() > 0 else {}
         """When each station was last found to have been unable to serve."""
         self._well_s: dict[str, tuple[float, float]] = {}
@@ -132,14 +133,10 @@ class FirstTries:
         return max(0.0, earliest_s, until_s - STUCK_WALL_S * self.top_speed)
 
     def troubled_since(self, nodes: frozenset[str], time_s: float) -> set[str]:
-        """Return the stations that have had a fault since `time_s`, among `nodes` and the product sites.
-
-        If a product site is unreachable, this station is included, since it may be the one that is cut off.
-        """
+        """Return the stations that have had a fault since `time_s`, among `nodes` and the product sites."""
         troubled = {name for name, at_s in self._troubled_s.items() if at_s >= time_s}
-        unreachable = {site for site in self._sites if not self._hears(site)}
         ours = {name for name in troubled if name in nodes or name in self._sites}
-        return ours | unreachable | ({self._host.name} if unreachable else set())
+        return ours.union(self._unheard())
 
     def _earliest_s(self, time_s: float) -> float:
         """Return the earliest time at which a client that is still retrying at `time_s` can have made its first try."""

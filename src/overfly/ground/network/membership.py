@@ -81,7 +81,7 @@ class Membership:
         self._busy_since_s = self._caught_up_s = -math.inf
         self.woke_s = -math.inf
         """When this station last woke from a pause."""
-        self.first_tries = FirstTries(host, fleet, self.hears)
+        self.first_tries = FirstTries(host, fleet, self.out_of_touch)
         self.is_founding = False
         """Whether this is the first start of a new fleet, and nothing has disturbed it. Only the driver can set it."""
         self.unread: Callable[[], Unread] = Unread
@@ -202,9 +202,24 @@ class Membership:
         return 0 if station == self._host.name else self._leads_s.get(station, -math.inf)
 
     def missed(self, station: str, since_s: float = -math.inf) -> None:
-        """Record lost or late messages as a fault at both `station` and this one, as either may have been cut off."""
-        self.first_tries.trouble(station, since_s=since_s)
+        """Record lost or late messages as a fault at both `station` and this one, as either may have been cut off.
+
+        A station that has just woken knows that the fault was its own.
+        """
+        if not self.has_just_woken:
+            self.first_tries.trouble(station, since_s=since_s)
         self.first_tries.trouble(self._host.name, since_s=since_s)
+
+    def out_of_touch(self) -> frozenset[str]:
+        """Return the stations that may be at fault for the silence of control sites just now, as in `missed`."""
+        if not (silent := [site for site in self._sites if not self.hears(site)]):
+            return frozenset()
+        return frozenset((self._host.name, *(() if self.has_just_woken else silent)))
+
+    def awaited_sites(self) -> set[str]:
+        """Return the stations for which the wait for a leader is: the last or next one, and those in trouble since."""
+        last = self.lead.station if self.lead else self._host.name
+        return {last, self.claimant or last} | self.first_tries.troubled_since(frozenset(), self._led_s)
 
     def tick(self) -> None:
         """Detect whether this station has been paused, from the time since the last call.
@@ -322,6 +337,7 @@ class Membership:
             troubles,
             self.is_founding,
             full=frozenset(self.full),
+            out_of_touch=self.out_of_touch(),
         )
 
     def behind_with_repairs(self) -> list[str]:

@@ -61,3 +61,4 @@ class StationNews(Message, frozen=True):
     troubles: Troubles | None = None
     is_founding: bool = False
     full: frozenset[str] = frozenset()
+    out_of_touch: frozenset[str] = frozenset()

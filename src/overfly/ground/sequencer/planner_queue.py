@@ -19,6 +19,7 @@ from overfly.ground.sequencer.triage import Priority, Triage
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.job import Job
+from overfly.model.overruns import log_overrun
 from overfly.model.plan import LostPlan, Plan, PlanChange, PlanRequest, Proposal
 from overfly.model.ports import SiteHost, sleep
 from overfly.model.refusals import Obstacle, PlannedOutages, Refusal, SlowPlanning
@@ -134,14 +135,18 @@ class PlannerQueue:
     def note_saved(self, job: str) -> None:
         """Note that a job's new plan has been saved, so its commands are being sent.
 
-        This measures the lead time needed. If the commands are later than the plan allows for, it logs an overrun.
+        This measures the lead time needed. If the commands are later than the plan allows for, it logs why.
         """
         if (unsent := self._unsent.pop(job, None)) is None:
             return
         host, lag_s = self._host, self._host.now() - unsent.leaves_s
         self._lead.saved(host.now() - unsent.committed_s)
-        if lag_s - (host.frozen_s - unsent.frozen_s) > self._state.fleet.settings.command_guard_s:
-            host.log("failure", kind="overrun", about=[host.name], jobs=[job], lag_s=round(lag_s, 1))
+        if lag_s - (host.frozen_s - unsent.frozen_s) <= self._state.fleet.settings.command_guard_s:
+            return
+        if sites := self._state.troubled_since(frozenset(), unsent.committed_s):
+            host.log("failure", kind="commands_held_up", about=sorted(sites), jobs=[job])
+        else:
+            log_overrun(host.log, host.name, lag_s, [job], "records")
 
     def note_withdrawn(self, job: str) -> None:
         """Note that a job's new plan will not be saved."""

@@ -12,7 +12,7 @@ from overfly.model.ports import ShardHost
 class ToldStations:
     def __init__(self, host: ShardHost, fleet: Fleet) -> None:
         self._host, self._sites = host, fleet.sites
-        self.first_tries = FirstTries(host, fleet, self.hears)
+        self.first_tries = FirstTries(host, fleet, lambda: self._news.out_of_touch)
         self.take(StationNews())
 
     def take(self, news: StationNews) -> None:

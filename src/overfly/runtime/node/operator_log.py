@@ -3,6 +3,7 @@
 The file is opened anew to append each line, so nodes need no lock and any tool may rotate it.
 """
 
+import math
 import os
 from collections.abc import Callable, Mapping
 from contextlib import suppress
@@ -10,6 +11,7 @@ from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
+from overfly.model.overruns import REPEAT_S
 from overfly.runs.events import encode_event
 
 OPERATOR_LOG = "overfly.log"
@@ -78,6 +80,7 @@ class OperatorLog:
         self._path = path
         self._node = node
         self._now = now
+        self._overran_s = -math.inf
 
     def append(self, event: str, fields: Mapping[str, Any]) -> None:
         """Append an event to the log, if it is of a kind that an operator should see."""
@@ -85,6 +88,10 @@ class OperatorLog:
             return
         if event == "failure" and fields["kind"] in (*_TOLD_BY_INCIDENTS, *_ROUTINE):
             return
+        if event == "failure" and fields["kind"] == "overrun":
+            if not fields["jobs"] and self._now() < self._overran_s + REPEAT_S:
+                return
+            self._overran_s = self._now()
         if event == "incident" and fields["kind"] in _ERROR_KINDS:
             return  # The node has raised this alarm itself, and an operator is not to be called twice.
         if event == "fleet_changed":

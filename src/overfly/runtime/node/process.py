@@ -31,10 +31,10 @@ from overfly.ground.site import SiteCore, site_core, station_core
 from overfly.ground.station import StationCore
 from overfly.ground.workers import workers_wanted
 from overfly.model.errors import Unavailable
+from overfly.model.overruns import log_overrun
 from overfly.model.timeouts import ROUND_WALL_S, STUCK_WALL_S
 from overfly.planning.moves import Proposer
 from overfly.processes.forks import fork
-from overfly.runs.overruns import log_overrun
 from overfly.runtime.clock import hold_sigcont
 from overfly.runtime.etcd.copies import RECORDS_FOLDER, note_first_start
 from overfly.runtime.etcd.links import make_socket_folder, watch_sockets

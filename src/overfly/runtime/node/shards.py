@@ -11,9 +11,9 @@ from collections.abc import Callable
 
 from overfly.aio.rpc import Channel, Message
 from overfly.model.errors import OverflyError
+from overfly.model.overruns import log_overrun
 from overfly.model.ports import Seat, ShardLoss
 from overfly.model.timeouts import BEAT_WALL_S, FROZEN_WALL_S, HUNG_WALL_S
-from overfly.runs.overruns import log_overrun
 from overfly.runtime.node.frozen import until_frozen, used_ticks
 from overfly.runtime.node.planners import SHARD, kill
 from overfly.runtime.node.ports import ProcessHost

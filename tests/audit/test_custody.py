@@ -307,3 +307,10 @@ def test_a_retake_is_needed_though_its_reader_once_had_a_saved_output(draft: Dra
     draft.passes()
     draft.event("released", node=SPARE)["t"] = 730
     draft.breaks(Rule.TWO_HOLDERS, "e-023 released it")
+
+
+def test_a_contact_that_other_jobs_have_filled_is_a_chance_all_the_same(draft: Draft) -> None:
+    leave_single(draft, 15_000, starts_s := (1000, 2000, 6000))
+    for start_s in starts_s:
+        draft.stored(start_s + 190, SPARE, "cap", WORKER, job="other", size_mb=100_000)
+    assert draft.verdict().counts[Rule.SECOND_COPY]

@@ -117,3 +117,12 @@ def test_each_satellite_is_held_to_its_own_hardware(
     draft.passes()
     draft.fleet = f'{plain}[[variant]]\nsatellites = ["{satellite}"]\n{keys}'
     draft.breaks(rule, saying)
+
+
+@pytest.mark.parametrize("load", ["compute_w", "capture_w"])
+def test_work_that_was_abandoned_drains_a_battery_too(draft: Draft, load: str) -> None:
+    in_shadow(draft)
+    with_power(draft, **{load: 360})
+    draft.passes()
+    draft.log(200, WORKER, "abandoned", job="j", start=90, end=200, is_capture=load == "capture_w")
+    draft.breaks(Rule.POWER, f"{WORKER} has")

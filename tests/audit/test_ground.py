@@ -147,3 +147,11 @@ def test_a_line_that_is_full_of_a_job_under_way_excuses_no_wait_for_a_second_cop
     draft.stored(15_000, "beta", "mask", "alpha")
     draft.stored(9000, "beta", "cap", "alpha", job="other")
     assert Rule.GROUND_COPIES in draft.verdict().counts
+
+
+def test_a_download_shares_the_lines_too(draft: Draft) -> None:
+    with_ground(draft, backhaul_mbps=400)
+    draft.log(330, "gamma", "relayed", job="j", start=326, size_mb=600, **{"from": "alpha"})
+    draft.passes()
+    draft.events[-1]["t"] = 329
+    draft.breaks(Rule.LINE, "a part of a download")

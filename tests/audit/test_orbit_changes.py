@@ -82,6 +82,15 @@ def test_an_orbit_that_begins_after_the_plan_sets_nothing_back(draft: Draft) -> 
     draft.breaks(Rule.SET_BACK, "orbit_changed about e-001")
 
 
+def test_a_new_orbit_takes_nothing_from_a_plan_that_had_been_replaced(draft: Draft) -> None:
+    make_late(draft)
+    change(draft, 50, 50, 2)
+    blame(draft, 60, CAMERA, "orbit_changed")
+    draft.passes()
+    draft.log(20, "alpha", "booked", job="j", nodes=[WORKER, "alpha"])
+    draft.breaks(Rule.LATE, "names no satellite that the job had booked")
+
+
 def capture_at(start_s: float) -> Line:
     return {"nodes": [CAMERA], "step": "cap", "start_s": start_s, "end_s": start_s + 15}
 
@@ -131,6 +140,7 @@ _MASK = {"nodes": [CAMERA], "step": "mask", "start_s": 210, "end_s": 235}
         ("speedup = 0.5", None, True),
         ("speedup = 0.5", capture_at(195), False),
         ("terminals = 1", _CROSSLINK, True),
+        ("terminals = 1", _CROSSLINK | {"start_s": 50, "end_s": 500}, False),  # It took place.
         ("terminals = 1", _CROSSLINK | {"nodes": [CAMERA, "alpha"]}, False),
         ("terminals = 1", _CROSSLINK | {"nodes": [CAMERA, SPARE]}, False),  # The plan has no such node.
     ],

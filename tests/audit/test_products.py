@@ -128,3 +128,9 @@ def test_a_lost_copy_counts_only_if_its_site_is_blamed_while_the_delivery_is_bei
         draft.passes()
     else:
         draft.breaks(Rule.GROUND_COPIES, "is at 1 ground sites")
+
+
+def test_sites_on_unlimited_lines_have_less_than_two_hours_to_copy_a_product_again(draft: Draft) -> None:
+    draft.fault(450, "dropout", "beta", 100)
+    draft.stored(4000, "gamma", "mask", "alpha")
+    draft.breaks(Rule.GROUND_COPIES, "lost its copy on beta")

@@ -300,3 +300,23 @@ def test_a_signal_for_a_transit_that_was_replaced_counts_for_nothing_even_when_i
     b.gets(replace(SOURCE_ROUTE, route=(TO_B, DOWN), detours=1), sender=C)
     assert b.is_confirmed_by(STATION) == ["released"]
     assert b.is_confirmed_by(C) == []
+
+
+PRESSING = SourceRoute(B, C, (TO_C,), needed_s=600, issued_s=5, detours=4, spare=True, is_pressing=True)
+
+
+def test_spares_take_no_slots_from_a_refusal_until_the_peer_takes_one_again() -> None:
+    b, booked = Node(), DataBundle(PIECE, SOURCE_ROUTE, DATA, 0)
+    b.spare_refused = lambda: None
+    (held,) = b.store.add([(PIECE, DATA)])
+    may_take = []
+    for answer in (b.is_refused_by, b.is_confirmed_by, b.is_confirmed_by):
+        b.custody.send([(held, replace(PRESSING))])
+        may_take.append(b._sent[C].takes_time_of(booked))
+        answer(C)
+    assert may_take == [True, False, True]
+
+
+def test_a_pressing_spare_that_is_not_stored_is_logged_by_its_receiver() -> None:
+    b, spare = Node(), replace(PRESSING, origin=A, destination=B, route=(TO_B,))
+    assert ["spare_declined" in b.gets(spare) for _ in range(2)] == [False, True]

@@ -400,3 +400,22 @@ def test_a_piece_of_a_job_that_is_set_back_does_not_cut_off_a_starved_spare_that
     link.offer_data_bundle(marked(pressing(1), is_pressing=False, is_starved=True), 0)
     link.offer_data_bundle(marked(data_bundle(2, slot=(5, 15)), is_set_back=True), 5)
     assert command(link) == [(10, 1), (20, 2)]
+
+
+def test_no_slot_is_given_up_for_a_spare_that_could_not_cross_even_so() -> None:
+    logged: list[str] = []
+    link = Pacer(FLEET, A, Contact(B, 0, 39, 80), 1, lambda event, **_: logged.append(event))
+    link.offer_data_bundle(data_bundle(0, slot=(0, 10)), 0)
+    short = data_bundle(1, slot=(10, 12))
+    link.offer_data_bundle(replace(short, piece=replace(short.piece, output_mb=short.piece.output_mb / 5)), 0)
+    for sequence in (7, 8, 9):
+        link.offer_data_bundle(pressing(sequence), 0)
+    assert [sequence for _, sequence in command(link)] == [0, 1, 7, 8] and not logged
+
+
+def test_no_slot_is_given_up_while_the_peer_refuses_spares() -> None:
+    link = pacer(end_s=29)
+    link.offer_data_bundle(data_bundle(0, slot=(0, 10)), 0)
+    link.offer_data_bundle(data_bundle(1, slot=(10, 20)), 0)
+    link.offer_data_bundle(replace(pressing(9), is_refused=lambda: True), 0)
+    assert command(link) == [(10, 0), (20, 1)]

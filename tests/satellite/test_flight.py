@@ -428,3 +428,11 @@ def test_a_step_that_the_battery_refuses_outside_its_slot_is_reported_as_needing
     b.is_told(replace(processing("late", 1000, 700), allowance_s=1800))
     b.until(1200)
     assert [run.end_s for run in b.reports[-1].behind] == [math.inf]
+
+
+def test_the_log_shows_for_how_long_a_step_that_is_cut_short_has_drawn_energy() -> None:
+    b = Bench(fleet=POWERED, variation=Variation(1, step_time=(2, 2)))
+    b.is_told(processing("a", 100, 1000))
+    b.until(1300)
+    (paid,) = (fields for _, name, fields in b.events if name == "abandoned")
+    assert 200 < paid["end"] - paid["start"] < 260 and not paid["is_capture"]

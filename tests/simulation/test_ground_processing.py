@@ -322,3 +322,14 @@ def test_a_station_that_sends_a_product_on_after_its_job_has_ended_keeps_nothing
     answer.resolve(True)
     assert not station.custody.copies.has_copied(product)
     stage.keeps_every_promise()
+
+
+def test_the_record_shows_the_bytes_that_a_download_takes_over_the_lines(tmp_path: Path) -> None:
+    stage, _ = merging_on_the_ground(tmp_path)
+    stage.until("delivered")
+    stage.run(3600)
+    delivery, before = stage.record("a").delivery, len(stage.all("relayed"))
+    site = min(set(stage.world.fleet.sites) - set(delivery.sites))
+    assert stage.ask(site, "product", "a").code == 200
+    assert sum(part["size_mb"] for part in stage.all("relayed")[before:]) == pytest.approx(delivery.size_mb)
+    stage.keeps_every_promise()

@@ -5,12 +5,18 @@ from pathlib import Path
 
 import pytest
 
+from overfly.audit.context import Audit
+from overfly.audit.record import read_record
+from overfly.audit.service import was_given_up
+from overfly.ground.jobs.collection import Collection
 from overfly.ground.jobs.setbacks import Setbacks
+from overfly.ground.sequencer.draining import Draining
 from overfly.simulation.noise import Noise
 from overfly.simulation.terrestrial import Cut
 from overfly.workloads.faults import Fault
 from overfly.workloads.workload import Submission
-from tests.simulation.stage import SUBMITTED_S, chain
+from tests.new_orbits import Shift
+from tests.simulation.stage import SUBMITTED_S, Stage, chain
 from tests.swarm.trial import Trial
 
 
@@ -41,3 +47,26 @@ def test_a_piece_may_cross_a_cut_only_by_a_link_that_is_open(tmp_path: Path, is_
     trial.run(3 * 3600)
     trial.world.terrestrial.cuts += held
     assert any("across the isolate" in problem for problem in trial.judge().problems) == is_cut
+
+
+def test_a_product_that_lies_at_two_sites_for_hours_breaks_an_invariant_though_its_job_is_on_time(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage, delivery = Stage(tmp_path, chain(deadline_s=20_000)), Collection.delivery
+    monkeypatch.setattr(Collection, "delivery", lambda it: delivery(it) if stage.now_s > 10_000 else None)
+    assert any(problem.startswith("undelivered") for problem in stage.judge().problems)
+
+
+@pytest.mark.parametrize("is_heeded", [True, False])
+def test_a_leaving_node_that_is_gone_for_good_is_given_up_and_must_then_retire(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_heeded: bool
+) -> None:
+    if not is_heeded:
+        monkeypatch.setattr(Draining, "_is_drained", lambda *_: False)
+    stage = Stage(tmp_path, chain(), shape="sparse", shifts=[Shift(100, 1000, {}, leaving=["3"])])
+    stage.strike("dropout", "3")
+    assert stage.judge().problems[:1] == ["settling: version 2 is unsettled"] * (not is_heeded)
+    record = read_record(tmp_path / "record")
+    assert was_given_up(Audit(record), "3") == is_heeded
+    record.faults = []
+    assert not was_given_up(Audit(record), "3"), "a node that can be reached must be drained"

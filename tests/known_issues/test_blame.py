@@ -9,7 +9,6 @@ from overfly.audit.verdict import Rule
 from overfly.ground.network.first_try import ThisTry
 from overfly.model.bundles import ControlBundle
 from overfly.model.principal import Principal
-from overfly.model.variation import Variation
 from overfly.simulation.radios import Radios
 from tests.known_issues.marks import known_issue, known_issue_with_control, promised
 from tests.simulation.stage import Stage, chain
@@ -38,21 +37,6 @@ def test_a_job_that_fits_is_not_refused_for_a_crowd_that_came_before_it(
     assert said.code in (201, 409)
     with promised():
         assert said.code == 201, said.reason
-
-
-@known_issue("a late piece looks like a lost one until its holder reports")
-def test_the_route_of_a_piece_that_is_only_late_is_not_blamed(tmp_path: Path) -> None:
-    """Steps are slow, but links keep their rates and no node fails. Several worlds vary who reports first."""
-    blamed = set[str]()
-    for seed in range(6):
-        slow = Variation(seed, step_time=(1, 3))
-        stage = Stage(
-            tmp_path / str(seed), *map(chain, "abcdef"), shape="sites-only", gap_s=30, variation=slow
-        )
-        assert stage.judge().figures["delivered"] == 6
-        blamed.update(node for event in stage.all("failure", kind="plan_broken") for node in event["about"])
-    with promised():
-        assert not blamed & set(stage.world.fleet.sites)
 
 
 @known_issue("a lost message is no fault of any node, but a failure must name one")

@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 
+from overfly.model.variation import Variation
 from overfly.simulation.machine import Machine
 from tests.simulation.stage import Stage, chain
 
@@ -36,3 +37,16 @@ def test_a_host_that_keeps_up_logs_no_overrun(tmp_path: Path, monkeypatch: pytes
     stage.run(stage.plan("a").delivery_s - stage.now_s)
     assert late
     assert not stage.all("failure", kind="overrun")
+
+
+def test_the_route_of_a_piece_that_is_only_late_is_not_blamed(tmp_path: Path) -> None:
+    """Steps are slow, but links keep their rates and no node fails. Several worlds vary who reports first."""
+    blamed = set[str]()
+    for seed in range(6):
+        slow = Variation(seed, step_time=(1, 3))
+        stage = Stage(
+            tmp_path / str(seed), *map(chain, "abcdef"), shape="sites-only", gap_s=30, variation=slow
+        )
+        assert stage.judge().figures["delivered"] == 6
+        blamed.update(node for event in stage.all("failure", kind="plan_broken") for node in event["about"])
+    assert not blamed & set(stage.world.fleet.sites)

@@ -4,13 +4,13 @@ The answers follow from the plan's `Timetable` and from the table of holders. No
 """
 
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 
 from overfly.ground.estimation.blame import blamed_for
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.holders import Since
 from overfly.ground.estimation.telemetry import JobTelemetry
-from overfly.ground.estimation.timetable import Outlook, Timetable
+from overfly.ground.estimation.timetable import MissedSlot, NeverCame, Outlook, Timetable
 from overfly.model.fleet import GROUND
 from overfly.model.plan import Copy, Output, Plan, Progress, Transfer
 
@@ -77,6 +77,24 @@ class JobEstimate:
         return bool(self._timetable.behind) or (is_known and any(detour.is_late for detour in detours))
 
     @property
+    def has_missed_a_slot(self) -> bool:
+        """Whether a node has not run a task in its slot, although it has reported every input and was not slow."""
+        missed = (one.task for one in self._timetable.breaks if isinstance(one, MissedSlot))
+        return any(
+            all(
+                len(self._holders.pieces(task.node, source)) == self._counts[source] for source in task.inputs
+            )
+            for task in missed
+            if task.output.step not in self._telemetry.cut_short_s
+        )
+
+    @property
+    def awaits_a_maker(self) -> bool:
+        """Whether pieces have not come, and the node that was to make them has not said that it has."""
+        missing = (one.transfer.output for one in self._timetable.breaks if isinstance(one, NeverCame))
+        return not self._telemetry.made.issuperset(missing)
+
+    @property
     def product_leaves_s(self) -> float:
         """When the last piece of the product will have left its satellite. It is minus infinity if none will."""
         return max(
@@ -123,6 +141,9 @@ class JobEstimate:
             node for o, nodes in self._timetable.ready_s.items() if o.step in missing for node in nodes
         )
         return self._detector.down.keys() & holders
+
+    def makers(self, steps: Collection[str]) -> set[str]:
+        return {task.node for task in self._plan.tasks if task.output.step in steps}
 
     def progress(self) -> Progress:
         """Return the estimate in the form that the planner repairs from.

@@ -127,7 +127,7 @@ class JobController:
         self._actions: list[act.Action] = []
         self._commands = Commands(fleet_state, router, self._actions)
         self._collection = Collection(live.job, fleet_state, self.telemetry, self._actions)
-        self._setbacks = Setbacks(fleet_state, self.telemetry, record, self._actions)
+        self._setbacks = Setbacks(fleet_state, self.telemetry, record, live, self._actions)
         self._attempts = Attempts(fleet_state, self.telemetry)
         self._attempts.revival.inherit(live.revivable, live.rescued)
         self._copies = Copies(fleet_state, live.job, self.telemetry, self._attempts)
@@ -354,6 +354,7 @@ class JobController:
         if is_on_ground := self.telemetry.holders.is_product_on_ground:
             self._landings.note_on_ground()
         self._setbacks.notice_wait_on_ground(self.live, is_on_ground=is_on_ground)
+        self._setbacks.review_suspects(self.live)
         if self._may_deliver and (product := self._collection.delivery()):
             # The record names the sites that hold data under their own names, since it took line time to get there.
             sites = tuple(site for site in product.sites if site in state.fleet.working_stations)
@@ -413,6 +414,7 @@ class JobController:
         if self._fleet_state.now_s < (sure_s := self._sure_s()):
             self._reviews.put_off(sure_s)
             return self._decide(self._replanner.keep_verdicts(self.record, self.live))
+        self._setbacks.review_suspects(self.live, is_failing=True)
         blamed = self._replanner.blamed or self.live.revisions[-1].about
         cause = None if decision.names_its_cause else self._setbacks.cause(blamed, self.record, self.live)
         tried = (error for tries in self.telemetry.passing_errors.values() for error in tries.values())
@@ -509,6 +511,7 @@ class JobController:
             give_up_s = self.record.due_s + state.fleet.policy.repair.grace_s + 1
             give_up_s = give_up_s if state.now_s < give_up_s else self._sure_s()
             due_s = min(self._reviews.next_s(self.live.plan), give_up_s, self._commands.next_due_s())
+            due_s = min(due_s, self._setbacks.suspects.due_s)
             self._enter(State.FOLLOWING, act.SetTimer(max(state.now_s, due_s), self._timer))
 
     # The end

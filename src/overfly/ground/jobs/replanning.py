@@ -33,8 +33,9 @@ from overfly.ground.jobs.copies import Copies
 from overfly.ground.jobs.plan_requests import PlanRequests
 from overfly.ground.jobs.retakes import Retakes
 from overfly.ground.jobs.reviews import Reviews
-from overfly.ground.jobs.setbacks import SAFE_MARGIN_S, Setbacks
+from overfly.ground.jobs.setbacks import Setbacks
 from overfly.ground.jobs.settling import Settling
+from overfly.ground.jobs.suspects import SAFE_MARGIN_S
 from overfly.ground.records.schema import LiveJob
 from overfly.model.history import Repair
 from overfly.model.job import JobRecord
@@ -189,7 +190,7 @@ class Replanner:
         self.blamed = sorted(causes or live.revisions[-1].about)
         request = RequestPlan(cause, self.blamed, Terms(live.plan))
         if not causes or not causes <= self._state.losses(live.plan).about:
-            self._setbacks.log(cause, self.blamed, live)
+            self._setbacks.notice_break(cause, self.blamed, estimate, live)
         captures = sum(task.target is not None for task in live.plan.tasks)
         if is_delayed and self._may_hold(live, causes) and live.plan.delivery_s <= record.due_s:
             request = request.on(Terms(live.plan, record.due_s - live.unseen_s))
@@ -292,7 +293,8 @@ class Replanner:
         """Note that the request `asked` has produced a new plan."""
         self.blamed = sorted(self._requests.planned_around.union(asked.about))
         if len(self.blamed) > len(asked.about):  # Once the plan is repaired, no review could find these.
-            self._setbacks.log("plan_broken", self.blamed, live)
+            estimate = JobEstimate(self._state, live.plan, self._telemetry)
+            self._setbacks.notice_break("plan_broken", self.blamed, estimate, live)
         if asked.cause not in ("outage", "improved"):
             self._stall = _Stall()
 

@@ -6,6 +6,7 @@ link has two ends, so innocent nodes may stand beside the faulty one. But troubl
 a reason to name a job, and neither is a missed deadline.
 
 Nobody is blamed for mere lateness. The node at which a step or a contact was slow logs that: see `dtn/hold_ups.py`.
+While a piece may be either late or lost, `suspects.py` decides.
 """
 
 from collections.abc import Collection, Sequence
@@ -15,6 +16,7 @@ from overfly.ground.estimation.job_estimate import JobEstimate
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs.actions import Action, LogFailure, SetbackKind
 from overfly.ground.jobs.failures import Cause, Oversize
+from overfly.ground.jobs.suspects import SAFE_MARGIN_S, Suspects
 from overfly.ground.network.stations import sites_for_pieces
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.workers import shards_wanted
@@ -28,19 +30,23 @@ SLIP_S = 40
 """
 SLIP_WALL_S = 0.3
 """A wait on the ground up to this long is not logged, since healthy computers and networks can take that long."""
-SAFE_MARGIN_S = 300
-"""A plan that delivers this long before the deadline meets it, unless something else goes wrong."""
 
 
 class Setbacks:
     def __init__(
-        self, state: FleetState, telemetry: JobTelemetry, record: JobRecord, actions: list[Action]
+        self,
+        state: FleetState,
+        telemetry: JobTelemetry,
+        record: JobRecord,
+        live: LiveJob,
+        actions: list[Action],
     ) -> None:
         self._state, self._telemetry, self._key, self._actions = state, telemetry, record.key, actions
         self.latest = record.setback
         """A description of the latest failure that names the job, or None. It is stored in the job's record."""
         self.was_admitted_late = False
         """Whether this leader has logged that the job's admission was held up."""
+        self.suspects = Suspects(state, telemetry, record, live)
         self._logged: set[tuple[int, SetbackKind, frozenset[str]]] = set()
         self._frozen_s, self._woke_s = self._state.frozen_s, 0.0
         self._down_since_s: float | None = None
@@ -51,12 +57,33 @@ class Setbacks:
         An identical entry is logged only once per plan revision.
         """
         entry = live.plan.revision, kind, frozenset(map(str, fields.values() or about))
+        self.suspects.forget(about)
         if entry not in self._logged:
             self._logged.add(entry)
             self._actions.append(LogFailure(kind, sorted(about), fields))
             self._state.notes.blame(about)
             nodes = ", ".join(sorted(about)) or "no known node"
             self.latest = f"{kind} about {nodes}, logged by {self._state.site} at {self._state.now_s:.0f} s"
+
+    def notice_break(
+        self, kind: SetbackKind, about: Collection[str], estimate: JobEstimate, live: LiveJob
+    ) -> None:
+        """Log that the plan has broken at the nodes in `about`, unless they are only suspects.
+
+        If it points to no node, an output is missing where it was to be made, or ground control was late.
+        """
+        state = self._state
+        if not about:
+            on_the_ground = state.sites | state.troubled_since(frozenset(), live.revisions[-1].at_s)
+            about = estimate.makers(estimate.missing_steps()) | on_the_ground
+        if self.suspects.hold(about, estimate, live):
+            state.notes.blame(about)  # Their copies are in doubt all the same.
+        else:
+            self.log(kind, about, live)
+
+    def review_suspects(self, live: LiveJob, *, is_failing: bool = False) -> None:
+        if nodes := self.suspects.to_blame(is_last_chance=is_failing):
+            self.log("plan_broken", nodes, live)
 
     def causes(self, estimate: JobEstimate, live: LiveJob, short: Collection[Output] = ()) -> set[str]:
         """Return the nodes to blame for the plan's breaks, for missed contacts, and for outputs `short` of a copy."""
@@ -90,7 +117,7 @@ class Setbacks:
     def notice_slip(self, estimate: JobEstimate, live: LiveJob) -> None:
         """Log a setback if the product is expected late, but by too little to be worth a repair."""
         if estimate.delivery_s > live.plan.delivery_s + SLIP_S and (about := self.causes(estimate, live)):
-            self.log("plan_slipped", about, live)
+            self.notice_break("plan_slipped", about, estimate, live)
 
     def notice_late_admission(self, record: JobRecord, live: LiveJob) -> None:
         """Log a setback if faults at sites may have delayed the job's submission enough to put its deadline at risk.

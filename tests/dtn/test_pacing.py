@@ -419,3 +419,14 @@ def test_no_slot_is_given_up_while_the_peer_refuses_spares() -> None:
     link.offer_data_bundle(data_bundle(1, slot=(10, 20)), 0)
     link.offer_data_bundle(replace(pressing(9), is_refused=lambda: True), 0)
     assert command(link) == [(10, 0), (20, 1)]
+
+
+def test_pieces_get_their_time_back_once_the_peer_refuses_a_spare() -> None:
+    link, refusals = pacer(end_s=39), list[Bundle]()
+    for sequence in (7, 8, 9):
+        link.offer_data_bundle(
+            replace(marked(pressing(sequence), spare=True), is_refused=lambda: bool(refusals)), 0
+        )
+    link.offer_data_bundle(data_bundle(1, slot=(0, 10)), 0)
+    refusals += link.take(10.5)
+    assert command(link) == [(20, 8), (30, 1)]

@@ -57,8 +57,8 @@ def _check_first_setback(audit: Audit, log: JobLog) -> None:
 def _claims_a_setback(audit: Audit, log: JobLog, failure: Failure) -> bool:
     if failure.kind == "admission_in_doubt":
         return not named_faults(audit, failure)  # A try that a faulty site has lost leaves no trace there.
-    # A satellite passes a job's pieces on until it hears that the job has ended.
-    return failure.kind not in KINDS or failure.t <= log.ended_s
+    # A fault can strike a job's product, or its pieces at a satellite that has yet to hear of its end.
+    return failure.t <= log.ended_s or not (failure.kind in KINDS or named_faults(audit, failure))
 
 
 def _named(failure: Failure) -> str:

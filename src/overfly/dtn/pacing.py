@@ -9,7 +9,7 @@ has had its airtime.
   preempted and starts again later.
 - A *pressing* spare, which replaces a lost copy, is the first of those. If the idle time is too short for it, the
   contact's last pieces give up their slots, and a `link_taken` names their jobs with the fault that took the copy.
-  No slot is given up for a spare that could not cross even so, or while the peer refuses such spares.
+  No slot is given up for a spare that could not cross even so, and spares go last once the peer refuses one.
 - A *starved* spare comes next. It can name no fault, so it takes only the slots of jobs that one has set back already.
 - One that is only a little late keeps its slot, unless it would make another job's piece miss a contact of its route.
   That absorbs jitter. A piece that something has *held up* may not even make another job's late, since that one could
@@ -48,6 +48,8 @@ _AHEAD = 2**62
 
 def _turn(data_bundle: DataBundle) -> int:
     route = data_bundle.source_route
+    if route.spare and data_bundle.is_refused and data_bundle.is_refused():
+        return data_bundle.sequence + _AHEAD
     return data_bundle.sequence - _AHEAD * (route.takes_time + route.is_pressing)
 
 
@@ -254,6 +256,8 @@ class Pacer:
             ends_s = max(start_s, offered_s) + self._airtime_s(data_bundle)
             if ends_s > self._closes_s:
                 self._give_up(data_bundle, offered_s, ends_s)
+            elif (turn := _turn(data_bundle)) > queued[1]:
+                heapq.heappush(self._waiting, (math.inf, turn, *queued[2:]))
             elif self._yields_to_spares(queued, start_s):
                 heapq.heappush(self._waiting, (math.inf, *queued[1:]))
             elif (ranked := self._giving_way(queued, ends_s)) is not queued:

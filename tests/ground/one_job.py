@@ -68,6 +68,7 @@ class HandClock:
     name: str = LEADER
     speed: float = 10
     frozen_s: float = 0
+    is_in_cluster: bool = False
 
     def now(self) -> float:
         return self.now_s

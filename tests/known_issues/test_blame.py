@@ -6,13 +6,10 @@ import pytest
 
 from overfly.audit.check import check
 from overfly.audit.verdict import Rule
-from overfly.ground.network.first_try import ThisTry
 from overfly.model.bundles import ControlBundle
-from overfly.model.principal import Principal
 from overfly.simulation.radios import Radios
-from tests.known_issues.marks import known_issue, known_issue_with_control, promised
+from tests.known_issues.marks import known_issue, promised
 from tests.simulation.stage import Stage, chain
-from tests.simulation.test_outages import answer
 from tests.simulation.test_setbacks import after_a_short_reboot, naming
 
 
@@ -21,22 +18,6 @@ def test_a_job_that_is_admitted_at_its_first_try_is_not_named_as_held_up(tmp_pat
     stage = after_a_short_reboot(tmp_path, deadline_s=2500, after_s=1500)
     with promised():
         assert [event["kind"] for event in naming(stage)] == []
-
-
-@known_issue_with_control(
-    "a client that sends no Overfly-Waited is taken to have waited since the crowd began"
-)
-def test_a_job_that_fits_is_not_refused_for_a_crowd_that_came_before_it(
-    tmp_path: Path, is_triggered: bool
-) -> None:
-    stage = Stage(tmp_path, chain("first"))
-    stage.run(10_000)
-    first_try = ThisTry(None if is_triggered else 0, crowded_wall_s=3000 / stage.world.timeline.speed)
-    jobs = stage.world.machines[stage.leader()].core.service
-    said = answer(stage, jobs.submit(chain(deadline_s=1800), Principal("ada", "analyst"), this_try=first_try))
-    assert said.code in (201, 409)
-    with promised():
-        assert said.code == 201, said.reason
 
 
 @known_issue("a lost message is no fault of any node, but a failure must name one")

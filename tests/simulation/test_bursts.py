@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 from overfly.ground.network.first_try import ThisTry
+from overfly.ground.network.turned_away import mark_of
 from overfly.ground.sequencer.admission.fair_share import FairShare
 from overfly.ground.sequencer.admission.usage import POOLS, Usage
 from overfly.model.future import Future
@@ -87,11 +88,11 @@ def test_no_job_is_admitted_after_its_only_try_has_had_a_503(tmp_path: Path, mon
     assert [event["job"] for event in stage.all("admitted")] == ["first"]
 
 
-def test_a_plain_client_that_a_busy_site_may_have_turned_away_is_not_admitted_late(tmp_path: Path) -> None:
+def test_a_plain_client_that_a_busy_site_has_turned_away_is_not_admitted_late(tmp_path: Path) -> None:
     stage = Services(tmp_path)
     stage.run(5000)
     first, second = (stage.world.machines[site].core.service for site in stage.world.fleet.sites[-2:])
-    crowded = ThisTry(crowded_wall_s=2000 / stage.world.timeline.speed)
+    crowded = ThisTry(crowded_wall_s=2000 / stage.world.timeline.speed, turned_away=[mark_of("", "plain")])
     stage.hear([first.submit(chain("in the crowd"), FIRST_OPERATOR, this_try=crowded)])
     [plain] = stage.hear([second.submit(chain("plain", deadline_s=2100), FIRST_OPERATOR)])
     [quote] = stage.hear([second.quote(chain(), FIRST_OPERATOR)])

@@ -54,10 +54,7 @@ def test_a_satellite_that_is_out_is_one_incident_with_the_job_that_it_set_back(
     assert incident.failures["missed_contact"] > len(incident.evidence)
 
 
-@pytest.mark.parametrize("was_heard", [False, True])
-def test_a_start_on_a_new_host_is_a_restart_only_of_a_node_that_had_been_heard(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, was_heard: bool
-) -> None:
+def replace_every_host(monkeypatch: pytest.MonkeyPatch) -> None:
     start = Agent.start
 
     def start_on_a_new_host(core: Agent) -> None:
@@ -65,6 +62,13 @@ def test_a_start_on_a_new_host_is_a_restart_only_of_a_node_that_had_been_heard(
         start(core)
 
     monkeypatch.setattr(Agent, "start", start_on_a_new_host)
+
+
+@pytest.mark.parametrize("was_heard", [False, True])
+def test_a_start_on_a_new_host_is_a_restart_only_of_a_node_that_had_been_heard(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, was_heard: bool
+) -> None:
+    replace_every_host(monkeypatch)
     stage = Stage(tmp_path, chain(), shape="dense")
     if was_heard:
         stage.until("delivered")
@@ -74,6 +78,17 @@ def test_a_start_on_a_new_host_is_a_restart_only_of_a_node_that_had_been_heard(
     assert [(i.about, i.state, "restarted" in i.failures) for i in stage.incidents()] == [
         ((late,), "restarted" if was_heard else "over", was_heard)
     ]
+
+
+def test_a_start_on_a_new_host_is_a_restart_also_to_a_new_leader(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    replace_every_host(monkeypatch)
+    stage = Stage(tmp_path, chain(), shape="dense")
+    replaced = stage.until("delivered")["node"]
+    stage.strike("dropout", replaced, for_s=1800)
+    stage.run(3600)
+    assert [(i.about, i.state) for i in stage.incidents()] == [((replaced,), "restarted")]
 
 
 def test_a_missed_window_is_one_incident_though_both_ends_report_it(tmp_path: Path) -> None:

@@ -49,7 +49,7 @@ def test_trouble_before_admission_is_logged_at_admission_if_the_plan_does_not_ma
     booked = stage.until("booked")
     assert stage.keeps_every_promise().figures["late"] == 0
     entries = [(event["kind"], event["t"], leader in event["about"]) for event in naming(stage)]
-    assert entries == [("admission_held_up", booked["t"], True)] * is_at_risk
+    assert entries == [("admission_in_doubt", booked["t"], True)] * is_at_risk
 
 
 def test_a_job_whose_client_never_waited_is_not_named_for_trouble_before_it(tmp_path: Path) -> None:
@@ -111,8 +111,8 @@ def test_a_wait_that_no_fault_explains_only_shortens_the_deadline(tmp_path: Path
     assert submit(stage, chain(deadline_s=9000), waited_s=8900).is_refusal
     sent_s = stage.now_s
     record = submit(stage, chain(deadline_s=9000, not_before_s=600), waited_s=3000).record
-    assert (record.submitted_s, record.start_s) == pytest.approx((sent_s, sent_s + 600), abs=2)
-    assert record.expected_s < record.due_s - 3000 and not naming(stage)
+    assert (record.submitted_s, record.start_s) == pytest.approx((sent_s, sent_s), abs=2)
+    assert record.expected_s < sent_s - 3000 + 600 + 9000 and not naming(stage)
 
 
 def test_a_job_whose_wait_has_used_up_its_deadline_is_refused_for_that(tmp_path: Path) -> None:
@@ -150,7 +150,7 @@ def test_a_job_that_is_held_up_before_admission_and_again_by_all_sites_is_named_
     stage.strike("pause", *stage.world.fleet.sites, for_s=7200)
     assert stage.keeps_every_promise().figures["late"] == 1
     first, *_, last = naming(stage)
-    assert first["kind"] == "admission_held_up" != last["kind"]
+    assert first["kind"] == "admission_in_doubt" != last["kind"]
     assert set(last["about"]) & set(stage.world.fleet.sites)
     assert stage.record("a").setback.startswith(f"{last['kind']} about")
 

@@ -4,9 +4,14 @@ from pathlib import Path
 
 import pytest
 
+from overfly.ground.network.first_try import ThisTry
+from overfly.model.principal import Principal
 from overfly.model.variation import Variation
+from overfly.runs.calls import Call
 from overfly.simulation.machine import Machine
 from tests.simulation.stage import Stage, chain
+from tests.simulation.test_outages import answer
+from tests.simulation.test_setbacks import naming, submit
 
 
 def test_a_delivery_that_is_held_up_names_no_healthy_site_that_had_no_part_in_it(tmp_path: Path) -> None:
@@ -50,3 +55,49 @@ def test_the_route_of_a_piece_that_is_only_late_is_not_blamed(tmp_path: Path) ->
         assert stage.judge().figures["delivered"] == 6
         blamed.update(node for event in stage.all("failure", kind="plan_broken") for node in event["about"])
     assert not blamed & set(stage.world.fleet.sites)
+
+
+@pytest.mark.parametrize("is_triggered", [True, False])
+def test_a_job_that_fits_is_not_refused_for_a_crowd_that_came_before_it(
+    tmp_path: Path, is_triggered: bool
+) -> None:
+    stage = Stage(tmp_path, chain("first"))
+    stage.run(10_000)
+    first_try = ThisTry(None if is_triggered else 0, crowded_wall_s=3000 / stage.world.timeline.speed)
+    jobs = stage.world.machines[stage.leader()].core.service
+    said = answer(stage, jobs.submit(chain(deadline_s=1800), Principal("ada", "analyst"), this_try=first_try))
+    assert said.code in (201, 409)
+    assert said.code == 201, said.reason
+
+
+def test_a_lost_try_looks_like_none_so_the_event_that_excuses_it_claims_no_wait(tmp_path: Path) -> None:
+    """In one world the client first tried at the site that was down. In the other it had not tried at all."""
+    seen = []
+    for has_tried in (True, False):
+        stage = Stage(tmp_path / str(has_tried), chain("first"))
+        stage.run(10_000)
+        first_s, down, job = stage.now_s, stage.world.fleet.sites[-1], chain(deadline_s=2500)
+        stage.strike("reboot", down, for_s=20)
+        stage.run(1)
+        if has_tried:
+            stage.world.call(down, Call("submit", "a", job))
+        stage.run(1499)
+        assert submit(stage, job, waited_s=None).record.expected_s > first_s + 1 + job["deadline_s"]
+        assert [(event["kind"], down in event["about"]) for event in naming(stage)] == [
+            ("admission_in_doubt", True)
+        ]
+        seen.append(stage.events)
+    assert seen[0] == seen[1]
+
+
+@pytest.mark.parametrize(("lost_for_s", "kind"), [(110, "commands_held_up"), (2000, "overrun")])
+def test_a_slow_write_of_a_plan_is_put_down_only_to_a_site_that_has_just_been_lost(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, lost_for_s: float, kind: str
+) -> None:
+    stage = Stage(tmp_path, chain("first"))
+    stage.run(10_000)
+    stage.strike("pause", lost := stage.world.fleet.sites[-1], for_s=5000)
+    stage.run(lost_for_s)
+    monkeypatch.setattr("overfly.simulation.records.ONE_WAY_S", 10)
+    assert submit(stage, chain(), waited_s=0).code == 201
+    assert [(e["kind"], lost in e["about"]) for e in naming(stage)] == [(kind, kind != "overrun")]

@@ -18,8 +18,9 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from overfly.api.limits import LeakyBucket, replaying, whole_body
 from overfly.api.replies import respond
-from overfly.api.tries import CROWDED_KEY
+from overfly.api.tries import CROWDED_KEY, TURNED_AWAY_KEY
 from overfly.ground.network.calls import BUSY
+from overfly.ground.network.turned_away import TurnedAway, mark_of
 from overfly.model.batch import JobHead
 from overfly.model.timeouts import FROZEN_WALL_S, PATIENCE_WALL_S, SAMPLE_WALL_S, SILENT_WALL_S
 
@@ -28,7 +29,8 @@ REQUESTS_PER_S, BYTES_PER_S = 150, 2e6
 TOKEN_SHARE, URGENT_SHARE = 2 / 3, 1 / 3
 RETURNS_PER_S = 30
 """The rate at which clients that were turned away are asked back, unless they would have to wait too long for that."""
-_PACED = "/v1/jobs", "/v1/quotes", "/v1/stapi/"
+_JOBS = "/v1/jobs"
+_PACED = _JOBS, "/v1/quotes", "/v1/stapi/"
 
 
 class _Lane:
@@ -38,19 +40,16 @@ class _Lane:
         self._site, self._urgent = LeakyBucket(SAMPLE_WALL_S), LeakyBucket(SAMPLE_WALL_S)
         self._tokens = defaultdict[str, LeakyBucket](lambda: LeakyBucket(SAMPLE_WALL_S))
         self._returns = LeakyBucket(0)
-        self._crowded_wall_s = -math.inf, -math.inf
-        """When the first and the last request of the latest crowd were turned away."""
 
     async def take_turn(self, name: str, body_bytes: int, *, is_urgent: bool) -> bool:
         """Wait for the token's turn and then for the site's. Return False if either is too far off."""
-        cost_wall_s, now_wall_s = 1 / REQUESTS_PER_S + body_bytes / BYTES_PER_S, time.monotonic()
+        cost_wall_s = 1 / REQUESTS_PER_S + body_bytes / BYTES_PER_S
         own = self._tokens[name]
         if is_urgent and not own.wait_wall_s() and not self._urgent.wait_wall_s():
             for pace, share in ((own, TOKEN_SHARE), (self._urgent, URGENT_SHARE), (self._site, 1)):
                 pace.charge(cost_wall_s / share)
             return True
         if own.wait_wall_s() + self._site.wait_wall_s() > SILENT_WALL_S:
-            self._crowded_wall_s = now_wall_s - self.crowded_wall_s(), now_wall_s
             return False
         for pace, share in ((own, TOKEN_SHARE), (self._site, 1)):
             wait_wall_s = pace.wait_wall_s()
@@ -73,14 +72,10 @@ class _Lane:
 
         return spread
 
-    def crowded_wall_s(self) -> float:
-        """Return for how long a client that comes now may have been turned away here."""
-        (first_wall_s, last_wall_s), now_wall_s = self._crowded_wall_s, time.monotonic()
-        return now_wall_s - first_wall_s if now_wall_s < last_wall_s + PATIENCE_WALL_S else 0
-
 
 def with_pacing(site: ASGIApp) -> ASGIApp:
     lanes = {"POST": _Lane(), "DELETE": _Lane()}
+    untold = TurnedAway()
 
     async def paced(scope: Scope, receive: Receive, send: Send) -> None:
         lane = lanes.get(scope["method"]) if scope["path"].startswith(_PACED) else None
@@ -88,10 +83,16 @@ def with_pacing(site: ASGIApp) -> ASGIApp:
             return await site(scope, receive, send)
         if (body := await whole_body(scope, receive, send)) is None:
             return
-        if not (is_urgent := JobHead.of(body).is_urgent):
+        head, is_job = JobHead.of(body), scope["method"] == "POST" and scope["path"] == _JOBS
+        if not (is_urgent := head.is_urgent):
             send = lane.spreading_returns(send)
         if not await lane.take_turn(scope["holder"].name, len(body), is_urgent=is_urgent):
+            if is_job and head.key is not None:
+                untold.add({mark_of(scope["holder"].owner, head.key): 0}, time.monotonic(), PATIENCE_WALL_S)
             return await respond(BUSY)(scope, receive, send)
-        await site({**scope, CROWDED_KEY: lane.crowded_wall_s()}, replaying(body, receive), send)
+        untold.add({}, time.monotonic(), PATIENCE_WALL_S)
+        if is_job and (waits := untold.hand_over(time.monotonic())):
+            scope = {**scope, CROWDED_KEY: max(waits.values()), TURNED_AWAY_KEY: list(waits)}
+        await site(scope, replaying(body, receive), send)
 
     return paced

@@ -59,6 +59,7 @@ class _Relayed(TypedDict, total=False):
     is_waiting: bool
     relayed_wall_s: float
     crowded_wall_s: float
+    turned_away: list[int]
     queued_s: float
 
 

@@ -8,7 +8,8 @@ from overfly.ground.network.first_try import ThisTry
 from overfly.model.confirming import WAITED
 
 CROWDED_KEY = "crowded_wall_s"
-"""The ASGI scope key of how long this site has been turning orders away, if it has lately."""
+TURNED_AWAY_KEY = "turned_away"
+"""The ASGI scope keys of the fields of `ThisTry` that have these names."""
 QUEUED_KEY = "queued_s"
 """The ASGI scope key of the mission time that a job has waited in its batch."""
 LEFT = "left"
@@ -25,4 +26,10 @@ def try_of(request: Request) -> ThisTry:
         if not 0 <= waited_wall_s < math.inf:
             raise HTTPException(422, f"{WAITED}: give the seconds since the first try, such as 0 or 2.5")
     scope = request.scope
-    return ThisTry(waited_wall_s, scope.get(CROWDED_KEY, 0), scope.get(LEFT), scope.get(QUEUED_KEY, 0))
+    return ThisTry(
+        waited_wall_s,
+        scope.get(CROWDED_KEY, 0),
+        scope.get(LEFT),
+        scope.get(QUEUED_KEY, 0),
+        scope.get(TURNED_AWAY_KEY, ()),
+    )

@@ -6,8 +6,8 @@ from functools import partial
 from overfly.ground.bugs import RemoteBug
 from overfly.ground.network import messages as msg
 from overfly.ground.network.tickets import Overtaken
+from overfly.ground.network.turned_away import TurnedAway, mark_of
 from overfly.ground.records.writer import Deposed
-from overfly.ground.sequencer.admission.crowding import Crowding
 from overfly.ground.sequencer.sequencer import Sequencer, SequencerCall
 from overfly.ground.sequencer.versions import OtherRoster
 from overfly.ground.site_parts import SiteParts
@@ -22,7 +22,7 @@ class Leader:
         self._tell = site.tell
         self.pass_on: Callable[[msg.Message], bool] = lambda _: False
         """Gives a request to the next term, and returns whether that will answer it."""
-        self._crowding = Crowding(site.host, site.membership.first_tries)
+        self._turned_away = TurnedAway()
         self._make_sequencer = partial(Sequencer, site, term)
         self._start_over()
 
@@ -55,13 +55,28 @@ class Leader:
             case msg.HungUp():
                 sequencer.shards.send_all(message)
             case msg.Admit():
-                self._crowding.hear(message)
-                if sequencer.shards.of(key := message.job.key).takes_try():
-                    spawn(self._reply(message, self._ask_owner(key, Call(message, self._crowding.for_s))))
+                crowded_s = self._crowded_s(message)
+                if sequencer.shards.of(message.job.key).takes_try():
+                    spawn(self._reply(message, self._admit(message, crowded_s)))
             case msg.Cancel() | msg.AskRuns():
                 spawn(self._reply(message, self._ask_owner(message.key, Call(message))))
             case _ if isinstance(message, SequencerCall):
                 spawn(self._reply(message, sequencer.answer(message)))
+
+    def _crowded_s(self, request: msg.Admit) -> float:
+        """Take in what a try's site has turned away, and return for how long any site has turned its own job away."""
+        mark, now_s = mark_of(request.who.name, request.job.key), self.state.now_s
+        retry_s = self.state.membership.first_tries.retry_s
+        self._turned_away.add(request.turned_away_s, now_s, retry_s)
+        if crowded_s := self._turned_away.wait(mark, now_s):
+            self._turned_away.add({mark: crowded_s}, now_s, retry_s)  # Its client is still trying.
+        return crowded_s
+
+    async def _admit(self, request: msg.Admit, crowded_s: float) -> Answer:
+        answer = await self._ask_owner(request.job.key, Call(request, crowded_s))
+        if answer.record or answer.is_refusal:
+            self._turned_away.forget(mark_of(request.who.name, request.job.key))
+        return answer
 
     async def _ask_owner(self, key: str, call: Call) -> Answer:
         try:

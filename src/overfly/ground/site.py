@@ -223,7 +223,14 @@ class SiteCore(StationCore):
             taken_s=self.leader.sequencer.shards.taken_s - max(self.membership.unread()),
             stood_s=tuple(owner.stood_s for owner in self.leader.sequencer.shards),
         )
-        return replace(beat, term=term, down=detector.down, claim=term, suspicions=detector.suspicions())
+        return replace(
+            beat,
+            term=term,
+            down=detector.down,
+            claim=term,
+            suspicions=detector.suspicions(),
+            known_nodes=self.leader.state.known_nodes.encoded(),
+        )
 
     def _raise_alarm(self, alarm: msg.Alarm) -> None:
         self.host.log("failure", kind=alarm.kind, about=alarm.about, jobs=alarm.jobs)

@@ -412,5 +412,5 @@ class StationCore(Agent):
     def _encoded(self, beat: msg.Heartbeat, stations: list[str]) -> dict[str, bytes]:
         """Only a control site can become the leader, so only control sites get the list of nodes that are down."""
         whole = msg.encode(beat)
-        brief = msg.encode(replace(beat, down={}, suspicions=())) if beat.term else whole
+        brief = msg.encode(replace(beat, down={}, suspicions=(), known_nodes=b"")) if beat.term else whole
         return {station: whole if station in self.fleet.sites else brief for station in stations}

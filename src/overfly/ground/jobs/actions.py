@@ -25,6 +25,7 @@ SetbackKind = (
     | Literal[
         "plan_slipped",
         "admission_held_up",
+        "admission_in_doubt",
         "delivery_held_up",
         "plug_in_failed",
         "room_taken",

@@ -128,7 +128,10 @@ class Setbacks:
         is_at_risk = lost_s > SKEW_S and live.plan.delivery_s + SAFE_MARGIN_S > record.due_s - lost_s
         if live.held_up_by and is_at_risk:
             self.was_admitted_late = True
-            self.log("admission_held_up", live.held_up_by, live)
+            if live.is_wait_guessed:
+                self.log("admission_in_doubt", live.held_up_by, live, up_to_s=round(live.unseen_s, 1))
+            else:
+                self.log("admission_held_up", live.held_up_by, live)
 
     def notice_wait_on_ground(self, live: LiveJob, *, is_on_ground: bool) -> None:
         """Log a setback if the product is on the ground (`is_on_ground`) but its delivery is overdue."""

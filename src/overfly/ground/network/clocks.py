@@ -29,6 +29,6 @@ def tolerated_s(clock: Clock) -> float:
 
 def shifted(request: Admit | DryRun, by_s: float) -> Admit | DryRun:
     """Return a client's try as it would be dated by a clock that is `by_s` ahead."""
-    names = ("received_s", "until_s", "tried_s", "crowded_since_s")
+    names = ("received_s", "until_s", "tried_s")
     times_s = {name: getattr(request, name, None) for name in names}
     return replace(request, **{name: at_s + by_s for name, at_s in times_s.items() if at_s is not None})

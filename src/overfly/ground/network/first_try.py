@@ -12,10 +12,12 @@ has waited. Of one that does not, the leader assumes the earliest time that is p
 - A fleet opens when it first has a leader. Its first start is no fault, unless a site restarts, is paused or is cut
   off meanwhile. A site that knows of that tells the others.
 
-A client's word changes no time in the job's record, and no more of its wait is put down to a fault than that rule
-allows. For the rest of the wait, the first plan must deliver so much sooner. So to claim a longer wait is only to ask
-for a shorter deadline. If the plan's margin does not cover the part that faults explain, the job is logged as held up
-at admission.
+A stated wait first comes off the job's `not_before_s`. Of the remainder, no more is put down to a fault than that rule
+allows. For the rest, as for the time in which busy sites have turned the job away, the first plan must deliver so much
+sooner. So to claim a longer wait is only to ask for an earlier start or a shorter deadline.
+
+If the plan's margin does not cover the part that faults explain, the job is logged as `admission_held_up`. If its
+client has not said that it waited, the kind is `admission_in_doubt`. No job is refused for a wait that is only assumed.
 """
 
 import math
@@ -37,11 +39,13 @@ class ThisTry(NamedTuple):
     waited_wall_s: float | None = None
     """How long ago its client first tried, if that has said so."""
     crowded_wall_s: float = 0
-    """For how long this site has been turning tries away without telling the leader of them."""
+    """For how long this site has been turning away the jobs in `turned_away` without telling the leader."""
     left: Future[None] | None = None
     """It is resolved if the client hangs up."""
     queued_s: float = 0
     """For how long the job has waited at this site, in a batch."""
+    turned_away: Collection[int] = ()
+    """The marks of the jobs that this site has turned away since it last took a try: see `turned_away.py`."""
 
 
 class Troubles(NamedTuple):
@@ -118,11 +122,10 @@ class FirstTries:
         return seen_s - min(seen_s, *lost_s), sites
 
     def tried_s(self, this_try: ThisTry, received_s: float) -> float | None:
-        """Return when a try's client first tried, or None if the leader can tell that as well as this site."""
-        came_s = max(0.0, received_s - this_try.queued_s)
-        if this_try.waited_wall_s is not None:
-            return max(0.0, came_s - this_try.waited_wall_s * self._host.speed)
-        return came_s - self.unseen(came_s)[0] if this_try.queued_s else None
+        """Return when a try's client first tried, or None if it has not said."""
+        if this_try.waited_wall_s is None:
+            return None
+        return max(0.0, received_s - this_try.queued_s - this_try.waited_wall_s * self._host.speed)
 
     def _first_lost_s(self, site: str, earliest_s: float) -> float:
         """Return the earliest time, from `earliest_s` on, of a try that the faults of `site` can have lost."""

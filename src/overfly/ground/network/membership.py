@@ -23,10 +23,11 @@ from typing import NamedTuple
 from overfly.ground.key_slots import shard_of
 from overfly.ground.network.first_try import FirstTries
 from overfly.ground.network.messages import Heartbeat
+from overfly.ground.network.speeds import Speeds
 from overfly.ground.network.stand_in import StandIn
 from overfly.ground.network.stations import StationNews, Unread
 from overfly.model.fleet import Fleet
-from overfly.model.ports import Host, Seat
+from overfly.model.ports import Seat, WorkerHost
 from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, LEADER_WALL_S, PATIENCE_WALL_S, SILENT_WALL_S
 
 FIRST_BEAT_WALL_S = CALL_WALL_S + SILENT_WALL_S
@@ -44,7 +45,7 @@ class Places(NamedTuple):
 
 
 class Membership:
-    def __init__(self, host: Host, fleet: Fleet) -> None:
+    def __init__(self, host: WorkerHost, fleet: Fleet) -> None:
         self._host = host
         self._fleet, self._sites = fleet, fleet.sites
         self._heard_s = dict.fromkeys((station.name for station in fleet.stations), -math.inf)
@@ -82,6 +83,7 @@ class Membership:
         self.woke_s = -math.inf
         """When this station last woke from a pause."""
         self.first_tries = FirstTries(host, fleet, self.out_of_touch)
+        self.speeds = Speeds(host)
         self.is_founding = False
         """Whether this is the first start of a new fleet, and nothing has disturbed it. Only the driver can set it."""
         self.unread: Callable[[], Unread] = Unread
@@ -217,7 +219,12 @@ class Membership:
         return frozenset((self._host.name, *(() if self.has_just_woken else silent)))
 
     def awaited_sites(self) -> set[str]:
-        """Return the stations for which the wait for a leader is: the last or next one, and those in trouble since."""
+        """Return the stations for which the wait for a leader is.
+
+        Given a majority, those are the last or next leader, and the sites that have been in trouble since.
+        """
+        if 2 * self.reach <= len(self._sites):
+            return set(self.out_of_touch())
         last = self.lead.station if self.lead else self._host.name
         return {last, self.claimant or last} | self.first_tries.troubled_since(frozenset(), self._led_s)
 
@@ -227,6 +234,7 @@ class Membership:
         Call it at every heartbeat.
         """
         self._notice_lag()
+        self.speeds.tick(has_woken=not self._is_recent(self._ticked_s))
         if not self._is_recent(self._ticked_s):
             self.woke_s = self._host.now()
             self.first_tries.trouble(self._host.name)

@@ -72,6 +72,8 @@ class Heartbeat(codec.Message, frozen=True):
     """
     suspicions: tuple[tuple[str, Miss], ...] = ()
     """The leader's evidence against the nodes that it only suspects, likewise for its successor."""
+    known_nodes: bytes = b""
+    """Likewise, a bit for each node that any leader has heard."""
     schedule: tuple[int, int] = (0, 0)
     """The version of the last `BookedPasses` that the sender has taken in."""
     is_repair_behind: bool = False
@@ -325,10 +327,12 @@ class Admit(Request, frozen=True):
     """When the caller stops waiting for the answer."""
     tried_s: float | None = None
     """When the client says that it first tried."""
-    crowded_since_s: float | None = None
-    """Since when the caller has been turning tries away by itself, if it has lately."""
+    turned_away_s: dict[int, float] = {}
+    """For how long the caller has turned away each job of which it has not told yet: see `turned_away.py`."""
     queued_s: float = 0
     """For how long before `received_s` the job had waited at the caller, in a batch."""
+    surely_waited_s: float = 0
+    """The least mission time that the wait which the client states can have taken."""
 
 
 class HungUp(Request, frozen=True):

@@ -155,6 +155,8 @@ class LiveJob(Extensible, frozen=True):
     """As in `Command.seal`."""
     failed_tries: tuple[tuple[str, StepError], ...] = ()
     """The latest attempts that have met an error which may pass, each with its node."""
+    is_wait_guessed: bool = False
+    """Whether the client has not said how long it had waited, so that `held_up_by` may have cost it no time."""
 
     @property
     def plans_made(self) -> int:

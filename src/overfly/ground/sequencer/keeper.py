@@ -11,6 +11,7 @@ from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Heartbeat
 from overfly.ground.network.stations import StationNews
+from overfly.ground.sequencer.known_nodes import KnownNodes
 from overfly.ground.sequencer.shards import Shards
 from overfly.ground.stream import changes
 from overfly.ground.stream.changes import Change
@@ -32,6 +33,7 @@ class FleetKeeper(FleetState):
         super().__init__(host, fleet, contacts, membership, Term(host.now(), on_change=self._send_term))
         if lead := membership.lead:
             self.detector = FailureDetector(fleet.policy.detection, lead.down, lead.suspicions)
+        self.known_nodes = KnownNodes(lead)
         self._shards, self.term_number = shards, shards.term
         self._news = StationNews()
         self._stores: dict[str, changes.StoreReported] = {}

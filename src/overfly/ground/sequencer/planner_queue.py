@@ -23,7 +23,14 @@ from overfly.model.overruns import log_overrun
 from overfly.model.plan import LostPlan, Plan, PlanChange, PlanRequest, Proposal
 from overfly.model.ports import SiteHost, sleep
 from overfly.model.refusals import Obstacle, PlannedOutages, Refusal, SlowPlanning
-from overfly.model.timeouts import BEAT_WALL_S, LEADER_WALL_S, REST_WALL_S, SAMPLE_WALL_S, TICK_WALL_S
+from overfly.model.timeouts import (
+    BEAT_WALL_S,
+    LEADER_WALL_S,
+    RECORDS_WALL_S,
+    REST_WALL_S,
+    SAMPLE_WALL_S,
+    TICK_WALL_S,
+)
 
 MakeRequest = Callable[[float], Awaitable[PlanRequest]]
 """A function that builds a `PlanRequest`, given the plan's start time. It is called anew for each try at planning."""
@@ -143,8 +150,11 @@ class PlannerQueue:
         self._lead.saved(host.now() - unsent.committed_s)
         if lag_s - (host.frozen_s - unsent.frozen_s) <= self._state.fleet.settings.command_guard_s:
             return
-        if sites := self._state.troubled_since(frozenset(), unsent.committed_s):
-            host.log("failure", kind="commands_held_up", about=sorted(sites), jobs=[job])
+        # The records no longer wait for a site that has long been silent.
+        state, recent_s = self._state, unsent.committed_s - self._state.wall(RECORDS_WALL_S)
+        troubled = state.troubled_since(frozenset(), unsent.committed_s) - {host.name}
+        if sites := [site for site in troubled if state.membership.heard_s(site) > recent_s]:
+            host.log("failure", kind="commands_held_up", about=sorted((host.name, *sites)), jobs=[job])
         else:
             log_overrun(host.log, host.name, lag_s, [job], "records")
 

@@ -120,8 +120,11 @@ class FleetWatch:
     def _hear(self, node: str, word: msg.Heartbeat | Telemetry, at_s: float) -> bool:
         detector, boot_s = self._state.detector, word.boot_s
         # A host that has been replaced knows of no earlier start either.
-        if word.is_first_start and detector.heard_s(node) == -math.inf and not detector.boot_s(node):
+        known, index = self._state.known_nodes, self._state.fleet.index[node]
+        is_new = detector.heard_s(node) == -math.inf and not detector.boot_s(node)
+        if word.is_first_start and is_new and not known.had_run_before(index, boot_s):
             self._incidents.first_start(node, boot_s)
+        known.add(index)
         if not detector.is_news(node, boot_s, at_s):
             return False
         has_restarted, heard_s = (

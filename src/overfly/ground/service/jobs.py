@@ -18,6 +18,7 @@ from overfly.ground.network.first_try import ThisTry
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Admit, AskRuns, Cancel, DryRun
 from overfly.ground.network.tickets import IsWaiting, always_waiting
+from overfly.ground.network.turned_away import mark_of
 from overfly.ground.products.store import ProductStore
 from overfly.ground.records.catalogue import Catalogue
 from overfly.ground.records.registry import Expired, Registry
@@ -76,7 +77,8 @@ class JobService:
 
         If there is no leader, answer only if the job's key is already in use, and otherwise with 503.
         """
-        received_s = self._host.now()
+        received_s, speed = self._host.now(), self._host.speed
+        self._gate.note_turned_away(this_try.turned_away, this_try.crowded_wall_s * speed)
         try:
             job = replace(parse_job(raw, self.fleet), dates_s=dates_s)
         except InputError:
@@ -89,10 +91,10 @@ class JobService:
         # If this site was just paused, the request may be hours old, and the job's time must not count from now.
         if self._membership.leader is not None and not self._membership.has_just_woken:
             if not self._gate.lets_in(who.name, job):
+                self._gate.note_turned_away([mark_of(who.owner, job.key)], this_try.queued_s)
                 return BUSY
-            tried_s = self._membership.first_tries.tried_s(this_try, received_s)
             wall_s = DATED_WALL_S if dates_s else LEADER_WALL_S
-            crowded_wall_s, speed = this_try.crowded_wall_s, self._host.speed
+            came_s = received_s - this_try.queued_s
             answer = await self._calls.ask_for_change(
                 wall_s,
                 is_waiting,
@@ -102,9 +104,10 @@ class JobService:
                 who.as_owner,
                 left=this_try.left,
                 until_s=received_s + wall_s * speed,
-                tried_s=self._gate.tried_s(who.name, job) if tried_s is None else tried_s,
+                tried_s=self._membership.first_tries.tried_s(this_try, received_s),
                 queued_s=min(received_s, this_try.queued_s),
-                crowded_since_s=received_s - crowded_wall_s * speed if crowded_wall_s else None,
+                turned_away_s=self._gate.hand_over_turned_away(),
+                surely_waited_s=self._membership.speeds.passed_s(this_try.waited_wall_s or 0, came_s),
             )
             self._gate.note(who.name, job, answer)
             return answer

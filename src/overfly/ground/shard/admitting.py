@@ -24,6 +24,14 @@ from overfly.model.refusals import Obstacle, Refusal
 from overfly.orbits.light import start_in_turns
 
 
+class _Unseen(NamedTuple):
+    """How long a client had waited before the leader heard of its job, and how much of that faults explain."""
+
+    in_all_s: float
+    by_faults_s: float
+    held_up_by: tuple[str, ...]
+
+
 class _Times(NamedTuple):
     """When a job starts and is due, and the rest as in `LiveJob`."""
 
@@ -33,14 +41,7 @@ class _Times(NamedTuple):
     put_off_s: float
     deliver_by_s: float
     """The deadline for its first plan, which makes up for any wait that no fault explains."""
-
-
-class _Unseen(NamedTuple):
-    """How long a client had waited before the leader heard of its job, and how much of that faults explain."""
-
-    in_all_s: float
-    by_faults_s: float
-    held_up_by: tuple[str, ...]
+    unseen: _Unseen
 
 
 class Admitting:
@@ -106,29 +107,38 @@ class Admitting:
         return (await self._link.ask(said.Refuse(job.key, job.priority, refusal, bug))).answer
 
     async def _times(self, submission: Submission, came_s: float) -> _Times:
-        job, first_s = submission.job, submission.submitted_s
+        job = submission.job
+        # What its client has surely waited comes off the wait for the job's start, as far as that lasts.
+        came_s -= min(job.not_before_s, submission.surely_waited_s)
+        first_s = min(submission.submitted_s, came_s)
         start_after = partial(start_in_turns, job, self._state.fleet.epoch, clock=self._host)
         # Count the wait from this try: the client may have received the first try's refusal and submitted anew.
-        start_s, unseen = await start_after(came_s), self._unseen(submission)
+        start_s, unseen = await start_after(came_s), self._unseen(submission, first_s)
         if start_s <= came_s + job.not_before_s:
             due_s, unexplained_s = (
                 first_s + job.not_before_s + job.deadline_s,
                 unseen.in_all_s - unseen.by_faults_s,
             )
-            return _Times(start_s if start_s > came_s else first_s, due_s, False, 0.0, due_s - unexplained_s)
+            return _Times(
+                start_s if start_s > came_s else first_s, due_s, False, 0.0, due_s - unexplained_s, unseen
+            )
         sooner_s = await start_after(max(0.0, first_s - unseen.by_faults_s)) if unseen.held_up_by else start_s
-        return _Times(start_s, due_s := start_s + job.deadline_s, True, max(0.0, start_s - sooner_s), due_s)
+        return _Times(
+            start_s, due_s := start_s + job.deadline_s, True, max(0.0, start_s - sooner_s), due_s, unseen
+        )
 
-    def _unseen(self, submission: Submission) -> _Unseen:
-        """Apply the rule in `network/first_try.py`."""
-        first_s, tried_s = submission.submitted_s, submission.tried_s
-        possible_s, sites = self._state.membership.first_tries.unseen(first_s)
-        unseen_s = max(possible_s, submission.crowded_s) if tried_s is None else max(0.0, first_s - tried_s)
+    def _unseen(self, submission: Submission, first_s: float) -> _Unseen:
+        """Apply the rule in `network/first_try.py` to the wait before `first_s`, from which the job's times count."""
+        tried_s = submission.tried_s
+        crowded_s = submission.crowded_s if tried_s is None else 0
+        seen_s = min(submission.submitted_s, submission.first_s - crowded_s)
+        possible_s, sites = self._state.membership.first_tries.unseen(seen_s)
+        unseen_s = first_s - seen_s + possible_s if tried_s is None else max(0.0, first_s - tried_s)
         return _Unseen(unseen_s, min(unseen_s, possible_s), sites if unseen_s else ())
 
     def _entries(self, submission: Submission, plan: Plan, times: _Times) -> tuple[JobRecord, LiveJob]:
         """Return what the records are to hold of a job that has its first plan."""
-        job, unseen = submission.job, self._unseen(submission)
+        job, unseen = submission.job, times.unseen
         revision = Revision(plan.revision, self._host.now(), plan.delivery_s, "admitted")
         record = JobRecord(
             job.key,
@@ -149,6 +159,7 @@ class Admitting:
             frozenset(plan.nodes()),
             unseen_s=unseen.in_all_s,
             held_up_by=unseen.held_up_by,
+            is_wait_guessed=submission.tried_s is None,
             revisions=(revision,),
             planned_by=self._state.site,
             waits_for_captures=times.waits_for_captures,

@@ -49,8 +49,10 @@ class Submission:
     """When it first came to a site. That is before `first_s` if it waited there in a batch."""
     tried_s: float | None
     """When its client says that it first tried."""
+    surely_waited_s: float
+    """As in `Admit`."""
     crowded_s: float
-    """For how long before `first_s` busy sites may have turned it away."""
+    """For how long before `first_s` busy sites have turned it away."""
     tries: list[_Try]
     latest_try: tuple[str, float]
     """The site that received its latest try, and when."""
@@ -89,7 +91,7 @@ class Submissions:
         """The tries that have no answer yet, by their site and call."""
 
     async def answer(self, request: Admit, crowded_s: float) -> Answer:
-        """Answer one try, which a site has passed on. Busy sites may have turned its client away for `crowded_s`."""
+        """Answer one try, which a site has passed on. Busy sites have turned its job away for `crowded_s`."""
         call = request.caller, request.call_id
         waiting = self._tries[call] = _Try(request.job.key, request.until_s)
         try:
@@ -115,7 +117,6 @@ class Submissions:
             is_again = (earlier.job, earlier.who.name) == (job, who.name)
             first_s = min(first_s, earlier.first_s) if is_again else first_s
             submitted_s = min(submitted_s, earlier.submitted_s) if is_again else submitted_s
-            crowded_s = earlier.crowded_s if is_again else crowded_s
             if earlier.decided.done:
                 shared_until_s = earlier.shared_until_s if is_again else shared_until_s
                 break
@@ -134,7 +135,8 @@ class Submissions:
             first_s,
             submitted_s,
             request.tried_s,
-            crowded_s,
+            request.surely_waited_s,
+            max(0.0, first_s - received_s + crowded_s),
             [waiting],
             (site, received_s),
             shared_until_s,

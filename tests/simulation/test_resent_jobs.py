@@ -7,7 +7,6 @@ import pytest
 from overfly.ground.network.first_try import ThisTry
 from overfly.model.job import Answer
 from overfly.model.principal import FIRST_OPERATOR
-from tests.known_issues.marks import known_issue_with_control, promised
 from tests.simulation.stage import chain
 from tests.simulation.test_bursts import Services
 
@@ -24,16 +23,33 @@ def resent(folder: Path, waited_s: float, deadline_s: float) -> tuple[float, Ans
     return first_s, stage.hear([service.submit(job, FIRST_OPERATOR, this_try=this_try)])[0]
 
 
-@known_issue_with_control("not_before_s counts from the try that is admitted")
+@pytest.mark.parametrize("is_triggered", [True, False])
 def test_a_jobs_start_counts_from_its_first_try(tmp_path: Path, is_triggered: bool) -> None:
     first_s, answer = resent(tmp_path, 4000 * is_triggered, deadline_s=10_800)
     assert answer.code == 201
-    with promised():
-        assert answer.record.start_s == pytest.approx(first_s + NOT_BEFORE_S, abs=60)
+    assert answer.record.start_s == pytest.approx(first_s + NOT_BEFORE_S, abs=60)
 
 
-@known_issue_with_control("the wait is taken off the deadline, though the start is not brought forward")
+@pytest.mark.parametrize("is_triggered", [True, False])
 def test_a_job_that_has_yet_to_start_is_not_refused_for_its_wait(tmp_path: Path, is_triggered: bool) -> None:
     _, answer = resent(tmp_path, 4000 * is_triggered, deadline_s=3600)
-    with promised():
-        assert answer.code == 201
+    assert answer.code == 201
+
+
+@pytest.mark.parametrize("how", ["slowed", "stopped"])
+def test_a_wait_on_a_clock_that_was_slow_brings_no_start_before_its_time(tmp_path: Path, how: str) -> None:
+    stage = Services(tmp_path)
+    stage.run(5000)
+    first_s, speed = stage.now_s, stage.world.timeline.speed
+    if how == "stopped":
+        stage.strike("reboot", *stage.world.fleet.sites, for_s=1)
+    for share in (0.5, 1):
+        for machine in stage.world.machines.values():
+            machine.speed = speed * share if how == "slowed" else speed
+        stage.run(1200)
+    this_try = ThisTry(3600 / speed + 30 * (how == "stopped"))
+    service = stage.world.machines[stage.leader()].core.service
+    [answer] = stage.hear(
+        [service.submit(chain(not_before_s=NOT_BEFORE_S), FIRST_OPERATOR, this_try=this_try)]
+    )
+    assert 0 <= round(answer.record.start_s - first_s - NOT_BEFORE_S) <= 60

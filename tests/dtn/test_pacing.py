@@ -430,3 +430,13 @@ def test_pieces_get_their_time_back_once_the_peer_refuses_a_spare() -> None:
     link.offer_data_bundle(data_bundle(1, slot=(0, 10)), 0)
     refusals += link.take(10.5)
     assert command(link) == [(20, 8), (30, 1)]
+
+
+def test_a_spare_takes_its_time_from_the_job_that_is_due_last() -> None:
+    link = pacer(end_s=39)
+    link.offer_data_bundle(data_bundle(0, slot=(0, 10)), 0)
+    for sequence, expires_s in ((1, 90_000), (2, 30_000)):
+        booked = data_bundle(sequence, slot=(10 * sequence, 10 * sequence + 10))
+        link.offer_data_bundle(replace(booked, piece=replace(booked.piece, expires_s=expires_s)), 0)
+    link.offer_data_bundle(pressing(9), 0)
+    assert [sequence for _, sequence in command(link)] == [0, 2, 9]

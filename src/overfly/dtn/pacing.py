@@ -8,7 +8,7 @@ has had its airtime.
 - A data bundle that has no slot, or has missed it, gets only idle time. If it would delay one that has a slot, it is
   preempted and starts again later.
 - A *pressing* spare, which replaces a lost copy, is the first of those. If the idle time is too short for it, the
-  contact's last pieces give up their slots, and a `link_taken` names their jobs with the fault that took the copy.
+  jobs that are due last give up their last slots, and a `link_taken` names them with the fault that took the copy.
   No slot is given up for a spare that could not cross even so, and spares go last once the peer refuses one.
 - A *starved* spare comes next. It can name no fault, so it takes only the slots of jobs that one has set back already.
 - One that is only a little late keeps its slot, unless it would make another job's piece miss a contact of its route.
@@ -276,14 +276,17 @@ class Pacer:
         takers = [q for q in ranked if q[-1].takes_time_of(booked)]
         if not takers or any(q[-1].piece == booked.piece for q in takers):
             return False  # A piece that has a spare makes the second copy itself.
-        later = (q[-1] for q in self._waiting if q[0] < math.inf and not q[-1].is_deleted)
-        left_s -= sum(self._airtime_s(b) for b in later if not any(q[-1].takes_time_of(b) for q in takers))
-        spares = []
+        needed_s, spares = self._airtime_s(booked), []
+        for later in (q[-1] for q in self._waiting if q[0] < math.inf and not q[-1].is_deleted):
+            if not any(q[-1].takes_time_of(later) for q in takers):
+                left_s -= self._airtime_s(later)
+            elif later.piece.expires_s < booked.piece.expires_s:  # Its job is due sooner.
+                needed_s += self._airtime_s(later)
         for taker in takers:
             if (airtime_s := self._airtime_s(taker[-1])) <= left_s or taker is self._on_air:
                 spares.append(taker[-1])
                 left_s -= airtime_s
-        if not spares or self._airtime_s(booked) <= left_s:
+        if not spares or needed_s <= left_s:
             return False
         self._withdraw({booked.sequence})
         if pressing := next((spare for spare in spares if spare.source_route.is_pressing), None):

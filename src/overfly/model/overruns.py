@@ -5,6 +5,7 @@
 | `timer` | the node's event loop, and so anything at that node |
 | `store` | the write of a piece that had arrived |
 | `capture` | the end of a capture, which its target's window did not outlast |
+| `tasks` | a camera or a processor, by the sum of its delays in ending tasks and storing their outputs |
 | `spool` | the write of a large capture |
 | `plug_in` | the process that runs a plug-in |
 | `records` | the write of a plan, while no control site seemed to have a fault |
@@ -22,7 +23,7 @@ from overfly.model.messages import ON_TIME_S
 from overfly.model.plan import Output
 from overfly.model.ports import Countdown, Host
 
-Work = Literal["timer", "store", "capture", "spool", "plug_in", "records", "piece"]
+Work = Literal["timer", "store", "capture", "tasks", "spool", "plug_in", "records", "piece"]
 
 REPEAT_S = 600
 """The shortest mission time between two reports of one node's late timers that name the same job."""

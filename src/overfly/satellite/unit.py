@@ -17,9 +17,9 @@ from typing import Protocol
 from overfly.dtn.hold_ups import log_hold_up
 from overfly.model.future import Future
 from overfly.model.messages import ON_TIME_S, Command, Run
-from overfly.model.overruns import Overdue
+from overfly.model.overruns import Overdue, log_overrun
 from overfly.model.plan import Output, Task
-from overfly.model.ports import Host
+from overfly.model.ports import Countdown, Host
 from overfly.satellite.booked_order import BookedOrder, Execution
 
 RECHECK_S = 60
@@ -71,6 +71,8 @@ class Unit:
         """The tasks that a repair has given a later slot. They may run sooner if a detour brings their inputs."""
         self._slow: Execution | None = None
         """The latest step that took longer than was booked, until the unit has caught up with its slots."""
+        self._lag_s = 0.0
+        """How far the unit is behind its slots because its host was slow to end tasks."""
 
     @property
     def running(self) -> Execution | None:
@@ -179,6 +181,7 @@ class Unit:
         self._order.running = execution
         if now_s <= task.start_s:
             self._slow = None
+        self._note_lag(execution, self._lag_s, task.start_s)
         self._await_end(execution, finish)
         if now_s < task.start_s and not is_early:
             self._work.overdue(task)
@@ -289,10 +292,15 @@ class Unit:
             if self._slow or execution.stalled or not execution.may_push:
                 for task in execution.tasks:
                     self._work.held_up(task)
+            now_s = self._host.now()
+            ending = Countdown(
+                self._host, 0, now_s if step and step.overran.done else min(now_s, execution.end_s)
+            )
             if step is None or step.plug_in is None or step.plug_in.done:
                 finish()
             else:
                 self._await_plug_in(execution, step.plug_in, finish)
+            self._note_lag(execution, self._lag_s + ending.worked_s, execution.task.end_s)
             self.advance()
             if self._order.is_behind(execution.task.output):
                 self._report_if_missing(execution.task, self._host.now())
@@ -306,6 +314,13 @@ class Unit:
             still_there = weakref.ref(execution)
             step.overran.when_done(lambda: self._overran(still_there()))
             step.ended.when_done(ended)
+
+    def _note_lag(self, execution: Execution, lag_s: float, due_s: float) -> None:
+        """Log an overrun once delays, which may each be too short for one, can cost a task its slot."""
+        self._lag_s = lag_s = min(lag_s, max(0, self._host.now() - due_s))
+        if lag_s > ON_TIME_S / 2:
+            jobs = sorted({task.output.job for task in execution.tasks})
+            log_overrun(self._host.log, self._host.name, lag_s, jobs, "tasks")
 
     def _overran(self, execution: Execution | None) -> None:
         if execution and self.running is execution:

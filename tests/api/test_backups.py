@@ -25,11 +25,10 @@ def test_a_read_that_fails_later_is_a_503_and_does_not_reach_the_driver(path: st
             asked.set()
             return read
 
-        records = SimpleNamespace(get=start_read, scan=start_read)
+        records = SimpleNamespace(get=start_read, changed=start_read)
         site: Any = SimpleNamespace(host=SimpleNamespace(records=records))
-        tokens: Any = SimpleNamespace(hashes=lambda: asyncio.sleep(0, ()))
         app = FastAPI()
-        app.include_router(backup_routes(site, tokens))
+        app.include_router(backup_routes(site))
         app.dependency_overrides[OPERATORS_ONLY.dependency] = lambda: None
         async with httpx.AsyncClient(transport=httpx.ASGITransport(app), base_url="http://site") as client:
             request = asyncio.create_task(client.get(path))

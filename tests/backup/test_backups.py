@@ -30,7 +30,7 @@ from overfly.model.job import Delivery, Job, JobRecord, Parts, Step
 from overfly.model.listing import Change
 from overfly.model.ports import PARTS
 from overfly.model.principal import Principal
-from overfly.model.trail import TrailEntry
+from overfly.model.trail import TOPICS, TrailEntry
 from overfly.runtime.cluster import credentials
 from overfly.runtime.cluster.file import Cluster, Host
 from overfly.runtime.cluster.placement import place
@@ -65,7 +65,8 @@ class Api(Client):
     def snapshot(self) -> Snapshot:
         jobs = tuple(Change(cursor, record) for cursor, record in enumerate(self.records.values()))[1:]
         tokens = (TokenHash("00" * 32, Principal("ada", "analyst")),)
-        return Snapshot("small", small().epoch, 10, 1, jobs, (), tokens, era=self.era, fleet_id=self.fleet_id)
+        snapshot = Snapshot("small", small().epoch, 10, 1, jobs, (), tokens, era=self.era)
+        return replace(snapshot, fleet_id=self.fleet_id, trail=dict.fromkeys(TOPICS, 0) | {"tokens": 1})
 
     def trail(self, query: object = None) -> Iterator[TrailEntry]:
         yield TrailEntry(1, "(first token)", "token_added", "ada", number=1)

@@ -9,9 +9,7 @@ from msgspec.structs import replace
 from overfly.aio.bridge import awaited
 from overfly.api.access import OPERATORS_ONLY, holder_of
 from overfly.api.replies import as_http_errors, as_json, json_body, respond
-from overfly.ground.estimation.outages import read_outages
-from overfly.ground.network.calls import UNSURE
-from overfly.ground.records.families import prefixes_in
+from overfly.ground.records.families import Part, prefixes_in
 from overfly.ground.records.schema import (
     HEAD,
     JOBS_AND_HEAD,
@@ -19,29 +17,27 @@ from overfly.ground.records.schema import (
     decode_record,
     head_of,
     pause_of,
-    read_all,
     unpack,
 )
 from overfly.ground.site import SiteCore
-from overfly.model.backup import BackupTaken, SavedJob, Snapshot, TokenHash
+from overfly.model import codec
+from overfly.model.backup import BackupTaken, SavedJob, Snapshot
 from overfly.model.errors import Unavailable
 from overfly.model.future import spawn
 from overfly.model.job import Answer
 from overfly.model.listing import Change
-from overfly.security.tokens import Tokens
+from overfly.model.outage import PlannedOutage
+from overfly.model.trail import TOPICS, count_in, count_key
+from overfly.security.tokens import hashes_in
 
 
-def backup_routes(site: SiteCore, tokens: Tokens, fleet_id: str = "") -> APIRouter:
+def backup_routes(site: SiteCore, fleet_id: str = "") -> APIRouter:
     routes = APIRouter(prefix="/v1/backup", tags=["operators"], dependencies=[OPERATORS_ONLY])
 
     @routes.get("")
     async def snapshot() -> Response:
         """Get the job records at one moment, with the planned outages and the hashes of the tokens."""
-        try:
-            hashes = await tokens.hashes()
-        except Unavailable:
-            return respond(UNSURE)
-        return await awaited(spawn(_answer(_snapshot(site, hashes, fleet_id))))
+        return await awaited(spawn(_answer(_snapshot(site, fleet_id))))
 
     @routes.get("/segments/{number}")
     async def segment(number: int) -> Response:
@@ -67,42 +63,38 @@ async def _answer(reading: Awaitable[object]) -> Response:
     return respond(found) if isinstance(found, Answer) else as_json(200, found)
 
 
-async def _snapshot(site: SiteCore, tokens: tuple[TokenHash, ...], fleet_id: str) -> Snapshot:
-    """Return a backup snapshot of the job records, the planned outages and `tokens`.
+async def _snapshot(site: SiteCore, fleet_id: str) -> Snapshot:
+    """Return all that a backup has of the records, from a single read.
 
-    The jobs and the archive's segment count come from a single read. So a job that is being archived is either in the
-    snapshot or in a counted segment, and never in both or neither.
+    So a job that is being archived is either in the snapshot or in a counted segment, and never in both or neither. And
+    the audit trail, as far as it is counted, tells of just the changes that the snapshot shows.
     """
-    outages = tuple(await read_outages(site.host.records))
-    pause = pause_of(await site.host.records.get(PAUSE))
-    # One read of each prefix, since an order and its area are written together.
-    desk = {it.key: it.value for p in prefixes_in("desk") for it in await site.host.records.changed(p, 0)}
-    versions = {
-        it.key: it.value for p in prefixes_in("versions") async for it in read_all(site.host.records, p)
-    }
-    entries = await site.host.records.changed(JOBS_AND_HEAD, 0)
-    head = head_of(next((entry for entry in entries if entry.key == HEAD), None))
-    jobs = tuple(
-        Change(head.cursor(entry.revision), decode_record(entry.value))
-        for entry in sorted(entries, key=lambda entry: entry.revision)
-        if entry.key != HEAD
-    )
-    fleet, now_s = site.fleet, site.host.now()
+    prefixes = JOBS_AND_HEAD, *prefixes_in("outages", "tokens", "trail", "manifest", "desk", "versions")
+    entries = {entry.key: entry for entry in await site.host.records.changed(prefixes, 0)}
+
+    def values_in(part: Part) -> dict[str, bytes]:
+        its = prefixes_in(part)
+        return {key: entry.value for key, entry in entries.items() if key.startswith(its)}
+
+    head, trail = head_of(entries.pop(HEAD, None)), values_in("trail")
+    jobs = [entry for key, entry in entries.items() if key.startswith(JOBS_AND_HEAD)]
+    jobs.sort(key=lambda entry: entry.revision)
     return Snapshot(
-        fleet.name,
-        fleet.epoch,
-        now_s,
+        site.fleet.name,
+        site.fleet.epoch,
+        site.host.now(),
         head.count,
-        jobs,
-        outages,
-        tokens,
-        pause,
+        tuple(Change(head.cursor(entry.revision), decode_record(entry.value)) for entry in jobs),
+        tuple(codec.decode(value, PlannedOutage) for value in values_in("outages").values()),
+        hashes_in(values_in("tokens")),
+        pause_of(entries.get(PAUSE)),
         head.era,
         fleet_id,
-        desk,
-        versions,
+        values_in("desk"),
+        values_in("versions"),
         horizon=head.horizon,
-        sites=len(fleet.sites),
+        sites=len(site.fleet.sites),
+        trail={topic: count_in(trail.get(count_key(topic))) for topic in TOPICS},
     )
 
 

@@ -43,7 +43,7 @@ def signs_of_job(mention: Mention) -> Iterator[Sign]:
 
 
 def signs_of_records(records: Mapping[str, bytes]) -> Iterator[Sign]:
-    yield from (("token", sha256) for sha256 in hashes_in(records))
+    yield from (("token", it.sha256) for it in hashes_in(records))
     if BACKED_UP in records:
         yield "backup", codec.decode(records[BACKED_UP], float)
 

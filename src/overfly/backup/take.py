@@ -38,6 +38,7 @@ from overfly.model.errors import Gone, InputError, NoAnswer
 from overfly.model.expiry import Horizon
 from overfly.model.history import JobHistory
 from overfly.model.job import Delivery, JobRecord
+from overfly.model.trail import AnyEntry
 from overfly.runtime.durable import write_durably
 
 MAX_ROUNDS = 5
@@ -148,8 +149,7 @@ class _Copier:
         for name, entries in ((files.DESK, snapshot.desk), (files.VERSIONS, snapshot.versions)):
             if entries:
                 self._write(name, msgspec.json.encode(entries))
-        # The trail is read after the snapshot, so it tells of every change that the backup holds.
-        self._write(files.TRAIL, msgspec.json.encode(list(self._client.trail())))
+        self._write(files.TRAIL, msgspec.json.encode(self._trail(snapshot)))
         manifest = Manifest(
             files.FORMAT,
             snapshot.fleet,
@@ -168,6 +168,15 @@ class _Copier:
             snapshot.sites,
         )
         files.write_manifest(self._folder, manifest)
+
+    def _trail(self, snapshot: Snapshot) -> list[AnyEntry]:
+        """Return the audit trail as it was at the snapshot, with the later deletions that the backup holds."""
+        return [
+            entry
+            for entry in self._client.trail()
+            if entry.number <= snapshot.trail.get(entry.topic, entry.number)
+            or (entry.action == "product_deleted" and entry.subject in self._gone)
+        ]
 
     def _history(self, record: JobRecord) -> JobHistory:
         """Return the history of the job that `record` describes, with `record` as the job's state.

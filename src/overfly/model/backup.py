@@ -41,13 +41,15 @@ class Snapshot(Struct, frozen=True):
     fleet_id: str = ""
     """What the folders of this fleet's control sites name as their owner."""
     desk: dict[str, bytes] = {}
-    """The order desk's entries. They are read before the jobs, so they tell of no job that the snapshot lacks."""
+    """The order desk's entries."""
     versions: dict[str, bytes] = {}
     """The entries of the fleet's versions after the first."""
     horizon: Horizon = Horizon()
     """What has expired. The records here and in the segments do not show that: one with `removed` is a tombstone."""
     sites: int | None = None
     """How many control sites the fleet has."""
+    trail: dict[str, int] = {}
+    """How many entries each topic of the audit trail has had. The entries can be fetched later."""
 
 
 class BackupTaken(Struct, frozen=True, forbid_unknown_fields=True):

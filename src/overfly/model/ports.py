@@ -288,6 +288,10 @@ def first_page(entries: Iterable[Entry]) -> list[Entry]:
     return page
 
 
+Prefixes = str | tuple[str, ...]
+"""How some keys begin. Of several prefixes, none begins with another."""
+
+
 class Records(Protocol):
     """The replicated store. Calls are linearizable, and fail with `Unavailable` after a bounded time."""
 
@@ -296,7 +300,7 @@ class Records(Protocol):
     def get_many(self, keys: Sequence[str]) -> Future[list[Entry | None]]:
         """Return the entry for each of `keys`, or None where there is none, all from one consistent snapshot."""
 
-    def changed(self, prefix: str, since: int) -> Future[list[Entry]]:
+    def changed(self, prefix: Prefixes, since: int) -> Future[list[Entry]]:
         """Return the entries under `prefix` that were written after revision `since`, from one consistent snapshot."""
 
     def scan(self, prefix: str, after: str = "", limit: int = 500) -> Future[list[Entry]]:

@@ -59,9 +59,10 @@ def initial_records(tokens: Iterable[TokenHash]) -> dict[str, bytes]:
     return {KEY: codec.encode({bytes.fromhex(token.sha256): token.holder for token in tokens})}
 
 
-def hashes_in(records: Mapping[str, bytes]) -> list[str]:
-    """Return the SHA-256 of each token that a copy of the job records accepts."""
-    return [digest.hex() for digest in _decode(records[KEY])] if KEY in records else []
+def hashes_in(records: Mapping[str, bytes]) -> tuple[TokenHash, ...]:
+    """Return each token that a copy of the job records accepts."""
+    table = _decode(records[KEY]) if KEY in records else {}
+    return tuple(TokenHash(digest.hex(), holder) for digest, holder in table.items())
 
 
 def _rights_of(holder: Principal) -> str:
@@ -122,7 +123,7 @@ class Tokens:
         return self._holders
 
     async def hashes(self) -> tuple[TokenHash, ...]:
-        """Return the hash and the holder of every token, for a backup."""
+        """Return the hash and the holder of every token."""
         await self._read()
         self._hashes = self._hashes or tuple(TokenHash(key.hex(), it) for key, it in self._table.items())
         return self._hashes

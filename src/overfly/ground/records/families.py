@@ -11,10 +11,7 @@ from enum import Enum, auto
 from operator import attrgetter
 from typing import Literal, NamedTuple
 
-from msgspec.structs import replace
-
-from overfly.ground.records import schema
-from overfly.model import codec
+from overfly.ground.records import halting, schema
 from overfly.model.backup import DESK
 
 
@@ -25,11 +22,12 @@ class Fate(Enum):
     Records that an accepted loss has set back may lack the whole family, which then comes from an earlier era.
     """
     GATHERED = auto()
-    """As `KEPT`, with whatever only an earlier era has, since it was acknowledged there."""
+    """As `KEPT`, with whatever only an earlier era has, since it was acknowledged there.
+
+    What does not come from records that are current may have been cancelled since, so it is halted: see `halting.py`.
+    """
     IF_CURRENT = auto()
     """It permits something, and may have been taken away. So it is kept only from records that are current."""
-    PAUSED = auto()
-    """As `GATHERED`, but what is active is paused, unless it comes from records that are current."""
     DROPPED = auto()
     REBUILT = auto()
     """The new era works it out from all that is left."""
@@ -45,6 +43,8 @@ class Family(NamedTuple):
     """The part of a backup that has it. `desk` and `versions` take any entries as they are."""
     in_restore: Fate
     in_loss: Fate
+    halted: Callable[[bytes], bytes | None] | None = None
+    """Halts an entry under the first prefix, if that would go on to make jobs."""
 
 
 _JOBS = schema.JOB, schema.HISTORY, schema.TOMBSTONE, schema.HEAD, schema.SEGMENT, schema.DIGEST
@@ -72,8 +72,16 @@ FAMILIES = (
     # A webhook posts nothing without its destination.
     Family((DESK + "books/webhook/", DESK + "cursor/", DESK + "news/"), "desk", Fate.KEPT, Fate.KEPT),
     Family((DESK + "books/destinations/",), "desk", Fate.IF_CURRENT, Fate.IF_CURRENT),
-    Family((DESK + "books/order/", DESK + "area/order/"), "desk", Fate.GATHERED, Fate.KEPT),
-    Family((DESK + "books/standing/", DESK + "area/standing/"), "desk", Fate.PAUSED, Fate.PAUSED),
+    Family(
+        (DESK + "books/order/", DESK + "area/order/"), "desk", Fate.GATHERED, Fate.GATHERED, halting.given_up
+    ),
+    Family(
+        (DESK + "books/standing/", DESK + "area/standing/"),
+        "desk",
+        Fate.GATHERED,
+        Fate.GATHERED,
+        halting.paused,
+    ),
 )
 _LONGEST_FIRST = sorted(((p, it) for it in FAMILIES for p in it.prefixes), key=lambda pair: -len(pair[0]))
 _UNDECLARED = Family(("",), None, Fate.DROPPED, Fate.KEPT)
@@ -83,23 +91,18 @@ class Carried(NamedTuple):
     records: dict[str, bytes]
     withheld: list[str]
     """The keys of the permissions that were left out."""
-    paused: list[str]
-    """The names of what was paused."""
-
-
-class _Pausable(codec.Extensible, frozen=True):
-    key: str
-    status: str
+    halted: list[str]
+    """The names of what was halted."""
 
 
 def is_declared(key: str) -> bool:
     return _place_of(key)[0] is not _UNDECLARED
 
 
-def prefixes_in(part: Part) -> list[str]:
-    """Return the fewest prefixes that cover one part of a backup."""
-    every = [prefix for family in FAMILIES if family.in_backup == part for prefix in family.prefixes]
-    return [one for one in every if not any(one != other and one.startswith(other) for other in every)]
+def prefixes_in(*parts: Part) -> tuple[str, ...]:
+    """Return the fewest prefixes that cover some parts of a backup."""
+    every = [prefix for family in FAMILIES if family.in_backup in parts for prefix in family.prefixes]
+    return tuple(one for one in every if not any(one != other and one.startswith(other) for other in every))
 
 
 def after_restore(sources: Sequence[Mapping[str, bytes]], *, is_current: bool, is_set_back: bool) -> Carried:
@@ -123,7 +126,7 @@ def _carry(
         for key, value in records.items():
             family, name = _place_of(key)
             fate, is_sure = fate_of(family), is_current and not age
-            if fate in (Fate.GATHERED, Fate.PAUSED):
+            if fate is Fate.GATHERED:
                 chosen = source_of.setdefault((family, name), age)
             else:
                 chosen = source_of.setdefault((family, ""), age if is_set_back else 0)
@@ -132,10 +135,10 @@ def _carry(
             if fate is Fate.IF_CURRENT and not is_sure:
                 carried.withheld.append(key)
                 continue
-            is_doubtful = fate is Fate.PAUSED and not is_sure and key.startswith(family.prefixes[0])
-            if is_doubtful and (thing := codec.decode(value, _Pausable)).status == "active":
-                value = codec.encode(replace(thing, status="paused"))
-                carried.paused.append(thing.key)
+            halt = None if is_sure or not key.startswith(family.prefixes[0]) else family.halted
+            if halt and (halted := halt(value)):
+                value = halted
+                carried.halted.append(name)
             carried.records[key] = value
     return carried
 

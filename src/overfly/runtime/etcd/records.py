@@ -12,7 +12,7 @@ from typing import TypeVar
 
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
-from overfly.model.ports import Entry
+from overfly.model.ports import Entry, Prefixes
 from overfly.model.timeouts import POLL_WALL_S, RECORDS_WALL_S, SAMPLE_WALL_S, STUCK_WALL_S
 from overfly.runtime.etcd.client import Leaderless
 from overfly.runtime.etcd.member import Member
@@ -33,7 +33,7 @@ class EtcdRecords:
     def get_many(self, keys: Sequence[str]) -> Future[list[Entry | None]]:
         return self._read(lambda state: [state.get(key) for key in keys])
 
-    def changed(self, prefix: str, since: int) -> Future[list[Entry]]:
+    def changed(self, prefix: Prefixes, since: int) -> Future[list[Entry]]:
         return self._read(lambda state: state.changed(prefix, since))
 
     def scan(self, prefix: str, after: str = "", limit: int = 500) -> Future[list[Entry]]:

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from overfly.model import codec
 from overfly.model.codec import Extensible
-from overfly.model.ports import Entry, first_page
+from overfly.model.ports import Entry, Prefixes, first_page
 from overfly.runtime.etcd.checksums import checksum_of, verified, with_checksum
 from overfly.runtime.etcd.lineage import Lineage, Mark
 
@@ -125,12 +125,11 @@ class State:
     def get(self, key: str) -> Entry | None:
         return self._entries.get(key)
 
-    def changed(self, prefix: str, since: int) -> list[Entry]:
-        if (
-            not since
-        ):  # The records keep a digest of each segment of the archive, which this need not go through.
-            keys = map(self._keys.__getitem__, range(bisect_left(self._keys, prefix), len(self._keys)))
-            return [self._entries[key] for key in takewhile(lambda key: key.startswith(prefix), keys)]
+    def changed(self, prefix: Prefixes, since: int) -> list[Entry]:
+        if not since:
+            # The records keep a digest of each segment of the archive, which this need not go through.
+            prefixes = [prefix] if isinstance(prefix, str) else sorted(prefix)
+            return [entry for one in prefixes for entry in self._under(one)]
         newer = takewhile(lambda entry: entry.revision > since, reversed(self._entries.values()))
         return sorted((entry for entry in newer if entry.key.startswith(prefix)), key=lambda entry: entry.key)
 
@@ -139,6 +138,10 @@ class State:
         return first_page(
             self._entries[key] for key in self._keys[start : start + limit] if key.startswith(prefix)
         )
+
+    def _under(self, prefix: str) -> list[Entry]:
+        keys = map(self._keys.__getitem__, range(bisect_left(self._keys, prefix), len(self._keys)))
+        return [self._entries[key] for key in takewhile(lambda key: key.startswith(prefix), keys)]
 
     def _revision_of(self, key: str) -> int:
         return entry.revision if (entry := self._entries.get(key)) else 0

@@ -229,7 +229,7 @@ class NodeProcess:
     ) -> None:
         tokens = Tokens(host.records, self._deployment.token, now=host.now)
         routes = operator_routes(core, self._contacts, metrics)
-        api = make_api(core.service, tokens, backup_routes(core, tokens, self._deployment.fleet_id), *routes)
+        api = make_api(core.service, tokens, backup_routes(core, self._deployment.fleet_id), *routes)
         self._api = await answer_relayed(api, relay, host.crash)
 
     async def _live(self, host: ProcessHost, core: SatelliteCore | StationCore) -> None:

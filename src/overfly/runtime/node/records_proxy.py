@@ -17,7 +17,7 @@ from overfly.aio.rpc import Channel, Message, Streams
 from overfly.model import codec
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
-from overfly.model.ports import Entry, Records
+from overfly.model.ports import Entry, Prefixes, Records
 from overfly.model.timeouts import RECORDS_WALL_S, SILENT_WALL_S
 
 TIMEOUT_WALL_S = RECORDS_WALL_S + SILENT_WALL_S
@@ -31,7 +31,7 @@ _LOOKS = 25
 _SIGNATURES: dict[str, tuple[Any, Any]] = {
     "get": (tuple[str], Entry | None),
     "get_many": (tuple[list[str]], list[Entry | None]),
-    "changed": (tuple[str, int], list[Entry]),
+    "changed": (tuple[Prefixes, int], list[Entry]),
     "scan": (tuple[str, str, int], list[Entry]),
     "commit": (tuple[dict[str, int], dict[str, bytes], list[str]], int | None),
 }
@@ -88,7 +88,7 @@ class RecordsProxy:
     def get_many(self, keys: Sequence[str]) -> Future[list[Entry | None]]:
         return self._call("get_many", keys)
 
-    def changed(self, prefix: str, since: int) -> Future[list[Entry]]:
+    def changed(self, prefix: Prefixes, since: int) -> Future[list[Entry]]:
         return self._call("changed", prefix, since)
 
     def scan(self, prefix: str, after: str = "", limit: int = 500) -> Future[list[Entry]]:

@@ -13,8 +13,6 @@ from overfly.runtime.node.disk import SqliteDisk
 
 _RESERVE_SHARE, _RESERVE_BYTES = 0.05, 1e9
 """The reserve of a disk, which `dtn/disk_account.py` explains. The smaller of the two applies."""
-_SALVAGE_COPIES = 2
-"""A salvage copies the damaged database, and then builds a new one."""
 
 
 def spare_bytes(size_bytes: int, free_bytes: int, reusable_bytes: int) -> float:
@@ -39,8 +37,10 @@ class RoomGauge:
         except OSError:
             # The disk has gone, which its scrub will find. To report it as full would get every job refused.
             return Room(0, memory_bytes)
-        left_bytes, salvage_bytes = free_bytes - owed_bytes, _SALVAGE_COPIES * self._disk.database_bytes()
-        spare = spare_bytes(size_bytes, left_bytes, self._disk.reusable_bytes()) - salvage_bytes
+        left_bytes, reusable_bytes = free_bytes - owed_bytes, self._disk.reusable_bytes()
+        # A salvage copies the damaged database, free pages and all, and then builds a new one.
+        salvage_bytes = reusable_bytes + 2 * self._disk.database_bytes()
+        spare = spare_bytes(size_bytes, left_bytes, reusable_bytes) - salvage_bytes
         return Room(free_bytes, memory_bytes, spare, left_bytes - _reserve_bytes(size_bytes) / 2)
 
 

@@ -1,6 +1,7 @@
-"""The backup routes of a site that cannot read the records."""
+"""The routes from which a backup is read."""
 
 import asyncio
+from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
 
@@ -9,9 +10,14 @@ import pytest
 from fastapi import FastAPI
 
 from overfly.api.access import OPERATORS_ONLY
-from overfly.api.backups import backup_routes
+from overfly.api.backups import _snapshot, backup_routes
+from overfly.ground.records.schema import PAUSE
+from overfly.model import codec
 from overfly.model.errors import Unavailable
-from overfly.model.future import Future
+from overfly.model.future import Future, spawn
+from overfly.model.pause import Pause
+from overfly.model.trail import Act, records_of
+from tests.simulation.stage import Stage, chain
 
 
 @pytest.mark.parametrize("path", ["/v1/backup", "/v1/backup/segments/1"])
@@ -37,3 +43,28 @@ def test_a_read_that_fails_later_is_a_503_and_does_not_reach_the_driver(path: st
             return (await request).status_code
 
     assert asyncio.run(asyncio.wait_for(scenario(), 60)) == 503
+
+
+def test_a_snapshot_shows_one_moment_while_admission_is_paused_and_resumed(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain())
+    stage.run(300)
+    site, seen = stage.world.machines[stage.leader()].core, set[bool]()
+
+    async def toggle() -> None:
+        for number in range(1, 200):
+            entry = records_of(
+                [Act(0, "ada", "admission_paused" if number % 2 else "admission_resumed").numbered(number)]
+            )
+            pause = {PAUSE: codec.encode(Pause("ada", 0, "a test"))}
+            await site.host.records.commit({}, *((entry | pause, ()) if number % 2 else (entry, [PAUSE])))
+
+    async def look() -> None:
+        while not toggling.done:
+            snapshot = await _snapshot(site, "")
+            assert (snapshot.pause is not None) == snapshot.trail["operations"] % 2
+            seen.add(snapshot.pause is not None)
+
+    toggling = spawn(toggle())
+    looking = spawn(look())
+    stage.run(3000)
+    assert looking.done and seen == {True, False}

@@ -11,6 +11,8 @@ from overfly.simulation.disk import MemoryDisk
 from overfly.workloads.faults import Kind
 from tests.simulation.stage import PATIENCE_S, Stage, chain
 from tests.simulation.test_ground_faults import holders_of
+from tests.simulation.test_removals import holders
+from tests.swarm.removing import with_settings
 
 
 def is_ready(stage: Stage, site: str) -> bool:
@@ -128,3 +130,18 @@ def test_a_lost_product_that_comes_back_on_an_old_disk_is_waited_for_again(
     assert not any(is_ready(stage, site) for site in holders)
     until_ready(stage, *holders)
     assert holders_of(stage, "a") >= set(holders)
+
+
+def test_a_site_that_is_ready_has_the_third_copy_of_a_product_that_has_just_come(tmp_path: Path) -> None:
+    with with_settings("product_copies = 3"):
+        stage = Stage(tmp_path, chain(not_before_s=2000))
+    stage.until("delivered")
+    third = stage.world.machines[stage.leader()].core.membership.usual_sites("a")[2]
+    assert third not in holders(stage)
+
+    async def answer() -> tuple[str | None, bool]:
+        return await stage.world.machines[third].core.why_not_ready(), third in holders(stage)
+
+    answered = spawn(answer())
+    stage.run(300)
+    assert answered.result() == (None, True)

@@ -150,7 +150,7 @@ class SiteCore(StationCore):
             await self.host.records.get(HEAD)
         except Unavailable:
             return "this site has not caught up with the job records"
-        if not self.scrubber.has_share:
+        if not await self.scrubber.has_share_now():
             return "this site is checking or fetching its share of the archive and of the products"
         return None
 

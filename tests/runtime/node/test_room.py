@@ -2,17 +2,20 @@
 
 import shutil
 import time
+from contextlib import closing
 from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
 
 from overfly.dtn.disk_account import DiskAccount
-from overfly.model.ports import Room
+from overfly.model.ports import PRODUCTS, Room
 from overfly.runtime.etcd import scratch
 from overfly.runtime.etcd.process import EtcdProcess
+from overfly.runtime.node.database import DATABASE, SET_ASIDE
 from overfly.runtime.node.disk import SqliteDisk
 from overfly.runtime.node.room import RoomGauge, make_room_to_start
+from overfly.runtime.node.salvage import salvage
 
 GB = 10**9
 
@@ -62,3 +65,23 @@ def test_copies_that_are_under_way_together_never_share_their_room() -> None:
     assert not account.spend("c", 41) and account.spend("a", 60)
     account.release("a")
     assert account.book("b", 60)
+
+
+@pytest.mark.parametrize("has_free_pages", [True, False])
+def test_a_disk_with_room_to_spare_has_room_for_a_salvage(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, has_free_pages: bool
+) -> None:
+    with closing(SqliteDisk(tmp_path)) as disk:
+        for number in range(50):
+            disk.put(PRODUCTS, str(number), b"", bytes(100_000))
+        disk.sync()
+        for number in range(50 if has_free_pages else 0):
+            disk.delete(PRODUCTS, str(number))
+        disk.sync()
+    usage = shutil.disk_usage(tmp_path)._replace(total=20_000_000, free=2_000_000)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
+    with closing(SqliteDisk(tmp_path)) as disk:
+        spare_bytes = RoomGauge(tmp_path, disk).read().spare_bytes
+    salvage(tmp_path, "A sector is bad.")
+    copied_bytes = (tmp_path / SET_ASIDE / DATABASE).stat().st_size
+    assert spare_bytes <= 0 or copied_bytes <= usage.free

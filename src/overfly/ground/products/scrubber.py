@@ -47,7 +47,7 @@ from overfly.model.future import spawn
 from overfly.model.identity import FIRST_ERA, Era
 from overfly.model.job import Delivery, JobRecord
 from overfly.model.ports import SiteHost, next_turn, sleep
-from overfly.model.timeouts import FROZEN_WALL_S, REST_WALL_S, SILENT_WALL_S
+from overfly.model.timeouts import FROZEN_WALL_S, REST_WALL_S, SAMPLE_WALL_S, SILENT_WALL_S
 
 ROUND_S = 2 * 3600
 MENDERS = 16
@@ -114,6 +114,8 @@ class Scrubber:
 
     def __post_init__(self) -> None:
         self._crowded_out = CrowdedOut(self._host, self._membership, self._products)
+        self._follows = self._membership.copies > 2
+        """Whether a delivery may leave this site out, though its product belongs here."""
 
     @property
     def has_share(self) -> bool:
@@ -124,6 +126,16 @@ class Scrubber:
             return False
         is_lacking = self._out_of_reach or any(self._crowded_out.short.values())
         return self._is_settled and not is_lacking and len(self._membership.live_product_sites()) >= 2
+
+    async def has_share_now(self) -> bool:
+        """As `has_share`, with every product that was delivered before this call. A new one gets a moment to come."""
+        if self._follows and self.has_share and not await self._follow():
+            return False
+        host = self._host
+        give_up_s = host.now() + SAMPLE_WALL_S * host.speed
+        while self._follows and self._is_complete and self._menders and host.now() < give_up_s:
+            await sleep(host, REST_WALL_S * host.speed)
+        return self.has_share
 
     @property
     def is_placing(self) -> bool:
@@ -152,7 +164,6 @@ class Scrubber:
     async def work(self) -> None:
         host = self._host
         due_s, report_s, changed, is_cut = 0.0, 0.0, False, False
-        follows = self._membership.copies > 2
         spawn(self._crowded_out.watch(self._mend_soon))
         while True:
             await sleep(host, SILENT_WALL_S * host.speed)
@@ -172,8 +183,8 @@ class Scrubber:
                 settled, changed = is_complete and not changed, False
                 gap_s = FROZEN_WALL_S * host.speed
                 due_s = host.now() + (max(gap_s, ROUND_S) if settled else gap_s)
-            follows |= self._is_short_of_room
-            if follows and self._is_complete and not await self._follow():
+            self._follows |= self._is_short_of_room
+            if self._follows and self._is_complete and not await self._follow():
                 due_s, self._is_complete = -math.inf, False
             self._has_had_share |= self.has_share
             if not self._lacking or host.now() >= report_s:
@@ -215,6 +226,7 @@ class Scrubber:
 
     async def _follow(self) -> bool:
         """Check the jobs that have changed since they were last looked at. Return False if they cannot be read."""
+        looked_at = self._era, self._revision
         try:
             entries = await self._host.records.changed(JOB, self._revision)
         except Unavailable:
@@ -225,7 +237,8 @@ class Scrubber:
                 await self._check(record, reading=False)
             if number % JOBS_PER_TURN == 0:
                 await next_turn(self._host)
-        self._revision = max((entry.revision for entry in entries), default=self._revision)
+        if looked_at == (self._era, self._revision):
+            self._revision = max((entry.revision for entry in entries), default=self._revision)
         return True
 
     async def _round(self) -> bool:

@@ -15,6 +15,7 @@ _REASON = (
 
 
 class _Standing(codec.Extensible, frozen=True):
+    key: str
     status: str
 
 

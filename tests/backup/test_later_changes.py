@@ -1,4 +1,4 @@
-"""What a restore brings back though it had been deleted or cancelled."""
+"""A restore, after a deletion while the backup was taken, or a cancellation since."""
 
 from collections.abc import Iterator
 from pathlib import Path
@@ -18,7 +18,6 @@ from tests.backup.test_removed_products import Removing, fates
 from tests.desk.test_clerk import HOUR_S, OVER_QUOTA, place, played
 from tests.desk.world import World
 from tests.fleets import SMALL, small
-from tests.known_issues.marks import known_issue, promised
 
 DELETION = Act(11, "ada", "product_deleted", "recent").numbered(1)
 
@@ -37,16 +36,13 @@ class DeletingMeanwhile(Removing):
         yield from super().trail(query)
 
 
-@known_issue("a backup reads the audit trail after its snapshot, and a restore neither trims nor applies it")
 def test_a_restored_fleet_has_no_product_that_its_own_trail_calls_deleted(tmp_path: Path) -> None:
     backup, data = take_backup(DeletingMeanwhile(), tmp_path / "backup"), tmp_path / "data"
     (removed,) = fates(backup, data, Leftovers(), DELETION.subject)
     is_in_trail = records_of([DELETION]).keys() <= {entry.key for entry in restored_records(data).entries}
-    with promised():
-        assert removed == ("deleted" if is_in_trail else None)
+    assert removed == ("deleted" if is_in_trail else None)
 
 
-@known_issue("a restore without disks cannot know of the cancellation, and lets the order go on")
 @played
 async def test_an_order_that_was_cancelled_since_the_backup_makes_no_job_after_a_restore(
     tmp_path: Path,
@@ -67,5 +63,18 @@ async def test_an_order_that_was_cancelled_since_the_backup_makes_no_job_after_a
     new.restore(restored_records(tmp_path / "data"))
     await new.play(3 * HOUR_S)
     assert [order.key for order in new.books.all(Order)] == ["port"]
-    with promised():
-        assert list(new.admitted) == []
+    assert list(new.admitted) == []
+    (order,) = new.books.all(Order)
+    assert order.status == "failed" and "order it again" in str(order.reason)
+
+
+class DeletedBeforeItsCopy(Removing):
+    def trail(self, query: object = None) -> Iterator[AnyEntry]:
+        yield DELETION
+        yield from super().trail(query)
+
+
+def test_a_deletion_that_a_backup_holds_is_in_its_trail_though_the_snapshot_lacks_it(tmp_path: Path) -> None:
+    api, data = DeletedBeforeItsCopy(DELETION.subject, is_shown=False), tmp_path / "data"
+    assert fates(take_backup(api, tmp_path / "backup"), data, Leftovers(), DELETION.subject) == ["deleted"]
+    assert records_of([DELETION]).keys() <= {entry.key for entry in restored_records(data).entries}

@@ -10,4 +10,4 @@
 
 **Tests.** `test_every_product_gets_its_third_copy_at_once_wherever_it_comes_down` and `test_a_site_is_not_ready_while_it_lacks_a_new_products_third_copy`.
 
-**Cost.** With three copies each site reads every changed job record, and is not ready while it fetches a new product. For about a second of wall time after a delivery it does not yet know of it.
+**Cost.** With three copies each site reads every changed job record, and is not ready while it fetches a new product. A site that is asked whether it is ready [reads the deliveries first](ready-before-the-third-copy.md).

@@ -6,8 +6,8 @@
 
 **Cause.** A salvage needs two more copies of the database, which holds every product under 256 kB.
 
-**Fix.** What a disk has to spare now leaves out twice the size of its database's rows.
+**Fix.** What a disk has to spare now leaves out twice the size of its database's rows, and its free pages once, since the first copy has those too.
 
-**Tests.** `test_room_is_kept_for_a_salvage_of_the_database`.
+**Tests.** `test_room_is_kept_for_a_salvage_of_the_database` and `test_a_disk_with_room_to_spare_has_room_for_a_salvage`.
 
-**Cost.** Products under 256 kB can fill only a third of a disk. A salvage also copies the database's free pages, for which no room is kept, since admission could then never resume.
+**Cost.** Products under 256 kB can fill only a third of a disk. Deleting them gives back half of what they took from the spare room. The first fix left the free pages out, for fear that admission could then never resume. That holds only if they count twice.

@@ -1,18 +1,14 @@
 """Jobs that fail, or lose what they had booked, though no fault has touched them."""
 
-import math
 from pathlib import Path
 
 import pytest
 
-from overfly.model.ports import Room
 from overfly.model.variation import Variation
 from overfly.satellite.battery import Battery
-from overfly.simulation.machine import Machine
 from tests.known_issues.marks import known_issue, known_issue_with_control, promised
-from tests.simulation.stage import Stage, chain, job
+from tests.simulation.stage import Stage, job
 from tests.simulation.test_lone_pieces import with_lone_pieces_in_booked_room
-from tests.simulation.test_plug_ins import grow
 from tests.simulation.test_untouched_jobs import OWN_SHAPES, Timed
 from tests.swarm.fleets import ALL_SHAPES, SHAPES, text_of
 
@@ -43,24 +39,6 @@ def test_an_output_that_is_larger_than_declared_comes_down(
         tmp_path, asked, shape="slow-passes-only", variation=Variation(1, output_size=(factor, factor))
     )
     stage.judge()
-    record = stage.record("a")
-    with promised():
-        assert record.status == "delivered", record.reason
-
-
-@known_issue_with_control("what plug-ins in a row return in excess multiplies, past what a node reads")
-def test_a_step_reads_an_input_that_has_grown_to_a_fifth_of_the_free_memory(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_triggered: bool
-) -> None:
-    """One step stands for the chain. Bundles are small, so that little growth reaches the limit."""
-    grow(monkeypatch, "cloud_mask", 20_000_000 if is_triggered else 2_000_000)
-    monkeypatch.setattr("overfly.model.real_sizes.bundle_bytes", lambda _: 1_500_000)
-    monkeypatch.setattr(Machine, "room", lambda _: Room(math.inf, 100_000_000))
-    stage = Stage(tmp_path, chain(size_mb=400, deadline_s=20_000), shape="with-a-plug-in")
-    stage.until("booked")
-    *_, maker, reader = stage.plan("a").tasks
-    assert maker.node != reader.node
-    stage.run(20_000)
     record = stage.record("a")
     with promised():
         assert record.status == "delivered", record.reason

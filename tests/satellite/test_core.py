@@ -26,7 +26,7 @@ from overfly.model.messages import (
 from overfly.model.plan import Hop, Output, Target, Task, Transfer
 from overfly.satellite.assignment import UNDER_WAY_S
 from overfly.satellite.booked_order import Execution
-from overfly.satellite.other_holders import Word
+from overfly.satellite.other_holders import ASK_UNHEARD_S, Word
 from overfly.satellite.outbox import UNHURRIED_S, Outbox
 from overfly.satellite.worker import REMIND_S, SWEEP_S
 from overfly.simulation.disk import MemoryDisk
@@ -471,9 +471,11 @@ def test_a_job_whose_end_is_never_heard_is_reported_again_and_at_last_expires() 
     b = after_the_usual_job()
     b.is_confirmed_by(C)
     reminder = "reported port at revision 1: on plan, ran cap mask, holds mask, saved mask"
-    assert b.until(140 + REMIND_S + SWEEP_S) == [reminder]
-    # With no word of the other copy, it also asks for that, and offers spares.
-    assert set(b.until(EXPIRES_S)) == {reminder, f"asked {C}", f"sent mask to {A}", "sent mask to troll"}
+    # With no word of the other copy, it also asks its holder and ground control, and then offers spares.
+    questions = {f"asked {C}", "telemetry with no report"}
+    assert b.until(ASK_UNHEARD_S) == []
+    assert [it for it in b.until(140 + REMIND_S + SWEEP_S) if it not in questions] == [reminder]
+    assert set(b.until(EXPIRES_S)) == {reminder, *questions, f"sent mask to {A}", "sent mask to troll"}
     assert b.until(EXPIRES_S + SWEEP_S) == ["released mask"]
 
 

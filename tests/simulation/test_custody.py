@@ -16,6 +16,7 @@ from overfly.model.messages import (
     encode,
 )
 from overfly.model.plan import Hop, Output
+from overfly.satellite.copies import UNHEARD_S
 from tests.pieces import cut
 from tests.simulation.stage import Stage, chain, job
 
@@ -205,7 +206,7 @@ def test_a_holder_that_hears_nothing_of_the_other_copy_leaves_a_spare_unasked(tm
     source_route = SourceRoute("anchor", "s-000", (Hop("s-000", 0, 90, 100),), 100, 90)
     machine.core.custody.receive(next(iter(machine.core.links.up)), DataBundle(piece, source_route, data, 0))
     machine.core.forwarder.send = lambda *_: True  # Its reports are lost, so the ground asks for nothing.
-    stage.run(BELIEVE_S - 200)
+    stage.run(UNHEARD_S - 200)
     assert stage.holders("a", "cap") == {"s-000"}
     stage.run(1200)
     assert len(stage.all("stored", **{"from": "s-000"})) == 1

@@ -371,9 +371,6 @@ def test_a_spare_takes_no_booked_time_without_a_sign_of_a_fault(
     assert stage.holders("a", "cap") == {HOLDER} and not stage.all("failure", kind="link_taken")
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a holder that hears nothing believes in the other copy for 75 minutes"
-)
 def test_while_no_site_leads_a_holder_that_gets_no_answer_sends_a_spare_within_the_hour(
     tmp_path: Path,
 ) -> None:

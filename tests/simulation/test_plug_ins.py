@@ -286,3 +286,20 @@ def test_an_output_that_no_radio_takes_fails_no_job_if_it_is_shrunk_where_it_was
     stage = Stage(tmp_path, chain(size_mb=size_mb, deadline_s=20_000), shape=shape)
     assert stage.keeps_every_promise().figures["delivered"] == 1
     assert (len({computed["node"] for computed in stage.all("computed")}) == 1) == stays
+
+
+@pytest.mark.parametrize("is_large", [True, False])
+def test_a_step_reads_an_input_that_has_grown_to_a_fifth_of_the_free_memory(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_large: bool
+) -> None:
+    """One step stands for the chain. Bundles are small, so that little growth reaches the limit."""
+    grow(monkeypatch, "cloud_mask", 20_000_000 if is_large else 2_000_000)
+    monkeypatch.setattr("overfly.model.real_sizes.bundle_bytes", lambda _: 1_500_000)
+    monkeypatch.setattr(Machine, "room", lambda _: Room(math.inf, 100_000_000))
+    stage = Stage(tmp_path, chain(size_mb=400, deadline_s=20_000), shape="with-a-plug-in")
+    stage.until("booked")
+    *_, maker, reader = stage.plan("a").tasks
+    assert maker.node != reader.node
+    stage.run(20_000)
+    record = stage.record("a")
+    assert record.status == "delivered", record.reason

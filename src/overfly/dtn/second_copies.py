@@ -46,6 +46,13 @@ class SecondCopies:
         self._copied: dict[Output, dict[int, _Copy]] = {}
         """The latest copy of each piece that this node keeps and has sent."""
         self._saved: set[Output] = set()
+        self.told_s = -math.inf
+        """When ground control sent the latest word that has reached this node."""
+
+    def stale_s(self, told_age_s: float, untold_age_s: float) -> float:
+        """Return the time before which word of a copy is too old. It ages faster while no news of a loss can come."""
+        now_s = self._host.now()
+        return now_s - (told_age_s if self.told_s >= now_s - untold_age_s else untold_age_s)
 
     def suspect(self, blamed_s: Mapping[str, float]) -> None:
         """Record that each node in `blamed_s` may have lost the data that it held before the time given for it."""

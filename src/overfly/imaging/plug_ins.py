@@ -13,14 +13,13 @@ from overfly.imaging.operations import Context
 from overfly.imaging.raster import BANDS, Band, Detections, Layers, Raster, Result, Shot, has_data
 from overfly.model.errors import OverflyError
 from overfly.model.fleet import OpCost
+from overfly.model.real_sizes import SIZE_LIMIT
 from overfly.processes.limited import Limits
 
 TIME_S, TIME_S_PER_MB = 10, 1
 MEMORY_MB, MEMORY_MB_PER_MB = 1000, 20
 """A plug-in's default time and memory limits, and the increase in each per MB of the step's real inputs and output."""
 
-SIZE_LIMIT = 1.25
-"""By default, a plug-in's result may be this many times the size that its `output_ratio` declares."""
 
 _MAX_BANDS = 32
 _DATA_TYPES = ("uint8", "int16", "uint16", "int32", "uint32", "float32", "float64")

@@ -30,6 +30,7 @@ from overfly.model.fields import (
 )
 from overfly.model.fleet import BUILT_IN_OPS, FULL_LIGHT_DEG, Fleet
 from overfly.model.job import CAPTURE, CLOUD_MASK, DOWNLINK, Earlier, IfCloudy, Job, Start, Step, beside
+from overfly.model.real_sizes import check_growth
 
 MAX_STEPS = 500
 MAX_SIZE_MB = 1e12
@@ -194,6 +195,8 @@ def parse_job(raw: object, fleet: Fleet) -> Job:
     """Validate the decoded JSON `raw` and return it as a `Job`. Raise `InputError` if anything in it is invalid."""
     job = _parse_form(raw, fleet)
     _check_inputs(job.steps, fleet)
+    if fleet.has_plug_ins:
+        check_growth(job.steps, output_sizes_mb(job, fleet), fleet)
     for step in job.steps:
         if step.max_cloud_percent is not None:
             _check_cloud_limit(job, step, fleet)

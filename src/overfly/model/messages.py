@@ -29,7 +29,10 @@ EXPIRY_S = 6 * 3600
 """Satellites may discard all of a job's data and commands this long after its deadline."""
 
 BELIEVE_S = 4500
-"""A satellite sends a spare copy of a piece once it has had no word of another holder for this long."""
+"""A satellite sends a spare copy of a piece once it has had no word of another holder for this long.
+
+It waits less if it has not heard from ground control either, which would have told it of a loss.
+"""
 
 
 class CloudLimit(Extensible, frozen=True, array_like=True):

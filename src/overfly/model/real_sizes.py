@@ -4,20 +4,28 @@ Plans and stores count modelled megabytes, which are whatever a piece's label sa
 can put any bytes under any label, so the real ones have limits of their own. Each is far above what the figures in the
 fleet file lead to, since a raster has a least size, a product has tiles and overviews, and a plug-in may return more.
 
-What plug-ins in a row return in excess multiplies, so in a fleet with plug-ins a step may read more. No piece grows for
-that, since a node must make each durable within a fixed time (`store_deadline_s`). The output is cut into more.
+What plug-ins in a row return in excess multiplies, so in a fleet with plug-ins a step may read more, and a job that
+could outgrow even that is refused. No piece grows, since a node must make each durable within a fixed time
+(`store_deadline_s`). The output is cut into more.
 """
 
 import math
+from collections.abc import Mapping, Sequence
 
-from overfly.model.fleet import Fleet, Settings
-from overfly.model.plan import Plan
+from overfly.model.errors import InputError
+from overfly.model.fleet import BUILT_IN_OPS, Fleet, Settings
+from overfly.model.job import Step
 
 WHOLE_BYTES = 512_000_000
 """The most that is read into memory as an output that is said not to be large."""
 WAITING_BYTES = 128_000_000
 """A queue of messages that may be lost takes no more once it has this much."""
 
+SIZE_LIMIT = 1.25
+"""How many times its declared size a plug-in's result may be, unless the fleet file says."""
+
+_LEAST_BYTES = 16_384
+"""However little is declared, a plug-in may return a small raster."""
 _LABEL_BYTES = 16_000_000
 _STEP_SLACK_BYTES = 64_000_000
 _GROWTH = 8
@@ -66,6 +74,21 @@ def step_bytes(fleet: Fleet, planned_mb: float) -> float:
     return slack_bytes + _GROWTH * 1e6 * planned_mb / fleet.settings.byte_scale
 
 
-def job_bytes(fleet: Fleet, plan: Plan) -> float:
+def check_growth(steps: Sequence[Step], sizes_mb: Mapping[str, float], fleet: Fleet) -> None:
+    """Raise `InputError` if plug-ins that keep to their `size_limit` could give a step more than it may read."""
+    most_bytes = {step: float(output_bytes(fleet.settings, size_mb)) for step, size_mb in sizes_mb.items()}
+    for step in (step for step in steps if step.op in fleet.ops and step.inputs):
+        input_bytes, cost = sum(most_bytes[source] for source in step.inputs), fleet.ops[step.op]
+        if input_bytes > (readable := step_bytes(fleet, sum(sizes_mb[source] for source in step.inputs))):
+            raise InputError(
+                f"step {step.id!r}: by their `size_limit`, the plug-ins before it may give it {input_bytes / 1e6:,.0f} "
+                f"MB, and a node reads {readable / 1e6:,.0f} MB for it; use fewer in a row, or have an operator lower "
+                "their `size_limit` and raise their `output_ratio`"
+            )
+        excess = 1 if step.op in BUILT_IN_OPS else cost.size_limit or SIZE_LIMIT
+        most_bytes[step.id] = excess * max(input_bytes * cost.output_ratio, _LEAST_BYTES)
+
+
+def job_bytes(fleet: Fleet, outputs_mb: float) -> float:
     """Return the most that a station is to keep of a job: every output several times over, for other attempts too."""
-    return step_bytes(fleet, sum(task.size_mb for task in plan.tasks))
+    return step_bytes(fleet, outputs_mb)

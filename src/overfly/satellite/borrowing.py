@@ -9,8 +9,8 @@ If an answer is `UNANSWERED_S` overdue, no leader can be reached, and hardly any
 either. It then lets lone pieces in unasked, but only while that leaves half of its store free for the plans that it
 does not know of. An answer that has come stands for `ANSWER_STANDS_S`, since it has all the room that was not booked.
 
-A holder whose spare is refused tells ground control too. If that answer is overdue, its spares say so, and a neighbour
-need not wait for one of its own. Otherwise each new neighbour would begin the wait again.
+A holder whose spare is refused, or that has long heard nothing, asks ground control too. If that answer is overdue, its
+spares say so, and a neighbour need not wait for one of its own. Otherwise each neighbour would begin the wait again.
 
 A job that has booked more than the other half may find its room taken, and is then named: see `taken_room.py`.
 """
@@ -61,6 +61,8 @@ class Borrowing:
         self._asked_s = self._answered_s = -math.inf
         self._turned_away_s = -math.inf
         """When a peer last refused a spare of this satellite's."""
+        self._sought_s = -math.inf
+        """When this satellite last wanted to know whether a leader can be reached."""
         self._unasked_from_s = -math.inf
         """From when lone pieces may come in without a loan, unless ground control answers before."""
 
@@ -81,7 +83,8 @@ class Borrowing:
     @property
     def expects_word(self) -> bool:
         """Whether a leader would keep answering, as it does while a satellite seeks room or has borrowed some."""
-        return self._is_short or self.borrowed_mb > 0 or self._host.now() < self._turned_away_s + WANT_S
+        since_s = max(self._turned_away_s, self._sought_s if self._sought_s > self._answered_s else -math.inf)
+        return self._is_short or self.borrowed_mb > 0 or self._host.now() < since_s + WANT_S
 
     @property
     def is_unanswered(self) -> bool:
@@ -92,6 +95,11 @@ class Borrowing:
         self._begin_to_wait()
         self._turned_away_s = self._host.now()
         self.review()
+
+    def seek_leader(self) -> None:
+        """Find out whether a leader can be reached, before any spare has to wait for that."""
+        self._begin_to_wait()
+        self._sought_s = self._host.now()
 
     def _begin_to_wait(self) -> None:
         if not self.expects_word:

@@ -5,7 +5,7 @@ it works the other way round: it believes in that copy only for a while after it
 piece's arrival, a custody signal, or a *sighting* that ground control passes on from the other holder's report: see
 `ground/jobs/copies.py`. Failing that, it asks the other holder: see `other_holders.py`. A piece gets a spare copy when:
 
-- there has been no word for `BELIEVE_S`;
+- there has been no word for `BELIEVE_S`, or for `UNHEARD_S` in which nothing has come from ground control either;
 - ground control has said that the other holder may be lost: see `ground/jobs/losses.py`;
 - the other holder has missed a contact with this satellite, and the ground is too far away to deal with that, or does
   not know of the piece since it is only being relayed;
@@ -56,6 +56,8 @@ from overfly.model.plan import Hop, Output
 from overfly.model.ports import Host
 from overfly.satellite.assignment import Assignment
 
+UNHEARD_S = 2400
+"""By then the other holder and ground control have each left two questions unanswered."""
 NEAR_GROUND_S = 600
 """The telemetry delay up to which a satellite waits for ground control to replace a lost copy."""
 LONG_WAIT_S = 3600
@@ -214,12 +216,12 @@ class CopyKeeper:
 
     def _wanting(self) -> list[Held]:
         now_s = self._host.now()
-        has_lost_touch = self._has_lost_touch()
+        has_lost_touch, stale_s = self._has_lost_touch(), self._custody.copies.stale_s(BELIEVE_S, UNHEARD_S)
         wanting, in_doubt = list[Held](), list[Held]()
         for held in self._store.everything():
             if held.is_in_trail:
                 continue
-            if held.other_holder_s < now_s - BELIEVE_S or self._custody.copies.has_word_of_loss(held):
+            if held.other_holder_s < stale_s or self._custody.copies.has_word_of_loss(held):
                 wanting.append(held)
             elif held.other_holder in self._stations:
                 wanting += [held] if self._lacks_copy_in_orbit(held) else []
@@ -234,7 +236,7 @@ class CopyKeeper:
 
     def _lacks_copy_in_orbit(self, held: Held) -> bool:
         """Return whether this is a piece of a look whose only other holder is a station that is still believed in."""
-        is_believed = held.other_holder_s >= self._host.now() - BELIEVE_S
+        is_believed = held.other_holder_s >= self._custody.copies.stale_s(BELIEVE_S, UNHEARD_S)
         is_at_station = held.other_holder in self._stations and not self._custody.copies.has_word_of_loss(
             held
         )

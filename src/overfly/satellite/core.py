@@ -147,6 +147,9 @@ class SatelliteCore(Worker):
         if (telecommand := self._signer.open_telecommand(body)) is None:
             return
         self._sure.hear(self._signer.sent_s)
+        self.custody.copies.told_s = max(
+            self.custody.copies.told_s, min(self._signer.sent_s, self.host.now())
+        )
         match telecommand:
             case Execute() | Poll() if self._battery:
                 for at_s, charge_wh in telecommand.charges:
@@ -204,6 +207,8 @@ class SatelliteCore(Worker):
 
     def send_spares_unasked(self) -> None:
         self._others.ask()
+        if self._others.lacks_all_word:
+            self._borrowing.seek_leader()
         self._copies.review()
         self._borrowing.review()
         self._taken_room.forget_gone()

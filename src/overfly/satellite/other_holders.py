@@ -32,6 +32,8 @@ from overfly.model.vetting import Implausible, check_past, require
 
 ASK_AFTER_S = 3000
 """While a site leads, its word of the other holder mostly comes sooner than this."""
+ASK_UNHEARD_S = 1200
+"""A satellite that hears nothing at all from ground control asks sooner."""
 ASK_AGAIN_S = 450
 _FEWEST_KEEPERS = 3
 
@@ -80,14 +82,24 @@ class OtherHolders:
         self._doubted: dict[str, tuple[Release, list[Held]]] = {}
         """Each job's latest order to delete, if that waits for a keeper's answer, and the pieces concerned."""
 
+    @property
+    def lacks_all_word(self) -> bool:
+        """Whether there has long been no word of some piece's other holder, and none from ground control."""
+        since_s = self._host.now() - ASK_UNHEARD_S
+        unheard = (
+            held.other_holder_s < since_s and not held.is_in_trail for held in self._store.everything()
+        )
+        return self._custody.copies.told_s < since_s and any(unheard)
+
     def ask(self) -> None:
         """Ask about each piece of which there has been no word for long, or of which further holders were named."""
         now_s = self._host.now()
         self._known = {held: known for held, known in self._known.items() if self._store.holds(held)}
         self._doubted = {job: d for job, d in self._doubted.items() if any(map(self._store.holds, d[1]))}
         questions: dict[str, list[Held]] = defaultdict(list)
+        stale_s = self._custody.copies.stale_s(ASK_AFTER_S, ASK_UNHEARD_S)
         for held in self._store.everything():
-            is_stale = held.other_holder_s < now_s - ASK_AFTER_S and not held.is_in_trail
+            is_stale = held.other_holder_s < stale_s and not held.is_in_trail
             if not is_stale and held not in self._known:
                 continue
             known = self._known.setdefault(held, _Known())

@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Protocol
 
+from overfly.dtn.rations import MEMORY_SHARE
 from overfly.dtn.store import Store
 from overfly.imaging.imager import Imager
 from overfly.imaging.raster import Shot
@@ -37,8 +38,6 @@ _Image = tuple[Shot, Callable[[], bytes] | Spool]
 _PROMPT_S = 1
 """A capture has had to wait for a turn if that put it off by more than this."""
 _LOOK_AGAIN_S = 0.125
-_MEMORY_SHARE = 1 / 8
-"""The share of the free memory that grown inputs may take. A step needs several times their size."""
 _RAISE_RATIO = "raise the `output_ratio` of the plug-ins up to here that return more than it declares"
 _NO_CAMERA = hardware.Camera(max_off_nadir_deg=0, capture_s=math.inf)
 """What a relay has. It is given no capture, and could finish none in time."""
@@ -356,14 +355,14 @@ class Processor:
     def _can_hold(self, task: Task, input_mb: float) -> bool:
         """Return whether a step's data is within reason, by its inputs' real sizes and by those on their labels.
 
-        What plug-ins in a row return has no bound that a plan could know, so only this host's memory sets one.
+        A `size_limit` may have been raised since the job was admitted, so more is read if this host has the memory.
         """
         ratio, most_bytes = self._ops[task.op].output_ratio, self._host.computer.most_bytes
         if 1e6 * input_mb * ratio / self._fleet.settings.byte_scale > most_bytes(task.size_mb):
             return False
         input_bytes = sum(map(self._store.received_bytes, task.inputs))
         return input_bytes <= most_bytes(task.size_mb / ratio) or (
-            self._fleet.has_plug_ins and input_bytes <= _MEMORY_SHARE * self._host.room().memory_bytes
+            self._fleet.has_plug_ins and input_bytes <= MEMORY_SHARE * self._host.room().memory_bytes
         )
 
     def may_start_early(self, task: Task) -> bool:

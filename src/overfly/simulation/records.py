@@ -13,7 +13,7 @@ from typing import TypeVar
 
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
-from overfly.model.ports import Entry, first_page
+from overfly.model.ports import Entry, Prefixes, first_page
 from overfly.simulation.machine import Machine
 from overfly.simulation.noise import Randomness
 from overfly.simulation.terrestrial import Terrestrial
@@ -74,7 +74,7 @@ class Cluster:
     def get_many(self, keys: Sequence[str]) -> list[Entry | None]:
         return [self._entries.get(key) for key in keys]
 
-    def changed(self, prefix: str, since: int) -> list[Entry]:
+    def changed(self, prefix: Prefixes, since: int) -> list[Entry]:
         return [e for e in self._entries.values() if e.revision > since and e.key.startswith(prefix)]
 
     def commit(
@@ -105,7 +105,7 @@ class SiteRecords:
     def get_many(self, keys: Sequence[str]) -> Future[list[Entry | None]]:
         return self._call(partial(self._cluster.get_many, keys))
 
-    def changed(self, prefix: str, since: int) -> Future[list[Entry]]:
+    def changed(self, prefix: Prefixes, since: int) -> Future[list[Entry]]:
         return self._call(partial(self._cluster.changed, prefix, since))
 
     def scan(self, prefix: str, after: str = "", limit: int = 500) -> Future[list[Entry]]:

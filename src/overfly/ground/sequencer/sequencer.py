@@ -292,7 +292,10 @@ class Sequencer:
         state = self.state
         if state.now_s >= self._budgeted[0] + state.wall(BEAT_WALL_S):
             plans = ((key, job.live.plan) for key, job in self.jobs.saved.items())
-            self._budgeted = state.now_s, encode({key: job_bytes(state.fleet, plan) for key, plan in plans})
+            budgets = {
+                key: job_bytes(state.fleet, sum(it.size_mb for it in plan.tasks)) for key, plan in plans
+            }
+            self._budgeted = state.now_s, encode(budgets)
         return self._budgeted[1]
 
     async def _give_up_archive(self, by: str, ticket: Ticket | None) -> Answer:

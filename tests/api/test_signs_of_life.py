@@ -238,11 +238,42 @@ def test_a_confirmation_is_in_time_though_its_body_is_slow(monkeypatch: pytest.M
             yield ada[1:]
 
         monkeypatch.setattr("overfly.api.confirmations.whole_body", read_body)
-        monkeypatch.setattr("overfly.api.confirmations.asyncio", Mock(Future=asyncio.Future, wait=run_out))
+        monkeypatch.setattr("overfly.api.confirmations.asyncio", Mock(wraps=asyncio, wait=run_out))
         async with session.post(f"{url}/v1/tokens", data=ada, headers=confirming()) as response:
             confirmed = confirming([response.headers[HEADER]])
         async with session.post(f"{url}/v1/tokens", data=slowly(), headers=confirmed) as response:
             assert response.status == 201
+
+    with_api(scenario)
+
+
+def test_a_change_does_not_wait_for_the_body_of_its_confirmation(monkeypatch: pytest.MonkeyPatch) -> None:
+    """A proxy may hold that back until the client has given up, and has seen that nothing was changed."""
+
+    async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
+        has_head, wait = asyncio.Event(), asyncio.wait
+
+        async def read_body(*arguments: object) -> bytes | None:
+            has_head.set()
+            return await whole_body(*arguments)
+
+        async def run_out(futures: list[asyncio.Future], timeout: float | None = None) -> None:
+            await (has_head.wait() if timeout else wait(futures))
+
+        async def held_back() -> AsyncIterator[bytes]:
+            yield b"{"
+            await asyncio.Event().wait()
+
+        monkeypatch.setattr("overfly.api.confirmations.whole_body", read_body)
+        monkeypatch.setattr("overfly.api.confirmations.asyncio", Mock(wraps=asyncio, wait=run_out))
+        decided = asyncio.create_task(HeldUp(service).ask())
+        async with session.delete(f"{url}/v1/jobs/k", data=b"{}", headers=confirming()) as response:
+            confirmed = confirming([response.headers[HEADER]])
+        stalled = asyncio.ensure_future(
+            session.delete(f"{url}/v1/jobs/k", data=held_back(), headers=confirmed)
+        )
+        assert await asyncio.wait_for(decided, 120) == [True]
+        stalled.cancel()
 
     with_api(scenario)
 

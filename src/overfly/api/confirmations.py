@@ -38,9 +38,35 @@ class _Head(NamedTuple):
     query: bytes
 
 
-class _Question(NamedTuple):
+@dataclass
+class _Question:
     body_sha256: bytes
-    confirmed: asyncio.Future[_Request]
+    is_same: asyncio.Future[bool]
+    """Whether the reply has had the try's own body."""
+    reply: _Request | None = None
+    """The request that names this question, from when its head has come."""
+
+    async def read_reply(self, scope: Scope, receive: Receive, send: Send) -> bytes | None:
+        """Give a reply its try's next answer. If it turns out to be another request, return its body instead."""
+
+        async def send_if_same(message: Message) -> None:
+            if await asyncio.shield(self.is_same):
+                await send(message)
+
+        self.reply, body = _Request(scope, send_if_same), None
+        try:
+            body = await whole_body(scope, receive, send)
+        finally:
+            self.is_same.set_result(body is not None and hashlib.sha256(body).digest() == self.body_sha256)
+        if not self.is_same.result():
+            return body
+        await self.reply.answered.wait()
+        return None
+
+    @property
+    def confirmation(self) -> _Request | None:
+        """The head is the sign of life. A body may be held up until its client has long gone, so none is waited for."""
+        return None if self.is_same.done() and not self.is_same.result() else self.reply
 
 
 _Questions = dict[tuple[_Head, str], _Question]
@@ -53,26 +79,15 @@ def with_confirmations(site: ASGIApp) -> ASGIApp:
     async def route(scope: Scope, receive: Receive, send: Send) -> None:
         if scope["method"] == "GET" or HEADER not in (headers := Headers(scope=scope)):
             return await site(scope, receive, send)
-        request = _Request(scope, send)
         head = _Head(headers["authorization"], scope["method"], scope["path"], scope["query_string"])
         for name in headers[HEADER].split():
             # A question is used up before the body is read, so that it lets only one body past the token's limits.
             if question := questions.pop((head, name), None):
-                try:
-                    if (body := await whole_body(scope, receive, send)) is None:
-                        return
-                    if (
-                        hashlib.sha256(body).digest() == question.body_sha256
-                        and not question.confirmed.done()
-                    ):
-                        question.confirmed.set_result(request)
-                        await request.answered.wait()
-                        return
-                finally:
-                    question.confirmed.cancel()
+                if (body := await question.read_reply(scope, receive, send)) is None:
+                    return
                 receive = replaying(body, receive)
                 break
-        this_try = _Try(questions, head, request, receive)
+        this_try = _Try(questions, head, _Request(scope, send), receive)
         try:
             asked = {IS_WAITING: this_try.is_waiting, HAS_LEFT: this_try.has_left}
             await site({**scope, **asked}, this_try.receive, this_try.send)
@@ -94,19 +109,16 @@ class _Try:
     async def is_waiting(self) -> bool:
         if (asked := self._request) is None:
             return False
-        question, confirmed = secrets.token_hex(12), asyncio.Future[_Request]()
-        self._questions[self._head, question] = _Question(self._body.digest(), confirmed)
+        name, question = secrets.token_hex(12), _Question(self._body.digest(), asyncio.Future())
+        self._questions[self._head, name] = question
         try:
-            asking = as_json(QUESTION, {"reason": _ASKING}, {HEADER: question})
+            asking = as_json(QUESTION, {"reason": _ASKING}, {HEADER: name})
             await asking(asked.scope, self._receive, asked.send)
             self.close()
-            await asyncio.wait([confirmed], timeout=WORD_WALL_S)
-            if (self._head, question) not in self._questions:  # A large body may still be arriving.
-                await asyncio.wait([confirmed])
+            await asyncio.wait([question.is_same], timeout=WORD_WALL_S)
         finally:
-            self._questions.pop((self._head, question), None)
-            confirmed.cancel()
-            self._request = None if confirmed.cancelled() else confirmed.result()
+            self._questions.pop((self._head, name), None)
+            self._request = question.confirmation
         return not self.has_left()
 
     def has_left(self) -> bool:

@@ -24,7 +24,7 @@ from overfly.model.outage import PlannedOutage, PlannedOutages
 from overfly.model.pause import AdmissionStatus
 from overfly.model.performance import Comparison
 from overfly.model.principal import Principal, QuotaChange
-from overfly.model.trail import MAX_PER_PAGE, TrailEntry, TrailPage, TrailQuery
+from overfly.model.trail import MAX_PER_PAGE, AnyEntry, TrailPage, TrailQuery
 
 _WHOLE_TRAIL = TrailQuery(limit=MAX_PER_PAGE)
 
@@ -58,7 +58,7 @@ class OperatorCalls(JobCalls):
             lambda holders: any(it.name == name for it in holders),
         )
 
-    def trail(self, query: TrailQuery = _WHOLE_TRAIL) -> Iterator[TrailEntry]:
+    def trail(self, query: TrailQuery = _WHOLE_TRAIL) -> Iterator[AnyEntry]:
         """Yield the matching entries of the audit trail, newest first, through all pages. This is for operators."""
         while True:
             page = self._ask(TrailPage, "GET", f"/v1/trail?{query_string(**asdict(query))}")

@@ -307,6 +307,13 @@ def test_a_refusal_names_the_resolution_behind_its_sizes(site, answer, exit_code
     )
 
 
+def test_a_refusal_for_a_pause_does_not_point_to_the_resolution(site):
+    paused = 409, {"reason": "an operator has paused admission", "limit": "paused"}
+    site.script += [(200, {"epoch": "2027-01-04T00:00:00Z", "resolution_m": {ORDER[1]: 100}}), paused]
+    result = overfly(*ORDER, "--resolution", 10)
+    assert "has paused" in result.stderr and "--resolution" not in result.stderr
+
+
 def test_a_list_is_a_table_that_says_when_it_is_cut_short(site):
     jobs = [
         record("capturing", key="port-17", priority="urgent"),

@@ -7,10 +7,10 @@ import pytest
 from overfly.model.variation import Variation
 from overfly.satellite.battery import Battery
 from tests.known_issues.marks import known_issue, known_issue_with_control, promised
-from tests.simulation.stage import Stage, job
+from tests.simulation.stage import job
 from tests.simulation.test_lone_pieces import with_lone_pieces_in_booked_room
 from tests.simulation.test_untouched_jobs import OWN_SHAPES, Timed
-from tests.swarm.fleets import ALL_SHAPES, SHAPES, text_of
+from tests.swarm.fleets import ALL_SHAPES, text_of
 
 
 @known_issue("a satellite whose request for a loan is unanswered cannot know the bookings")
@@ -23,25 +23,6 @@ def test_lone_pieces_cost_no_other_job_its_capture(tmp_path: Path, monkeypatch: 
     stage.judge()
     with promised():
         assert not stage.all("failure", kind="store_full")
-
-
-@known_issue_with_control("an output keeps its planned number of pieces, which may then fit no contact")
-def test_an_output_that_is_larger_than_declared_comes_down(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_triggered: bool
-) -> None:
-    """The control's output is just as large, and is declared so."""
-    slow = SHAPES["five-sites"]._replace(terminals=0, down_mbps=8, tables="piece_mb = 200")
-    monkeypatch.setitem(ALL_SHAPES, "slow-passes-only", slow)
-    factor = 6 if is_triggered else 1
-    steps = ("cap", "capture"), ("mask", "cloud_mask", "cap")
-    asked = job("a", *steps, size_mb=1800 / factor, deadline_s=43_200)
-    stage = Stage(
-        tmp_path, asked, shape="slow-passes-only", variation=Variation(1, output_size=(factor, factor))
-    )
-    stage.judge()
-    record = stage.record("a")
-    with promised():
-        assert record.status == "delivered", record.reason
 
 
 @known_issue_with_control("after one cut, the sunlight that is left allows no wider slots")

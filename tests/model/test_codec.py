@@ -149,7 +149,7 @@ VALUES = st.recursive(
 )
 
 
-@settings(derandomize=True, max_examples=500, deadline=None)
+@settings(max_examples=500, deadline=None)
 @given(st.lists(VALUES, max_size=2), st.dictionaries(NAMES, VALUES, max_size=3))
 def test_any_data_is_either_refused_or_written_again_with_all_that_is_unknown(
     more: list[Any], fields: dict[str, Any]

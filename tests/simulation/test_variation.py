@@ -8,6 +8,7 @@ import pytest
 from overfly.model.variation import Variation
 from tests.simulation.stage import Stage, chain, job
 from tests.simulation.test_outages import take_out
+from tests.swarm.fleets import ALL_SHAPES, SHAPES
 from tests.weather.files import write_grib
 
 
@@ -50,10 +51,15 @@ def test_a_slow_contact_is_named_for_the_job_that_misses_its_slot(tmp_path: Path
     assert stage.all("failure", kind="slow_contact", jobs=["a"])
 
 
-def test_an_output_that_is_larger_than_booked_never_overfills_a_store(tmp_path: Path) -> None:
+@pytest.mark.parametrize("kind", ["store_full", "pieces_too_large"])
+def test_an_output_that_is_larger_than_booked_never_overfills_a_store(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, kind: str
+) -> None:
+    if kind == "store_full":  # A step that runs again has its real size booked.
+        monkeypatch.setattr("overfly.model.fleet.Fleet.has_outgrown", lambda *_: False)
     stage = Stage(tmp_path, *map(chain, "abcdef"), shape="tight", variation=Variation(1, output_size=(3, 3)))
     assert stage.keeps_every_promise().figures["saved_outputs_lost"] == 0
-    assert stage.all("failure", kind="store_full")
+    assert stage.all("failure", kind=kind)
     assert stage.all("failure", kind="large_output")
 
 
@@ -119,3 +125,34 @@ def test_a_job_that_fails_for_an_oversize_output_says_so_and_names_no_node(
     reason = stage.record("a").reason
     assert re.search(r"; the output of '(mask|ortho)' was [\d,]+ MB, where", reason), reason
     assert not any(node in reason for node in stage.world.fleet.names)
+
+
+@pytest.mark.parametrize("is_oversize", [True, False])
+def test_an_output_that_is_larger_than_declared_comes_down(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_oversize: bool
+) -> None:
+    """The control's output is just as large, and is declared so."""
+    slow = SHAPES["five-sites"]._replace(terminals=0, down_mbps=8, tables="piece_mb = 200")
+    monkeypatch.setitem(ALL_SHAPES, "slow-passes-only", slow)
+    factor = 6 if is_oversize else 1
+    steps = ("cap", "capture"), ("mask", "cloud_mask", "cap")
+    asked = job("a", *steps, size_mb=1800 / factor, deadline_s=43_200)
+    stage = Stage(
+        tmp_path, asked, shape="slow-passes-only", variation=Variation(1, output_size=(factor, factor))
+    )
+    stage.keeps_every_promise()
+    record = stage.record("a")
+    assert record.status == "delivered", record.reason
+
+
+def test_an_output_that_has_outgrown_its_pieces_is_made_again_once_whoever_leads(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    slow = SHAPES["five-sites"]._replace(terminals=2, down_mbps=8, tables="piece_mb = 200")
+    monkeypatch.setitem(ALL_SHAPES, "slow-passes", slow)
+    steps = ("cap", "capture"), ("other", "capture"), ("join", "mosaic", "cap", "other")
+    asked = job("a", *steps, size_mb=150, deadline_s=43_200)
+    stage = Stage(tmp_path, asked, shape="slow-passes", variation=Variation(1, output_size=(6, 6)))
+    stage.strike("reboot", stage.until("computed")["node"], stage.leader(), for_s=900)
+    assert stage.keeps_every_promise().figures["delivered"] == 1
+    assert len(stage.all("failure", kind="pieces_too_large")) == 1

@@ -106,9 +106,9 @@ def _span_s(audit: Audit, failure: Failure) -> tuple[float, float]:
         return failure.start, until_s
     held = [(e, change_mb) for e, change_mb in usable_changes(events) if e.step == failure.step]
     if not held:
-        # An output that has found no room was never stored. It was in the way just as its step was dropped for that.
-        dropped = ((f.kind, f.node, f.step, f.t) for f in audit.setbacks[job.key])
-        times_s = [t for *what, t in dropped if what == ["store_full", node, failure.step]]
+        # An output that was too large to keep was never stored. It was in the way just as its step was dropped.
+        dropped = (f for f in audit.setbacks[job.key] if f.kind in ("store_full", "pieces_too_large"))
+        times_s = [f.t for f in dropped if (f.node, f.step) == (node, failure.step)]
         return next(((t, t) for t in times_s if abs(t - failure.t) <= SKEW_S), never)
     left_mb = sum(e.size_mb if isinstance(e, Kept) else change_mb for e, change_mb in held)
     first_s, last_s = held[0][0].t, held[-1][0].t

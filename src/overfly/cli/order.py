@@ -157,7 +157,8 @@ def order(
         except NoAnswer as error:
             raise NoAnswer(f"{error} ({hint})" if hint else str(error)) from None
         except (Refused, InputError) as error:
-            if resolution is not None and (isinstance(error, Refused) or "size_mb" in str(error)):
+            may_be_size = error.limit != "paused" if isinstance(error, Refused) else "size_mb" in str(error)
+            if resolution is not None and may_be_size:
                 error.args = (f"{error} ({_sizes_at(resolution, terms.tile_mb)})",)
             raise
         except KeyboardInterrupt:

@@ -330,7 +330,13 @@ def _checked(response: httpx.Response) -> httpx.Response:
             raise NotFound(complaint.reason)
         case 409:
             wall_s = _retry_after_s(response)
-            raise Refused(complaint.reason, complaint.earliest_deadline_s, complaint.retry_after_s, wall_s)
+            raise Refused(
+                complaint.reason,
+                complaint.earliest_deadline_s,
+                complaint.retry_after_s,
+                wall_s,
+                complaint.limit,
+            )
         case 410:
             raise Gone(complaint.reason)
         case 412:

@@ -25,8 +25,11 @@ class Refused(OverflyError):
         earliest_deadline_s: float | None = None,
         retry_after_s: float | None = None,
         retry_after_wall_s: int | None = None,
+        limit: str | None = None,
     ) -> None:
         super().__init__(reason)
+        self.limit = limit
+        """Which limit was reached, if that is the reason. It is `paused` while an operator has paused admission."""
         self.earliest_deadline_s = earliest_deadline_s
         """The shortest `deadline_s` that would have been admitted, if one is known."""
         self.retry_after_s = retry_after_s

@@ -561,6 +561,10 @@ class Fleet(Struct, frozen=True, dict=True):
         """Return how many MB of a node's storage plans may reserve. The rest is left for rerouted and spare pieces."""
         return self.capabilities[node].storage_mb * (1 - self.settings.spare_storage_share)
 
+    def has_outgrown(self, planned_mb: float, size_mb: float) -> bool:
+        """Return whether an output is too large for its planned number of pieces, which may then fit no contact."""
+        return size_mb > 2 * self.settings.piece_mb * self.artifact(planned_mb).piece_count
+
     def artifact(self, size_mb: float, readers: tuple[str, ...] = ()) -> Artifact:
         """Return the `Artifact` for an output of `size_mb`, divided into equal pieces of at most `piece_mb`."""
         return Artifact(size_mb, max(1, math.ceil(size_mb / self.settings.piece_mb - 1e-9)), readers)

@@ -121,7 +121,7 @@ def _tasks(draft: Draft, revision: int, residual: ResidualPlan | None) -> dict[s
             node,
             start_s=float(placed.start_s),
             end_s=placed.start_s + takes_s,
-            size_mb=graph.declared_mb[step.id],
+            size_mb=graph.cut_mb[step.id],
             issued_s=issued_s,
             inputs=inputs,
             target=Target(

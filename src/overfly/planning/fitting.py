@@ -12,12 +12,13 @@ from msgspec.structs import replace
 from overfly.contacts.plan import ContactPlan
 from overfly.contacts.routes import Router
 from overfly.model.fleet import Fleet
+from overfly.model.job_format import output_sizes_mb
 from overfly.model.plan import Plan, PlanRequest, Reservations
 from overfly.model.refusals import Obstacle, Refusal, SlowUplink
 from overfly.orbits.sky import Sky
 from overfly.planning import diagnosis
 from overfly.planning.problem.horizon import horizon_s
-from overfly.planning.problem.job_graph import JobGraph
+from overfly.planning.problem.job_graph import JobGraph, sizes_to_cut_mb
 from overfly.planning.problem.prices import PriceForecaster
 from overfly.planning.problem.problem import Problem
 from overfly.planning.repairs import replan
@@ -69,13 +70,17 @@ class Fitter:
         It leaves them out if they are too large to book, but the job may get through all the same.
         """
         job, fleet, progress = request.job, self._fleet, request.progress
-        least_s = progress.cut_short_s if progress else {}
-        if progress and progress.oversize_mb:
-            graph = JobGraph(job, fleet, request.performance, progress.oversize_mb, least_s)
+        if progress is None:
+            return JobGraph(job, fleet, request.performance, {}, {})
+        least_s, cut_mb = progress.cut_short_s, sizes_to_cut_mb(job, fleet, progress)
+        declared_mb = output_sizes_mb(job, fleet)
+        grown_mb = {step: size_mb for step, size_mb in cut_mb.items() if size_mb > declared_mb[step]}
+        if known_mb := grown_mb | progress.oversize_mb:
+            graph = JobGraph(job, fleet, request.performance, known_mb, least_s, cut_mb)
             may_fit = graph.largest_need()[1] <= fleet.largest_store_mb or job.product in progress.sound
             if not may_fit or not diagnosis.too_large(graph, fleet):
                 return graph
-        return JobGraph(job, fleet, request.performance, {}, least_s)
+        return JobGraph(job, fleet, request.performance, {}, least_s, cut_mb)
 
     def _fit_batteries(
         self, request: PlanRequest, graph: JobGraph, old: Reservations | None, is_eager: bool

@@ -265,10 +265,11 @@ class Worker(Agent):
         is_oversize = size_mb > task.size_mb * (1 + _ROUNDING)
         if is_oversize:
             self._assignments[output.job].oversize_mb[output.step] = size_mb
-        if not self.make_room(output.job, size_mb, task):
+        has_room = self.make_room(output.job, size_mb, task)
+        if not has_room or self.fleet.has_outgrown(task.size_mb, size_mb):
             if is_oversize:
                 log_hold_up(self.host.log, "large_output", [self.host.name], [output.job], output)
-            self.drop(task, "store_full")
+            self.drop(task, "pieces_too_large" if has_room else "store_full")
             return
         fields |= self._supply.logged()
         self.host.log(event, job=output.job, step=output.step, attempt=output.attempt, **fields)

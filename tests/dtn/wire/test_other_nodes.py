@@ -20,7 +20,7 @@ from tests.dtn.wire.foreign import crc, fields_of, fragment, framed, with_crcs
 PIXELS = bytes(range(100))
 SAMPLES = [data_bundle(data=PIXELS), control_bundle(PIXELS), CustodySignal((7, 8), (9,))]
 RECEIVER = Codec(FLEET, B)
-seeded = settings(derandomize=True, max_examples=200, deadline=None)
+thorough = settings(max_examples=200, deadline=None)
 
 
 def encode(bundle: Bundle) -> bytes:
@@ -31,7 +31,7 @@ def test_the_second_opinion_gives_the_standard_check_values() -> None:
     assert (crc(b"123456789", 1).hex(), crc(b"123456789", 2).hex()) == ("906e", "e3069283")
 
 
-@seeded
+@thorough
 @given(st.sampled_from(SAMPLES), st.lists(st.integers(0, 2), min_size=4, max_size=4), st.booleans())
 def test_each_block_may_have_any_crc_or_none(bundle: Bundle, crc_types: list[int], indefinite: bool) -> None:
     data = with_crcs(encode(bundle), crc_types, indefinite=indefinite)
@@ -86,7 +86,7 @@ def test_too_many_blocks_are_refused() -> None:
         RECEIVER.decode(framed(blocks, [2] * len(blocks)))
 
 
-@seeded
+@thorough
 @given(st.data())
 def test_mingled_fragments_give_each_bundle_as_its_last_byte_comes(draw: st.DataObject) -> None:
     sender, reassembly = Codec(FLEET, A), Reassembly(100_000)

@@ -73,7 +73,7 @@ class Credence:
         return tuple(h for h in holdings if self._is_piece(h.output, max(h.pieces, default=0)))
 
     def _is_piece(self, output: Output, index: int) -> bool:
-        """Every attempt at a step has the same number of pieces."""
+        """Every attempt at a step that has yielded anything has the same number of pieces."""
         return (
             self._is_of_job(output) and index < self._fleet.artifact(self._sizes_mb[output.step]).piece_count
         )

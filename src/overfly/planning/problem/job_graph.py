@@ -19,6 +19,7 @@ from overfly.model.fleet import Fleet
 from overfly.model.job import CAPTURE, Job, Step
 from overfly.model.job_format import duration_s, output_sizes_mb
 from overfly.model.performance import Performance
+from overfly.model.plan import Progress
 from overfly.planning.problem.expectations import Expectations
 from overfly.resources.timelines import Ints
 
@@ -46,6 +47,20 @@ class TilePipeline(NamedTuple):
     """The total size of the outputs of the capture and all its steps."""
 
 
+def sizes_to_cut_mb(job: Job, fleet: Fleet, progress: Progress) -> dict[str, float]:
+    """Return the size by which a repair cuts each output into pieces.
+
+    All the attempts at a step that exist must have the same number. A node keeps no output that has outgrown its
+    pieces, so neither that one nor any that is made from it exists yet.
+    """
+    planned_mb = {task.output.step: task.size_mb for task in progress.plan.tasks}
+    outgrown_mb = {
+        step: mb for step, mb in progress.oversize_mb.items() if fleet.has_outgrown(planned_mb[step], mb)
+    }
+    sizes_mb = output_sizes_mb(job, fleet, known_mb=outgrown_mb)
+    return {step: max(size_mb, planned_mb[step]) for step, size_mb in sizes_mb.items()}
+
+
 class JobGraph:
     def __init__(
         self,
@@ -54,6 +69,7 @@ class JobGraph:
         performance: Performance,
         oversize_mb: Mapping[str, float],
         least_s: Mapping[str, float],
+        cut_mb: Mapping[str, float] | None = None,
     ) -> None:
         """`oversize_mb` has the real size of each output that is known to be larger than declared, and `least_s` the
         least time to book for each step that is known to be slow.
@@ -63,11 +79,11 @@ class JobGraph:
         """Every step but the downlink."""
         self.position = {step.id: i for i, step in enumerate(self.steps)}
         self.expectations = expected = Expectations(job, fleet, performance, oversize_mb)
-        self.declared_mb = output_sizes_mb(job, fleet)
-        """The size of each output by the fleet file. Its number of pieces follows from that, whatever is expected."""
+        self.cut_mb = cut_mb or output_sizes_mb(job, fleet)
+        """The size from which each output's number of pieces follows: the declared one, unless it has outgrown that."""
         self.artifacts = {
             step: replace(fleet.artifact(size_mb, job.readers[step]), size_mb=expected.sizes_mb[step])
-            for step, size_mb in self.declared_mb.items()
+            for step, size_mb in self.cut_mb.items()
         }
         self.duration_s = {
             step.id: duration_s(step, expected.sizes_mb, fleet) * expected.time_factor(step.op)

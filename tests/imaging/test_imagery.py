@@ -20,13 +20,14 @@ from overfly.imaging.raster import Shot
 from overfly.imaging.scenes.bands import COLOURS
 from overfly.imaging.scenes.scene import Scene
 from overfly.model.errors import InputError, OverflyError, SceneUnreadable
+from overfly.model.file_description import difference
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import copy_fleet, load_fleet
 from overfly.model.job_format import job_to_json, parse_job
 from overfly.orders.recipes import RECIPES, Look, Terms, write_job
 from overfly.runs.record import Record
 from overfly.runtime.migrations.descriptions import upgraded_world
-from overfly.runtime.same_world import describe_world, difference
+from overfly.runtime.same_world import describe_world
 from tests.fleets import EXAMPLES
 from tests.imaging.scenes import FARMLAND
 

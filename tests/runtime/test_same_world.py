@@ -6,9 +6,10 @@ import msgspec
 import pytest
 from msgspec.structs import asdict, replace
 
+from overfly.model.file_description import difference
 from overfly.model.fleet import Fleet, Hardware, Settings, Station
 from overfly.model.fleet_file import copy_fleet, load_fleet, parse_fleet
-from overfly.runtime.same_world import describe_world, difference
+from overfly.runtime.same_world import describe_world
 from tests.fleets import SMALL
 
 FLEET = load_fleet(SMALL)

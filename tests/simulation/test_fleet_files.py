@@ -1,6 +1,7 @@
 """What a fleet file merely repeats undoes nothing that has been said since, and what a stop has ended stays ended."""
 
 from pathlib import Path
+from unittest.mock import patch
 
 import msgspec
 import pytest
@@ -14,6 +15,8 @@ from overfly.model.almanac import Almanac, FleetVersion, OrbitsChanged, basis_of
 from overfly.model.fleet import Fleet
 from overfly.model.future import spawn
 from overfly.model.roster import RosterChange
+from overfly.runtime.same_world import describe_file, describe_world
+from overfly.simulation.machine import Machine
 from tests.simulation.test_outages import answer, service
 from tests.simulation.test_refits import draft_of, with_stores
 from tests.simulation.test_timelines import Flight
@@ -39,11 +42,21 @@ def hand_in_file(
     return msgspec.json.decode(said.body, type=OrbitsChanged)
 
 
+def start_on(flight: Flight, file: Fleet, unrecorded: Fleet | None = None) -> None:
+    """Restart with hosts that describe their file as `file`, and that last ran an earlier release on `unrecorded`."""
+    described, world = (
+        describe_file(file, describe_world(file)),
+        describe_world(unrecorded) if unrecorded else {},
+    )
+    with patch.multiple(Machine, fleet_file=described, unrecorded_world=world):
+        flight.restart()
+
+
 def inherit(flight: Flight, file: Fleet, *versions: FleetVersion) -> None:
-    """Restart on records that have nothing of the fleet but these versions, which were made for `file`."""
+    """Restart hosts that ran on `file`, with records that have nothing of the fleet but these versions for it."""
     put, _ = writes_for(Outlook(file, Almanac()), Outlook(file, Almanac(versions)))
     flight.world.cluster.commit({}, put, ())
-    flight.restart()
+    start_on(flight, flight.world.fleet.first, file)
 
 
 def store_mb(almanac: Almanac, file: Fleet) -> float:

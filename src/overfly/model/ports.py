@@ -16,6 +16,7 @@ from overfly.model.cloud_forecast import CloudForecast
 from overfly.model.codec import Extensible, Message
 from overfly.model.contact import Contact
 from overfly.model.errors import OverflyError
+from overfly.model.file_description import FileDescription, WorldDescription
 from overfly.model.fleet import OpCost
 from overfly.model.future import Future
 from overfly.model.plan import Output, PlanRequest, Proposal, Reservations
@@ -600,6 +601,14 @@ class Publisher(Protocol):
 class SiteHost(StationHost, Protocol):
     @property
     def publisher(self) -> Publisher: ...
+
+    @property
+    def fleet_file(self) -> FileDescription | None:
+        """The file that the host was started with. A run has none, since it is never started again."""
+
+    @property
+    def unrecorded_world(self) -> WorldDescription:
+        """The world that the host ran in before the records kept one. It is empty if the host knows of none."""
 
     @property
     def shards(self) -> ShardProcesses: ...

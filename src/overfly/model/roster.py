@@ -7,7 +7,7 @@
 """
 
 import math
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from msgspec.structs import asdict, replace
@@ -128,20 +128,31 @@ def grown(first: Fleet, steps: Sequence[RosterStep], at_s: float | None = None) 
     )
 
 
-def restatement(changes: Iterable[RosterChange], running: Fleet) -> RosterChange | None:
+def restatement(
+    changes: Iterable[RosterChange], running: Fleet, retired: Iterable[str], *, is_after_stop: bool
+) -> RosterChange | None:
     """Return a change that ties the latest hardware, which `running` has, to the file that the fleet runs on.
 
     It has the nodes whose latest refit was made for another file, or does not say for which. Without it, the next stop
-    could bring that refit back.
+    could bring that refit back. After a stop it gives all nodes the file's hardware.
+
+    The nodes that had `retired` under an earlier file leave again, unless the fleet cannot do without them.
     """
-    in_file, loose = hardware_of(running.first), set[str]()
+    in_file, latest, loose = hardware_of(running.first), hardware_of(running), set[str]()
     for change in changes:
         tied = {node for one in change.first_fittings for node in one.nodes} - change.outdated_by(in_file)
         loose = (loose | change.hardware.keys()) - tied
-    if not (nodes := (loose & in_file.keys()) - running.leaving.keys()):
-        return None
-    latest, first = (_grouped({node: of[node] for node in nodes}) for of in (hardware_of(running), in_file))
-    return RosterChange(fittings=latest, first_fittings=first)
+    if is_after_stop:
+        loose |= {node for node, keys in in_file.items() if keys != latest[node]}
+        latest = in_file
+    staying = in_file.keys() - running.leaving.keys()
+    leaving = staying.intersection(retired).difference(running.sites)
+    if leaving >= (satellites := {one.name for one in without_leavers(running).satellites}):
+        leaving -= satellites
+    nodes = (loose & staying) - leaving
+    fittings, first = (_grouped({node: of[node] for node in nodes}) for of in (latest, in_file))
+    change = RosterChange(leaving=tuple(sorted(leaving)), fittings=fittings, first_fittings=first)
+    return change if nodes or leaving else None
 
 
 def without_leavers(roster: Fleet) -> Fleet:
@@ -155,15 +166,20 @@ def most_leaving(satellites: int) -> int:
     return satellites // 2
 
 
+def refuse_retired(nodes: Iterable[str], retired: Container[str]) -> None:
+    for node in nodes:
+        if node in retired:
+            raise InputError(f"{node} has been retired; leave it out, or give it a new name")
+
+
 def change_to(wanted: RosterChange, running: Fleet) -> RosterChange | None:
     """Return how the nodes of a draft differ from `running`, which has its latest hardware, or None if they do not.
 
     Raise `InputError` for a difference that a running fleet cannot follow.
     """
     old, new = hardware_of(running), wanted.hardware
+    refuse_retired(new, running.leaving)
     for node, keys in new.items():
-        if node in running.leaving:
-            raise InputError(f"{node} has been retired; leave it out, or give it a new name")
         if node in old and running.is_station(node) != (node in wanted.stations):
             raise InputError(f"{node} is another kind of node in the running fleet; give it a new name")
         for key in sorted(keys.keys() | old[node].keys()) if keys != old.get(node, keys) else ():

@@ -14,6 +14,7 @@ from msgspec import Struct
 from overfly.model.almanac import FleetVersion
 from overfly.model.codec import Extensible
 from overfly.model.errors import InputError, OverflyError
+from overfly.model.file_description import FileDescription, WorldDescription
 from overfly.model.fleet import Fleet, Place
 from overfly.model.variation import EXACT, Variation
 from overfly.runs.events import EventLog
@@ -168,6 +169,9 @@ class Deployment(Struct, frozen=True):
     """The name in this host's certificate, if it has no nodes and only plans."""
     places: Mapping[str, Place] | None = None
     """In a cluster, where the cluster file has the nodes that join."""
+    fleet_file: FileDescription | None = None
+    unrecorded_world: WorldDescription = {}
+    """These two are as in `SiteHost`."""
 
     def __post_init__(self) -> None:
         for node, host in () if self.tls else self.layout.hosts.items():

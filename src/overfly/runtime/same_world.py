@@ -17,14 +17,11 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
+from overfly.model.file_description import CHECKSUM, FileDescription, WorldDescription
 from overfly.model.fleet import Fleet
-
-WorldDescription = dict[str, str]
-"""Each value that defines a world, as text, under its dotted key. A list, such as the satellites, has a checksum."""
 
 _FREE_TO_CHANGE = ("name", "policy", "settings", "scenes")
 _LIMITS = (".time_limit_s", ".memory_limit_mb", ".size_limit", "weather.repeats", "weather.clear_elsewhere")
-_CHECKSUM = "sha256:"
 SIDECARS = "overfly.imagery, as its sidecars describe it"
 
 
@@ -45,23 +42,20 @@ def describe_world(fleet: Fleet) -> WorldDescription:
     if fleet.scenes:
         from overfly.imaging.imagery import sidecar_checksum  # loads GDAL, which other fleets can do without
 
-        world["overfly.imagery"] = _CHECKSUM + " ".join(_scene_checksums(fleet))
-        world[SIDECARS] = _CHECKSUM + sidecar_checksum(fleet.scenes)
+        world["overfly.imagery"] = CHECKSUM + " ".join(_scene_checksums(fleet))
+        world[SIDECARS] = CHECKSUM + sidecar_checksum(fleet.scenes)
     if fleet.weather and fleet.weather.grib:
         with Path(fleet.weather.grib).open("rb") as file:
-            world["weather.grib"] = _CHECKSUM + hashlib.file_digest(file, "sha256").hexdigest()
+            world["weather.grib"] = CHECKSUM + hashlib.file_digest(file, "sha256").hexdigest()
     return world
 
 
-def difference(earlier: WorldDescription, now: WorldDescription) -> str | None:
-    """Return in words how `now` differs from `earlier`, or None if they are the same world."""
-    found = []
-    for key in now | earlier:
-        old, new = earlier.get(key, "not set"), now.get(key, "not set")
-        if old != new:
-            is_checksum = _CHECKSUM in old + new
-            found.append(f"other `{key}`" if is_checksum else f"`{key}` was {old} and is now {new}")
-    return "; ".join(found[:3]) or None
+def describe_file(fleet: Fleet, world: WorldDescription) -> FileDescription:
+    """Return all that the file of `fleet` says, given its `world`."""
+    given = _not_at_default(fleet)
+    given.pop("scenes", None)
+    given["overfly"] = given.pop("settings", {})
+    return FileDescription(world, {key: text for key, text in _flatten(given) if key not in world})
 
 
 def _scene_checksums(fleet: Fleet) -> Iterator[str]:
@@ -83,7 +77,7 @@ def _flatten(table: dict[str, object], prefix: str = "") -> Iterator[tuple[str, 
             case tuple():
                 entries = sorted(_flatten({str(number): entry for number, entry in enumerate(value)}))
                 entries = [entry for entry in entries if not entry[0].endswith(".title")]
-                yield prefix + key, _CHECKSUM + hashlib.sha256(msgspec.json.encode(entries)).hexdigest()
+                yield prefix + key, CHECKSUM + hashlib.sha256(msgspec.json.encode(entries)).hexdigest()
             case int() | float():
                 # The last digits of a computed number, such as a mean motion, may differ between machines.
                 yield prefix + key, f"{value:.12g}"

@@ -15,6 +15,7 @@ from overfly.ground.station import StationCore
 from overfly.model.almanac import Almanac
 from overfly.model.bundles import Bundle
 from overfly.model.contact import Contact
+from overfly.model.file_description import FileDescription, WorldDescription
 from overfly.model.ports import (
     STALE_S,
     Computer,
@@ -75,6 +76,8 @@ class Machine:
     computer: Computer
     gauge: Gauge
     true_orbits: Almanac
+    fleet_file: FileDescription | None = None
+    unrecorded_world: WorldDescription = {}
     publisher = SimulatedPublisher()
     _take: Callable[[str, bytes], None]
     costs: Costs | None = None

@@ -12,8 +12,9 @@ from overfly.dtn.wire.blocks import MAX_BLOCKS
 from overfly.dtn.wire.bundles import Codec, WireError
 from overfly.dtn.wire.reassembly import Reassembly
 from overfly.model.bundles import Bundle, CustodySignal
+from overfly.model.file_description import difference
 from overfly.model.fleet import Settings
-from overfly.runtime.same_world import describe_world, difference
+from overfly.runtime.same_world import describe_world
 from tests.dtn.samples import FLEET, A, B, C, control_bundle, data_bundle
 from tests.dtn.wire.foreign import crc, fields_of, fragment, framed, with_crcs
 

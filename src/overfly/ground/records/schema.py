@@ -18,6 +18,7 @@
     digest/N     what segment N must be: see `archive.py`.
     taken-in/SITE the latest era in which that site's products were given records: see `strays.py`.
     fleet/BASIS/N version N of the fleet: see `sequencer/versions.py`.
+    fleet/file   what the last leader's fleet file said: see `sequencer/stops.py`.
     ownerless-objects nothing. It says that the objects without an owner are this fleet's: see `products/objects.py`.
     pause        why admission is paused, while it is.
     backed-up    the mission time that the latest backup shows.
@@ -60,6 +61,7 @@ SEATS = "seats"
 BATCH = "batch"
 TAKEN_IN = "taken-in/"
 VERSION = "fleet/"
+LAST_FILE = f"{VERSION}file"
 CANCELLED = "cancelled-links"
 PAUSE = "pause"
 BACKED_UP = "backed-up"

@@ -15,7 +15,9 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from overfly.ground.sequencer.stops import Start
 from overfly.model.almanac import PUBLISHED_S, Almanac, FleetVersion, Manoeuvre, digest_of_orbit
+from overfly.model.file_description import BY_FILE
 from overfly.model.fleet import Fleet
 from overfly.model.roster import restatement
 from overfly.model.timeline import Segment, Timeline, pack, since, spliced, tidied
@@ -130,13 +132,14 @@ class Outlook(NamedTuple):
             version = self.almanac.next_version(self.fleet, replace(draft, number=version.number), now_s)
         return self._with(version)
 
-    def restated(self, now_s: float, soonest_s: float) -> "Outlook":
+    def restated(self, start: Start, now_s: float, soonest_s: float) -> "Outlook":
         """Return the outlook with a version for the `roster.restatement`, if one is needed."""
         earlier, latest = self.almanac.with_nodes, self.almanac.roster(self.fleet, math.inf)
-        if not (nodes := restatement((one.nodes for one in earlier if one.nodes), latest)):
+        changes = (one.nodes for one in earlier if one.nodes)
+        if not (nodes := restatement(changes, latest, start.retired, is_after_stop=start.is_after_stop)):
             return self
-        number, from_s = self.almanac.latest + 1, max(soonest_s, earlier[-1].from_s)
-        after = self._with(FleetVersion.of(number, now_s, from_s, (), "(fleet file)", nodes))
+        number, from_s = self.almanac.latest + 1, max([soonest_s, *(one.from_s for one in earlier[-1:])])
+        after = self._with(FleetVersion.of(number, now_s, from_s, (), BY_FILE, nodes))
         return after._replace(waiting=self.waiting and replace(self.waiting, number=number + 1))
 
     def _with(self, version: FleetVersion) -> "Outlook":

@@ -6,11 +6,12 @@ They are deleted, so that they cannot come back with a file like the old one, bu
 
 import re
 from collections.abc import Mapping
+from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from overfly.ground.records.schema import VERSION, read_all
+from overfly.ground.records.schema import LAST_FILE, VERSION, read_all
 from overfly.ground.sequencer.updates import Outlook
 from overfly.model import codec
 from overfly.model.almanac import Almanac, FleetVersion, basis_of, digest_of_orbit
@@ -30,6 +31,10 @@ class Recovered(NamedTuple):
     """The keys of the versions that were made for other fleet files than this one."""
     first_orbits: dict[str, bytes]
     """The `first_orbits_entry` that the records have, if any."""
+    retired: set[str]
+    """The nodes that leave in the ended versions."""
+    last_file: bytes | None
+    """The record of `stops.py`."""
 
 
 async def read_outlook(records: Records, fleet: Fleet) -> Outlook:
@@ -38,22 +43,34 @@ async def read_outlook(records: Records, fleet: Fleet) -> Outlook:
     )
 
 
-async def read_with_ended(records: Records, fleet: Fleet, now_s: float) -> Recovered:
-    entries = [one async for one in read_all(records, VERSION, _VERSIONS_PER_READ) if _KEY.fullmatch(one.key)]
+async def read_with_ended(
+    records: Records, fleet: Fleet, now_s: float, *, has_served_before: bool = False
+) -> Recovered:
+    """Earlier releases kept the ended versions. If one of those `has_served_before` on this file, they stay ended."""
+    every = [one async for one in read_all(records, VERSION, _VERSIONS_PER_READ)]
+    entries = [one for one in every if _KEY.fullmatch(one.key)]
     outlook = await _outlook(records, fleet, [one for one in entries if one.key.startswith(prefix_of(fleet))])
-    values = {one.key: one.value for one in entries}
+    values = {one.key: one.value for one in every}
     outlook = outlook._replace(filed=_digests_in(values.get(_key_of(fleet, "filed"))))
     ended = {one.key: one.value for one in entries if _KEY.sub(r"\1/", one.key) != prefix_of(fleet)}
-    # A stem with a record of its first orbits is of this release, and so later than any without.
-    stems = sorted({_KEY.sub(r"\1", key) for key in ended}, key=lambda stem: (f"{stem}.first" in ended, stem))
-    for stem in stems if not (outlook.almanac.versions or outlook.waiting) else ():
-        versions = _versions_under(ended, stem)
-        if first := _first_orbits(fleet, ended, stem, versions):
-            in_files = {*first.items(), *_digests_in(ended.get(f"{stem}.filed")).items()}
-            outlook = outlook._replace(waiting=_carried_over(fleet, versions, in_files, now_s))
-    return Recovered(
-        outlook, list(ended), {key: values[key] for key in values.keys() & {_key_of(fleet, "first")}}
-    )
+    stems = sorted({_KEY.sub(r"\1", key) for key in ended}, key=partial(_age_of, ended))
+    is_carried_over, retired = outlook.almanac.versions or outlook.waiting, set[str]()
+    for stem in stems:
+        versions, is_of_earlier_release = _versions_under(ended, stem), f"{stem}.first" not in ended
+        left = {node for version in versions if version.nodes for node in version.nodes.leaving}
+        # An earlier release let a stop bring a node back, so one that the file lists may have served ever since.
+        retired |= left.difference(fleet.names if is_of_earlier_release else ())
+        if not (is_carried_over or (is_of_earlier_release and has_served_before)):
+            files = _first_orbits(fleet, ended, stem, versions), _digests_in(ended.get(f"{stem}.filed"))
+            outlook = outlook._replace(waiting=_carried_over(fleet, versions, *files, now_s))
+    first_orbits = {key: values[key] for key in values.keys() & {_key_of(fleet, "first")}}
+    return Recovered(outlook, list(ended), first_orbits, retired, values.get(LAST_FILE))
+
+
+def _age_of(ended: Mapping[str, bytes], stem: str) -> tuple[bool, float, str]:
+    """Return a key by which the latest stem comes last. Earlier releases kept no record of the first orbits."""
+    last_s = max((one.at_s for one in _versions_under(ended, stem) if one.number), default=0)
+    return f"{stem}.first" in ended, last_s, stem
 
 
 def _versions_under(ended: Mapping[str, bytes], stem: str) -> list[FleetVersion]:
@@ -92,18 +109,20 @@ def _digests(fleet: Fleet) -> dict[str, int]:
 
 
 def _carried_over(
-    fleet: Fleet, versions: list[FleetVersion], in_files: set[tuple[str, int]], now_s: float
+    fleet: Fleet, versions: list[FleetVersion], first: dict[str, int], filed: dict[str, int], now_s: float
 ) -> FleetVersion | None:
-    """Return the timelines of those satellites to which the new file gives an orbit that they have had before."""
-    almanac = Almanac(versions)
+    """Return the timelines of those satellites to which the new file gives an orbit that they have had before.
+
+    If the `first` orbits are not known, the file's elements are new only if their epoch is later than the update's.
+    """
+    almanac, in_files, timelines = Almanac(versions), {*first.items(), *filed.items()}, {}
     had = {
         (name, one.orbit) for version in versions for name, own in version.timelines().items() for one in own
     }
-    timelines = {
-        one.name: almanac.timeline(one, now_s)
-        for one in fleet.first.satellites
-        if (one.name, pack(one)) in had or (one.name, digest_of_orbit(pack(one))) in in_files
-    }
+    for one in fleet.first.satellites:
+        is_old = not first and one.epoch <= almanac.elements_at(one, now_s).epoch
+        if is_old or (one.name, pack(one)) in had or (one.name, digest_of_orbit(pack(one))) in in_files:
+            timelines[one.name] = almanac.timeline(one, now_s)
     draft = FleetVersion.of(0, 0, now_s, (), versions[-1].by if versions else "").with_timelines(timelines)
     carried = Almanac().next_version(fleet, draft, now_s)
     return carried if carried.satellites else None

@@ -9,7 +9,6 @@ term, and stands again at once. The next term is built for the new roster, from 
 
 import math
 from collections.abc import Mapping, Sequence
-from contextlib import suppress
 from functools import partial
 
 from msgspec import json
@@ -27,6 +26,7 @@ from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.sequencer.live_jobs import SavedJob
 from overfly.ground.sequencer.mutex import Mutex
 from overfly.ground.sequencer.preparation import STILL_MENDING, Preparation
+from overfly.ground.sequencer.stops import Start, start_after
 from overfly.ground.sequencer.updates import Outlook, Update
 from overfly.ground.sequencer.version_records import act_of, first_orbits_entry, read_with_ended, writes_for
 from overfly.ground.sequencer.vitals import Vitals
@@ -36,7 +36,7 @@ from overfly.model.errors import InputError, Unavailable
 from overfly.model.job import Answer
 from overfly.model.plan import Plan
 from overfly.model.ports import SiteHost, next_turn, sleep
-from overfly.model.roster import RosterChange, without_leavers
+from overfly.model.roster import RosterChange, refuse_retired, without_leavers
 from overfly.model.timeouts import RECORDS_WALL_S
 from overfly.model.trail import AnyEntry
 from overfly.orbits.doubts import ages_days, out_of_orbit
@@ -71,6 +71,7 @@ class Versions:
         self._ended: list[str] = []
         self._ledger = ledger
         self._first_orbits: dict[str, bytes] = {}
+        self._start = Start()
         self._timers_s: set[float] = set()
         self._preparation = Preparation(host, state, jobs)
         self.mutex = Mutex(host)
@@ -96,9 +97,11 @@ class Versions:
         return 86_400 * max(ages_days(fleet, now_s).values(), default=0), len(out_of_orbit(fleet, now_s))
 
     async def recover(self) -> None:
-        (_, almanac, self._waiting, self._filed), self._ended, self._first_orbits = await read_with_ended(
-            self._host.records, self._state.fleet, self._host.now()
-        )
+        host = self._host
+        is_same = host.fleet_file is not None and host.fleet_file.world == host.unrecorded_world
+        found = await read_with_ended(host.records, self._state.fleet, host.now(), has_served_before=is_same)
+        (_, almanac, self._waiting, self._filed), self._ended, self._first_orbits, retired, last = found
+        self._start = start_after(last, host, retired)
         versions = almanac.versions
         if self._needs_new_term(almanac):
             self._state.term.resign()
@@ -119,35 +122,34 @@ class Versions:
             self._herald.announce(almanac.latest - fresh)
         self._publish_at(self._outlook.due_s)
         self._state.term.spawn(self._settle_all)
-        if self._ended:
-            self._state.term.spawn(self._delete_ended)
-        if self._tied_to_file():
+        if self._ended or self._tied_to_file():
             self._state.term.spawn(self._tie_to_file)
 
     def _tied_to_file(self) -> Outlook | None:
         """Return what to commit, if the records lack something by which the next stop's file is compared with this."""
         outlook, now_s = self._outlook, self._state.now_s
-        if not outlook.almanac.versions:
-            return None
-        restated = outlook.restated(now_s, math.ceil(now_s + self._host.publisher.notice_s))
-        return None if restated is outlook and self._first_orbits else restated
+        restated = outlook.restated(self._start, now_s, math.ceil(now_s + self._host.publisher.notice_s))
+        is_lacking = self._start.put or (outlook.almanac.versions and not self._first_orbits)
+        return restated if is_lacking or restated is not outlook else None
 
     async def _tie_to_file(self) -> None:
+        """No operator's change comes before this, and the ended versions go only once all of theirs is carried over."""
         state = self._state
-        while state.term.is_open:
-            with suppress(Unavailable):
-                async with self.mutex.held():
-                    if outlook := self._tied_to_file():
-                        await self._commit_when_mended(outlook)
-                    return
-            await sleep(self._host, state.wall(RECORDS_WALL_S))
+        async with self.mutex.held():
+            while state.term.is_open and (outlook := self._tied_to_file()):
+                try:
+                    await self._commit_when_mended(outlook, self._start.put, self._start.acts)
+                    break
+                except Unavailable:
+                    await sleep(self._host, state.wall(RECORDS_WALL_S))
+            if state.term.is_open:
+                await self._delete_ended()
 
     async def _delete_ended(self) -> None:
         """The orbits that are carried over are written before any of the versions that had them is deleted."""
-        async with self.mutex.held():
-            put, _ = writes_for(self._outlook._replace(waiting=None), self._outlook)
-            for start in range(0, len(self._ended), _KEYS_PER_WRITE):
-                await self._writer.write(put, tuple(self._ended[start : start + _KEYS_PER_WRITE]))
+        put, _ = writes_for(self._outlook._replace(waiting=None), self._outlook)
+        for start in range(0, len(self._ended), _KEYS_PER_WRITE):
+            await self._writer.write(put, tuple(self._ended[start : start + _KEYS_PER_WRITE]))
 
     def _needs_new_term(self, almanac: Almanac) -> bool:
         return almanac.roster(self._state.fleet).capabilities != self._state.fleet.capabilities
@@ -240,6 +242,7 @@ class Versions:
         )
 
     def _require_possible(self, nodes: RosterChange) -> None:
+        refuse_retired(nodes.joining, self._start.retired)
         for node in nodes.joining if self._host.is_in_cluster else ():
             if node not in nodes.places:
                 raise InputError(
@@ -282,10 +285,12 @@ class Versions:
         elif after.with_nodes != before.with_nodes:
             self._state.publish(FleetChanged(after.versions))
 
-    async def _commit_when_mended(self, outlook: Outlook) -> None:
+    async def _commit_when_mended(
+        self, outlook: Outlook, also: Mapping[str, bytes] = {}, acts: Sequence[AnyEntry] = ()
+    ) -> None:
         while self._state.term.is_open and not await self._preparation.is_done_soon(outlook.almanac):
             pass
-        await self._commit(outlook, {})
+        await self._commit(outlook, dict(also), acts)
 
     def _publish_at(self, time_s: float) -> None:
         if time_s not in self._timers_s:

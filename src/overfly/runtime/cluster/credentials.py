@@ -39,6 +39,7 @@ from overfly.model.decoding import UNDECODABLE
 from overfly.model.endpoints import ENDPOINTS, Endpoints
 from overfly.model.errors import InputError
 from overfly.model.fields import suggestion
+from overfly.model.file_description import WorldDescription, difference
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import copy_fleet, load_fleet
 from overfly.runtime.cluster.file import Cluster, Host, JoinedHost, check_cluster, cluster_text, read_cluster
@@ -46,7 +47,7 @@ from overfly.runtime.cluster.placement import place_again
 from overfly.runtime.durable import replacing_files, write_durably
 from overfly.runtime.etcd.owner import Owner
 from overfly.runtime.migrations.descriptions import founding_fleet, id_of_unnamed_cluster, upgraded_world
-from overfly.runtime.same_world import WorldDescription, describe_world, difference
+from overfly.runtime.same_world import describe_world
 from overfly.security.tokens import new_token
 from overfly.security.trust import (
     AUTHORITY,

@@ -25,6 +25,7 @@ from overfly.contacts.notices import COMMITTED, NoticeFile
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError
 from overfly.model.fields import suggestion
+from overfly.model.file_description import WorldDescription, difference
 from overfly.model.fleet import Fleet
 from overfly.model.own_files import refuse_taken
 from overfly.model.timeouts import SAMPLE_WALL_S, SILENT_WALL_S
@@ -52,7 +53,7 @@ from overfly.runtime.migrations.folders import FORMAT_FILE, check_format, mark_f
 from overfly.runtime.migrations.keys import maker_keys
 from overfly.runtime.node.database import DATABASE
 from overfly.runtime.node.site_folder import adopt_site, check_site, name_site
-from overfly.runtime.same_world import WorldDescription, describe_world, difference
+from overfly.runtime.same_world import describe_file, describe_world
 from overfly.runtime.stats import Stat
 from overfly.security.trust import planning_name
 from overfly.workloads.faults import read_faults, read_variation
@@ -96,6 +97,8 @@ class Status(Struct, frozen=True):
     """The cluster's `speed` and `starts`."""
     ground_key: str = ""
     """The public key by which the nodes verified pieces. It changes with the first token."""
+    unrecorded_world: WorldDescription = {}
+    """The world that the host last ran in with a release that kept none in the job records, if it ever did."""
 
 
 def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callable[[Status], None]) -> None:
@@ -123,7 +126,12 @@ def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callab
                 _start_new(bundle, site, folders.node(site) / RECORDS_FOLDER)
             with suppress(OSError):  # A disk that is full must not keep the host from starting.
                 name_site(folders.node(site), bundle.owner)
-        deployment = replace(_deploy(bundle, folders, names), variation=read_variation(options.faults_path))
+        deployment = replace(
+            _deploy(bundle, folders, names),
+            variation=read_variation(options.faults_path),
+            fleet_file=describe_file(bundle.fleet, world := describe_world(bundle.fleet)),
+            unrecorded_world=left.unrecorded_world if left else {},
+        )
         for name in names:
             maker_keys(deployment, name)  # Otherwise its node would fail at every start.
         take_over(data, replace(deployment, token=bundle.token if bundle.has_token else ""), names)
@@ -132,7 +140,7 @@ def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callab
         for site in set(left.busy if left else ()) & set(bundle.fleet.sites):
             supervisor.stats[site, Stat.JOBS] = 1
         injector = Injector(supervisor, faults, folders.open_events(f"_injector.{own.name}"))
-        running = _HostRun(bundle, supervisor, data, folders.open_events(f"_host.{own.name}"))
+        running = _HostRun(bundle, world, supervisor, data, folders.open_events(f"_host.{own.name}"))
         until_signalled(running.run(injector, options.keep_mb, on_ready))
 
 
@@ -295,9 +303,16 @@ def _advice_for_lost_bundles(status: Status) -> str:
 
 
 class _HostRun:
-    def __init__(self, bundle: HostBundle, supervisor: Supervisor, data: Path, events: EventLog) -> None:
+    def __init__(
+        self,
+        bundle: HostBundle,
+        world: WorldDescription,
+        supervisor: Supervisor,
+        data: Path,
+        events: EventLog,
+    ) -> None:
         self._bundle, self._supervisor, self._data, self._events = bundle, supervisor, data, events
-        self._world = describe_world(bundle.fleet)
+        self._world = world
         self._cluster, self._ground_key = bundle.id, ground_key(bundle)
         self._usage = Usage()
 
@@ -331,7 +346,8 @@ class _HostRun:
         now_s = supervisor.clock.now()
         crashes, restored = supervisor.crashes, self._bundle.cluster.restored
         described = self._world, self._bundle.fleet.sites, self._cluster, self._bundle.cluster.clock
-        return Status(now_s, len(names), down, serving, busy, crashes, restored, *described, self._ground_key)
+        kept = self._ground_key, supervisor.deployment.unrecorded_world
+        return Status(now_s, len(names), down, serving, busy, crashes, restored, *described, *kept)
 
     async def _log_usage(self) -> None:
         """Log a `usage` event at intervals, with the host's peak memory and its CPU time since the previous event.

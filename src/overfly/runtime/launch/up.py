@@ -27,6 +27,7 @@ from overfly.model import codec
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.endpoints import ENDPOINTS, Endpoints
 from overfly.model.errors import InputError
+from overfly.model.file_description import WorldDescription, difference
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import copy_fleet, load_fleet, plan_copy, with_files_copied
 from overfly.model.own_files import refuse_taken
@@ -46,7 +47,7 @@ from overfly.runtime.migrations.descriptions import upgraded_state
 from overfly.runtime.migrations.folders import check_format, mark_format, take_over
 from overfly.runtime.node.operator_log import OPERATOR_LOG
 from overfly.runtime.overrun import FASTEST
-from overfly.runtime.same_world import WorldDescription, describe_world, difference
+from overfly.runtime.same_world import describe_file, describe_world
 from overfly.runtime.stats import NodeStats, Stat
 from overfly.security.tokens import new_token
 from overfly.security.trust import AUTHORITY, AUTHORITY_KEY
@@ -134,7 +135,7 @@ def up(
                 copied = load_fleet(copy)
                 own = replace(fleet, scenes=copied.scenes, weather=copied.weather)
                 deployment = replace(deployment, fleet=own)
-        deployment = replace(deployment, has_desks=True)
+        deployment = replace(deployment, has_desks=True, fleet_file=describe_file(fleet, world))
         renew_credentials(deployment)
         supervisor = Supervisor(deployment, fleet.names, speed, start_s)
         supervisor.will_govern()

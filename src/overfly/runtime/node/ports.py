@@ -269,6 +269,7 @@ class SiteProcessHost(StationProcessHost):
         super().__init__(deployment, name, contacts, steps)
         self.sealing_key = sealing_key(deployment.secret)
         self.publisher = NoticePublisher(self, contacts)
+        self.fleet_file, self.unrecorded_world = deployment.fleet_file, deployment.unrecorded_world
         self.network.on_contacts = Depot(Stock(contacts)).serve
         self.objects: ObjectStore | None = None
         if (store := deployment.fleet.settings.product_store) is not None:

@@ -1,0 +1,46 @@
+"""Keeps in the records what has to outlast the fleet file: what that file said, and which nodes have retired.
+
+A stop is made with an edited copy of the latest fleet file. So if the world differs from that of the last leader,
+the file has the last word on every node's hardware. But no file brings a retired node back.
+"""
+
+from collections.abc import Iterable, Mapping, Sequence
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from overfly.ground.records.schema import LAST_FILE
+from overfly.model import codec
+from overfly.model.file_description import BY_FILE, FileDescription, difference
+from overfly.model.ports import SiteHost
+from overfly.model.trail import AnyEntry
+
+_MOST_KEYS_IN_TRAIL = 50
+
+
+class LastFile(codec.Extensible, frozen=True):
+    described: FileDescription | None = None
+    retired: tuple[str, ...] = ()
+    """The nodes that left in versions which a stop has since ended."""
+
+
+class Start(NamedTuple):
+    """How a leader's fleet file differs from that of the leader before, and what it has to commit for that."""
+
+    retired: tuple[str, ...] = ()
+    put: Mapping[str, bytes] = {}
+    acts: Sequence[AnyEntry] = ()
+    is_after_stop: bool = False
+
+
+def start_after(record: bytes | None, host: SiteHost, retired: Iterable[str]) -> Start:
+    """`retired` has the leaving nodes of the ended versions that are still in the records."""
+    last, own = codec.decode(record, LastFile) if record else LastFile(), host.fleet_file
+    now = replace(last, described=own, retired=tuple(sorted({*last.retired, *retired})))
+    start = Start(now.retired, {LAST_FILE: codec.encode(now)} if now != last else {})
+    if own is None:
+        return start
+    earlier = last.described or replace(own, world=host.unrecorded_world or own.world)
+    changed = difference(earlier.world | earlier.tuning, own.world | own.tuning, _MOST_KEYS_IN_TRAIL)
+    acts = [AnyEntry(host.now(), BY_FILE, "fleet_changed", "fleet file", changed)] if changed else []
+    return start._replace(is_after_stop=earlier.world != own.world, acts=acts)

@@ -1,0 +1,131 @@
+"""What a start on another fleet file changes, what it keeps, and what it leaves in the audit trail."""
+
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from overfly.ground.records.trail import search
+from overfly.ground.sequencer.updates import Outlook
+from overfly.ground.sequencer.version_records import first_orbits_entry, writes_for
+from overfly.model.almanac import Almanac, FleetVersion
+from overfly.model.fleet import Fleet
+from overfly.model.future import spawn
+from overfly.model.roster import RosterChange
+from overfly.model.trail import TrailQuery
+from tests.simulation.test_fleet_files import inherit, start_on, store_mb
+from tests.simulation.test_outages import answer, service
+from tests.simulation.test_refits import draft_of, with_stores
+from tests.simulation.test_timelines import Flight
+
+
+@pytest.mark.parametrize("is_triggered", [True, False])
+def test_the_hardware_of_a_file_that_comes_with_the_upgrade_holds(tmp_path: Path, is_triggered: bool) -> None:
+    flight = Flight(tmp_path)
+    old = with_stores(new := flight.world.fleet.first, 70_000)
+    refit = Almanac().next_version(old, draft_of(with_stores(old, 90_000)), 0)
+    inherit(
+        flight, old, replace(refit, nodes=replace(refit.nodes, first_fittings=())) if is_triggered else refit
+    )
+    assert store_mb(flight.almanac, new) == new.satellite.storage_mb
+
+
+@pytest.mark.parametrize("is_triggered", [True, False])
+def test_a_stop_may_give_a_refitted_node_its_first_hardware_again(tmp_path: Path, is_triggered: bool) -> None:
+    flight = Flight(tmp_path)
+    new = flight.world.fleet.first
+    old = replace(
+        new if is_triggered else with_stores(new, 70_000), ground_link=replace(new.ground_link, down_mbps=300)
+    )
+    inherit(flight, old, Almanac().next_version(old, draft_of(with_stores(old, 90_000)), 0))
+    assert store_mb(flight.almanac, new) == new.satellite.storage_mb
+
+
+@pytest.mark.parametrize("is_triggered", [True, False])
+def test_fresh_orbits_outlast_an_upgrade_whose_file_has_other_nodes(
+    tmp_path: Path, is_triggered: bool
+) -> None:
+    flight = Flight(tmp_path)
+    old = replace(flight.world.fleet.first, satellites=flight.world.fleet.first.satellites[:-1])
+    if not is_triggered:
+        flight.world.cluster.commit({}, first_orbits_entry(Outlook(old, Almanac())), ())
+    inherit(flight, old, replace(flight.draft(0, 0, 0.01), number=2))
+    assert flight.degrees(0, 50_000) == [0.01]
+
+
+def test_elements_of_a_later_epoch_that_come_with_the_upgrade_hold(tmp_path: Path) -> None:
+    flight = Flight(tmp_path)
+    new = flight.world.fleet.first
+    stale = replace(new.satellites[0], epoch=new.satellites[0].epoch.replace(year=2020))
+    inherit(flight, replace(new, satellites=new.satellites[:-1]), FleetVersion.of(2, 0, 0, [stale]))
+    assert flight.almanac.elements_at(new.satellites[0], 50_000) == new.satellites[0]
+
+
+def test_an_upgrade_alone_brings_back_nothing_that_an_earlier_stop_has_ended(tmp_path: Path) -> None:
+    flight = Flight(tmp_path)
+    new = flight.world.fleet.first
+    old = Outlook(replace(new, satellites=new.satellites[:-1]), Almanac())
+    ended = replace(flight.draft(0, 0, 0.01), number=2, nodes=RosterChange(leaving=("s-001",)))
+    flight.world.cluster.commit({}, *writes_for(old, old._replace(almanac=Almanac([ended]))))
+    start_on(flight, new, new)
+    assert not flight.almanac.versions
+
+
+@pytest.mark.parametrize("is_stop", [True, False])
+def test_the_records_tell_a_stop_from_a_restart_with_other_tuning(tmp_path: Path, is_stop: bool) -> None:
+    flight = Flight(tmp_path)
+    new = flight.world.fleet.first
+    links = replace(new.ground_link, down_mbps=300) if is_stop else new.ground_link
+    start_on(flight, replace(new, name="before", ground_link=links))
+    assert answer(flight, service(flight).change_orbits(draft_of(with_stores(new, 90_000)))).code == 201
+    flight.run(1000)
+    start_on(flight, new)
+    assert store_mb(flight.almanac, new) == (new.satellite.storage_mb if is_stop else 90_000)
+
+
+def test_a_refit_after_the_upgrades_stop_outlasts_a_restart(tmp_path: Path) -> None:
+    flight = Flight(tmp_path)
+    old = with_stores(new := flight.world.fleet.first, 70_000)
+    start_on(flight, new, old)
+    assert answer(flight, service(flight).change_orbits(draft_of(with_stores(new, 90_000)))).code == 201
+    flight.run(1000)
+    start_on(flight, new, old)
+    assert store_mb(flight.almanac, new) == 90_000
+
+
+def test_each_change_of_the_file_between_starts_is_in_the_trail_once(tmp_path: Path) -> None:
+    flight = Flight(tmp_path)
+    second = with_stores(first := flight.world.fleet.first, 70_000)
+    third = replace(second, settings=replace(second.settings, product_copies=3))
+    for file in (first, first, second, second, third):
+        start_on(flight, file)
+    page = answer(flight, spawn(search(flight.world.machines[flight.leader()].records, TrailQuery())))
+    assert [(one.by, one.action, one.detail) for one in page.entries] == [
+        ("(fleet file)", "fleet_changed", "`overfly.product_copies` was not set and is now 3"),
+        ("(fleet file)", "fleet_changed", "`satellite.storage_mb` was 64000 and is now 70000"),
+    ]
+
+
+def retire_under(flight: Flight, file: Fleet, node: str) -> None:
+    """Restart after a stop, with the records of a fleet that ran on `file` until `node` had retired."""
+    retirement = FleetVersion.of(2, 0, 0, (), nodes=RosterChange(leaving=(node,)))
+    flight.world.cluster.commit({}, first_orbits_entry(Outlook(file, Almanac())), ())
+    inherit(flight, file, replace(retirement, settled_s=0.0), replace(flight.draft(0, 0, 0.01), number=3))
+    flight.restart()
+
+
+def test_a_retired_name_is_not_given_again_after_a_stop(tmp_path: Path) -> None:
+    flight = Flight(tmp_path)
+    new = flight.world.fleet.first
+    old = replace(new, stations=(*new.stations, replace(new.stations[0], name="gone", control=False)))
+    retire_under(flight, old, "gone")
+    said = answer(flight, service(flight).change_orbits(draft_of(old)))
+    assert said.code == 422 and "gone has been retired" in said.reason
+
+
+def test_a_stop_whose_file_still_lists_a_retired_node_does_not_bring_it_back(tmp_path: Path) -> None:
+    flight = Flight(tmp_path)
+    new = flight.world.fleet.first
+    retire_under(flight, replace(new, satellites=new.satellites[:-1]), "s-001")
+    assert list(flight.almanac.roster(new).leaving) == ["s-001"]
+    assert flight.degrees(0, 50_000) == [0.01]

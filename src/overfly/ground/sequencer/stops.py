@@ -36,7 +36,7 @@ class Start(NamedTuple):
 def start_after(record: bytes | None, host: SiteHost, retired: Iterable[str]) -> Start:
     """`retired` has the leaving nodes of the ended versions that are still in the records."""
     last, own = codec.decode(record, LastFile) if record else LastFile(), host.fleet_file
-    now = replace(last, described=own, retired=tuple(sorted({*last.retired, *retired})))
+    now = replace(last, described=own or last.described, retired=tuple(sorted({*last.retired, *retired})))
     start = Start(now.retired, {LAST_FILE: codec.encode(now)} if now != last else {})
     if own is None:
         return start

@@ -5,15 +5,13 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from overfly.ground.sequencer import schedules as book
 from overfly.model.almanac import FleetVersion
 from tests.known_issues.marks import known_issue, known_issue_with_control, promised
 from tests.new_orbits import Shift
-from tests.simulation.stage import Stage, chain, job
+from tests.simulation.stage import Stage, chain
 from tests.simulation.test_booked_passes import booking, pointed, run_to
 from tests.simulation.test_outages import answer, service
-from tests.simulation.test_schedules import denial, schedules
-from tests.simulation.test_untouched_jobs import below
+from tests.simulation.test_schedules import denial
 from tests.swarm.fleets import ALL_SHAPES, SHAPES
 
 HOUR_S = 3600
@@ -22,32 +20,6 @@ HOUR_S = 3600
 @pytest.fixture(autouse=True)
 def _without_crosslinks(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setitem(ALL_SHAPES, "no-crosslinks", SHAPES["sparse"]._replace(terminals=0))
-
-
-@known_issue_with_control(
-    "the station has cancelled the pass for good, but planners forget the denial at once"
-)
-def test_no_job_is_admitted_on_a_dead_pass_whose_denial_was_withdrawn_too_late(
-    tmp_path: Path, is_triggered: bool
-) -> None:
-    stage = Stage(tmp_path, chain(not_before_s=40_000), shape="no-crosslinks")
-    stage.run(300)
-    station = stage.leader()
-    passes = stage.world.contacts.of(station, 1000, 9000)
-    its = next(one for one in passes if one.start_s > 1000 and one.end_s > one.start_s + 500)
-    denied = denial(stage, None, station, its.start_s, HOUR_S)
-    assert answer(stage, service(stage).deny(denied)).code == 201
-    run_to(stage, its.start_s + (10 if is_triggered else -120))
-    assert answer(stage, service(stage).deny(denied, is_withdrawn=True)).code == 200
-    run_to(stage, its.start_s + 20)
-    quick = job("quick", ("cap", "capture"), size_mb=40, deadline_s=600)
-    quick["steps"][0] |= below("no-crosslinks", its.peer, its.start_s + 200)
-    code = stage.ask(station, "submit", "quick", quick).code
-    assert code == 201 or (is_triggered and code == 409)
-    stage.run(600)
-    with promised():
-        assert code == 409 or stage.record("quick").status == "delivered"
-        assert not stage.all("failure", jobs=["quick"])
 
 
 @known_issue_with_control("only a leader tells a station of its denials")
@@ -65,53 +37,6 @@ def test_a_station_that_comes_back_empty_while_cut_off_takes_no_denied_pass(
     run_to(stage, (denied.start_s + denied.end_s) / 2)
     with promised():
         assert not stage.world.machines[station].core.links.up
-
-
-@known_issue_with_control(
-    "a cursor has a hash of the denials that stand, so a withdrawal makes an old one current again"
-)
-def test_a_follower_gets_back_the_passes_that_were_denied_between_two_of_its_pages(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_triggered: bool
-) -> None:
-    monkeypatch.setattr(book, "_PER_PAGE", 20)
-    stage = Stage(tmp_path, chain(not_before_s=40_000))
-    stage.run(300)
-    station = max(station.name for station in stage.world.fleet.stations)
-    denied, pages = denial(stage, None, station, 2 * HOUR_S, 2 * HOUR_S), [schedules(stage)]
-    assert station not in pages[0].nodes
-
-    def read_on(since: str | None) -> None:
-        while pages[-1].next:
-            pages.append(schedules(stage, since=since, after=pages[-1].next))
-
-    if not is_triggered:
-        read_on(None)
-    assert answer(stage, service(stage).deny(denied)).code == 201
-    read_on(None)
-    assert answer(stage, service(stage).deny(denied, is_withdrawn=True)).code == 200
-    cursor = pages[-1].cursor
-    pages.append(schedules(stage, since=cursor))
-    read_on(cursor)
-    followed = [page.nodes[station] for page in pages if station in page.nodes][-1]
-    fresh = schedules(stage, station).nodes[station]
-    with promised():
-        assert followed == fresh
-
-
-@known_issue_with_control("the move waits for the satellite's next pass, even if that is denied")
-def test_a_large_move_waits_for_a_pass_that_takes_place(tmp_path: Path, is_triggered: bool) -> None:
-    stage = Stage(tmp_path, chain(), shape="no-crosslinks")
-    stage.run(300)
-    old = stage.world.fleet.satellites[0]
-    for station in stage.world.fleet.stations if is_triggered else ():
-        denied = denial(stage, old.name, station.name, 400, 4 * HOUR_S)
-        assert answer(stage, service(stage).deny(denied)).code == 201
-    stage.run(HOUR_S)  # Any pass that had begun is over.
-    moved = FleetVersion.of(0, 0, 0, [replace(old, mean_anomaly_deg=old.mean_anomaly_deg + 90)])
-    assert answer(stage, service(stage).change_orbits(moved, may_wait=True)).code in (200, 201)
-    run_to(stage, (stage.all("fleet_changed") or [stage.until("fleet_changed")])[0]["from_s"])
-    with promised():
-        assert stage.all("fleet_heard", node=old.name)
 
 
 @known_issue_with_control("an empty satellite knows only the contacts of the fleet's first version")

@@ -1,5 +1,7 @@
 """Passes that a station's owner has denied."""
 
+from msgspec.structs import asdict
+
 from overfly.model.codec import Extensible
 
 MAX_DENIALS = 1000
@@ -14,6 +16,14 @@ class Denial(Extensible, frozen=True):
     satellite: str | None = None
     at_s: float = 0.0
     """When it was made. What had been sent by then is not lost."""
+    is_withdrawn: bool = False
+    """If so, this is what is left of it: the passes that its station had dropped before it could hear."""
+
+    def for_log(self) -> dict[str, object]:
+        return {key: value for key, value in asdict(self).items() if key != "is_withdrawn"}
+
+    def stands(self, now_s: float) -> bool:
+        return now_s < self.until_s and not self.is_withdrawn
 
     def covers(self, satellite: str, station: str, start_s: float, end_s: float) -> bool:
         is_named = station == self.station and self.satellite in (None, satellite)

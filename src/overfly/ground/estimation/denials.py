@@ -12,10 +12,12 @@ from overfly.model.plan import Hop, Plan, Route, hops_of
 class DeniedPasses:
     def __init__(self, contacts: ContactPlan) -> None:
         self._contacts = contacts
+        self.changes = 0
         self.set(())
 
     def set(self, denials: Sequence[Denial]) -> None:
         self.denials = tuple(denials)
+        self.changes += 1
         self._at: dict[str, list[Denial]] = {}
         for denial in denials:
             self._at.setdefault(denial.station, []).append(denial)

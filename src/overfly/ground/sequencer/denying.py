@@ -1,6 +1,12 @@
-"""Records the passes that stations' owners deny, and tells the shards and the stations."""
+"""Records the passes that stations' owners deny, and tells the shards and the stations.
 
-from msgspec.structs import asdict, replace
+A withdrawal comes too late for the passes that have begun, or on which the station decides before it hears.
+What is left of the denial goes on covering those, so that no plan counts on them.
+"""
+
+from collections.abc import Iterable
+
+from msgspec.structs import replace
 
 from overfly.ground.network.messages import Deny
 from overfly.ground.records.schema import VERSION
@@ -12,6 +18,7 @@ from overfly.model import codec
 from overfly.model.denial import MAX_DENIALS, Denial
 from overfly.model.job import Answer
 from overfly.model.ports import Records, SiteHost
+from overfly.model.timeouts import BEAT_WALL_S
 from overfly.model.trail import AnyEntry
 
 _DENIALS = f"{VERSION}denied-passes"
@@ -47,7 +54,7 @@ class Denying:
         denials = [one for one in denials if one not in forgotten]
         others = [one for one in denials if replace(one, at_s=denial.at_s) != denial]
         is_known = len(others) < len(denials)
-        if is_known != asked.is_withdrawn or sum(one.until_s > now_s for one in others) >= MAX_DENIALS:
+        if is_known != asked.is_withdrawn or sum(one.stands(now_s) for one in others) >= MAX_DENIALS:
             await self._writer.write(also)
             if asked.is_withdrawn:
                 return Answer(
@@ -56,21 +63,32 @@ class Denying:
             return (
                 Answer(200) if is_known else Answer(409, reason=f"{MAX_DENIALS} denials stand; withdraw some")
             )
+        withdrawn = set(denials).difference(others)
         denials = others if is_known else [*others, replace(denial, at_s=now_s)]
         detail = f"passes of {denial.satellite or 'all'} from {denial.from_s:.15g} to {denial.until_s:.15g} s"
         act = AnyEntry(
             now_s, asked.by, "denial_withdrawn" if is_known else "passes_denied", denial.station, detail
         )
-        await self._writer.change_settings([act], also | {_DENIALS: codec.encode(denials)}, ())
+        record = codec.encode(denials + self._left_of(withdrawn))
+        await self._writer.change_settings([act], also | {_DENIALS: record}, ())
         if is_known:
-            self._host.log("denial_withdrawn", **asdict(denial))
-        self._follow(denials)
+            self._host.log("denial_withdrawn", **denial.for_log())
+        self._follow(denials + self._left_of(withdrawn))  # The write may have been slow.
         return Answer(200 if is_known else 201)
+
+    def _left_of(self, withdrawn: Iterable[Denial]) -> list[Denial]:
+        state = self._state
+        decided_s = state.now_s + state.wall(BEAT_WALL_S) + state.fleet.pointing_s
+        return [
+            replace(one, until_s=min(one.until_s, decided_s), is_withdrawn=True)
+            for one in withdrawn
+            if one.from_s < decided_s + state.contacts.longest_s
+        ]
 
     def _follow(self, denials: list[Denial]) -> None:
         """A new leader logs them all again, since the last may have died between a write and its event."""
         if (known := set(self._state.denied.denials)) != set(denials):
-            for one in (one for one in denials if one not in known):
-                self._host.log("passes_denied", **asdict(one))
+            for one in (one for one in denials if not (one in known or one.is_withdrawn)):
+                self._host.log("passes_denied", **one.for_log())
             self._state.publish(PassesDenied(tuple(denials)))
             self._passes.deny(denials)

@@ -145,6 +145,8 @@ class Herald:
             for c in state.contacts.of(satellite, state.now_s + hour_s, state.now_s + hour_s + 3600):
                 if c.peer in avoid or state.contacts.added_in(satellite, c.peer, c.start_s, c.end_s) > known:
                     continue
+                if state.denied.cover(satellite, c.peer, c.start_s, c.end_s):
+                    continue
                 if way := self._uplinks.router.route(c.peer, (satellite, *strangers)):
                     at_s = max(
                         c.start_s + settings.open_guard_s, state.now_s, *(hop.end_s for hop in way.route)

@@ -23,9 +23,16 @@ def told_s(state: FleetState, draft: FleetVersion) -> float:
         if not latest.capabilities[old.name].terminals and (new := draft.elements_of(old.name)):
             places_km = (Orbit(latest, one).position_km(draft.from_s) for one in (old, new))
             if math.dist(*places_km) > _FAR_KM:
-                from_s = state.now_s + state.wall(LEADER_WALL_S)
-                passes = state.contacts.of(old.name, from_s, state.now_s + MOST_AHEAD_S)
-                told += [
-                    one.end_s for one in passes if one.start_s > from_s and one.peer not in state.to_avoid()
-                ][:1]
+                told.append(_end_of_next_pass_s(state, old.name))
     return max(told)
+
+
+def _end_of_next_pass_s(state: FleetState, satellite: str) -> float:
+    from_s, avoid = state.now_s + state.wall(LEADER_WALL_S), state.to_avoid()
+    for one in state.contacts.of(satellite, from_s, state.now_s + MOST_AHEAD_S):
+        is_denied = state.denied.cover(satellite, one.peer, one.start_s, one.end_s)
+        added_in = state.contacts.added_in(satellite, one.peer, one.start_s, one.end_s)
+        is_known = added_in <= state.behind.get(satellite, math.inf)
+        if one.start_s > from_s and one.peer not in avoid and is_known and not is_denied:
+            return one.end_s
+    return 0.0

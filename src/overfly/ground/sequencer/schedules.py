@@ -2,8 +2,8 @@
 
 Nothing is kept up to date until somebody asks. Each call then compares the saved plans with those that it last saw, and
 counts a change for each node whose activities differ. A cursor has that count, and all else that a schedule follows
-from: the term, the version of the fleet, the denials and the end of the span. If any of those differs, all nodes
-count as changed. So a follower misses nothing, whichever leader it asks.
+from: the term, the version of the fleet, how often the denials have changed, and the end of the span. None of those
+ever goes back, and if any differs, all nodes count as changed. So a follower misses nothing, whichever leader it asks.
 """
 
 import math
@@ -86,7 +86,7 @@ class ScheduleBook:
         state, (first_cursor, _, last_node) = self._state, (asked.after or "").partition(":")
         hour = math.ceil(state.now_s / 3600 + asked.hours)
         hour = min(hour, int(first_cursor.split("-")[0])) if first_cursor else hour
-        sources = self._writer.term, state.term.since_s, state.contacts.almanac.stamp, state.denied.denials
+        sources = self._writer.term, state.term.since_s, state.contacts.almanac.stamp, state.denied.changes
         basis = f"{hour}-{zlib.crc32(codec.encode(sources))}"
         known_basis, _, known = (asked.since or "").rpartition("-")
         since = int(known) if known_basis == basis else -1

@@ -174,7 +174,7 @@ class OperatorService:
     @answered
     async def denials(self) -> list[DeniedPass]:
         date = partial(date_at, self._fleet.epoch)
-        ahead = (one for one in await read_denials(self._host.records) if one.until_s > self.now_s)
+        ahead = (one for one in await read_denials(self._host.records) if one.stands(self.now_s))
         return [DeniedPass(one.station, date(one.from_s), date(one.until_s), one.satellite) for one in ahead]
 
     @answered

@@ -34,6 +34,7 @@ from msgspec.structs import replace
 
 from overfly.backup.folder import Backup, new_private_folder
 from overfly.backup.lost_folders import Leftovers
+from overfly.backup.lost_world import lost_world_entry
 from overfly.backup.roster import give_notice
 from overfly.backup.since import Since
 from overfly.ground.network.membership import product_sites_in_order
@@ -41,7 +42,7 @@ from overfly.ground.products.parts import put_product
 from overfly.ground.records.archive import ArchivedJob, Segment, append_segment, note_era
 from overfly.ground.records.archiver import SEGMENT_JOBS
 from overfly.ground.records.carrying_over import bare_history
-from overfly.ground.records.schema import BACKED_UP, HEAD, Head, digest_key, encode, pack
+from overfly.ground.records.schema import BACKED_UP, HEAD, LAST_FILE, Head, digest_key, encode, pack
 from overfly.model.backup import SavedJob, TokenHash
 from overfly.model.endpoints import ENDPOINTS
 from overfly.model.errors import InputError, OverflyError
@@ -103,7 +104,7 @@ def restore_fleet(
         since = Since(backup, left, fleet, draft)
         folders = prepare_restored(fleet_path, draft, since.last_s, own)
         sites = {site: folders.node(site) for site in fleet.sites}
-        return _fill(backup, fleet, sites, since.last_s, keep_tokens, since)
+        return _fill(backup, fleet, sites, since.last_s, keep_tokens, since, left)
 
 
 def restore_cluster(
@@ -135,7 +136,7 @@ def restore_cluster(
     with _new_data_folder(data) as draft:
         sites = {site: host_folders(draft / host).node(site) for site, host in hosts.items()}
         since = Since(backup, left, bundle.fleet, draft)
-        restored = _fill(backup, bundle.fleet, sites, now_s, keep_tokens, since)
+        restored = _fill(backup, bundle.fleet, sites, now_s, keep_tokens, since, left)
         renewed = credentials.renew_for_restore(bundles_folder)
         issued = (file.parent for file in bundles_folder.glob(f"{credentials.HOSTS}/*/{credentials.CLUSTER}"))
         give_notice(issued, bundle.fleet, since.later.carried().records)
@@ -183,6 +184,7 @@ def _fill(
     now_s: float,
     keep_tokens: Collection[str],
     since: Since,
+    left: Leftovers,
 ) -> Restored:
     """Write the backup's job archive, initial records and products into the control sites' `folders`.
 
@@ -209,6 +211,8 @@ def _fill(
     carried = since.later.carried()
     records = carried.records | {HEAD: encode(head), **initial_records(kept), **sites.digests}
     records |= records_of(since.later.trail())
+    if LAST_FILE not in records:
+        records |= lost_world_entry(left.nodes, fleet, backup.manifest.mission_s)
     records[BACKED_UP] = encode(backup.manifest.mission_s)
     records = appending(_restoring(backup, now_s, kept, since), records)
     sites.close(head.era)

@@ -223,6 +223,10 @@ class OperatorService:
         precondition: Precondition = None,
     ) -> ForecastStatus | Answer:
         status = self._status_of(GivenForecast(self.now_s, who.signature, forecast))
+        if forecast.times_s[-1] <= self.now_s:
+            raise InputError(
+                f"times_s: all are before now, which is {self.now_s:.0f} s; give a newer forecast"
+            )
         answer = await self._calls.ask_for_change(
             LEADER_WALL_S, is_waiting, SetForecast, forecast, who.signature, precondition
         )

@@ -87,9 +87,14 @@ class ProcessHost:
         self.name, self._folder = name, folders.node(name)
         self.clock = MissionClock.open(folders.clock)
         self.link_faults = LinkFaults(folders.link_faults, fleet)
+        self._world = TrueOrbits(
+            contacts.almanac, NoticeFile(folders.contacts / COMMITTED, fleet), deployment.changes
+        )
+        self.true_orbits = self._world.almanac
+        hardware = self.true_orbits.roster(fleet, self.clock.now()).capabilities.get(name)
         try:
             self.disk = SqliteDisk(
-                folders.node(name), self._stop_for_damage, fleet.capabilities[name].storage_mb
+                folders.node(name), self._stop_for_damage, (hardware or fleet.capabilities[name]).storage_mb
             )
         except (Damaged, OSError, sqlite3.Error) as error:
             print(f"{name} restarts, since it cannot open its disk: {error}.", file=sys.stderr, flush=True)
@@ -108,10 +113,6 @@ class ProcessHost:
         self.signing_key = self.identity.signing_key
         self.maker_keys = maker_keys(deployment, name)
         addresses = Addresses(deployment, "radio")
-        self._world = TrueOrbits(
-            contacts.almanac, NoticeFile(folders.contacts / COMMITTED, fleet), deployment.changes
-        )
-        self.true_orbits = self._world.almanac
         self.radio = Radio(
             fleet,
             name,

@@ -21,6 +21,8 @@ from overfly.processes.spawn import spawn
 from overfly.studies.version import code_version
 
 _POLL_S = 0.5
+LONGEST_H = 48
+"""A call is ended after so many hours. Polls are counted, so that a machine's sleep is not held against it."""
 
 
 class Call(NamedTuple):
@@ -58,8 +60,13 @@ def call_in_child(call: Call, scratch: str, abandoned: Callable[[], bool]) -> by
         environment.pop("MALLOC_TRIM_THRESHOLD_", None)  # Dask tunes this for its own workers.
         # The child has its own session so that Ctrl-C does not kill it, which would be reported as a crash.
         child = spawn(_main, name, environment=environment, own_session=True)
+        left_s = LONGEST_H * 3600.0
         try:
             while child.poll() is None and not abandoned():
+                if (left_s := left_s - _POLL_S) < 0:
+                    return pickle.dumps(
+                        Failure(f"it had not ended after {LONGEST_H} hours; make the run smaller")
+                    )
                 with suppress(subprocess.TimeoutExpired):
                     child.wait(_POLL_S)
         finally:

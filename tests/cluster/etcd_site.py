@@ -4,6 +4,7 @@ Run as `python -m tests.cluster.etcd_site FOLDER NAME [founding]`. What its clie
 journal outside its disk, with times from the host's monotonic clock. On SIGUSR1 it also lists all its records there,
 and on SIGUSR2 it accepts a loss of the records. While FOLDER/unreadable exists, it cannot read its own disk.
 While FOLDER/NAME.narrow exists, it can send nothing large to another site.
+FOLDER/NAME.filtered does the same only on Raft's ports.
 """
 
 import asyncio
@@ -15,6 +16,7 @@ import os
 import signal
 import sys
 import time
+from collections.abc import Container
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeVar
@@ -62,13 +64,15 @@ def fail_reads(folder: Path, switch: Path) -> None:
     Path.open = open_or_fail
 
 
-def lose_large_packets(switch: Path) -> None:
+def lose_large_packets(switch: Path, ports: Container[int] = range(1 << 16)) -> None:
     """As with TCP, nothing arrives after the first packet that is lost, though the connection stays open."""
     plain, stuck = asyncio.StreamWriter.write, WeakSet[asyncio.StreamWriter]()
 
     def write_or_lose(writer: asyncio.StreamWriter, data: bytes) -> None:
         if len(data) > 1400 and writer.get_extra_info("ssl_object") and switch.exists():
-            stuck.add(writer)
+            ends = filter(None, map(writer.get_extra_info, ("sockname", "peername")))
+            if any(end[1] in ports for end in ends):
+                stuck.add(writer)
         if writer not in stuck:
             plain(writer, data)
 
@@ -81,6 +85,7 @@ async def main(root: Path, name: str, founding: bool) -> None:
     asked = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, asked.set)
     setup = msgspec.json.decode((root / "setup.json").read_bytes(), type=Setup)
+    lose_large_packets(root / f"{name}.filtered", {member.peer_port for member in setup.members})
     index = {member.name: i for i, member in enumerate(setup.members)}
     with (root / "sides").open("r+b") as file:
         sides = mmap.mmap(file.fileno(), 0)

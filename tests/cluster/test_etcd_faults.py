@@ -129,11 +129,12 @@ def test_recovery_waits_for_a_paused_member_and_replaces_it(five: Sites) -> None
     assert five.events("a", "etcd_standing_down")
 
 
-def test_a_leader_whose_heartbeats_arrive_but_not_its_appends_gives_way(tmp_path: Path) -> None:
+@pytest.mark.parametrize("fault", ["narrow", "filtered"])
+def test_a_leader_whose_heartbeats_arrive_but_not_its_appends_gives_way(tmp_path: Path, fault: str) -> None:
     with Sites(tmp_path, 3) as sites:
         sites.wait_for_writes(sites.names)
         leader = sites.leader(sites.names)
-        narrow = tmp_path / f"{leader}.narrow"
+        narrow = tmp_path / f"{leader}.{fault}"
         narrow.touch()
         sites.wait_for_writes(sites.names.replace(leader, ""))
         wait_until(lambda: sites.events(sites.names, "narrow_path"), "word of the path")

@@ -29,7 +29,7 @@ from overfly.security.identity import Identity
 
 _PART_BYTES = 1 << 18
 _LIMIT_BYTES = 1 << 20
-_PROBE = bytes(9000)
+PROBE = bytes(9000)
 """It fills a packet on any network, even one with jumbo frames."""
 _PROBES_LOST_TO_TELL = 2
 _GATHERING = True
@@ -158,7 +158,7 @@ class StatusExchange:
                     "narrow_path", site=site, reason="only small packets get through; check the path's MTU"
                 )
             self._probes_lost[site] += 1
-            channel.send(_PROBE)
+            channel.send(PROBE)
             if not await channel.receive():
                 return None
             self._probes_lost[site], self._probed_s[site] = 0, time.monotonic()

@@ -21,9 +21,11 @@ from typing import cast
 
 import psutil
 
+from overfly.aio.duties import start_duty
 from overfly.aio.rpc import Streams
 from overfly.model.timeouts import POLL_WALL_S, ROUND_WALL_S
 from overfly.runtime.etcd.address import MemberAddress
+from overfly.runtime.etcd.exchange import PROBE
 from overfly.runtime.etcd.labels import INWARD, socket_name
 from overfly.runtime.etcd.rules import MemberStatus
 from overfly.security.identity import Identity
@@ -103,7 +105,7 @@ async def guard_peers(
     """Accept tunnels from the other control sites, and forward their traffic to the local etcd, until cancelled.
 
     When a leader sends its database instead of log entries, `takes_snapshot` decides whether to let it through: see
-    rule 8 in `rules.py`.
+    rule 8 in `rules.py`. A probe is sent back: see `raft_paths.py`.
     """
 
     def passes(data: bytes) -> bool:
@@ -111,11 +113,23 @@ async def guard_peers(
 
     async def let_through(_: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with suppress(OSError):
-            etcd = await asyncio.open_unix_connection(folder / socket_name(INWARD))
-            await splice((reader, writer), etcd, passes)
+            while (first := await reader.read(_CHUNK_BYTES)).startswith(
+                PROBE[:1]
+            ) and not writer.is_closing():
+                writer.write(first)
+                await writer.drain()
+            if first and passes(first):
+                etcd = await asyncio.open_unix_connection(folder / socket_name(INWARD))
+                if not etcd[1].is_closing():
+                    etcd[1].write(first)
+                await splice((reader, writer), etcd, passes)
 
     listener = socket.create_server((me.host, me.peer_port))
     await identity.answer(_SERVICE, listener, {other.name for other in others}, let_through)
+
+
+async def call_peer(identity: Identity, peer: MemberAddress) -> Streams:
+    return await identity.call(_SERVICE, peer.name, (peer.host, peer.peer_port))
 
 
 async def splice(caller: Streams, called: Streams, passes: Callable[[bytes], bool] = bool) -> None:
@@ -188,14 +202,14 @@ class _Link:
         if self._closed:
             writer.transport.abort()
             return
-        task = asyncio.create_task(self._tunnel((reader, writer)))
+        task = start_duty(self._tunnel((reader, writer)))
         self._tunnels.add(task)
         task.add_done_callback(self._tunnels.discard)
         task.add_done_callback(lambda _: writer.transport.abort())
 
     async def _tunnel(self, near: Streams) -> None:
         with suppress(OSError):
-            far = await self._identity.call(_SERVICE, self._to.name, (self._to.host, self._to.peer_port))
+            far = await call_peer(self._identity, self._to)
             await splice(near, far)
 
     def close(self) -> None:

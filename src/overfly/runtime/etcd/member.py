@@ -42,6 +42,7 @@ from overfly.runtime.etcd.links import guard_peers, keep_links, make_socket_fold
 from overfly.runtime.etcd.loss_reports import describe_loss
 from overfly.runtime.etcd.owner import Owner
 from overfly.runtime.etcd.process import EtcdProcess, cluster_flags
+from overfly.runtime.etcd.raft_paths import RaftPaths
 from overfly.runtime.etcd.replica import Replica
 from overfly.runtime.etcd.roll_call import Applied
 from overfly.runtime.etcd.rules import MemberEntry, MemberStatus, Phase, Position, Statuses
@@ -131,7 +132,8 @@ class Member:
         self._has_served = False
         self._unwitnessed_since_s = math.inf
         """Since when all sites have been idle, and have heard no witness."""
-        self._cut: Callable[[str], bool] = lambda other: cut(name, other)
+        self._paths = RaftPaths(self._others, identity, log)
+        self._cut: Callable[[str], bool] = lambda other: cut(name, other) or self._paths.is_narrow(other)
         self._copies = Copies(folder.absolute(), self._alarm, owner)
         self._founding = founding and not self._copies.labels()
         self._exchange = StatusExchange(
@@ -154,7 +156,8 @@ class Member:
         self._status = replace(self._status, generation=self._copies.noted_generation())
         links = keep_links(self._sockets, self._others, self._exchange.statuses, self._cut, self._identity)
         guard = guard_peers(self._sockets, self._me, self._others, self._identity, self._takes_snapshot)
-        works = self._exchange.run(), links, guard, self._live(), watch_sockets(self._sockets)
+        paths = self._paths.run(self._exchange.statuses)
+        works = self._exchange.run(), paths, links, guard, self._live(), watch_sockets(self._sockets)
         self._tasks = [asyncio.create_task(work) for work in works]
         if self._witnesses is not None:
             self._tasks.append(asyncio.create_task(self._witnesses.run(self._reached)))
